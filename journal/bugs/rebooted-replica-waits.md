@@ -1,6 +1,7 @@
 # A group cannot trust a rebooted replica while another is away
 
-**This is open, and no safe fix is possible.** It costs time, and gives no wrong answer.
+**This is open for the catalog and decision groups, and no safe fix is possible.** It costs time, and gives no wrong answer.
+The argument below does not hold for a shard, whose feeds differ between the two histories. So a shard is [refounded](../refounding.md).
 
 **How it shows.** Of three replicas, C is away and B reboots. A and B are a majority and reach each other, but the group waits until C returns or an operator vouches for B.
 

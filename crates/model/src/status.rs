@@ -208,6 +208,8 @@ pub struct StorageStats {
     pub is_forked: bool,
     /// It has heard of a replicated entry that it does not have, so it cannot lead. A follower often has.
     pub lacks_a_marked_entry: bool,
+    /// Its log does not follow on from its table, so it cannot refound a shard.
+    pub is_hollow: bool,
     /// After a reboot, the log ended in a write that is not intact. It was torn by the power cut, or
     /// else it was damaged later and may have been acknowledged. This ends when the replica is sound.
     pub has_broken_end: bool,

@@ -121,4 +121,6 @@ pub struct Extent {
     pub dropped: FeedOffset,
     /// ...and up to this one.
     pub end: FeedOffset,
+    /// The shard has had a leader since the sender started. Otherwise both groups may be from one backup.
+    pub has_known_a_leader: bool,
 }

@@ -21,6 +21,7 @@ mod large;
 mod links;
 mod mishaps;
 mod on_sale;
+mod refounding;
 mod rekey;
 mod removed_files;
 mod safe_defaults;

@@ -232,18 +232,20 @@ impl Feed {
         self.commits.front().map(|kept| kept.commit.place)
     }
 
+    pub fn extent(&self, fence: Fence, has_known_a_leader: bool) -> ToShard {
+        ToShard::Extent(Extent {
+            group: fence.group,
+            nonce: fence.nonce,
+            fence: self.fence,
+            is_askers: self.fenced_by == Some(fence.nonce),
+            dropped: self.start().map_or(self.end, FeedOffset::previous),
+            end: self.end,
+            has_known_a_leader,
+        })
+    }
+
     /// With the commits after the fence's place, or as many as fit.
     pub fn answer(&self, fence: Fence, as_of: Term, most_bytes: usize) -> ToShard {
-        if matches!(fence.size, PageSize::Extent | PageSize::Glance) {
-            return ToShard::Extent(Extent {
-                group: fence.group,
-                nonce: fence.nonce,
-                fence: self.fence,
-                is_askers: self.fenced_by == Some(fence.nonce),
-                dropped: self.start().map_or(self.end, FeedOffset::previous),
-                end: self.end,
-            });
-        }
         if fence.leader.term == self.fence && self.fenced_by != Some(fence.nonce) {
             // A shard on old disks has the term a second time. The first leader of it may have voted
             // for commits that this replica has yet to apply, so this one must log a fence of its own.

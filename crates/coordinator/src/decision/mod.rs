@@ -408,7 +408,15 @@ impl DecisionReplica {
 
     fn send_page(&self, fence: Fence, shared: &mut Shared) {
         let (feed, as_of) = (self.state.feeds.of(fence.shard), self.replica.applied_term());
-        shared.send(fence.asker, feed.answer(fence, as_of, shared.tuning.chunk_bytes));
+        let answer = match fence.size {
+            PageSize::Small | PageSize::Full => {
+                feed.answer(fence, as_of, shared.tuning.chunk_bytes)
+            }
+            PageSize::Extent | PageSize::Glance => {
+                feed.extent(fence, shared.directory.has_known_a_leader(fence.shard))
+            }
+        };
+        shared.send(fence.asker, answer);
     }
 
     fn follow_log(&mut self, shared: &mut Shared) {

@@ -22,6 +22,7 @@ const LOSSES_COUNT: u32 = 4;
 
 pub struct Directory {
     leaders: ByGroup<Option<Leader>>,
+    was_led: ByGroup<bool>,
     /// The rounds since a decision leader last spoke. They are counted rather than
     /// timed, so that a node that was stalled blames nobody for it.
     silences: ByGroup<u32>,
@@ -36,6 +37,7 @@ pub struct Directory {
 impl Directory {
     pub fn new() -> Self {
         Self {
+            was_led: ByGroup::default(),
             silences: ByGroup::default(),
             unanswered: ByGroup::default(),
             leaders: ByGroup::default(),
@@ -47,6 +49,11 @@ impl Directory {
 
     pub fn leader_of(&self, group: GroupId) -> Option<Leader> {
         self.leaders[group]
+    }
+
+    /// Since this node started.
+    pub fn has_known_a_leader(&self, group: GroupId) -> bool {
+        self.was_led[group]
     }
 
     /// For clients, who choose their new ids by it. Requests still go to a leader that is silent.
@@ -65,6 +72,7 @@ impl Directory {
             known.is_none_or(|known| (known.term <= leader.term || is_gone) && known != leader);
         if is_news {
             *known = Some(leader);
+            self.was_led[group] = true;
             self.lags[group] = Lag::default();
         }
         if *known == Some(leader) {

@@ -24,7 +24,7 @@ const QUORUM_CHECK_TICKS: usize = 20;
 /// A peer that has been silent for this long is no heir.
 const SILENCE_TICKS: u32 = 9;
 /// Nor is one whose disk has held up its log for this long: its own vote would come too late.
-const STALL: Duration = Duration::from_millis(500);
+pub const STALL: Duration = Duration::from_millis(500);
 /// A checkpoint or a step of a merge that takes this long has hung. It is a guess, on the safe side:
 /// a checkpoint writes tens of megabytes, and a step a few hundred at most.
 const HUNG: Duration = Duration::from_secs(3);
@@ -288,10 +288,16 @@ impl Replica {
     /// Gives Raft a message. A late one from the leader is obeyed and answered, but does not keep that
     /// leader in office.
     pub(crate) fn step(&mut self, from: Member, message: eraftpb::Message) {
+        self.refounder().note_term(Term(message.term));
         if !self.standing.admits(&message) || self.has_no_room_for(&message) {
             return;
         }
         match message.msg_type {
+            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote
+                if self.awaits_a_founders_log() =>
+            {
+                return;
+            }
             MessageType::MsgRequestPreVote => {
                 self.note_rival(from, &message);
                 self.let_go_first(from, &message);
@@ -409,7 +415,7 @@ impl Replica {
         }
     }
 
-    fn note_victory(&mut self) {
+    pub(crate) fn note_victory(&mut self) {
         let term = self.raft.raft.term;
         assert!(std::mem::replace(&mut self.leadership.won_term, term) < term, "won twice");
         let tag = Tag::new(self.me, self.links[self.me.0].my_incarnation(), self.unix_ms);

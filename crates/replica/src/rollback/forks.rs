@@ -13,6 +13,7 @@
 
 use std::cmp::Ordering;
 
+use ledgerline_model::Term;
 use ledgerline_protocol::probe;
 use ledgerline_storage::{Fault, Job, Lane, checksum, directory};
 use raft::eraftpb::{self, MessageType};
@@ -68,6 +69,15 @@ impl Replica {
         {
             return true;
         }
+        // A founder need not have heard of every generation. If this replica joined its era in silence, a machine
+        // and its successor could each be part of a majority there.
+        let is_of_a_later_era = Term(raft.term()).era() > self.last_term().era();
+        if is_of_a_later_era && !raft.is_about_votes() && !marks.has_generations_of(&self.marks) {
+            if !self.is_logging_generations() {
+                self.send(from, Message::Hello);
+            }
+            return true;
+        }
         let brings_entries = announced.is_some() || raft.has_entries();
         if brings_entries && self.has_gone_back(from, raft.term(), marks) {
             return true;
@@ -78,8 +88,8 @@ impl Replica {
         let Some(other) = { entry_ids }.find(is_other) else { return false };
         // Within one term there is no telling which of the two is right.
         let is_later_leader = raft.term() > other.position.term;
-        let is_overruled =
-            self.marks.has_accepted_a_loss() && self.has_replicated_another(other.position);
+        let is_overruled = (is_of_a_later_era || self.marks.has_accepted_a_loss())
+            && self.has_replicated_another(other.position);
         let is_false = is_later_leader && self.has_a_false_entry_at(other);
         if raft.term() >= self.raft.raft.term && (is_overruled || is_false) {
             self.discard_log();

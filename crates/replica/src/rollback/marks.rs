@@ -10,7 +10,7 @@
 //!
 //! Marks are evidence and nothing else: a good disk is never below its own.
 
-use ledgerline_model::Membership;
+use ledgerline_model::{Membership, Term};
 use ledgerline_protocol::{Seen, probe};
 use raft::StateRole;
 use serde::{Deserialize, Serialize};
@@ -21,7 +21,8 @@ use crate::{Member, Replica};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marks {
-    /// How often an operator has accepted a loss. That voids what was `held` before.
+    /// It rises by one when an operator accepts a loss, and to the first term of its era when a shard is
+    /// refounded. Either voids what was `held` before.
     era: u64,
     /// By member: the last replicated entry that the member has acknowledged to a leader.
     #[serde(with = "crate::consensus::by_member")]
@@ -53,12 +54,16 @@ impl Marks {
         self
     }
 
+    pub fn has_generations_of(&self, other: &Self) -> bool {
+        self.generations.iter().zip(&other.generations).all(|(own, other)| own >= other)
+    }
+
     pub fn era(&self) -> u64 {
         self.era
     }
 
     pub fn has_accepted_a_loss(&self) -> bool {
-        self.era > 0
+        self.era > Term(self.era).era().0
     }
 
     pub fn of(&self, member: Member) -> EntryId {
@@ -105,10 +110,26 @@ impl Replica {
 
     /// An operator has let this replica go on without what it has lost.
     pub(crate) fn void_marks(&mut self) {
-        self.begin_era(self.marks.era.saturating_add(1));
-        self.history.era = self.marks.era;
+        self.overrule_earlier_histories(self.present_era() + 1);
         self.marks.claim(self.me, self.unix_ms);
         self.log_generations();
+    }
+
+    /// This replica's history is the group's from now on, in an era of the marks that is at least this.
+    pub(crate) fn overrule_earlier_histories(&mut self, least: u64) {
+        self.begin_era(self.marks.era.saturating_add(1).max(least));
+        self.history.era = self.marks.era;
+    }
+
+    /// The first term of the era in which it would stand.
+    fn present_era(&self) -> u64 {
+        self.group.store().map_or(0, |_| Term(self.raft.raft.term.saturating_add(1)).era().0)
+    }
+
+    /// Whether it lacks the entry of a founder, and has no operator's leave to do without. See `refounding`.
+    pub(crate) fn is_of_a_past_era(&self) -> bool {
+        let era = self.present_era();
+        self.raft.raft.raft_log.last_term() < era && self.history.era <= era
     }
 
     /// They count even if the link has been renewed since, and their message is dropped.
@@ -176,9 +197,10 @@ impl Replica {
         self.synced_position().index < mark.position.index || self.lacks(mark)
     }
 
-    /// Only old disks could elect such a replica.
+    /// Only old disks could elect such a replica. A founder's entry counts as marked.
     pub(crate) fn lacks_a_marked_entry(&self) -> bool {
         self.marks.held[..self.links.len()].iter().any(|&mark| self.lacks(mark))
+            || self.is_of_a_past_era()
     }
 
     /// By member. For an answer that counts towards a majority, and does not travel in an envelope.

@@ -1,6 +1,7 @@
 //! Coming back safely with an old or empty disk, which Raft assumes away.
 //!
 //! - `rejoin`, `hearsay` and `marks`: finding out what this replica may have forgotten;
+//! - `muster` and `refounding`: going on by the word of the decision groups, if it is a shard;
 //! - `history`, `samples` and `forks`: telling whether two logs have parted;
 //! - `content`: what an entry holds;
 //! - `losses`: what the group has gone on without;
@@ -12,6 +13,8 @@ pub mod hearsay;
 pub mod history;
 pub mod losses;
 pub mod marks;
+pub mod muster;
 pub mod quarantine;
+pub mod refounding;
 pub mod rejoin;
 pub mod samples;

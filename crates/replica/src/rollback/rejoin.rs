@@ -354,6 +354,7 @@ impl Replica {
         }
         let (floor, worth) = match &self.standing {
             Standing::Suspect { .. } => (Position::default(), Worth::Unverified),
+            _ if self.awaits_a_founders_log() => (Position::default(), Worth::Unverified),
             Standing::CatchingUp { floor, .. } => (*floor, Worth::Floor),
             Standing::Sound => (Position::default(), Worth::Sound),
         };
@@ -363,7 +364,7 @@ impl Replica {
         let is_informed = matches!(self.standing, Standing::CatchingUp { is_informed, .. }
             if is_informed || self.leader().is_some() && self.synced_position() >= floor);
         let worth = match self.standing.is_lost() {
-            true if is_informed && !has_forked => worth,
+            true if is_informed && !has_forked && worth > Worth::Unverified => worth,
             true if self.is_exposed => Worth::Exposed,
             true => Worth::Lost,
             false => worth,
@@ -424,6 +425,25 @@ impl Replica {
         self.group.members.majority() < self.group.members.len() - 1
     }
 
+    /// A founder's invitation takes the place of the answers that a suspect waits for.
+    pub(crate) fn catch_up_to(&mut self, floor: Position) {
+        if let Standing::Suspect { rejoin_round, .. } = &mut self.standing {
+            rejoin_round.floor = rejoin_round.floor.max(floor);
+            self.end_inquiry(true);
+        }
+    }
+
+    /// The invitation has lapsed, so it needs those answers after all.
+    pub(crate) fn resume_inquiry(&mut self) {
+        let (lost, rejoin_round) = (self.standing.is_lost(), RejoinRound::new(&mut self.rng));
+        self.standing = Standing::Suspect { lost, unused: false, rejoin_round };
+        self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);
+    }
+
+    pub(crate) fn awaits_a_founders_log(&self) -> bool {
+        !self.standing.is_sound() && self.refounding.is_awaited_by(self.synced_position())
+    }
+
     fn take_generation(&mut self) {
         self.marks.claim(self.me, self.unix_ms);
         self.log_generations();
@@ -459,7 +479,7 @@ impl Replica {
         }
     }
 
-    fn become_sound(&mut self) {
+    pub(crate) fn become_sound(&mut self) {
         tracing::info!(group = self.group.name, "the disk is up to date");
         (self.standing, self.has_broken_end, self.is_exposed) = (Standing::Sound, false, false);
         self.expect_no_leader();

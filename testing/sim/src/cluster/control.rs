@@ -192,6 +192,9 @@ impl Cluster {
     /// simulator did not cause is a bug, such as a torn write taken for damage.
     pub(super) fn stop(&mut self, node: NodeId, fault: Option<Fault>) {
         trace!(self.now, "{node} stops: {fault:?}");
+        if matches!(&fault, Some(Fault::Damaged(why)) if why.contains("its group's history")) {
+            self.excuse_if_overruled(node);
+        }
         let host = self.host(node);
         let (blown, has_failed) = {
             let drive = host.drive.state();

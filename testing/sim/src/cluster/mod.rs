@@ -6,6 +6,7 @@
 
 mod control;
 pub mod drive;
+mod eras;
 mod host;
 mod hypervisor;
 mod idleness;
@@ -66,6 +67,7 @@ pub struct Cluster {
     replies: VecDeque<Reply>,
     inspector: inspect::Inspector,
     idleness: idleness::Idleness,
+    eras: eras::Eras,
     resumptions: resumption::Resumptions,
     layouts: layouts::Layouts,
     output: Output,
@@ -108,6 +110,7 @@ impl Cluster {
             ambush_percent: 0,
             beheaded: BTreeMap::new(),
             harmed_groups: BTreeSet::new(),
+            eras: eras::Eras::default(),
             has_lost_data: false,
             urgent_checkpoints: 0,
             checks_turns: false,

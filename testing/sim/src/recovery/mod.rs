@@ -8,7 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_model::status::{Standing, Work};
 use ledgerline_model::{Group, NodeId};
-use ledgerline_protocol::{Admin, Response};
+use ledgerline_node::Message::Protocol;
+use ledgerline_protocol::{Admin, Message::Shard, Response, ToShard};
 use ledgerline_storage::Lane;
 
 pub use self::demand::{BOUND, write_everywhere};
@@ -65,6 +66,9 @@ pub fn converges(sim: &mut Sim) -> Result<()> {
 
 /// Takes away the disks of a majority of a group. Nobody can know what the rest are missing, so
 /// the lost must not come back, whatever clients ask. Then the disks are found and put back.
+///
+/// For a shard the decision groups can know, so it may be refounded from its survivor instead. They are kept
+/// from saying so if that disk is harmed too, since the simulator could then end up with no good one.
 pub fn waits_with_two_disks_lost(
     sim: &mut Sim,
     clients: &mut Clients,
@@ -72,7 +76,7 @@ pub fn waits_with_two_disks_lost(
 ) -> Result<()> {
     let mut group = dice.pick(sim.setup.topology.groups());
     dice.shuffle(&mut group.members);
-    let mut taken = Vec::new();
+    let (mut taken, era) = (Vec::new(), sim.cluster.era(group.id));
     for &node in &group.members[..group.members.majority()] {
         dice.pick(&[Cluster::crash, Cluster::cut_power])(&mut sim.cluster, node);
         let doubt = sim.cluster.doubt(node, group.id);
@@ -82,7 +86,20 @@ pub fn waits_with_two_disks_lost(
     sim.setup.topology.nodes().for_each(|node| sim.cluster.start(node));
     let end = sim.now() + ms(3_000);
     clients.plan(sim.now(), end, &[]);
+    let survivor = *group.members.last().expect("a group has members");
+    if sim.cluster.doubt(survivor, group.id) == Some(Doubt::Harmed) {
+        sim.cluster.hold = Some(Box::new(move |(_, to), message| {
+            to == survivor && matches!(message, Protocol(Shard(ToShard::Extent(_))))
+        }));
+    }
     clients.run_until(sim, end);
+    (sim.cluster.hold, sim.cluster.held) = Default::default();
+    let has_joined = |(node, ..): &(NodeId, _, _)| {
+        sim.cluster.replica(*node, group.id).is_some_and(|it| it.term.era() > era)
+    };
+    if taken.iter().any(has_joined) {
+        return Ok(());
+    }
     for (node, doubt, files) in taken {
         let standing = sim.cluster.replica(node, group.id).map(|replica| replica.standing);
         let is_waiting = matches!(standing, None | Some(Standing::Suspect { lost: true, .. }));
@@ -91,6 +108,20 @@ pub fn waits_with_two_disks_lost(
         sim.cluster.swap_files(node, group.id, files);
         sim.cluster.host(node).doubts.insert(group.id, doubt.unwrap_or(Doubt::Rebooted));
     }
+    Ok(())
+}
+
+/// Kills one replica of a healthy shard, and reboots one or both of the others. No operator may be needed.
+pub fn serves_with_one_dead_and_one_rebooted(sim: &mut Sim, dice: &mut Dice) -> Result<()> {
+    let mut shard = dice.pick(sim.setup.topology.shards());
+    dice.shuffle(&mut shard.members);
+    let (dead, rebooted) = (shard.members[0], &shard.members[1..dice.usize(2..=3)]);
+    trace!(sim.now(), "FAULT: {dead} dies, and {rebooted:?} reboot");
+    sim.cluster.crash(dead);
+    rebooted.iter().for_each(|&node| sim.cluster.cut_power(node));
+    rebooted.iter().for_each(|&node| sim.cluster.start(node));
+    let verdict = Demand::new(sim, &[dead]).meet(sim, sim.now() + BOUND)?;
+    ensure!(matches!(verdict, Verdict::Met), "{} has needed an operator", shard.name);
     Ok(())
 }
 
@@ -169,10 +200,23 @@ fn lateness(sim: &mut Sim, minority: &[NodeId], deadline: Time) -> String {
 /// With one disk lost while another is rebooted, nobody on the hosts can know the truth, and the
 /// group may wait: for an answer from the lost one, or for an entry that only it had. The simulator
 /// does know. These are the disks that are whole.
+///
+/// A shard must refound itself instead, unless a replica that has lost nothing is hollow, or a decision group
+/// does not speak for it.
 fn awaiting_a_vouch(cluster: &mut Cluster, group: &Group) -> Vec<NodeId> {
     let mut rebooted = group.members.to_vec();
     rebooted.retain(|&node| cluster.doubt(node, group.id) == Some(Doubt::Rebooted));
-    if cluster.harmed_groups.contains(&group.id) { rebooted } else { Vec::new() }
+    if rebooted.is_empty() || !cluster.harmed_groups.contains(&group.id) {
+        return Vec::new();
+    }
+    let mut replicas = group.members.into_iter().filter_map(|node| cluster.replica(node, group.id));
+    let is_helpless = replicas.any(|it| match &it.work {
+        Work::Shard(stats) => {
+            it.storage.is_hollow && !it.storage.has_lost_data || !stats.awaited.is_empty()
+        }
+        _ => true,
+    });
+    if is_helpless { rebooted } else { Vec::new() }
 }
 
 pub(crate) fn vouch_if_in_doubt(cluster: &mut Cluster, group: &Group) {

@@ -189,6 +189,8 @@ fn two_old_disks_beside_a_current_one_need_one_word() -> Result<()> {
         let ([a, b, c], backups) =
             (script.members(group), script.sell_after_a_backup(group, 0, true)?);
         [a, b, c].into_iter().for_each(|node| script.cluster.cut_power(node));
+        // A shard that the decision groups can speak for needs none: see `refounding`.
+        script.hold(|_, message| message.is_extent());
         script.cluster.start(c);
         for (node, files) in [a, b].into_iter().zip(backups) {
             script.boot_from(node, group, files);

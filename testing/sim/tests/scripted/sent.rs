@@ -44,6 +44,8 @@ impl<'a> Sent<'a> {
         is_inquiry: Shard(ToShard::Inquire(_)) | Coordinator(ToCoordinator::Inquire(_)),
         is_page: Shard(ToShard::Page(_)),
         is_full_page: Shard(ToShard::Page(Page { size: PageSize::Full, .. })),
+        is_extent: Shard(ToShard::Extent(_)),
+        is_fence_of_an_era: Coordinator(ToCoordinator::Fence(Fence { size: PageSize::Extent, .. })),
         is_roll_call: Shard(ToShard::RollCall(..)),
         is_surveyed: Coordinator(ToCoordinator::Surveyed { .. }),
         is_surveyed_by_leader: Coordinator(ToCoordinator::SurveyedByLeader { .. }),

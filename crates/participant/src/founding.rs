@@ -1,0 +1,96 @@
+//! Proves that a replica's log has all that the feeds have dropped, so that it may refound its shard.
+//!
+//! A fence rules out elections until somebody has founded its era. So the replica first only *glances* at the
+//! feeds, and asks for no fence unless every decision group has a leader and the log seems to meet its feed.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use ledgerline_model::{GroupId, Term};
+use ledgerline_protocol::{
+    Every, Extent, Fence, Leader, Moment, Nonce, Outbox, PageSize, ToCoordinator, probe,
+};
+use ledgerline_replica::Replica;
+
+use crate::Setup;
+use crate::state::Progress;
+
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+
+pub struct Founding {
+    /// Its life is the replica's bid, and its term the era, or zero while it glances.
+    nonce: Nonce,
+    /// Of the whole log, replicated or not. Every entry holds only transactions that have committed.
+    log: Progress,
+    /// The groups whose feeds the log has yet to be seen to meet. It is empty once one is out of reach.
+    awaited: BTreeSet<GroupId>,
+    latest_fence: Term,
+    asking: Every,
+}
+
+impl Founding {
+    pub fn new(nonce: Nonce, log: Progress, setup: &Setup) -> Self {
+        let awaited = setup.topology.decision_groups().iter().map(|it| it.id).collect();
+        let asking = Every::new(ASK_AGAIN_AFTER);
+        Self { nonce, log, awaited, latest_fence: Term::default(), asking }
+    }
+
+    pub fn bid(&self) -> u64 {
+        self.nonce.life
+    }
+
+    pub fn awaited(&self) -> Vec<GroupId> {
+        self.awaited.iter().copied().collect()
+    }
+
+    pub fn ask(&mut self, shard: GroupId, now: Moment, setup: &Setup, out: &mut Outbox) {
+        if !self.asking.is_due(now) {
+            return;
+        }
+        let (nonce, asker) = (self.nonce, setup.me);
+        let leader = Leader { node: asker, term: nonce.term };
+        let size = if self.is_glancing() { PageSize::Glance } else { PageSize::Extent };
+        for &group in &self.awaited {
+            let after = self.log.place(group);
+            let fence = Fence { group, shard, leader, nonce, asker, after, size };
+            setup.ask_group(group, ToCoordinator::Fence(fence), out);
+        }
+    }
+
+    pub fn handle_extent(&mut self, extent: Extent, replica: &mut Replica, setup: &Setup) {
+        let Extent { group, nonce, fence, is_askers, dropped, end, has_known_a_leader } = extent;
+        let is_current = nonce == self.nonce && replica.refounder().bid() == Some(self.bid());
+        if !is_current || !self.awaited.contains(&group) {
+            return;
+        }
+        self.latest_fence = self.latest_fence.max(fence);
+        let logged = self.log.place(group);
+        if !self.is_glancing() && !is_askers {
+            replica.refounder().give_up();
+        } else if self.is_glancing() && !has_known_a_leader && replica.refounder().has_suspects() {
+            // Each of the two groups would be confirming the other's disks.
+        } else if (dropped..=end).contains(&logged) {
+            self.awaited.remove(&group);
+            if self.awaited.is_empty() {
+                self.advance(replica, setup);
+            }
+        } else if logged < dropped || is_askers {
+            // Otherwise the glance was at a replica that is behind, and another will answer.
+            probe!("a log does not meet its feeds, so its shard waits");
+            let group = &setup.topology.group(group).name;
+            tracing::warn!(group, ?logged, ?dropped, ?end, "this log cannot refound the shard");
+            self.awaited.clear();
+        }
+    }
+
+    fn is_glancing(&self) -> bool {
+        self.nonce.term == Term::default()
+    }
+
+    fn advance(&mut self, replica: &mut Replica, setup: &Setup) {
+        if !self.is_glancing() {
+            replica.refounder().note_proof();
+        } else if let Some(term) = replica.refounder().pick_era(self.latest_fence) {
+            *self = Self::new(Nonce { term, ..self.nonce }, self.log.clone(), setup);
+        }
+    }
+}

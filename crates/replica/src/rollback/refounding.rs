@@ -1,0 +1,275 @@
+//! How a shard gets a leader when too few of its replicas can trust their disks to elect one.
+//!
+//! A commit leaves a decision group's feed only once the shard has replicated it. So any log that reaches
+//! the start of every feed has lost nothing, whatever has happened to its disk. The decision groups can
+//! therefore stand in for the voters:
+//!
+//! 1. The *founder* (see `muster`) picks an *era* of terms, and just enough *guests* for a majority.
+//! 2. Its owner has every decision group log that era as a fence. From then on no feed drops anything on an earlier
+//!    leader's word. Only then does the owner hold the log against the feeds.
+//! 3. It invites the guests in the lives that they had before: a later one may have forgotten entries of this era. Each enters
+//!    the era. One that doubts its disk takes a generation, which shuts out any twin, and makes the era its floor.
+//! 4. Once all have accepted, the founder voids the marks and leads. So whoever gets its entry hears of their generations.
+//! 5. An invited replica that is not sound neither votes nor gives a verified answer until it has synced that entry.
+//!    If a later era begins first, it is suspect again: that founder may know nothing of its generation.
+//! 6. Only a log that ends in the present era may stand. If a founder fails halfway, it takes another.
+//! 7. Nobody joins an era through a leader that lacks a generation which the joiner knows of (see `forks`).
+//!
+//! Unless some disk was bad, the founder's log has all that was replicated. Otherwise a replica that returns
+//! with more sets its files aside (see `forks`). What it had came again from the feeds.
+//!
+//! `testing/models/refounding.rs` models these rules. Change it first.
+
+use ledgerline_model::Term;
+use ledgerline_protocol::probe;
+
+use crate::consensus::election::LEASE_TICKS;
+use crate::consensus::leadership::STALL;
+use crate::message::Message;
+use crate::rollback::muster::{Muster, Report};
+use crate::{Member, Position, Replica};
+
+/// A peer whose echo is older than this does not hear this replica, and is of no use to it.
+const DEAF_TICKS: u64 = 40;
+
+#[derive(Default)]
+pub struct Refounding {
+    muster: Muster,
+    bid: Option<Bid>,
+    /// The latest era whose invitation this replica has accepted.
+    accepted: Term,
+}
+
+/// One try at being the founder.
+struct Bid {
+    number: u64,
+    /// Of the log that is held against the feeds.
+    end: Position,
+    stage: Stage,
+}
+
+enum Stage {
+    /// Nothing has been changed anywhere.
+    Glancing,
+    Fencing(Era),
+    Inviting(Era),
+}
+
+#[derive(Clone)]
+struct Era {
+    first: Term,
+    /// Each with a life that had begun before any fence of this era was asked for.
+    guests: Vec<(Member, u64)>,
+}
+
+impl Refounding {
+    /// Whether a log that ends there has yet to fetch the entry of a founder that has invited it.
+    pub fn is_awaited_by(&self, end: Position) -> bool {
+        end.term < self.accepted.0
+    }
+}
+
+/// A replica's part in refounding, for the length of one call.
+pub struct Refounder<'a>(pub(crate) &'a mut Replica);
+
+impl Refounder<'_> {
+    /// Names this replica's try at being the founder. Its log does not change while the name lasts.
+    pub fn bid(&self) -> Option<u64> {
+        self.0.refounding.bid.as_ref().map(|it| it.number)
+    }
+
+    /// Whether this replica or a guest has yet to hear from anybody that its disk will do.
+    pub fn has_suspects(&self) -> bool {
+        let (own, muster) = (self.report(), &self.0.refounding.muster);
+        let guests = muster.guests(own, self.0.links.len());
+        own.is_suspect
+            || muster
+                .reports()
+                .any(|(member, life, it)| it.is_suspect && guests.contains(&(member, life)))
+    }
+
+    /// The log seems to meet the feeds. Returns the era that they are to log, which is later than `fence`.
+    pub fn pick_era(&mut self, fence: Term) -> Option<Term> {
+        let (own, size) = (self.report(), self.0.links.len());
+        let Refounding { muster, bid, .. } = &mut self.0.refounding;
+        let bid = bid.as_mut().filter(|_| muster.has_a_following(own, size))?;
+        let terms = muster.reports().map(|(.., it)| it.term);
+        let first = terms.fold(own.term.max(fence), Term::max).next_era()?;
+        bid.stage = Stage::Fencing(Era { first, guests: muster.guests(own, size) });
+        muster.begin_founding();
+        probe!("a replica fences an era");
+        self.send_reports();
+        Some(first)
+    }
+
+    /// Every decision group has logged the era at this replica's request, and the log meets every feed.
+    pub fn note_proof(&mut self) {
+        let Some(Bid { stage, .. }) = &mut self.0.refounding.bid else { return };
+        let Stage::Fencing(era) = stage else { return };
+        let first = era.first;
+        *stage = Stage::Inviting(era.clone());
+        self.accept(first);
+        self.invite();
+    }
+
+    pub fn give_up(&mut self) {
+        self.0.refounding.bid = None;
+        self.0.refounding.muster.end_founding();
+    }
+
+    pub(crate) fn tick(&mut self) {
+        if self.0.group.store().is_none() {
+            return;
+        } else if !self.may_take_part() {
+            (self.0.refounding.muster, self.0.refounding.bid) = Default::default();
+            return;
+        }
+        let own = self.report();
+        if !self.0.refounding.muster.tick(own.is_outdated) {
+            return;
+        }
+        self.send_reports();
+        self.reconsider(own);
+        self.invite();
+        self.found_if_followed();
+    }
+
+    pub(crate) fn handle_report(&mut self, from: Member, report: Report) {
+        let link = &self.0.links[from.0];
+        if link.lateness < DEAF_TICKS {
+            self.0.refounding.muster.hear(from, link.their_incarnation(), report);
+            self.found_if_followed();
+        }
+    }
+
+    /// Its link has shown that the invitation is for this life.
+    pub(crate) fn handle_invitation(&mut self, era: Term) {
+        if self.0.group.store().is_some() && self.may_take_part() {
+            self.accept(era);
+        }
+    }
+
+    /// To be called before Raft sees a message of this term.
+    pub(crate) fn note_term(&mut self, term: Term) {
+        if self.0.awaits_a_founders_log() && term.era() > self.0.refounding.accepted {
+            probe!("an invitation lapses");
+            self.0.refounding.accepted = Term::default();
+            self.0.resume_inquiry();
+        }
+    }
+
+    fn send_reports(&mut self) {
+        let own = self.report();
+        self.0.peers().for_each(|peer| self.0.send(peer, Message::Leaderless(own)));
+    }
+
+    fn may_take_part(&self) -> bool {
+        let replica = &self.0;
+        replica.leader().is_none()
+            && !replica.history.is_forked
+            && !replica.is_discarding_log
+            && replica.ticks >= replica.stands_back_until
+    }
+
+    fn report(&self) -> Report {
+        let replica = &self.0;
+        let is_synced = !replica.is_logging_generations() && !replica.standing.is_suspect();
+        Report {
+            term: Term(replica.raft.raft.term),
+            end: replica.raft.store().end(),
+            is_sound: replica.standing.is_sound(),
+            is_suspect: replica.standing.is_suspect(),
+            is_lost: replica.standing.is_lost(),
+            is_whole: replica.is_whole()
+                && !replica.is_hollow()
+                && replica.to_restore.is_none()
+                && !replica.may_have_a_second_life(),
+            is_outdated: replica.is_of_a_past_era(),
+            is_stalled: replica.disk_wait() >= STALL,
+            is_founding: replica.refounding.muster.is_founding(),
+            accepted: if is_synced { replica.refounding.accepted } else { Term::default() },
+        }
+    }
+
+    /// Begins a bid, or ends one.
+    fn reconsider(&mut self, own: Report) {
+        let Replica { refounding: Refounding { muster, bid, .. }, links, me, rng, .. } = self.0;
+        // Such a peer has just come back, or has a leader. Either way no founder may be needed.
+        let is_undecided = |peer: Member| {
+            links[peer.0].silent_ticks < LEASE_TICKS as u32
+                && links[peer.0].lateness < DEAF_TICKS
+                && muster.reports().all(|(member, ..)| member != peer)
+        };
+        let is_wanted = match bid {
+            Some(Bid { end, .. }) if *end != own.end => false,
+            Some(Bid { stage: Stage::Fencing(era) | Stage::Inviting(era), .. }) => {
+                own.term <= era.first && !own.is_lost && era.has_guests(muster, own, |_| true)
+            }
+            _ => {
+                !me.others(links.len()).any(is_undecided) && muster.is_called(*me, own, links.len())
+            }
+        };
+        if !is_wanted {
+            self.give_up();
+        } else if bid.is_none() {
+            *bid = Some(Bid { number: rng.u64(..), end: own.end, stage: Stage::Glancing });
+        }
+    }
+
+    fn invite(&mut self) {
+        let Some(Bid { stage: Stage::Inviting(era), .. }) = &self.0.refounding.bid else { return };
+        let Era { first, guests } = era.clone();
+        for (guest, life) in guests {
+            if self.0.links[guest.0].their_incarnation() == life {
+                self.0.send(guest, Message::Invite(first));
+            }
+        }
+    }
+
+    fn accept(&mut self, era: Term) {
+        if era <= self.0.refounding.accepted {
+            return;
+        }
+        probe!("a replica accepts a founder's invitation");
+        self.0.refounding.accepted = era;
+        self.0.hear_of_term(era);
+        self.0.catch_up_to(Position { term: era.0, index: 0 });
+    }
+
+    fn found_if_followed(&mut self) {
+        let Some(Bid { stage: Stage::Inviting(era), end, .. }) = &self.0.refounding.bid else {
+            return;
+        };
+        let (own, log) = (self.report(), &self.0.raft.raft.raft_log);
+        let has_accepted = |it: &Report| it.accepted == era.first && it.term == era.first;
+        let (first, end) = (era.first.0, *end);
+        let is_unchanged =
+            own.end == end && log.last_index() == end.index && log.persisted == end.index;
+        if self.may_take_part()
+            && is_unchanged
+            && has_accepted(&own)
+            && !own.is_lost
+            && era.has_guests(&self.0.refounding.muster, own, has_accepted)
+        {
+            probe!("a shard is refounded");
+            tracing::warn!(group = self.0.group.name, era = first, "refounding the shard");
+            self.give_up();
+            self.0.overrule_earlier_histories(first);
+            self.0.become_sound();
+            self.0.raft.raft.become_candidate();
+            self.0.raft.raft.become_leader();
+            self.0.note_victory();
+            self.0.raft.raft.bcast_append();
+        }
+    }
+}
+
+impl Era {
+    /// Whether every guest, in the life that was noted, can follow the founder and has said so.
+    fn has_guests(&self, muster: &Muster, founder: Report, is: impl Fn(&Report) -> bool) -> bool {
+        let guests =
+            muster.reports().filter(|&(member, life, _)| self.guests.contains(&(member, life)));
+        let can_follow = |it: &Report| it.is_within(founder.end) && it.term <= self.first && is(it);
+        guests.filter(|(.., it)| can_follow(it)).count() == self.guests.len()
+    }
+}

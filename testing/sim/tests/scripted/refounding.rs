@@ -1,0 +1,320 @@
+//! Too few of a shard's replicas can trust their disks, and the decision groups speak for one of their logs.
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_model::status::Standing;
+use ledgerline_model::{GroupId, NodeId, Term};
+use ledgerline_protocol::Admin;
+use ledgerline_sim::cluster::{Cluster, platter::Directory};
+use ledgerline_sim::{Time, clients::ops, ms};
+
+use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
+
+const SHARD: GroupId = GroupId(2);
+const A: NodeId = SEATS[0];
+const B: NodeId = SEATS[1];
+const C: NodeId = SEATS[2];
+
+impl Script {
+    fn power_cycle(&mut self, node: NodeId) {
+        self.cluster.cut_power(node);
+        self.cluster.start(node);
+    }
+
+    fn reboot_on(&mut self, node: NodeId, files: Directory) {
+        self.cluster.cut_power(node);
+        self.cluster.swap_files(node, SHARD, files);
+        self.cluster.start(node);
+    }
+
+    /// Nobody may be elected within a few seconds, even to halt.
+    fn elects_nobody(&mut self, nodes: &[NodeId]) -> Result<()> {
+        for _ in 0..80 {
+            self.run_for(ms(50));
+            for &node in nodes {
+                let leader = self.cluster.replica(node, SHARD).and_then(|it| it.leader);
+                ensure!(leader.is_none(), "{node} follows {leader:?}, whose log lacks a sale");
+            }
+        }
+        Ok(())
+    }
+
+    /// A and B have logged a sale, and the report of that is held. B has gone back to before it, C never had it, and
+    /// neither hears A.
+    fn with_a_sale_that_only_a_and_the_feed_have() -> Result<Self> {
+        let mut script = Self::new();
+        let [_, backup, _] = script.back_up(SHARD);
+        script.cut(&[A], &[C]);
+        script.hold(|_, it| it.is_surveyed() || it.is_fence_of_an_era());
+        script.commit_unlogged(C0, vec![ops::take("block", "1", "ann")])?;
+        script.run_for(ms(500));
+        script.cut(&[A], &[B]);
+        script.reboot_on(B, backup);
+        Ok(script)
+    }
+}
+
+#[test]
+fn a_shard_with_one_replica_dead_and_one_or_two_rebooted_serves_within_five_seconds() -> Result<()>
+{
+    for (dead, rebooted) in [(A, &[B][..]), (C, &[A]), (B, &[C]), (A, &[B, C])] {
+        let mut script = Script::with_two_decision_groups();
+        script.sell_seat("1")?;
+        script.cluster.crash(dead);
+        script.commit_unlogged(C0, vec![ops::take("block", "2", "bob")])?;
+        rebooted.iter().for_each(|&node| script.power_cycle(node));
+        script.sell_seat("3").with_context(|| format!("without {dead}"))?;
+        script.finds_sold(&["1", "2", "3"])?;
+        // No disk was harmed, so the dead one must be able to go on from its own files.
+        script.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_shard_is_refounded_as_often_as_it_takes_and_elects_as_usual_in_between() -> Result<()> {
+    let mut script = Script::new();
+    script.cluster.crash(C);
+    for (round, node) in [A, B, A].into_iter().enumerate() {
+        script.power_cycle(node);
+        script.sell_seat(&format!("a{round}"))?;
+        let era = script.cluster.era(SHARD);
+        script.restart(&[A, B]);
+        script.sell_seat(&format!("b{round}"))?;
+        ensure!(script.cluster.era(SHARD) == era, "a mere restart has cost an era");
+    }
+    script.finish()
+}
+
+#[test]
+fn a_shard_is_rebuilt_from_one_survivor() -> Result<()> {
+    let mut script = Script::forgetful(3_600);
+    let [backup, ..] = script.back_up(SHARD);
+    ["1", "2", "3"].into_iter().try_for_each(|seat| script.sell_seat(seat).map(drop))?;
+    script.reboot_on(A, backup);
+    script.reboot_on(B, Directory::default());
+    script.power_cycle(C);
+    script.sell_seat("4")?;
+    script.finds_sold(&["1", "2", "3", "4"])?;
+    script.finish()
+}
+
+#[test]
+fn a_shard_waits_while_only_its_dead_replica_has_a_sale() -> Result<()> {
+    let mut script = Script::new();
+    let [_, backup, _] = script.back_up(SHARD);
+    script.cut(&[C], &[A, B]);
+    script.sell_seat("1")?;
+    script.cluster.crash(A);
+    script.reboot_on(B, backup);
+    script.cluster.network.heal();
+    script.run_for(ms(500));
+    script.elects_nobody(&[B, C])?;
+    script.cluster.start(A);
+    script.sell_seat("2")?;
+    ensure!(script.cluster.era(SHARD) == Term(0), "it has fenced an era in vain");
+    script.finish()
+}
+
+#[test]
+fn a_founder_has_from_the_feed_what_only_an_absent_replica_had_logged() -> Result<()> {
+    let mut script = Script::with_a_sale_that_only_a_and_the_feed_have()?;
+    script.run_for(ms(1_200));
+    script.lose_held();
+    script.sell_seat("2")?;
+    script.finds_sold(&["1", "2"])?;
+    script.finish()
+}
+
+#[test]
+fn a_log_that_met_the_feed_only_before_the_fence_founds_nothing() -> Result<()> {
+    let mut script = Script::with_a_sale_that_only_a_and_the_feed_have()?;
+    script.run_for(ms(1_200));
+    let reports = std::mem::take(&mut script.cluster.held);
+    script.until(script.now() + ms(2_000), "it fences", |it| !it.cluster.held.is_empty())?;
+    reports.into_iter().for_each(|(link, bytes)| script.cluster.release(link, bytes));
+    script.until(script.now() + ms(100), "the feed drops the sale", |it| it.kept() == Some(0))?;
+    script.release();
+    script.elects_nobody(&[B, C])?;
+    script.finish()
+}
+
+#[test]
+fn a_report_that_comes_after_the_fence_drops_nothing() -> Result<()> {
+    let mut script = Script::with_a_sale_that_only_a_and_the_feed_have()?;
+    script.run_for(ms(1_200));
+    let reports = script.lose_held();
+    script.hold(|_, message| message.contains("Invite"));
+    script.until(script.now() + ms(2_000), "it invites", |it| !it.cluster.held.is_empty())?;
+    reports.into_iter().for_each(|(link, bytes)| script.cluster.release(link, bytes));
+    script.run_for(ms(100));
+    ensure!(script.kept() == Some(1), "the sale is in neither the feed nor the founder's log");
+    script.release();
+    script.finish()
+}
+
+/// A life that began after the fence could have forgotten entries of the new era.
+#[test]
+fn an_invitation_is_only_for_a_life_from_before_the_fence() -> Result<()> {
+    let mut script = Script::new();
+    script.sell_seat("1")?;
+    script.cluster.crash(A);
+    script.reboot_on(B, Directory::default());
+    script.hold(|_, message| message.is_fence_of_an_era());
+    script.until(script.now() + ms(3_000), "it fences", |it| !it.cluster.held.is_empty())?;
+    script.power_cycle(B);
+    script.run_for(ms(50));
+    script.release();
+    script.run_for(ms(300));
+    let standing = script.standing(B);
+    ensure!(matches!(standing, Some(Standing::Suspect { .. })), "its later life is {standing:?}");
+    script.finish()
+}
+
+/// The founder stands again, for it has lost its quorum.
+#[test]
+fn an_invited_replica_does_not_vote_before_it_has_the_founders_log() -> Result<()> {
+    let mut script = Script::new();
+    let [_, backup, _] = script.back_up(SHARD);
+    script.sell_seat("1")?;
+    script.cluster.crash(A);
+    script.reboot_on(B, backup);
+    script.hold(|_, message| message.is_within(SHARD) && message.contains("MsgAppend,"));
+    let leads =
+        |it: &mut Script| it.cluster.replica(B, SHARD).is_some_and(|it| it.leader.is_some());
+    script.until(script.now() + ms(3_000), "it has a founder", leads)?;
+    script.run_for(ms(100));
+    script.lose_held();
+    script.hold(|(from, _), it| from == B && it.contains("VoteResponse") || it.is_extent());
+    script.restart(&[C]);
+    script.run_for(ms(1_400));
+    ensure!(script.cluster.held.is_empty(), "an old disk has voted");
+    script.cluster.hold = None;
+    script.sell_seat("2")?;
+    script.finish()
+}
+
+/// C is replaced, and its successor helps to refound the shard. Then the original wakes beside A, which knows nothing.
+#[test]
+fn a_majority_of_a_past_era_elects_nobody_in_the_present_one() -> Result<()> {
+    let mut script = Script::new();
+    script.cluster.crash(A);
+    let original = script.cluster.replace(C, true).context(LOST_TRACK)?;
+    script.sell_seat("1")?;
+    script.cut(&[B], &[A, C]);
+    script.cluster.switch_back(original, Time::MAX);
+    script.cluster.start(A);
+    let has_heard = |it: &mut Script| {
+        let mut both = [A, C].into_iter().map(|node| it.cluster.replica(node, SHARD));
+        both.all(|it| it.is_some_and(|it| it.term.era() > Term(0)))
+    };
+    script.until(script.now() + ms(3_000), "they have heard of the era", has_heard)?;
+    script.elects_nobody(&[A, C])?;
+    script.finish()
+}
+
+/// The shard needs it no longer when the fence arrives. Its leader is deposed by that, and must not stay on.
+#[test]
+fn an_era_that_is_fenced_and_never_founded_costs_only_a_moment() -> Result<()> {
+    let mut script = Script::new();
+    script.cluster.crash(C);
+    script.power_cycle(B);
+    script.hold(|_, message| message.is_fence_of_an_era());
+    script.until(script.now() + ms(4_000), "it fences", |it| !it.cluster.held.is_empty())?;
+    script.cluster.start(C);
+    script.sell_seat("1")?;
+    script.release();
+    script.run_for(ms(1_000));
+    ensure!(script.cluster.era(SHARD) > Term(0), "{LOST_TRACK}");
+    ensure!(script.cluster.leader(SHARD).is_some(), "nobody has founded another");
+    script.sell_seat("2")?;
+    script.finish()
+}
+
+/// Both groups could be from one backup, which only the absent replica would show.
+#[test]
+fn coordinators_that_have_rebooted_with_the_shard_do_not_speak_for_it() -> Result<()> {
+    let mut script = Script::new();
+    script.sell_seat("1")?;
+    script.cluster.crash(A);
+    [B, C, C0, C1, C2].into_iter().for_each(|node| script.power_cycle(node));
+    script.elects_nobody(&[B, C])?;
+    script.vouch_for_rebooted(&[B, C]);
+    script.sell_seat("2")?;
+    script.finish()
+}
+
+#[test]
+fn a_shard_that_is_restored_from_before_its_era_goes_on_once_the_loss_is_accepted() -> Result<()> {
+    let mut script = Script::new();
+    let backup = script.back_up(SHARD);
+    script.cluster.crash(A);
+    script.power_cycle(B);
+    script.sell_seat("1")?;
+    script.swap(SHARD, backup, Cluster::cut_power);
+    script.run_for(ms(1_500));
+    script.elects_nobody(&SEATS)?;
+    let status = script.cluster.replica(A, SHARD).context(LOST_TRACK)?;
+    ensure!(status.storage.lacks_a_marked_entry, "it does not say why it waits");
+    script.cluster.admin(A, Admin::Vouch(SHARD));
+    script.vouch_once_halted(SHARD)?;
+    script.sell_seat("2").map(drop)
+}
+
+/// The later founder may know nothing of the guest, and so leave its twin free to vote.
+#[test]
+fn an_invitation_does_not_admit_a_replica_to_a_later_era() -> Result<()> {
+    let mut script = Script::new();
+    script.sell_seat("1")?;
+    script.cluster.crash(A);
+    script.reboot_on(C, Directory::default());
+    script.hold(|(from, _), message| from == C && message.contains("accepted: Term(1000000)"));
+    script.until(script.now() + ms(3_000), "it accepts", |it| !it.cluster.held.is_empty())?;
+    script.cut(&[A], &[C]);
+    script.cluster.start(A);
+    script
+        .hold(|(from, to), it| to == A && it.is_extent() || from == C && it.contains("Leaderless"));
+    script.sell_seat("2")?;
+    ensure!(script.cluster.era(SHARD) > Term(1_000_000), "{LOST_TRACK}");
+    let standing = script.standing(C);
+    ensure!(matches!(standing, Some(Standing::Suspect { .. })), "it is {standing:?}");
+    script.lose_held();
+    script.finish()
+}
+
+/// C's successor refounds the shard with B. Nothing is sold, so the original can refound it again with A.
+#[test]
+fn a_replica_joins_no_era_whose_leader_has_not_heard_of_a_successor() -> Result<()> {
+    let mut script = Script::new();
+    script.cluster.pause(A);
+    script.cut(&[A], &[B, C]);
+    let original = script.cluster.replace(C, true).context(LOST_TRACK)?;
+    script.until(script.now() + ms(4_000), "B serves", |it| it.cluster.leader(SHARD) == Some(B))?;
+    script.cut(&[B], &[C]);
+    script.run_for(ms(15));
+    script.cluster.switch_back(original, Time::MAX);
+    script.cluster.resume(A, Time::ZERO);
+    script.run_for(ms(1_100));
+    script.cluster.network.mend(&[(A, C), (C, A), (A, B)]);
+    let has_founded = |it: &mut Script| {
+        it.cluster.replica(A, SHARD).is_some_and(|it| it.serving && it.term > Term(2_000_000))
+    };
+    script.until(script.now() + ms(6_000), "A has founded another era", has_founded)?;
+    script.run_for(ms(200));
+    let leader = script.cluster.replica(B, SHARD).and_then(|it| it.leader);
+    ensure!(leader != Some(A), "it could elect a leader of that era with the successor");
+    script.finish()
+}
+
+#[test]
+fn a_power_cut_between_the_fence_and_the_founding_needs_no_operator() -> Result<()> {
+    let mut script = Script::new();
+    script.sell_seat("1")?;
+    script.cluster.crash(A);
+    script.power_cycle(B);
+    script.hold(|_, message| message.contains("Invite"));
+    script.until(script.now() + ms(3_000), "it invites", |it| !it.cluster.held.is_empty())?;
+    script.setup.topology.nodes().for_each(|node| script.power_cycle(node));
+    script.lose_held();
+    script.sell_seat("2")?;
+    script.finish()
+}
