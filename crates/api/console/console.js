@@ -182,7 +182,14 @@ function draw(overview) {
     { name: "Zone", show: ({ zone }) => zone ?? "" },
     { name: "Nodes up", number: ({ up, nodes }) => `${up} of ${nodes}` },
     { name: "Spares up", number: ({ spares }) => count(spares) },
+    { name: "Safe to restart", show: (host) => restartable(host, overview.restartable) },
   ]);
+}
+
+function restartable({ name, safe_to_restart }, nodesByHost) {
+  const nodes = new Map(nodesByHost).get(name);
+  if (safe_to_restart) return "Yes";
+  return nodes ? `One node at a time: ${some(nodes)}` : span("bad", "No");
 }
 
 function drawHealth(className, text) {
@@ -199,6 +206,8 @@ function drawFindings({ nodes, silent, groups, shed, layout }) {
     [leaderless, "No leader (“ledgerline status” says why), so work is held up in"],
     [silent, "Not answering"],
     [layout.forming, "Stores being added"],
+    [layout.moves.map(({ group, to }) => `${group} to ${to}`), "Replicas being moved"],
+    [layout.leaving, "Nodes being removed"],
     [those((group) => group.in_doubt), "Holding keys for transactions with no known decision"],
     [those((group) => group.sync.p99_ms >= SLOW_SYNC_MS), `Disk syncs over ${SLOW_SYNC_MS} ms`],
     [shed ? [`${count(shed)} requests turned away`] : [], "Overloaded"],

@@ -168,10 +168,13 @@ impl Api {
     /// `None` if the node is silent. Only a coordinator can ask about another node.
     async fn status_of(&self, node: NodeId) -> Option<NodeStatus> {
         match self.node.call(Request::Admin(node, Admin::Status), STATUS_TIMEOUT).await {
-            Response::Status(status) if self.topology().is_coordinator(node) => Some(*status),
-            Response::Status(status) => {
-                Some(*status).filter(|it| it.could_be_from(node, &self.topology()))
+            Response::Status(status)
+                if self.topology().is_coordinator(node)
+                    && status.layout == self.topology().version() =>
+            {
+                Some(*status)
             }
+            Response::Status(status) => status.checked(node, &self.topology()),
             _ => None,
         }
     }

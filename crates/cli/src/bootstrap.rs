@@ -14,7 +14,7 @@ use futures_util::future::try_join_all;
 use ledgerline_client::Client;
 use ledgerline_local::say;
 use ledgerline_model::status::{ReplicaStatus, Standing};
-use ledgerline_model::{Group, Membership, Term, layout::Pool};
+use ledgerline_model::{Group, Membership, Term};
 
 use crate::cluster::{ClusterArg, survey};
 
@@ -107,7 +107,7 @@ async fn disks(client: &Client) -> Result<Vec<Vec<Disk>>> {
     let mut disks =
         Vec::from_iter(topology.groups().iter().map(|it| it.members.map(|_| Disk::Used)));
     let answers = topology.nodes().zip(survey(client).await);
-    for (node, status) in answers.filter(|&(node, _)| topology.pool_of(node) != Pool::Spare) {
+    for (node, status) in answers.filter(|&(node, _)| !topology.is_idle(node)) {
         let entry = topology.node(node);
         let status = status.with_context(|| format!("{} at {}", entry.name, entry.api))?;
         for replica in &status.replicas {

@@ -145,12 +145,8 @@ pub fn node_named(topology: &Topology, name: &str) -> Result<NodeId> {
 pub async fn survey(client: &Client) -> Vec<Result<NodeStatus>> {
     let topology = client.topology();
     let check = |(node, status): (NodeId, Result<NodeStatus, _>)| {
-        let status = status?;
-        ensure!(
-            status.could_be_from(node, topology),
-            "another node listens there; is this the right cluster file?"
-        );
-        Ok(status)
+        let status = status?.checked(node, topology);
+        status.context("another node listens there; is this the right cluster file?")
     };
     topology.nodes().zip(client.survey().await).map(check).collect()
 }

@@ -23,7 +23,7 @@ pub struct Args {
     /// Use TLS and tokens, from now on. The keys go in DIR/keys
     #[arg(long)]
     secure: bool,
-    /// Idle store nodes for a new cluster, which `store add` may take
+    /// Idle store nodes for a new cluster. They take over the replicas of dead nodes, and new stores
     #[arg(long, default_value_t = 0, value_name = "N")]
     spares: usize,
 }

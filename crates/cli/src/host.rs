@@ -3,19 +3,21 @@
 //! The keys are written first, then the cluster file, and then the layout. So the cluster never has a node
 //! that cannot be started, and a second run finds in the file what the first had left to do.
 
-use std::fs;
+mod remove;
+
+use std::{collections::BTreeMap, fs};
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_client::Client;
 use ledgerline_local::{Host, say};
 use ledgerline_model::cluster::{ClusterFile, NodeEntry};
-use ledgerline_model::layout::{Change, NewHost, NodeRecord};
+use ledgerline_model::layout::{Change, NewHost, NodeRecord, Pool};
 use ledgerline_model::{GroupId, Topology};
 use ledgerline_security::{Keys, Signer, Token, issue_for_added};
 
 use crate::cluster::{ClusterArg, replace, save};
 
-/// Add a machine to a running cluster
+/// Add a machine to a running cluster, or remove one
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -25,9 +27,10 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Action {
     Add(Add),
+    Remove(remove::Remove),
 }
 
-/// Give a machine idle store nodes, which any store may take. It can be interrupted and repeated
+/// Give a machine idle nodes, for new stores and for replicas that must move. It can be interrupted and repeated
 ///
 /// It adds them to the cluster file and its keys, and says how to start them. No other host needs the new
 /// file, new keys or a restart.
@@ -37,9 +40,13 @@ struct Add {
     host: Host,
     #[command(flatten)]
     cluster: ClusterArg,
-    /// How many spares the host is to have been given in all, with those that stores have taken
-    #[arg(long, default_value_t = 3, value_name = "N")]
-    spares: usize,
+    /// How many spares the host is to have been given in all, with those that stores have taken [default: enough for
+    /// any other host's shards, and at least 3; none with --coordinators]
+    #[arg(long, value_name = "N")]
+    spares: Option<usize>,
+    /// Likewise, how many coordinators [default: 1 if every host has one, else 0]
+    #[arg(long, value_name = "N")]
+    coordinators: Option<usize>,
     /// Each node takes the host's next two free ports from here
     #[arg(long, default_value_t = 7400)]
     base_port: u16,
@@ -48,19 +55,40 @@ struct Add {
     own_authority: bool,
 }
 
-pub fn run(Args { action: Action::Add(add) }: Args) -> Result<()> {
-    crate::block_on(async {
-        let client = add.cluster.client()?;
-        let root = add.root_token(client.topology())?;
-        // The catalog answers this, so nothing is written for a cluster that could not take the change.
-        client.tokens().await.context("the cluster has not been changed by this run")?;
-        let spares = add.join(&client.refreshed().await, root).await?;
-        add.advise(&spares, client.topology().file().security.is_some());
-        Ok(())
-    })
+pub fn run(Args { action }: Args) -> Result<()> {
+    match action {
+        Action::Add(add) => crate::block_on(add.run()),
+        Action::Remove(remove) => crate::block_on(remove.run()),
+    }
 }
 
 impl Add {
+    async fn run(self) -> Result<()> {
+        let client = self.cluster.client()?;
+        let root = self.root_token(client.topology())?;
+        // The catalog answers this, so nothing is written for a cluster that could not take the change.
+        client.tokens().await.context("the cluster has not been changed by this run")?;
+        let spares = self.join(&client.refreshed().await, root).await?;
+        self.advise(&spares, client.topology().file().security.is_some());
+        Ok(())
+    }
+
+    /// How many nodes of each pool the host is to have. By default, enough to take any other's place.
+    fn wanted(&self, topology: &Topology) -> Vec<(Pool, usize)> {
+        let mut hosts = BTreeMap::<_, (usize, bool)>::new();
+        for node in topology.nodes().filter(|&it| topology.host_of(it) != self.host.name) {
+            let (shards, has_coordinator) = hosts.entry(topology.host_of(node)).or_default();
+            *shards += usize::from(topology.shard_of(node).is_some());
+            *has_coordinator |= topology.is_coordinator(node);
+        }
+        let coordinators = self.coordinators.unwrap_or(hosts.values().all(|it| it.1).into());
+        let enough = hosts.values().map(|it| it.0).fold(3, usize::max);
+        let spares = self.spares.unwrap_or(if self.coordinators > Some(0) { 0 } else { enough });
+        let mut wanted = vec![(Pool::Coordinators, coordinators), (Pool::Spare, spares)];
+        wanted.retain(|&(pool, count)| count > 0 || pool == Pool::Spare && coordinators == 0);
+        wanted
+    }
+
     /// `None` for a cluster without tokens.
     fn root_token(&self, topology: &Topology) -> Result<Option<Token>> {
         let Some(security) = &topology.file().security else { return Ok(None) };
@@ -69,45 +97,61 @@ impl Add {
         root.context("only the root token can add a host").map(Some)
     }
 
-    /// Returns all of the host's spares.
+    /// Returns all the nodes that the host has been given.
     async fn join(&self, client: &Client, root: Option<Token>) -> Result<Vec<NodeEntry>> {
         let (topology, keys) = (client.topology(), Keys::beside(self.cluster.path()));
-        let mut file = with_every_node(topology);
-        let is_here = |node: &&NodeEntry| node.host() == self.host.name;
-        let mut spares = Vec::from_iter(file.spares.iter().filter(is_here).cloned());
-        let is_in_zone = spares.iter().all(|spare| spare.zone == self.host.zone);
-        ensure!(is_in_zone, "{} has been added with another zone", self.host.name);
-        let count = self.spares.saturating_sub(spares.len());
-        // A run that was cut short may have left keys, and those are never overwritten.
-        let is_free = |name: &str| !keys.private_key(name).exists();
-        let new = self.host.spares(count, self.base_port, file.all_nodes(), is_free)?;
-        spares.extend(new.clone());
-        let mut host = NewHost { spares, authority: None };
-        let trial = Change::AddHost(host.clone()).apply(topology, GroupId::default());
-        trial.context("the cluster has not been changed by this run")?;
+        let (mut file, mut new, mut parts) = (with_every_node(topology), Vec::new(), Vec::new());
+        for (pool, count) in self.wanted(topology) {
+            let is_here = |node: &&NodeEntry| {
+                node.host() == self.host.name
+                    && !topology.has_removed(&node.name)
+                    && file.spare_coordinators.contains(&node.name) == (pool == Pool::Coordinators)
+            };
+            let mut spares = Vec::from_iter(file.spares.iter().filter(is_here).cloned());
+            let is_in_zone = spares.iter().all(|spare| spare.zone == self.host.zone);
+            ensure!(is_in_zone, "{} has been added with another zone", self.host.name);
+            // A run that was cut short may have left keys, and those are never overwritten.
+            let is_free = |name: &str| !keys.private_key(name).exists();
+            let more = (pool, count.saturating_sub(spares.len()));
+            let more = self.host.add_spares(&mut file, more, self.base_port, is_free)?;
+            spares.extend(more.clone());
+            new.extend(more);
+            let host = NewHost { spares, authority: None };
+            let trial = Change::AddHost(host.clone()).apply(topology, GroupId::default());
+            trial.context("the cluster has not been changed by this run")?;
+            parts.push((pool, host));
+        }
 
-        file.spares.extend(new.clone());
+        if file.security.is_some() && !new.is_empty() {
+            let signer = if self.own_authority { Signer::Operator } else { Signer::NewAuthority };
+            issue_for_added(&file, &new, &keys, signer)?;
+        }
         if let Some((security, root)) = file.security.as_mut().zip(root) {
-            if !new.is_empty() {
-                let signer =
-                    if self.own_authority { Signer::Operator } else { Signer::NewAuthority };
-                issue_for_added(&file.id, &new, &keys, signer)?;
-            }
-            let passes =
-                file.spares.iter().map(|it| (it.name.clone(), root.pass_for(&it.name).hash()));
-            security.passes.extend(passes);
-            let authorities = authorities_of(&host.spares, &keys)?;
-            for authority in &authorities {
-                if !security.authority.contains(authority) {
-                    security.authority = format!("{}\n{authority}", security.authority.trim_end());
+            let stores =
+                file.spares.iter().filter(|it| !file.spare_coordinators.contains(&it.name));
+            security
+                .passes
+                .extend(stores.map(|it| (it.name.clone(), root.pass_for(&it.name).hash())));
+            for (_, host) in &mut parts {
+                let authorities = authorities_of(&host.spares, &keys)?;
+                for authority in &authorities {
+                    if !security.authority.contains(authority) {
+                        security.authority =
+                            format!("{}\n{authority}", security.authority.trim_end());
+                    }
                 }
+                host.authority = Some(authorities.concat()).filter(|it| !it.is_empty());
             }
             replace(&keys.authority(), &security.authority)?;
-            host.authority = Some(authorities.concat()).filter(|it| !it.is_empty());
         }
         save(&file, self.cluster.path())?;
-        crate::store::explain(client.add_host(&host).await)?;
-        Ok(host.spares)
+        for (pool, host) in &parts {
+            crate::store::explain(match pool {
+                Pool::Coordinators => client.add_coordinators(host).await,
+                _ => client.add_host(host).await,
+            })?;
+        }
+        Ok(parts.into_iter().flat_map(|(_, host)| host.spares).collect())
     }
 
     fn advise(&self, spares: &[NodeEntry], is_secure: bool) {
@@ -139,7 +183,18 @@ fn with_every_node(topology: &Topology) -> ClusterFile {
     let known = topology.layout().nodes.iter().map(NodeRecord::entry);
     let added = known.filter(|node| file.nodes.iter().all(|first| first.name != node.name));
     let pending = file.spares.iter().filter(|it| topology.node_named(&it.name).is_none());
-    ClusterFile { spares: added.chain(pending.cloned()).collect(), ..file.clone() }
+    let spares = Vec::from_iter(added.chain(pending.cloned()));
+    // Only a coordinator may have such a name, so a removed one must stay listed as one.
+    let names = spares.iter().map(|spare| spare.name.clone());
+    let is_coordinator = |name: &String| match topology.node_named(name) {
+        Some(node) => topology.is_coordinator(node),
+        None => name.starts_with("coordinator-"),
+    };
+    ClusterFile {
+        spare_coordinators: names.filter(is_coordinator).collect(),
+        spares,
+        ..file.clone()
+    }
 }
 
 /// Those that were made for any of these nodes.

@@ -36,9 +36,10 @@ pub struct Args {
     /// one, or the catalog. With over five replicas, one for every three coordinators]
     #[arg(long)]
     decision_groups: Option<usize>,
-    /// Idle store nodes on each of --hosts, which `store add` may take
-    #[arg(long, default_value_t = 0, value_name = "N")]
-    spares: usize,
+    /// Idle store nodes on each of --hosts. They take over the replicas of lost nodes, and new stores. Unless it
+    /// is 0, idle coordinators are added too where needed [default: enough for two lost hosts]
+    #[arg(long, value_name = "N")]
+    spares: Option<usize>,
     /// Each node takes its host's next two ports from here
     #[arg(long, default_value_t = 7400)]
     base_port: u16,
@@ -64,10 +65,7 @@ pub fn run(args: Args) -> Result<()> {
         base_port: args.base_port,
     };
     let Plan { mut file, survival } = wishes.plan(&TxnId::generate().to_string())?;
-    for host in &wishes.hosts {
-        let spares = host.spares(args.spares, args.base_port, file.all_nodes(), |_| true)?;
-        file.spares.extend(spares);
-    }
+    wishes.add_spares(&mut file, args.spares)?;
 
     // The file holds the cluster's id, without which its disks cannot be opened.
     ensure!(!out.exists(), "{} exists", out.display());

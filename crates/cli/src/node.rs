@@ -8,8 +8,9 @@ use std::os::unix::process::CommandExt;
 use std::{env, num::NonZeroU32, panic, path::PathBuf, process, thread, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use ledgerline_model::layout::Pool;
 use ledgerline_security::Keys;
-use ledgerline_server::{Config, Fault, OtherLayout};
+use ledgerline_server::{Config, Fault, OtherLayout, Removed};
 
 use self::generation_id::GenerationIdArgs;
 use crate::cluster::{load, node_named};
@@ -73,8 +74,7 @@ fn serve(args: Args) -> Result<()> {
     let keys = keys.map_or_else(|| Keys::beside(&cluster), Keys);
     let topology = load(&cluster)?;
     let me = node_named(&topology, &name)?;
-    let has_a_place =
-        topology.groups_of(me).next().is_some() || topology.spares().any(|it| it == me);
+    let has_a_place = topology.is_coordinator(me) || topology.pool_of(me) != Pool::Coordinators;
     ensure!(has_a_place, "the cluster file puts {name} in no group");
     let memory_bytes = args.memory_mib.map(|mib| (mib.get() as usize) << 20);
     abort_on_panic();
@@ -97,6 +97,10 @@ fn serve(args: Args) -> Result<()> {
         hypervisor,
     });
     match result.as_ref().err().and_then(|error| error.downcast_ref()) {
+        None if result.as_ref().is_err_and(|error| error.is::<Removed>()) => {
+            tracing::warn!("stopping, because {Removed}");
+            Ok(())
+        }
         // Only the supervisor can grant the capabilities again.
         _ if could_lose_the_id => result,
         Some(fault @ Fault::Damaged(_)) => {

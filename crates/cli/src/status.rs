@@ -80,15 +80,14 @@ impl Survey {
             let (first, why) = (&topology.file().nodes[0], answers.remove(0).unwrap_err());
             bail!("no node answered. {} at {}: {why:#}", first.name, first.api);
         }
-        let refuses = |node: &NodeId| {
-            let error =
-                answers[usize::from(node.0)].as_ref().err().and_then(|it| it.downcast_ref());
+        let refuses = |(_, answer): &(NodeId, &Result<_>)| {
+            let error = answer.as_ref().err().and_then(|it| it.downcast_ref());
             matches!(
                 error,
                 Some(Error::Rejected(Rejection::Unauthenticated | Rejection::Forbidden(_)))
             )
         };
-        let refusing = topology.nodes().filter(refuses).collect();
+        let refusing = topology.nodes().zip(&answers).filter(refuses).map(|it| it.0).collect();
         let status = ClusterStatus::new(topology, answers.into_iter().map(Result::ok).collect());
         Ok(Self { status, refusing })
     }
@@ -174,6 +173,9 @@ impl View<'_> {
             Some(Standing::Sound) => return None,
             None if self.refusing.contains(&node) => "refuses this token".into(),
             None => "does not answer".into(),
+            Some(_) if group.tenure_of(node).is_some_and(|it| it.is_new) => {
+                "is new, and is catching up".into()
+            }
             Some(Standing::Suspect { lost: true, .. }) => "has an empty or incomplete disk".into(),
             Some(Standing::Suspect { .. }) if replica.is_some_and(ReplicaStatus::is_torn) => {
                 "has a disk that may be old, and whose last write is torn or damaged".into()
@@ -477,6 +479,7 @@ mod tests {
                 reads,
                 turns,
                 generation_id_source: None,
+                layout: topology.version(),
             });
         }
         View { topology: &topology, status: &ClusterStatus::new(&topology, nodes), refusing: &[] }

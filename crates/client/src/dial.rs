@@ -70,7 +70,8 @@ impl Dialler {
     pub fn node(topology: &Topology, node: NodeId, credentials: &Credentials) -> Self {
         let (file, entry) = (topology.file(), topology.node(node));
         let tls = topology.authority().map(|authority| {
-            let config = trusting(credentials.authority.as_ref().unwrap_or(&authority));
+            let given = credentials.authority.clone().map(|it| topology.with_added_authorities(it));
+            let config = trusting(&given.unwrap_or(authority));
             let shown = |token: &Token| match topology.is_coordinator(node) {
                 true => token.clone(),
                 false => token.pass_for(&entry.name),

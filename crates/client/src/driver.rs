@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::backlog::{Backlog, Window};
 use crate::dial::{Credentials, Dialler};
+use crate::layout::LayoutWatch;
 use crate::link::Link;
 use crate::repeats::Repeats;
 use crate::routes::{Guide, Route, Routes};
@@ -76,6 +77,7 @@ struct Flight {
 struct Driver {
     links: Vec<Link>,
     routes: Routes,
+    layouts: LayoutWatch,
     /// See [`Client::connection_error`](crate::Client::connection_error).
     connection_error: watch::Sender<Option<String>>,
     flights: Slab<Flight>,
@@ -130,6 +132,7 @@ impl Driver {
                 .map(|_| [Repeats::new(), Repeats::new()])
                 .collect(),
             routes: Routes::new(topology, guide),
+            layouts: LayoutWatch::new(credentials.clone()),
             connection_error: watch::Sender::default(),
             bytes: 0,
             serial: 0,
@@ -161,6 +164,7 @@ impl Driver {
                 return Poll::Pending;
             }
             if self.now >= self.next_sweep {
+                self.follow_layout(context);
                 self.sweep();
                 timer.as_mut().reset(self.next_sweep);
                 // A stream that the sweep opened has yet to be polled.
@@ -173,6 +177,15 @@ impl Driver {
             Poll::Pending
         })
         .await
+    }
+
+    fn follow_layout(&mut self, context: &mut Context) {
+        let Some(later) = self.layouts.poll(&self.routes, context) else { return };
+        for &node in self.routes.set_topology(later.clone()) {
+            self.links.push(Link::new(Dialler::node(&later, node, &self.layouts.credentials)));
+            self.in_window.push(0);
+            self.repeats.push([Repeats::new(), Repeats::new()]);
+        }
     }
 
     fn start(&mut self, mut call: Call) {

@@ -3,18 +3,57 @@
 //! Commits and reads need neither, because coordinators split them by shard: a client can use a store that
 //! was added after it was made.
 
+use std::task::{Context, Poll};
 use std::{sync::Arc, time::Duration};
 
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use http::Method;
-use ledgerline_model::layout::{Layout, NewHost, NewStore};
+use ledgerline_model::Topology;
+use ledgerline_model::layout::{Layout, NewHost, NewStore, OldHost};
+use ledgerline_proto::pb::{self, ledgerline_client::LedgerlineClient};
 use serde::{Serialize, de::IgnoredAny};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
-use crate::{Client, Error, dial};
+use crate::dial::{self, Credentials, Dialler};
+use crate::{Client, Error, routes::Routes};
 
 /// How long the other coordinators get once one has answered, which may be one that is cut off.
 const STRAGGLERS: Duration = Duration::from_millis(100);
+
+/// A fetch of the layout may take this long, and the next begins no sooner.
+const FETCH: Duration = Duration::from_secs(1);
+
+/// Fetches the layout when replicas have moved, so that calls go on reaching their leaders without a hop.
+pub struct LayoutWatch {
+    pub credentials: Credentials,
+    fetch: Option<BoxFuture<'static, Option<Layout>>>,
+}
+
+impl LayoutWatch {
+    pub fn new(credentials: Credentials) -> Self {
+        Self { credentials, fetch: None }
+    }
+
+    pub fn poll(&mut self, routes: &Routes, context: &mut Context) -> Option<Arc<Topology>> {
+        let own = routes.topology();
+        if self.fetch.is_none() {
+            let source = Dialler::node(own, routes.has_later_layout()?, &self.credentials);
+            self.fetch = Some(tokio::spawn(fetch(source)).map(|it| it.ok()?).boxed());
+        }
+        let Poll::Ready(layout) = self.fetch.as_mut()?.poll_unpin(context) else { return None };
+        self.fetch = Some(sleep_until(Instant::now() + FETCH).map(|()| None).boxed());
+        own.with_layout(layout?).ok().filter(|later| later.extends(own)).map(Arc::new)
+    }
+}
+
+async fn fetch(source: Dialler) -> Option<Layout> {
+    let describe = async {
+        let mut node = LedgerlineClient::new(source.connect().await.ok()?);
+        node.describe(source.request(pb::Empty {})).await.ok()
+    };
+    let cluster = timeout_at(Instant::now() + FETCH, describe).await.ok()??;
+    Layout::from_json(cluster.into_inner().layout.as_bytes()).ok()
+}
 
 impl Client {
     /// A client whose [`topology`](Self::topology) has the latest layout of any coordinator that answers.
@@ -47,6 +86,16 @@ impl Client {
     /// It needs the root token. To repeat the call changes nothing.
     pub async fn add_host(&self, host: &NewHost) -> Result<(), Error> {
         self.reshape("/v1/layout/hosts", host).await
+    }
+
+    /// Likewise, for nodes that are to be coordinators.
+    pub async fn add_coordinators(&self, host: &NewHost) -> Result<(), Error> {
+        self.reshape("/v1/layout/coordinators", host).await
+    }
+
+    /// Returns once the cluster has begun to empty the host. It needs the root token, and can be repeated.
+    pub async fn remove_host(&self, host: &OldHost) -> Result<(), Error> {
+        self.reshape("/v1/layout/removals", host).await
     }
 
     async fn reshape(&self, path: &str, change: &impl Serialize) -> Result<(), Error> {

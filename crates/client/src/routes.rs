@@ -41,9 +41,10 @@ pub enum Route {
     Via(NodeId),
 }
 
-/// Coordinators go by their position in [`Topology::coordinators`].
 pub struct Routes {
     topology: Arc<Topology>,
+    /// Coordinators go by their position here. One that has been removed keeps its place.
+    nodes: Vec<NodeId>,
     /// Who leads each group, by each coordinator's word.
     views: Vec<Vec<Option<NodeId>>>,
     trusted: Vec<bool>,
@@ -60,14 +61,39 @@ pub struct Routes {
 
 impl Routes {
     pub fn new(topology: Arc<Topology>, guide: watch::Sender<Guide>) -> Self {
-        let count = topology.coordinators().len();
-        let (views, trusted) = (vec![Vec::new(); count], vec![true; count]);
-        let (lags, targets, fit) = (vec![0; count], ByGroup::default(), Vec::new());
-        let (needed, windows) = (vec![0; count], vec![usize::MAX; count]);
+        let (nodes, views, trusted, lags, needed, windows, targets, fit) = Default::default();
+        let first = topology.clone();
         let mut routes =
-            Self { topology, views, trusted, lags, needed, windows, targets, fit, guide };
-        routes.choose();
+            Self { topology, nodes, views, trusted, lags, needed, windows, targets, fit, guide };
+        routes.set_topology(first);
         routes
+    }
+
+    pub fn topology(&self) -> &Topology {
+        &self.topology
+    }
+
+    /// Returns the coordinators that are new, which take the next positions.
+    pub fn set_topology(&mut self, topology: Arc<Topology>) -> &[NodeId] {
+        let (known, last) = (self.nodes.len(), self.nodes.last().copied());
+        self.nodes.extend(topology.coordinators().iter().filter(|&&node| Some(node) > last));
+        let count = self.nodes.len();
+        self.views.resize(count, Vec::new());
+        self.trusted.resize(count, true);
+        self.lags.resize(count, 0);
+        self.needed.resize(count, 0);
+        self.windows.resize(count, usize::MAX);
+        self.topology = topology;
+        self.choose();
+        &self.nodes[known..]
+    }
+
+    /// A coordinator that names a leader which this layout does not put in its group.
+    pub fn has_later_layout(&self) -> Option<NodeId> {
+        let is_strange = |view: &[Option<NodeId>], group: &Group| matches!(view.get(usize::from(group.id.0)), Some(Some(it)) if !group.members.contains(it));
+        let groups = self.topology.coordinator_groups();
+        let at = self.views.iter().position(|view| groups.iter().any(|it| is_strange(view, it)));
+        at.map(|at| self.nodes[at])
     }
 
     pub fn target(&self, route: Route) -> usize {
@@ -177,7 +203,7 @@ impl Routes {
     }
 
     fn position(&self, node: NodeId) -> usize {
-        self.topology.coordinators().binary_search(&node).expect("it is a coordinator")
+        self.nodes.binary_search(&node).expect("it is a coordinator")
     }
 }
 
@@ -197,6 +223,7 @@ pub mod tests {
         };
         let file = ClusterFile {
             spares: Vec::new(),
+            spare_coordinators: Vec::new(),
             security: None,
             id: "test".into(),
             retention: Default::default(),

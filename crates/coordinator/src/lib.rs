@@ -163,8 +163,29 @@ impl Coordinator {
         self.replicas().for_each(|replica| replica.set_clock(clock));
     }
 
-    /// The later topology has all of the earlier one's groups, and the same coordinators.
+    pub fn add_replica(&mut self, replica: Replica) {
+        let topology = &self.shared.topology;
+        if replica.group() == Topology::CATALOG {
+            self.catalog = Some(Catalog::new(replica, topology));
+        } else {
+            self.decision_replicas.push(DecisionReplica::new(replica, topology));
+            self.decision_replicas.sort_by_key(|it| it.replica.group());
+        }
+    }
+
+    /// To its callers that is as if it had crashed.
+    pub fn drop_replica(&mut self, group: GroupId) {
+        self.catalog.take_if(|_| group == Topology::CATALOG);
+        self.decision_replicas.retain(|it| it.replica.group() != group);
+    }
+
+    /// The later topology [extends](Topology::extends) the earlier one.
     pub fn set_topology(&mut self, topology: Arc<Topology>) {
+        let Shared { topology: earlier, waves, directory, dates, .. } = &mut self.shared;
+        let has_moved = |&node: &NodeId| earlier.shard_of(node) != topology.shard_of(node);
+        earlier.nodes().filter(has_moved).for_each(|node| waves.forget(node));
+        directory.forget_former_holders(&topology);
+        dates.set_topology(&topology);
         self.decision_replicas.iter_mut().for_each(|it| it.handle_topology(&topology));
         self.shared.topology = topology;
     }
@@ -288,8 +309,8 @@ impl Coordinator {
                     catalog.handle_fence(from, fence, &mut self.shared);
                 }
             }
-            (ToCoordinator::Relay { to, finishes }, None) => {
-                decision::deliver(to, finishes, &mut self.shared);
+            (ToCoordinator::Relay { to, shard, finishes }, None) => {
+                decision::deliver(to, shard, finishes, &mut self.shared);
             }
             (ToCoordinator::Surveyed { group, logged, term }, Some(shard)) => {
                 if let Some(decision_replica) = find(&mut self.decision_replicas, group) {

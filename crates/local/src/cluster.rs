@@ -236,7 +236,7 @@ impl LocalCluster {
     /// Starts every node that is not running. Does not wait for them.
     pub fn start_all(&self) -> Result<()> {
         let file = self.cluster_file();
-        self.topology.nodes().try_for_each(|node| self.spawn(node, &file, &[]))?;
+        self.remaining().into_iter().try_for_each(|node| self.spawn(node, &file, &[]))?;
         self.write_nodes_json()
     }
 
@@ -285,9 +285,20 @@ impl LocalCluster {
         answers(&self.topology, node, "/readyz").unwrap_or(false)
     }
 
+    /// The nodes that no coordinator knows to have been removed.
+    fn remaining(&self) -> Vec<NodeId> {
+        let kept =
+            |&node| ledgerline_server::LayoutFile::load(&self.data_dir(node), &self.topology);
+        let layouts = Vec::from_iter(self.topology.coordinators().iter().map(kept));
+        self.topology
+            .nodes()
+            .filter(|&node| layouts.iter().all(|it| !it.has_removed(self.name(node))))
+            .collect()
+    }
+
     fn wait_for(&self, path: &str) -> Result<()> {
         let deadline = Instant::now() + READY_TIMEOUT;
-        for node in self.topology.nodes() {
+        for node in self.remaining() {
             while !answers(&self.topology, node, path).unwrap_or(false) {
                 let problem = match self.pid(node) {
                     None => "has exited",
@@ -378,7 +389,7 @@ impl LocalCluster {
             let role = match self.topology.pool_of(node) {
                 Pool::Coordinators => "coordinator",
                 Pool::Store(_) => "store",
-                Pool::Spare => "spare",
+                Pool::Spare | Pool::Removed => "spare",
             };
             json!({
                 "name": self.name(node),

@@ -107,6 +107,7 @@ impl Layout {
             stores: stores.collect(),
             nodes,
             spares: Vec::new(),
+            spare_coordinators: Vec::new(),
             security: None,
         };
         Topology::new(file.clone())?;
@@ -206,7 +207,7 @@ impl Layout {
     }
 }
 
-fn coordinator_name(number: usize) -> String {
+pub(crate) fn coordinator_name(number: usize) -> String {
     format!("coordinator-{number}")
 }
 

@@ -18,11 +18,14 @@ pub struct ClusterFile {
     /// The coordinator nodes that issue timestamps.
     pub catalog: Members,
     pub decision_groups: Vec<Members>,
+    /// Those of the spares that are coordinators, and take over the replicas of one that is lost.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub spare_coordinators: Vec<String>,
     #[serde(rename = "store")]
     pub stores: Vec<StoreEntry>,
     #[serde(rename = "node")]
     pub nodes: Vec<NodeEntry>,
-    /// The store nodes that began in no group. A file need list one only for that node's own sake.
+    /// The nodes that began in no group. A file need list one only for that node's own sake.
     #[serde(rename = "spare", default, skip_serializing_if = "Vec::is_empty")]
     pub spares: Vec<NodeEntry>,
     /// Without it there is no TLS and no token, and nodes keep to loopback.
@@ -134,7 +137,12 @@ impl ClusterFile {
     /// goes to them in the layout.
     pub fn for_clients(&self) -> Self {
         let nodes = self.nodes.iter().map(|node| NodeEntry { zone: None, ..node.clone() });
-        Self { nodes: nodes.collect(), spares: Vec::new(), ..self.clone() }
+        Self {
+            nodes: nodes.collect(),
+            spares: Vec::new(),
+            spare_coordinators: Vec::new(),
+            ..self.clone()
+        }
     }
 
     /// It begins with a comment that records the layout, so that an edit which changes that can be noticed.

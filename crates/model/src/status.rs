@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::loss::Loss;
-use crate::{GroupId, NodeId, Reason, Term, Topology, TxnId};
+use crate::{GroupId, NodeId, Reason, Term, Timestamp, Topology, TxnId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -21,6 +21,9 @@ pub struct NodeStatus {
     pub turns: TurnStats,
     /// Without one, the hypervisor cannot tell the node that it was resumed from a snapshot.
     pub generation_id_source: Option<GenerationIdSource>,
+    /// The version that it has.
+    #[serde(default)]
+    pub layout: Timestamp,
 }
 
 /// Where a node reads the id that its hypervisor changes when it resumes a snapshot.
@@ -56,12 +59,33 @@ const PLAUSIBLE: u64 = 1 << 47;
 impl NodeStatus {
     /// Whether `node` could have sent this. Only then is it safe to look up the nodes and groups
     /// that it names, and to add its figures to others: a store node may have been taken over.
-    pub fn could_be_from(&self, node: NodeId, topology: &Topology) -> bool {
+    fn could_be_from(&self, node: NodeId, topology: &Topology) -> bool {
         let groups = self.replicas.iter().map(|replica| replica.group);
         self.node == node
             && groups.eq(topology.groups_of(node).map(|group| group.id))
             && self.replicas.iter().all(|replica| replica.names_only_what_exists(topology))
             && (topology.is_coordinator(node) || self.is_fit_for_a_store())
+    }
+
+    /// What can be used of it under this layout, if `node` could have sent it. While a replica changes hands, the
+    /// node may have another layout, or may not have opened what it has been given.
+    pub fn checked(mut self, node: NodeId, topology: &Topology) -> Option<Self> {
+        if self.layout.max(topology.version()) == Timestamp::default() {
+            return self.could_be_from(node, topology).then_some(self);
+        }
+        self.replicas.retain_mut(|replica| {
+            let group = topology.find_group(replica.group).filter(|it| it.members.contains(&node));
+            let Some(members) = group.map(|it| it.members) else { return false };
+            replica.leader.take_if(|it| !members.contains(it));
+            if let Standing::Suspect { silent, .. } = &mut replica.standing {
+                silent.retain(|it| members.contains(it));
+            }
+            replica.names_only_what_exists(topology)
+        });
+        self.ready &= self.layout > topology.version()
+            || self.replicas.len() == topology.groups_of(node).count();
+        let is_fit = topology.is_coordinator(node) || self.is_fit_for_a_store();
+        (self.node == node && is_fit).then_some(self)
     }
 
     fn is_fit_for_a_store(&self) -> bool {

@@ -3,13 +3,14 @@
 //!
 //! A topology never changes. A running node replaces its own with a later one.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::{ClusterFile, Members, NodeEntry};
-use crate::layout::{Layout, Pool, SLOTS};
+use crate::layout::{Layout, NodeRecord, Pool, SLOTS};
 use crate::{
     ByGroup, ByNode, Group, GroupId, Invalid, Limits, NodeId, StoreKind, Timestamp, TxnId,
 };
@@ -26,6 +27,16 @@ pub struct Topology {
     stores: Vec<Store>,
     nodes: ByNode<(NodeEntry, Pool)>,
     coordinators: Vec<NodeId>,
+    states: ByNode<NodeState>,
+}
+
+/// It is small, because every message consults it.
+#[derive(Clone, Copy, Debug, Default)]
+struct NodeState {
+    shard: Option<GroupId>,
+    holds_a_member: bool,
+    has_served: bool,
+    is_leaving: bool,
 }
 
 /// What all of a cluster's topologies have in common.
@@ -35,6 +46,9 @@ struct Origin {
     fingerprint: u64,
     /// How many groups the first layout has.
     groups: u16,
+    /// The file's nodes that are in no group and are no spares. No server starts one.
+    unused: Vec<NodeId>,
+    is_one_machine: bool,
     limits: Limits,
 }
 
@@ -69,7 +83,13 @@ impl Topology {
         file.retention.check()?;
         let layout = Layout::first(&file)?;
         let (fingerprint, groups) = (fingerprint(&file), layout.groups.len() as u16);
-        Self::of(Origin { file: file.into(), fingerprint, groups, limits: Limits::DEFAULT }, layout)
+        let states = states_of(&layout);
+        let listed = layout.nodes[..file.nodes.len()].iter().map(|node| node.id);
+        let unused = listed.filter(|&node| !states[node].holds_a_member).collect();
+        let catalog = file.nodes.iter().filter(|node| file.catalog.contains(&node.name));
+        let is_one_machine = BTreeSet::from_iter(catalog.map(NodeEntry::host)).len() == 1;
+        let (file, limits) = (file.into(), Limits::DEFAULT);
+        Self::of(Origin { file, fingerprint, groups, unused, is_one_machine, limits }, layout)
     }
 
     /// The same cluster, with another of its layouts. The cluster file has the say on where its own nodes are,
@@ -89,9 +109,8 @@ impl Topology {
         layout.check()?;
         let (shards, coordinator_groups): (Vec<_>, Vec<_>) =
             layout.groups.iter().cloned().partition(|group| group.store().is_some());
-        let mut coordinators = Vec::from_iter(coordinator_groups.iter().flat_map(|it| it.members));
-        coordinators.sort();
-        coordinators.dedup();
+        let pool = layout.nodes.iter().filter(|node| node.pool == Pool::Coordinators);
+        let coordinators = pool.map(|it| it.id).filter(|it| !origin.unused.contains(it)).collect();
         let stores = layout.stores.iter().enumerate().map(|(store, record)| {
             let own = shards.iter().filter(|shard| shard.store() == Some(store));
             let mut own = Vec::from_iter(own.map(|shard| (shard.slots.end, shard.id)));
@@ -109,6 +128,7 @@ impl Topology {
             positions: layout.groups.iter().map(|it| it.id).zip((0..).map(Some)).collect(),
             nodes: layout.nodes.iter().map(|it| (it.id, (it.entry(), it.pool))).collect(),
             stores: stores.collect(),
+            states: states_of(&layout),
             origin,
             layout,
             coordinator_groups,
@@ -139,19 +159,34 @@ impl Topology {
         self.layout.version
     }
 
-    /// Whether it has all of the earlier one's nodes and groups, and only adds store nodes and shards.
+    /// Whether it can have come from the earlier one: every number means the same, and no tenure has been undone.
     pub fn extends(&self, earlier: &Self) -> bool {
+        let continues = |old: &Group, new: &Group| {
+            (&old.name, old.kind, &old.slots) == (&new.name, new.kind, &new.slots)
+                && old.members.len() == new.members.len()
+                && (0..old.members.len()).all(|at| {
+                    let (before, after) = (old.tenure(at).since, new.tenure(at).since);
+                    before < after || before == after && old.members[at] == new.members[at]
+                })
+        };
         earlier.layout.nodes.iter().all(|node| self.node(node.id).name == node.name)
-            && earlier.groups().iter().all(|group| self.find_group(group.id) == Some(group))
-            && earlier.coordinator_groups == self.coordinator_groups
+            && earlier.coordinator_groups.len() == self.coordinator_groups.len()
+            && earlier
+                .groups()
+                .iter()
+                .all(|old| self.find_group(old.id).is_some_and(|new| continues(old, new)))
     }
 
     /// In a secure cluster, the certificates of all who may have issued a node's, in PEM.
     pub fn authority(&self) -> Option<String> {
-        let security = self.file().security.as_ref()?;
-        let added =
-            self.layout.authorities.iter().filter(|it| it.root_token == security.root_token);
-        Some(added.fold(security.authority.clone(), |all, it| all + "\n" + &it.certificate))
+        Some(self.with_added_authorities(self.file().security.as_ref()?.authority.clone()))
+    }
+
+    /// `first`, and then the certificates of those who have issued added hosts' keys.
+    pub fn with_added_authorities(&self, first: String) -> String {
+        let root_token = self.file().security.as_ref().map(|security| &security.root_token);
+        let added = self.layout.authorities.iter().filter(|it| Some(&it.root_token) == root_token);
+        added.fold(first, |all, it| all + "\n" + &it.certificate)
     }
 
     /// A constant of the cluster. It covers the id and the first layout, without addresses or spares.
@@ -171,11 +206,36 @@ impl Topology {
     }
 
     pub fn nodes(&self) -> impl ExactSizeIterator<Item = NodeId> + use<> {
-        Vec::from_iter(self.layout.nodes.iter().map(|node| node.id)).into_iter()
+        let present = self.layout.nodes.iter().filter(|node| node.pool != Pool::Removed);
+        Vec::from_iter(present.map(|node| node.id)).into_iter()
     }
 
     pub fn has_node(&self, id: NodeId) -> bool {
         self.layout.nodes.binary_search_by_key(&id, |node| node.id).is_ok()
+            && self.pool_of(id) != Pool::Removed
+    }
+
+    /// As in [`NodeRecord`], like the next.
+    pub fn is_leaving(&self, id: NodeId) -> bool {
+        self.states[id].is_leaving
+    }
+
+    pub fn has_served(&self, id: NodeId) -> bool {
+        self.states[id].has_served
+    }
+
+    /// No two replicas of a group share one. In a cluster that was made on one machine, each node counts as a host.
+    pub fn host_of(&self, id: NodeId) -> &str {
+        if self.origin.is_one_machine { &self.node(id).name } else { self.node(id).host() }
+    }
+
+    /// The one that a store node holds a member of.
+    pub fn shard_of(&self, id: NodeId) -> Option<GroupId> {
+        self.states[id].shard
+    }
+
+    pub fn is_idle(&self, id: NodeId) -> bool {
+        !self.states[id].holds_a_member
     }
 
     /// Whether some cluster files may lack the node.
@@ -192,10 +252,15 @@ impl Topology {
     }
 
     pub fn node_named(&self, name: &str) -> Option<NodeId> {
-        self.layout.nodes.iter().find(|node| node.name == name).map(|node| node.id)
+        let named = self.layout.nodes.iter().find(|node| node.name == name);
+        named.filter(|node| node.pool != Pool::Removed).map(|node| node.id)
     }
 
-    /// The members of the catalog and of the decision groups. Each takes any request.
+    pub fn has_removed(&self, name: &str) -> bool {
+        self.layout.nodes.iter().any(|node| node.name == name && node.pool == Pool::Removed)
+    }
+
+    /// Those that hold members of the catalog and of the decision groups, or may be given some. Each takes any request.
     pub fn coordinators(&self) -> &[NodeId] {
         &self.coordinators
     }
@@ -246,8 +311,9 @@ impl Topology {
         group.store().is_some_and(|store| self.stores[store].is_forming)
     }
 
+    /// The store nodes that hold no shard. Some may be for one store only.
     pub fn spares(&self) -> impl Iterator<Item = NodeId> {
-        self.nodes().filter(|&node| self.pool_of(node) == Pool::Spare)
+        self.nodes().filter(|&node| self.is_idle(node) && self.pool_of(node) != Pool::Coordinators)
     }
 
     pub fn decision_group_of(&self, id: TxnId) -> GroupId {
@@ -262,6 +328,20 @@ impl Topology {
     pub fn store_named(&self, name: &str) -> Option<&Store> {
         self.stores.iter().find(|store| store.name == name)
     }
+}
+
+fn states_of(layout: &Layout) -> ByNode<NodeState> {
+    let mut states = ByNode::default();
+    for &NodeRecord { id, has_served, is_leaving, .. } in &layout.nodes {
+        states[id] = NodeState { has_served, is_leaving, ..NodeState::default() };
+    }
+    for group in &layout.groups {
+        for node in group.members {
+            states[node].shard = group.store().map(|_| group.id);
+            states[node].holds_a_member = true;
+        }
+    }
+    states
 }
 
 /// Directories record it, so it must never change for a given cluster. That is why it spells out

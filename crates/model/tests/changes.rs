@@ -22,6 +22,7 @@ fn cluster(homes: &str) -> Topology {
     let (decision_groups, (id, retention, stores, security)) =
         (vec![catalog.clone()], Default::default());
     Topology::new(ClusterFile {
+        spare_coordinators: Vec::new(),
         id,
         retention,
         catalog,

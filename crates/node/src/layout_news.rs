@@ -7,7 +7,7 @@
 //! Coordinators on old disks tell nothing to the nodes that they have forgotten, whose commits they would report as
 //! aborted. So an added node that hears nothing calls on them, and they pass that on until they have its layout.
 
-use std::{sync::Arc, time::Duration};
+use std::{cell::LazyCell, sync::Arc, time::Duration};
 
 use ledgerline_model::layout::Layout;
 use ledgerline_model::{NodeId, Timestamp, Topology};
@@ -24,7 +24,8 @@ const CALL_AGAIN_AFTER: Duration = Duration::from_millis(40);
 /// A later layout, for the driver to keep on the node's disk, and to pass to the network and the API.
 pub struct NewTopology {
     pub topology: Arc<Topology>,
-    /// The node cannot take it up while it runs. The driver is to open another [`Node`](crate::Node) with it.
+    /// The node cannot take it up while it runs. The driver is to open another [`Node`](crate::Node) with it,
+    /// unless it has been removed.
     pub needs_new_node: bool,
 }
 
@@ -107,6 +108,14 @@ impl LayoutNews {
                 Err(error) => tracing::error!(%error, "ignoring a layout that is not valid"),
             }
         }
+    }
+
+    /// Nobody will answer a node that has been removed, so it is told unasked.
+    pub fn bid_farewell(&self, earlier: &Topology, later: &Topology, out: &mut Outbox) {
+        let removed =
+            earlier.nodes().filter(|&it| !later.has_node(it) && later.is_coordinator(self.me));
+        let layout = LazyCell::new(|| EncodedLayout::from(later.layout()));
+        out.extend(removed.map(|node| (node, Message::Layout(AboutLayout::Here(layout.clone())))));
     }
 
     pub fn take_later(&mut self) -> Option<Arc<Topology>> {

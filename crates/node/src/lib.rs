@@ -6,8 +6,10 @@
 
 mod admin;
 mod digests;
+mod holdings;
 mod hypervisor;
 mod layout_news;
+mod message;
 mod placement;
 mod resumption;
 mod role;
@@ -16,33 +18,25 @@ mod turns;
 use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
 use ledgerline_coordinator::Coordinator;
-use ledgerline_model::{
-    ByNode, Group, GroupId, GroupKind, Invalid, NodeId, Topology, layout::Pool,
-};
-use ledgerline_participant::Shard;
+use ledgerline_model::{Group, GroupId, Invalid, NodeId, Topology, layout::Pool};
 use ledgerline_protocol::{
     self as protocol, AboutCensus, AboutLayout, Clock, LayoutMark, Leader, Moment, NodeReport,
     Outbox, Request, RequestId, Response, ToShard, Tuning,
 };
-pub use ledgerline_replica::Done;
-use ledgerline_replica::{Envelope, Replica};
+pub use ledgerline_replica::{Done, Replica};
 use ledgerline_storage::{Disk, Fault, Job};
-use serde::{Deserialize, Serialize};
 
 use self::digests::{Asker, Digests};
+use self::holdings::Holdings;
+pub use self::holdings::{Chore, Vacancy};
 pub use self::hypervisor::{GenerationId, Hypervisor, HypervisorWatch};
 use self::layout_news::LayoutNews;
 pub use self::layout_news::NewTopology;
+pub use self::message::Message;
 use self::{placement::Placement, resumption::ClockWatch, role::Role, turns::TurnLog};
 
-/// Encoded with `ledgerline_protocol::codec`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Message {
-    /// Boxed, because these are few and large, and every other message would be copied at their size.
-    Replica(GroupId, Box<Envelope>),
-    Protocol(protocol::Message),
-    Placement(GroupId, placement::Signal),
-}
+/// A coordinator that holds no replica still has calls to time out.
+const GATEWAY_TICK: Duration = Duration::from_millis(25);
 
 /// The work that a turn leaves for the driver, which drains these vectors.
 #[derive(Default)]
@@ -63,8 +57,8 @@ pub struct Node {
     me: NodeId,
     now: Moment,
     role: Role,
-    /// The shard that each node is a replica of.
-    shards: ByNode<Option<GroupId>>,
+    tuning: Tuning,
+    holdings: Holdings,
     placement: Placement,
     layout_news: LayoutNews,
     turns: TurnLog,
@@ -87,34 +81,23 @@ impl Node {
         hypervisor: HypervisorWatch,
         mut disk_of: impl FnMut(&Group) -> Arc<dyn Disk>,
     ) -> Result<Self, Fault> {
-        let mut rng = fastrand::Rng::with_seed(seed);
-        let replicas = topology.groups_of(me).map(|group| {
-            let disk = disk_of(group);
-            Replica::open(&topology, group.id, me, disk, tuning.clone(), rng.u64(..), clock.now)
-        });
-        let mut replicas = replicas.collect::<Result<Vec<_>, _>>()?;
-        let role = match topology.groups_of(me).next().map(|group| group.kind) {
-            Some(GroupKind::Shard { store, .. }) => {
-                let store = ledgerline_stores::store_of(topology.stores()[store].kind);
-                let (replica, life) = (replicas.remove(0), rng.u64(..));
-                let shard = Shard::new(replica, topology.clone(), me, store, tuning, life);
-                Role::Store(Box::new(shard))
-            }
-            None if topology.pool_of(me) != Pool::Coordinators => Role::Spare,
-            _ => {
-                let first_number = rng.u64(..1 << 62);
-                let coordinator = Coordinator::new(
-                    replicas,
-                    topology.clone(),
-                    me,
-                    tuning,
-                    first_number,
-                    clock.now,
-                );
-                Role::Coordinator(Box::new(coordinator))
-            }
+        let (mut holdings, mut replicas) = (Holdings::new(me, seed), Vec::new());
+        for vacancy in holdings.take_vacancies(&topology, clock.now) {
+            holdings.note_done(vacancy.group);
+            let disk = disk_of(topology.group(vacancy.group));
+            replicas.extend(vacancy.open(disk, tuning.clone())?);
+        }
+        let rng = &mut holdings.rng;
+        let role = if topology.pool_of(me) == Pool::Coordinators {
+            let (topology, tuning, first_number) =
+                (topology.clone(), tuning.clone(), rng.u64(..1 << 62));
+            let coordinator =
+                Coordinator::new(replicas, topology, me, tuning, first_number, clock.now);
+            Role::Coordinator(Box::new(coordinator))
+        } else {
+            let store = |replica| Role::store(replica, &topology, me, tuning.clone(), rng.u64(..));
+            replicas.pop().map_or(Role::Spare, store)
         };
-        let shards = shards_by_node(&topology);
         let (turns, digests, outbox, responses) = Default::default();
         let (now, placement) = (clock.now, Placement::new(topology.clone(), me, clock));
         let mut node = Self {
@@ -122,7 +105,8 @@ impl Node {
             me,
             now,
             role,
-            shards,
+            tuning,
+            holdings,
             placement,
             layout_news: LayoutNews::new(me, now),
             turns,
@@ -150,25 +134,29 @@ impl Node {
     }
 
     /// Takes up any later layout that a coordinator has sent, or that the catalog has applied here.
-    fn follow_layout(&mut self, output: &mut Output) {
+    fn follow_layout(&mut self, output: &mut Output) -> Result<(), Fault> {
         if let Role::Coordinator(coordinator) = &self.role
             && let Some(logged) = coordinator.logged_layout()
         {
             self.layout_news.offer(logged, &self.topology);
         }
         if let Some(topology) = self.layout_news.take_later() {
-            let needs_new_node = !topology.extends(&self.topology)
-                || !topology.groups_of(self.me).eq(self.topology.groups_of(self.me));
+            let needs_new_node = !topology.extends(&self.topology) || !topology.has_node(self.me);
             if !needs_new_node {
+                // What was said under the earlier layout is about the shards that nodes held in that one.
+                while self.dispatch(output)? {}
+                self.layout_news.bid_farewell(&self.topology, &topology, &mut self.outbox);
                 self.set_topology(topology.clone());
             }
             output.topology = Some(NewTopology { topology, needs_new_node });
         }
         self.layout_news.tell(&self.topology, self.now, &mut self.outbox);
+        Ok(())
     }
 
     fn set_topology(&mut self, topology: Arc<Topology>) {
-        self.shards = shards_by_node(&topology);
+        let lost = self.role.replicas().filter(|it| !is_held(&topology, self.me, it));
+        Vec::from_iter(lost.map(|it| it.group())).into_iter().for_each(|group| self.close(group));
         self.placement.set_topology(topology.clone());
         match &mut self.role {
             Role::Coordinator(coordinator) => coordinator.set_topology(topology.clone()),
@@ -176,6 +164,25 @@ impl Node {
             Role::Spare => {}
         }
         self.topology = topology;
+        self.holdings.look_again();
+        self.update_replicas();
+    }
+
+    fn update_replicas(&mut self) {
+        for replica in self.role.replicas() {
+            replica.set_group(self.topology.group(replica.group()));
+            replica.set_leaving(self.topology.is_leaving(self.me));
+        }
+    }
+
+    fn close(&mut self, group: GroupId) {
+        tracing::warn!(
+            group = self.topology.group(group).name,
+            "another node has this replica now"
+        );
+        self.role.drop_replica(group);
+        self.holdings.look_again();
+        self.abandon_digest(group);
     }
 
     /// `from` is who the transport knows the sender to be. A message that this sender has no
@@ -185,10 +192,17 @@ impl Node {
             Message::Replica(group, envelope) => {
                 if let Some(replica) = self.role.replica(group) {
                     replica.handle_message(from, *envelope);
+                    if replica.has_successor() {
+                        protocol::probe!("a peer tells a former holder of its successor");
+                        self.close(group);
+                    }
                 }
                 Ok(())
             }
-            Message::Protocol(message) => self.route(from, message).inspect_err(|f| self.mark(f)),
+            _ if !message.fits(&self.topology, [self.me, from]) => Ok(()),
+            Message::Protocol(message) | Message::OfShard(_, message) => {
+                self.route(from, message).inspect_err(|f| self.mark(f))
+            }
             Message::Placement(group, signal) => {
                 self.placement.handle_signal(from, group, signal, &mut self.role);
                 Ok(())
@@ -231,10 +245,36 @@ impl Node {
     }
 
     pub fn handle_done(&mut self, group: GroupId, done: Done) -> Result<(), Fault> {
-        let replica = self.role.replica(group).expect("the job was one of this node's");
+        self.holdings.note_done(group);
+        let Some(replica) = self.role.replica(group) else {
+            self.holdings.look_again();
+            return Ok(());
+        };
         replica.handle_done(done).inspect_err(|fault| self.mark(fault))?;
         self.deliver_digest(group);
         Ok(())
+    }
+
+    /// To be called after each turn's output has been carried out.
+    pub fn take_chores(&mut self) -> Vec<Chore> {
+        self.holdings.take_chores(&self.topology, self.now)
+    }
+
+    /// The result of a [`Chore::Open`]. To be called before [`Self::set_clock`].
+    pub fn handle_opened(&mut self, group: GroupId, replica: Option<Replica>) {
+        self.holdings.note_done(group);
+        self.holdings.look_again();
+        let Some(replica) = replica.filter(|it| is_held(&self.topology, self.me, it)) else {
+            return;
+        };
+        tracing::info!(group = self.topology.group(group).name, "opened a replica");
+        if let Role::Coordinator(coordinator) = &mut self.role {
+            coordinator.add_replica(replica);
+        } else {
+            let (tuning, life) = (self.tuning.clone(), self.holdings.rng.u64(..));
+            self.role = Role::store(replica, &self.topology, self.me, tuning, life);
+        }
+        self.update_replicas();
     }
 
     /// A hint that the peer's process is gone: its connection was closed or refused. It only
@@ -262,13 +302,13 @@ impl Node {
     ///
     /// After a [`Fault`] from any method, the node and its output must be dropped.
     pub fn turn(&mut self, output: &mut Output) -> Result<Moment, Fault> {
-        self.follow_layout(output);
+        self.follow_layout(output).inspect_err(|fault| self.mark(fault))?;
         self.placement.turn(&mut self.role, &mut output.messages);
         self.settle(output).inspect_err(|fault| self.mark(fault))?;
         output.responses.append(&mut self.responses);
         output.wants_new_connections = mem::take(&mut self.wants_new_connections);
         let due = match &self.role {
-            Role::Coordinator(coordinator) => coordinator.due(),
+            Role::Coordinator(it) => it.due().or(Some(self.now + GATEWAY_TICK)),
             Role::Store(shard) => shard.has_more().then_some(self.now),
             Role::Spare => None,
         };
@@ -278,6 +318,7 @@ impl Node {
             let (work, due) = replica.flush();
             let wrap = |(to, envelope)| (to, Message::Replica(group, Box::new(envelope)));
             output.messages.extend(work.messages.drain(..).map(wrap));
+            self.holdings.note_jobs(group, work.jobs.len());
             output.jobs.extend(work.jobs.drain(..).map(|job| (group, job)));
             next_turn = next_turn.min(due);
         }
@@ -353,7 +394,9 @@ impl Node {
                     Role::Coordinator(coordinator) => coordinator.route(to, message),
                     Role::Store(_) | Role::Spare => (to, message),
                 };
-                output.messages.push((to, Message::Protocol(message)));
+                output
+                    .messages
+                    .push((to, Message::between(&self.topology, [self.me, to], message)));
             }
         }
         // Its room is kept for the next turn.
@@ -367,9 +410,10 @@ impl Node {
 
     fn route(&mut self, from: NodeId, message: protocol::Message) -> Result<(), Fault> {
         use protocol::Message::*;
-        let sender_shard = self.shards[from];
+        let sender_shard = self.topology.shard_of(from);
         let sender_is_in = |group| is_member(&self.topology, from, group);
         match (message, &mut self.role) {
+            _ if self.topology.pool_of(from) == Pool::Removed => {}
             (Layout(AboutLayout::Present(group, nonce, layout)), Role::Coordinator(it)) => {
                 it.handle_present(from, group, nonce, layout);
             }
@@ -383,7 +427,7 @@ impl Node {
                 self.outbox.extend(answer.map(|it| (from, Layout(it))));
             }
             (Census(AboutCensus::Ask(round)), role) if self.topology.is_coordinator(from) => {
-                let replicas = role.replicas().map(|replica| (&*replica).into()).collect();
+                let replicas = role.report();
                 let report = NodeReport { layout: self.topology.version(), replicas };
                 self.outbox.push((from, Census(AboutCensus::Answer(round, report))));
             }
@@ -455,8 +499,9 @@ impl Node {
     }
 }
 
-fn shards_by_node(topology: &Topology) -> ByNode<Option<GroupId>> {
-    topology.shards().iter().flat_map(|it| it.members.map(|node| (node, Some(it.id)))).collect()
+fn is_held(topology: &Topology, node: NodeId, replica: &Replica) -> bool {
+    let tenure = topology.find_group(replica.group()).and_then(|group| group.tenure_of(node));
+    tenure.is_some_and(|it| it.since == replica.tenure())
 }
 
 /// The group's id comes from a message, and may be anything.

@@ -1,8 +1,11 @@
 //! The three kinds of node.
 
+use std::sync::Arc;
+
 use ledgerline_coordinator::Coordinator;
-use ledgerline_model::GroupId;
+use ledgerline_model::{GroupId, NodeId, Topology};
 use ledgerline_participant::Shard;
+use ledgerline_protocol::{ReplicaReport, Tuning};
 use ledgerline_replica::Replica;
 
 pub enum Role {
@@ -13,6 +16,19 @@ pub enum Role {
 }
 
 impl Role {
+    /// `life` must be random.
+    pub fn store(
+        replica: Replica,
+        topology: &Arc<Topology>,
+        me: NodeId,
+        tuning: Tuning,
+        life: u64,
+    ) -> Self {
+        let store = topology.group(replica.group()).store().expect("it is a shard");
+        let store = ledgerline_stores::store_of(topology.stores()[store].kind);
+        Self::Store(Box::new(Shard::new(replica, topology.clone(), me, store, tuning, life)))
+    }
+
     pub fn replicas(&mut self) -> impl Iterator<Item = &mut Replica> {
         let (coordinator, shard) = match self {
             Self::Coordinator(coordinator) => (Some(coordinator.replicas()), None),
@@ -30,6 +46,24 @@ impl Role {
     pub fn leader(&mut self, group: GroupId) -> Option<&mut Replica> {
         let is_held_up = matches!(self, Self::Coordinator(it) if it.is_held_up(group));
         self.replica(group).filter(|replica| replica.is_serving() && !is_held_up)
+    }
+
+    pub fn report(&mut self) -> Vec<ReplicaReport> {
+        let mut reports = Vec::from_iter(self.replicas().map(|it| ReplicaReport::from(&*it)));
+        for report in &mut reports {
+            report.serves &= match self {
+                Self::Store(shard) => shard.is_serving(),
+                _ => self.leader(report.group).is_some(),
+            };
+        }
+        reports
+    }
+
+    pub fn drop_replica(&mut self, group: GroupId) {
+        match self {
+            Self::Coordinator(coordinator) => coordinator.drop_replica(group),
+            Self::Store(_) | Self::Spare => *self = Self::Spare,
+        }
     }
 
     pub fn replica(&mut self, group: GroupId) -> Option<&mut Replica> {

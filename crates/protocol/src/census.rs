@@ -30,14 +30,15 @@ pub struct NodeReport {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ReplicaReport {
     pub group: GroupId,
-    /// Drawn at each start, and whenever the replica begins to doubt its disk.
-    pub life: u64,
+    pub tenure: Timestamp,
+    /// It leads, has checked its log against the other groups, and has found nothing amiss.
+    pub serves: bool,
+    /// Its group has accepted a loss that no operator has cleared.
+    pub has_loss: bool,
     pub condition: Condition,
     pub term: Term,
     /// The elected one, which may not serve yet.
     pub leader: Option<NodeId>,
-    /// The term and index at which its synced log ends.
-    pub end: (Term, u64),
     /// The members that it has heard from in the last second. Followers seldom hear from each other.
     pub hears: Vec<NodeId>,
 }

@@ -136,6 +136,7 @@ pub enum ToCoordinator {
     /// ...and pass the leader's answers back.
     Relay {
         to: NodeId,
+        shard: GroupId,
         finishes: Vec<Finish>,
     },
     /// Also sent to every replica of the group, and passed on by followers.

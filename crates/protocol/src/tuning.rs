@@ -3,6 +3,8 @@
 //! Servers use the defaults, except for what [`Tuning::within`] fits to their memory. They are values, not
 //! constants, so that the simulator can shrink them until checkpoints, snapshots and full queues happen all the time.
 
+use std::time::Duration;
+
 use crate::work::{MICROSECOND, MILLISECOND, Work};
 
 #[derive(Clone, Debug)]
@@ -55,6 +57,9 @@ pub struct Tuning {
     /// A shard takes no new branch while a successor would need this much work to replay the
     /// commits that are not in its log yet. Its undecided branches may come to as much again.
     pub replay_work: Work,
+    /// A member that has been silent for this long is given to another node. An ordinary reboot may take longer,
+    /// and then costs a copy. To wait longer would leave the group without a spare replica meanwhile.
+    pub replace_after: Duration,
 }
 
 /// What a replica needs whatever it stores: two memtables, the recent log, and its queues. It is the
@@ -110,6 +115,7 @@ impl Default for Tuning {
             turn_work: 2 * MILLISECOND,
             slice_work: 250 * MICROSECOND,
             replay_work: 500 * MILLISECOND,
+            replace_after: Duration::from_secs(30),
         }
     }
 }

@@ -10,14 +10,15 @@ const HEARD_TICKS: u32 = 40;
 
 impl From<&Replica> for ReplicaReport {
     fn from(replica: &Replica) -> Self {
-        let end = replica.synced_position();
         let heard = replica.peers().filter(|peer| {
             let link = &replica.links[peer.0];
             link.their_incarnation() != 0 && link.silent_ticks <= HEARD_TICKS
         });
         Self {
             group: replica.group(),
-            life: replica.links[replica.me.0].my_incarnation(),
+            tenure: replica.tenure(),
+            serves: replica.is_serving() && replica.is_in_use(),
+            has_loss: replica.losses.standing().next().is_some(),
             condition: match replica.describe_standing() {
                 Standing::Suspect { .. } => Condition::Suspect,
                 Standing::CatchingUp { .. } => Condition::CatchingUp,
@@ -26,7 +27,6 @@ impl From<&Replica> for ReplicaReport {
             },
             term: Term(replica.raft.raft.term),
             leader: replica.leader(),
-            end: (Term(end.term), end.index),
             hears: heard.map(|peer| replica.group.members[peer.0]).collect(),
         }
     }

@@ -11,7 +11,14 @@ use ledgerline_protocol::Moment;
 use ledgerline_storage::Fault;
 
 use crate::network::{Arrival, Network, is_bulk};
-use crate::{edge::Edge, lanes::Lanes, os, site::Site, sleep::Sleeper, stopwatch::Stopwatch};
+use crate::{
+    edge::Edge,
+    lanes::Lanes,
+    os,
+    site::{self, Site},
+    sleep::Sleeper,
+    stopwatch::Stopwatch,
+};
 
 pub struct CoreThread {
     /// Dropped first, so that peers hear at once that this node is gone.
@@ -58,6 +65,7 @@ impl CoreThread {
     fn turn(&mut self, due: Moment) -> Result<Moment> {
         let Self { node, site, network, lanes, edge, sleeper, stopwatch, output } = self;
         let clock = sleeper.sleep_until(due, |event| network.handle_event(event))?;
+        site.deliver_replicas(node)?;
         node.set_clock(clock);
 
         node.withdraw(&edge.inbox.withdraw());
@@ -85,9 +93,7 @@ impl CoreThread {
         let mut due = node.turn(output)?;
 
         if let Some(new) = output.topology.take() {
-            if let Some(successor) = site.follow(&new, clock)? {
-                (*node, due) = (successor, clock.now);
-            }
+            site.follow(&new)?;
             network.set_topology(new.topology.clone())?;
             edge.inbox.set_topology(new.topology);
         }
@@ -95,6 +101,9 @@ impl CoreThread {
         // The disk is the slowest, so it starts first.
         for (group, job) in output.jobs.drain(..) {
             lanes.submit(group, job)?;
+        }
+        if site.begin_chores(node) {
+            due = due.min(clock.now + site::OPENING_POLL);
         }
         if output.wants_new_connections {
             network.reconnect();

@@ -39,16 +39,16 @@ use tracing::info;
 
 pub use disk::witness_directory;
 pub use generation_id::MappedId;
+pub use layout_file::LayoutFile;
 pub use ledgerline_node::HypervisorWatch;
 pub use ledgerline_storage::Fault;
 pub use os::give_up_raw_access;
-pub use site::OtherLayout;
+pub use site::{OtherLayout, Removed};
 
 use crate::network::listen::{listen, local_address};
 use crate::site::{Settings, Site};
 use crate::{
-    core_thread::CoreThread, files::Files, lanes::Lanes, layout_file::LayoutFile, network::Network,
-    sleep::Sleeper,
+    core_thread::CoreThread, files::Files, lanes::Lanes, network::Network, sleep::Sleeper,
 };
 
 pub struct Config {
@@ -76,6 +76,7 @@ pub fn run(config: Config) -> Result<()> {
     os::ignore_hangups();
     let tickets = LayoutFile::load_tickets(&data_dir);
     let kept = LayoutFile::load(&data_dir, &topology);
+    ensure!(!kept.has_removed(&topology.node(me).name), Removed);
     // A spare's number is the layout's, which need not be its place in this cluster file.
     let (me, topology) = match kept.node_named(&topology.node(me).name) {
         Some(me) => (me, kept),

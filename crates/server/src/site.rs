@@ -1,21 +1,29 @@
 //! A node's place on its machine: the data directory and the memory with which its [`Node`] is opened.
-//!
-//! A spare is opened a second time, when a layout gives it a shard.
 
-use std::{path::PathBuf, sync::Arc};
+mod steward;
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use ledgerline_model::{NodeId, Topology};
 use ledgerline_node::{HypervisorWatch, NewTopology, Node};
-use ledgerline_protocol::Clock;
+use ledgerline_protocol::{Clock, Tuning};
 
+use self::steward::Steward;
 use crate::{disk::DataDir, layout_file::LayoutFile, memory, network::Tickets};
+
+pub const OPENING_POLL: Duration = Duration::from_millis(2);
+
+#[derive(Debug, thiserror::Error)]
+#[error("this node has been removed from its cluster")]
+pub struct Removed;
 
 /// The node has been given a layout that does not follow from its own, and has kept it for its next start.
 #[derive(Debug, thiserror::Error)]
 #[error("the cluster's layout has changed in a way that takes a restart")]
 pub struct OtherLayout;
 
+#[derive(Clone)]
 pub struct Settings {
     pub me: NodeId,
     pub data_dir: PathBuf,
@@ -29,8 +37,8 @@ pub struct Site {
     settings: Settings,
     /// That with which the directory was opened.
     topology: Arc<Topology>,
-    /// `None` only while it is opened again.
-    data: Option<DataDir>,
+    data: Arc<DataDir>,
+    steward: Steward,
     /// `None` once the node is to restart.
     layout_file: Option<LayoutFile>,
 }
@@ -38,17 +46,16 @@ pub struct Site {
 impl Site {
     /// Takes the directory, and checks that it is this node's.
     pub fn claim(settings: Settings, topology: Arc<Topology>) -> Result<Self> {
-        let data = Some(settings.open_directory(&topology)?);
+        let data = Arc::new(settings.open_directory(&topology)?);
+        let steward = Steward::start(Arc::downgrade(&data), settings.clone())?;
         let layout_file = Some(LayoutFile::keep_in(settings.data_dir.clone())?);
-        Ok(Self { settings, topology, data, layout_file })
+        Ok(Self { settings, topology, data, steward, layout_file })
     }
 
     pub fn open_node(&self, clock: Clock) -> Result<Node> {
-        let Settings { me, budget_bytes, ref hypervisor, .. } = self.settings;
-        let (topology, data) = (self.topology.clone(), self.data.as_ref().expect("it is open"));
-        let tuning = memory::tuning(budget_bytes, topology.groups_of(me).count().max(1));
-        let tuning =
-            if budget_bytes.is_none() { memory::shared(tuning, &topology, me) } else { tuning };
+        let Settings { me, ref hypervisor, .. } = self.settings;
+        let (topology, data) = (self.topology.clone(), &self.data);
+        let tuning = self.settings.tuning(&topology);
         let seed = fastrand::u64(..);
         let node = Node::open(topology, me, tuning, seed, clock, hypervisor.clone(), |it| {
             data.disk(it.id)
@@ -61,26 +68,38 @@ impl Site {
         self.layout_file.iter().for_each(|file| file.save_tickets(tickets));
     }
 
-    /// Keeps the layout. Returns the node that is to take the present one's place, if it needs one.
-    pub fn follow(&mut self, new: &NewTopology, clock: Clock) -> Result<Option<Node>> {
-        let (me, topology) = (self.settings.me, &new.topology);
-        tracing::info!(version = %topology.version(), "the layout has changed");
-        self.layout_file.iter().for_each(|file| file.save(topology.clone()));
+    /// Keeps the layout, and fails if the node cannot go on with it.
+    pub fn follow(&mut self, new: &NewTopology) -> Result<()> {
+        tracing::info!(version = %new.topology.version(), "the layout has changed");
+        self.layout_file.iter().for_each(|file| file.save(new.topology.clone()));
         if !new.needs_new_node {
-            return Ok(None);
+            return Ok(());
         }
-        // Only a spare has no disk jobs under way, and the network knows nodes by their numbers.
-        if self.topology.groups_of(me).next().is_some() || !topology.extends(&self.topology) {
-            self.layout_file.take().into_iter().for_each(LayoutFile::close);
-            return Err(OtherLayout.into());
+        self.layout_file.take().into_iter().for_each(LayoutFile::close);
+        let is_removed = new.topology.has_removed(&self.topology.node(self.settings.me).name);
+        Err(if is_removed { Removed.into() } else { OtherLayout.into() })
+    }
+
+    /// Returns whether a replica is being opened.
+    pub fn begin_chores(&mut self, node: &mut Node) -> bool {
+        node.take_chores().into_iter().for_each(|chore| self.steward.submit(chore));
+        self.steward.is_opening()
+    }
+
+    pub fn deliver_replicas(&mut self, node: &mut Node) -> Result<()> {
+        while let Some((group, replica)) = self.steward.poll() {
+            node.handle_opened(group, replica?);
         }
-        (self.topology, self.data) = (topology.clone(), None);
-        self.data = Some(self.settings.open_directory(topology)?);
-        self.open_node(clock).map(Some)
+        Ok(())
     }
 }
 
 impl Settings {
+    fn tuning(&self, topology: &Topology) -> Tuning {
+        let tuning = memory::tuning(self.budget_bytes, topology.groups_of(self.me).count().max(1));
+        if self.budget_bytes.is_none() { memory::shared(tuning, topology, self.me) } else { tuning }
+    }
+
     fn open_directory(&self, topology: &Topology) -> Result<DataDir> {
         DataDir::open(&self.data_dir, topology, self.me, self.most_files, &self.hypervisor)
             .with_context(|| format!("data directory {}", self.data_dir.display()))

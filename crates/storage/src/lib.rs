@@ -12,6 +12,7 @@ mod log;
 mod memory_disk;
 mod open_files;
 pub mod table;
+pub mod tenure;
 
 pub use archive::{Archive, Excerpt};
 pub use disk::{Access, Disk, Fault, File, Job, Lane, PAGE_BYTES, Space};

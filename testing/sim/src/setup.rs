@@ -187,6 +187,7 @@ impl Shape {
         let file = ClusterFile {
             id: "simulated".into(),
             spares: Vec::new(),
+            spare_coordinators: Vec::new(),
             security: None,
             retention: self.retention,
             catalog,

@@ -55,6 +55,11 @@ fn ordinary_seeds_pass_under_faults_that_never_heal() {
 }
 
 #[test]
+fn ordinary_seeds_pass_while_members_change_hands() {
+    assert_all_pass(&seeds_of_all_sizes(1_000_000..1_000_030), &[Story::Heal]);
+}
+
+#[test]
 fn ordinary_seeds_pass_while_hosts_and_stores_are_added() {
     assert_all_pass(&seeds_of_all_sizes(1_000_000..1_000_060), &[Story::Reshape]);
 }

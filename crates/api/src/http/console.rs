@@ -128,6 +128,8 @@ struct Overview {
     nodes: usize,
     layout: LayoutStatus,
     silent: Vec<String>,
+    /// Hosts, each with those of its nodes that are safe to restart alone.
+    restartable: Vec<(String, Vec<String>)>,
     committed: u64,
     aborted: BTreeMap<Reason, u64>,
     shed: u64,
@@ -179,6 +181,11 @@ impl Overview {
     fn new(topology: &Topology, now: &ClusterStatus, before: Option<&ClusterStatus>) -> Self {
         let mut overview =
             Self { nodes: now.nodes.len(), layout: now.layout.clone(), ..Self::default() };
+        let mut restartable = BTreeMap::<_, Vec<_>>::new();
+        for node in now.nodes.iter().filter(|node| node.safe_to_restart) {
+            restartable.entry(node.host.clone()).or_default().push(node.name.clone());
+        }
+        overview.restartable = restartable.into_iter().collect();
         // A node that was not heard last time is compared with itself: it has done nothing yet.
         let pair = |node: NodeId| -> Option<[&NodeStatus; 2]> {
             let name = &topology.node(node).name;

@@ -50,8 +50,37 @@ pub async fn add_store(api: Api, body: Body) -> Result<Json<Done>, Problem> {
     responses((status = 200, description = "The layout has them.", body = Done)),
 )]
 pub async fn add_host(api: Api, body: Body) -> Result<Json<Done>, Problem> {
-    let host: NewHost = decode::object(&body.0)?;
+    reshape(&api, Change::AddHost(new_host(body)?)).await
+}
+
+/// Add a host's coordinators
+///
+/// Like a host's spares. They take requests at once, and the replicas of coordinators that are lost or removed.
+#[utoipa::path(post, path = "/v1/layout/coordinators",
+    request_body(content = Object,
+        example = json!({"spares": [{"name": "coordinator-5", "peer": "d:7410", "api": "d:7411"}]})),
+    responses((status = 200, description = "The layout has them.", body = Done)),
+)]
+pub async fn add_coordinators(api: Api, body: Body) -> Result<Json<Done>, Problem> {
+    reshape(&api, Change::AddCoordinators(new_host(body)?)).await
+}
+
+/// Remove a host or a node
+///
+/// Its replicas move to other nodes, and then its nodes' pool in the layout becomes `removed`. The request is
+/// rejected if a replica would have nowhere to go. To repeat it changes nothing, and `cancel` takes it back.
+#[utoipa::path(post, path = "/v1/layout/removals",
+    request_body(content = Object, example = json!({"host": "d", "cancel": false})),
+    responses((status = 200, description = "The layout says that its nodes are leaving.", body = Done)),
+)]
+pub async fn remove_host(api: Api, body: Body) -> Result<Json<Done>, Problem> {
+    let host = decode::object(&body.0)?;
     drop(body);
+    reshape(&api, Change::RemoveHost(host)).await
+}
+
+fn new_host(body: Body) -> Result<NewHost, Problem> {
+    let host: NewHost = decode::object(&body.0)?;
     if let Some(authority) = &host.authority
         && (authority.len() > AUTHORITY_BYTES || tls::check_authority(authority).is_err())
     {
@@ -59,7 +88,7 @@ pub async fn add_host(api: Api, body: Body) -> Result<Json<Done>, Problem> {
             Invalid::new("authority", "must be a certificate in PEM, without its key").into()
         );
     }
-    reshape(&api, Change::AddHost(host)).await
+    Ok(host)
 }
 
 async fn reshape(api: &Api, change: Change) -> Result<Json<Done>, Problem> {

@@ -77,6 +77,9 @@ pub fn routes(api: &Api) -> Vec<Route> {
             Route::new(Member, "/v1/layout", get(layout::layout)),
             Route::new(Admin, "/v1/layout/stores", post(layout::add_store)).with_body(),
             Route::new(Need::Root, "/v1/layout/hosts", post(layout::add_host)).with_body(),
+            Route::new(Need::Root, "/v1/layout/coordinators", post(layout::add_coordinators))
+                .with_body(),
+            Route::new(Need::Root, "/v1/layout/removals", post(layout::remove_host)).with_body(),
             Route::new(Monitor, "/v1/overview", get(console::overview)),
             Route::new(Admin, "/v1/tokens", get(tokens::list).post(tokens::create)).with_body(),
             Route::new(Admin, "/v1/tokens/{id}", delete(tokens::revoke)),

@@ -33,6 +33,8 @@ use super::{batch, metrics, operate, portable, problem, tokens};
         super::layout::layout,
         super::layout::add_store,
         super::layout::add_host,
+        super::layout::add_coordinators,
+        super::layout::remove_host,
         tokens::create,
         tokens::list,
         tokens::revoke,

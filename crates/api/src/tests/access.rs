@@ -29,7 +29,7 @@ const KINDS: &str = "rwsSmaR0?";
 const ANYONE: &str = KINDS;
 
 /// Who may call what. It is written out, and not derived from the code, so that it can disagree.
-const RULES: [(&str, &str); 41] = [
+const RULES: [(&str, &str); 43] = [
     ("GET /", ANYONE),
     ("GET /console.css", ANYONE),
     ("GET /console.js", ANYONE),
@@ -68,6 +68,8 @@ const RULES: [(&str, &str); 41] = [
     ("GET /v1/layout", "rwmaR"),
     ("POST /v1/layout/stores", "aR"),
     ("POST /v1/layout/hosts", "R"),
+    ("POST /v1/layout/coordinators", "R"),
+    ("POST /v1/layout/removals", "R"),
     ("GET /v1/tokens", "aR"),
     ("POST /v1/tokens", "aR"),
     ("DELETE /v1/tokens/{id}", "aR"),

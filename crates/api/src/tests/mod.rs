@@ -38,6 +38,7 @@ static TOPOLOGY: LazyLock<Arc<Topology>> = LazyLock::new(|| {
     let file = ClusterFile {
         id: "test".into(),
         spares: Vec::new(),
+        spare_coordinators: Vec::new(),
         security: None,
         retention: Default::default(),
         catalog: members("c"),

@@ -122,6 +122,7 @@ async fn no_answer_from_a_store_node_stops_a_coordinator() {
                 let (replicas, (reads, turns)) = (vec![replica], Default::default());
                 Response::Status(
                     NodeStatus {
+                        layout: Default::default(),
                         node,
                         ready: true,
                         replicas,

@@ -10,7 +10,7 @@ use ledgerline_client::{Client, Error};
 use ledgerline_local::LocalCluster;
 use ledgerline_model::overview::ClusterStatus;
 use ledgerline_model::status::{NodeStatus, Standing};
-use ledgerline_model::{ByNode, Group, NodeId, Term};
+use ledgerline_model::{ByGroup, ByNode, Group, NodeId, Term, Timestamp};
 
 use crate::Look;
 
@@ -27,24 +27,38 @@ pub struct Watcher<'a> {
     /// Whom to ask next. It is empty if everybody must be asked.
     leaders: Vec<NodeId>,
     /// The highest seen, by group.
-    terms: Vec<Option<Term>>,
+    terms: ByGroup<Option<Term>>,
     elections: u64,
+    /// Of any node that answered last time.
+    newest_layout: Timestamp,
 }
 
 impl<'a> Watcher<'a> {
     pub fn new(client: &Client, local: Option<&'a LocalCluster>) -> Self {
-        let terms = vec![None; client.topology().groups().len()];
+        let terms = ByGroup::default();
         let client = client.with_timeout(TIMEOUT);
-        Self { client, local, leaders: Vec::new(), terms, elections: 0 }
+        Self {
+            client,
+            local,
+            leaders: Vec::new(),
+            terms,
+            elections: 0,
+            newest_layout: Timestamp(0),
+        }
     }
 
     pub async fn look(&mut self, at: Duration) -> Look {
+        if self.newest_layout > self.client.topology().version() {
+            (self.client, self.leaders) = (self.client.refreshed().await, Vec::new());
+        }
         let asks_all = self.leaders.is_empty();
         let statuses = match asks_all {
             true => self.client.survey().await.into_iter().map(Result::ok).collect(),
             false => self.ask_leaders().await,
         };
         let status = ClusterStatus::new(self.client.topology(), statuses);
+        let layouts = status.nodes.iter().flat_map(|it| &it.status).map(|it| it.layout);
+        self.newest_layout = layouts.max().unwrap_or_default();
         self.count_elections(&status);
         self.choose_whom_to_ask(&status);
 
@@ -79,7 +93,8 @@ impl<'a> Watcher<'a> {
     }
 
     fn count_elections(&mut self, status: &ClusterStatus) {
-        for (highest, group) in self.terms.iter_mut().zip(&status.groups) {
+        for (known, group) in self.client.topology().groups().iter().zip(&status.groups) {
+            let highest = &mut self.terms[known.id];
             // The term is zero if no member answered.
             if group.term > highest.unwrap_or_default() {
                 self.elections += highest.map_or(0, |highest| group.term.0 - highest.0);

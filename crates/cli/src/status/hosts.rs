@@ -1,4 +1,4 @@
-//! The part of `status` that shows the layout: hosts, zones, spares, and stores that are being added.
+//! The part of `status` that shows the layout: hosts, zones, spares, and the changes that are under way.
 
 use ledgerline_model::overview::LayoutStatus;
 
@@ -7,13 +7,28 @@ use crate::table::table;
 pub fn summary(layout: &LayoutStatus) -> String {
     let rows = layout.hosts.iter().map(|host| {
         let zone = host.zone.clone().unwrap_or("-".into());
-        [host.name.clone(), zone, format!("{} of {}", host.up, host.nodes), host.spares.to_string()]
+        let (up, is_safe) = (format!("{} of {}", host.up, host.nodes), host.safe_to_restart);
+        [
+            host.name.clone(),
+            zone,
+            up,
+            host.spares.to_string(),
+            if is_safe { "yes" } else { "NO" }.into(),
+        ]
     });
-    let mut lines = vec![table(["HOST", "ZONE", "NODES UP", "SPARES UP"], rows)];
+    let mut lines = vec![table(["HOST", "ZONE", "NODES UP", "SPARES UP", "SAFE TO RESTART"], rows)];
     lines.extend(layout.forming.iter().map(|store| {
         format!(
             "The store {store} is being added. It opens once each of its shards has had a leader."
         )
     }));
+    lines.extend(layout.moves.iter().map(ToString::to_string));
+    if !layout.leaving.is_empty() {
+        lines.push(format!("These nodes are being removed: {}.", layout.leaving.join(" ")));
+    }
+    if !layout.lacking_spares.is_empty() {
+        let groups = layout.lacking_spares.join(" ");
+        lines.push(format!("No spare could replace a missing replica of: {groups}. `ledgerline host add` adds some."));
+    }
     lines.join("\n")
 }

@@ -1,8 +1,7 @@
 //! `ledgerline status --before-restart`: whether the cluster can do without some nodes just now.
 
 use anyhow::{Result, ensure};
-use ledgerline_model::status::{ReplicaStatus, Standing};
-use ledgerline_model::{NodeId, Topology};
+use ledgerline_model::{NodeId, Topology, overview::Health};
 
 use super::View;
 
@@ -24,26 +23,7 @@ pub fn nodes_named(topology: &Topology, names: &[String]) -> Result<Vec<NodeId>>
     Ok(nodes)
 }
 
-/// Why those nodes must not be stopped now. A sound majority of the others keeps a group serving, and
-/// is also what a replica needs in order to rejoin after a reboot. Groups that are elsewhere count too,
-/// since a shard that changes leader needs every group of coordinators.
 pub fn obstacles(view: &View, nodes: &[NodeId]) -> Vec<String> {
-    let is_fit = |it: &ReplicaStatus| it.standing == Standing::Sound && !it.storage.disk_short;
-    let obstacles = view.groups().filter_map(|(group, status)| {
-        let is_needed = view.topology.coordinator_groups().iter().any(|it| it.id == group.id)
-            || group.members.iter().any(|member| nodes.contains(member));
-        let others = group.members.into_iter().filter(|member| !nodes.contains(member));
-        let fit = others.filter(|&node| view.replica(group, node).is_some_and(is_fit)).count();
-        let (name, majority) = (&group.name, group.members.majority());
-        if !is_needed {
-            None
-        } else if fit < majority {
-            Some(format!(
-                "{name} would be left with {fit} of the {majority} sound replicas that it needs"
-            ))
-        } else {
-            status.leader.is_none().then(|| format!("{name} has no leader"))
-        }
-    });
-    obstacles.collect()
+    let answers = view.status.nodes.iter().flat_map(|node| &node.status);
+    Health::new(view.topology, answers).obstacles_to_restarting(nodes).collect()
 }

@@ -13,10 +13,10 @@ use crate::harness::*;
 use crate::sales::Load;
 
 /// The nodes of an added host. They end when their standard input does.
-struct Added(Vec<Child>);
+pub struct Added(Vec<Child>);
 
 impl Added {
-    fn start(cluster: &Cluster, names: &[&str]) -> Self {
+    pub fn start(cluster: &Cluster, names: &[&str]) -> Self {
         let start = |name: &&str| {
             let mut node = Command::new(BINARY);
             node.args(["node", "--exit-with-stdin", "--name", name, "--cluster"]);
@@ -42,7 +42,7 @@ fn status(cluster: &Cluster) -> Value {
 }
 
 /// A loopback address that no other test has.
-fn new_host() -> String {
+pub fn new_host() -> String {
     format!("127.{}.{}.{}", fastrand::u8(1..), fastrand::u8(..), fastrand::u8(1..255))
 }
 

@@ -15,6 +15,7 @@ mod generation_id;
 mod growing;
 mod grpc;
 mod harness;
+mod healing;
 mod hostile;
 mod http;
 mod large;

@@ -4,9 +4,9 @@
 //! Rounds are counted rather than timed, so that a leader that was stalled blames nobody for it. A new leader
 //! begins afresh, and takes nobody for silent before it has asked.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, mem, time::Duration};
 
-use ledgerline_model::{ByNode, Group, NodeId, Topology};
+use ledgerline_model::{ByGroup, ByNode, Group, NodeId, Timestamp, Topology, layout::Zones};
 use ledgerline_protocol::{
     AboutCensus, CensusRound, Condition, Every, Message, Moment, NodeReport, Nonce, Outbox,
     ReplicaReport,
@@ -16,11 +16,16 @@ const ROUND: Duration = Duration::from_millis(100);
 const ROUNDS_APART: u64 = 10;
 /// A report outlasts the loss of one answer.
 const FRESH_ROUNDS: u64 = 25;
+/// A move that follows a second fault can leave its group waiting. So the members of a group that may have one
+/// are asked in each of this many rounds before the planner looks, and must answer one of those.
+const LAST_ROUNDS: u64 = 3;
 
 pub struct Census {
     rounds: Every,
     round: CensusRound,
     nodes: ByNode<Answered>,
+    /// By member: its holder's tenure, and the last round with any sign of that replica, or else the first to ask.
+    sightings: ByGroup<Vec<(Timestamp, u64)>>,
 }
 
 #[derive(Default)]
@@ -28,6 +33,8 @@ struct Answered {
     report: Option<NodeReport>,
     /// The round in which that was asked for.
     round: u64,
+    /// The first since which it has had no silence.
+    first_round: u64,
 }
 
 impl Default for Census {
@@ -39,7 +46,12 @@ impl Default for Census {
 impl Census {
     pub fn new(nonce: Nonce) -> Self {
         let round = CensusRound { nonce, number: 0 };
-        Self { rounds: Every::new(ROUND), round, nodes: ByNode::default() }
+        Self {
+            rounds: Every::new(ROUND),
+            round,
+            nodes: ByNode::default(),
+            sightings: ByGroup::default(),
+        }
     }
 
     /// Returns whether a round has begun.
@@ -48,17 +60,30 @@ impl Census {
             return false;
         }
         self.round.number += 1;
+        for group in topology.groups() {
+            let sightings = &mut self.sightings[group.id];
+            sightings.resize(group.members.len(), (Timestamp::MAX, 0));
+            for (member, sighting) in sightings.iter_mut().enumerate() {
+                if sighting.0 != group.tenure(member).since {
+                    *sighting = (group.tenure(member).since, self.round.number);
+                }
+            }
+        }
         let is_troubled =
             |it: &ReplicaReport| it.leader.is_none() || it.condition < Condition::Sound;
+        let is_last = self.round.number % ROUNDS_APART >= ROUNDS_APART - LAST_ROUNDS;
+        let watched = topology.groups().iter().filter(|it| is_last && self.may_move(topology, it));
+        let watched = BTreeSet::from_iter(watched.flat_map(|group| group.members));
         let asked = topology.nodes().filter(|&node| {
-            (self.round.number + u64::from(node.0)).is_multiple_of(ROUNDS_APART)
+            watched.contains(&node)
+                || (self.round.number + u64::from(node.0)).is_multiple_of(ROUNDS_APART)
                 || self.report(node).is_some_and(|it| it.replicas.iter().any(is_troubled))
         });
         out.extend(asked.map(|node| (node, Message::Census(AboutCensus::Ask(self.round)))));
         true
     }
 
-    /// A node is believed only about the replicas that the layout gives it.
+    /// A node is believed only about the groups that the layout puts it in.
     pub fn note(
         &mut self,
         from: NodeId,
@@ -66,14 +91,38 @@ impl Census {
         mut report: NodeReport,
         topology: &Topology,
     ) {
-        if round.nonce == self.round.nonce
-            && (self.nodes[from].round..=self.round.number).contains(&round.number)
+        if round.nonce != self.round.nonce
+            || !(self.nodes[from].round..=self.round.number).contains(&round.number)
         {
-            let is_its = |it: &Group| it.members.contains(&from);
-            report.replicas.retain(|it| topology.find_group(it.group).is_some_and(is_its));
-            report.replicas.dedup_by_key(|it| it.group);
-            self.nodes[from] = Answered { report: Some(report), round: round.number };
+            return;
         }
+        report.replicas.sort_by_key(|it| it.group);
+        report.replicas.dedup_by_key(|it| it.group);
+        report.replicas.retain_mut(|replica| {
+            let group = topology.find_group(replica.group);
+            let Some(group) = group.filter(|it| is_of_its_tenure(replica, it, from)) else {
+                return false;
+            };
+            let hears = mem::take(&mut replica.hears);
+            for (holder, sighting) in group.members.iter().zip(&mut self.sightings[group.id]) {
+                if *holder == from || hears.contains(holder) {
+                    sighting.1 = sighting.1.max(round.number);
+                }
+            }
+            true
+        });
+        let first_round = self.report(from).map_or(round.number, |_| self.nodes[from].first_round);
+        self.nodes[from] = Answered { report: Some(report), round: round.number, first_round };
+    }
+
+    /// Whether a node that has no report has had its chance.
+    pub fn has_asked_all(&self) -> bool {
+        self.round.number > FRESH_ROUNDS
+    }
+
+    /// True for one round in each second, once every node has been asked.
+    pub fn is_complete(&self) -> bool {
+        self.has_asked_all() && self.round.number.is_multiple_of(ROUNDS_APART)
     }
 
     /// The node's latest, unless that is some seconds old.
@@ -83,7 +132,8 @@ impl Census {
     }
 
     pub fn replica(&self, group: &Group, node: NodeId) -> Option<&ReplicaReport> {
-        self.report(node)?.replicas.iter().find(|it| it.group == group.id)
+        let mut replicas = self.report(node)?.replicas.iter();
+        replicas.find(|it| it.group == group.id && is_of_its_tenure(it, group, node))
     }
 
     /// Of the member that says that it leads, in the latest term if several do.
@@ -92,8 +142,38 @@ impl Census {
         group.members.iter().filter_map(own_word).max_by_key(|it| it.term)
     }
 
-    /// Since the last question that the node has answered. Up to a second is usual.
-    pub fn silence(&self, node: NodeId) -> Duration {
-        ROUND.saturating_mul((self.round.number - self.nodes[node].round) as u32)
+    /// For how long neither this node nor any other member has heard from its replica. Up to a second is usual.
+    pub fn absence(&self, group: &Group, member: usize) -> Duration {
+        let sighting = self.sightings[group.id].get(member);
+        let sighting = sighting.filter(|it| it.0 == group.tenure(member).since);
+        sighting.map_or(Duration::ZERO, |it| self.since(it.1))
     }
+
+    /// For how long the node has kept answering.
+    pub fn uptime(&self, node: NodeId) -> Duration {
+        self.report(node).map_or(Duration::ZERO, |_| self.since(self.nodes[node].first_round))
+    }
+
+    pub fn has_just_answered(&self, node: NodeId) -> bool {
+        self.round.number - self.nodes[node].round <= LAST_ROUNDS
+    }
+
+    fn may_move(&self, topology: &Topology, group: &Group) -> bool {
+        group.members.into_iter().enumerate().any(|(member, holder)| {
+            self.report(holder).is_none()
+                || self.absence(group, member) > ROUND * ROUNDS_APART as u32
+                || topology.is_leaving(holder)
+                || group.tenure(member).since > Timestamp::default()
+                    && (group.store().is_none()
+                        || !Zones::Sparable.allow(topology, group, member, holder))
+        })
+    }
+
+    fn since(&self, round: u64) -> Duration {
+        ROUND.saturating_mul((self.round.number - round).try_into().unwrap_or(u32::MAX))
+    }
+}
+
+fn is_of_its_tenure(report: &ReplicaReport, group: &Group, node: NodeId) -> bool {
+    group.tenure_of(node).is_some_and(|it| it.since == report.tenure)
 }

@@ -7,10 +7,8 @@
 //! shard's followers.
 
 pub mod calendar;
-#[allow(dead_code, reason = "no rule of the planner reads the census yet")]
 pub mod census;
 mod dating;
-#[allow(dead_code, reason = "the same")]
 mod planner;
 mod reshaping;
 pub mod roll_call;
@@ -335,10 +333,10 @@ impl Catalog {
                 if version <= self.layout.version || reign.issued + 1 == Timestamp::PER_TERM {
                     return None;
                 }
-                let fences = &self.state.fences;
-                let layout = reign.reshaping.next(fences, shared).or_else(|| {
-                    let (topology, census) = (&*shared.topology, &reign.census);
-                    let view = View { topology, census, fences, version };
+                let (topology, census) = (&*shared.topology.clone(), &reign.census);
+                let (fences, replace_after) = (&self.state.fences, shared.tuning.replace_after);
+                let view = View { topology, census, fences, version, replace_after };
+                let layout = (reign.reshaping.next(view, shared)).or_else(|| {
                     mem::take(&mut reign.is_plan_due).then(|| planner::plan(view))?
                 })?;
                 (reign.issued, reign.layout) = (reign.issued + 1, version);

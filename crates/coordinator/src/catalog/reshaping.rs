@@ -12,6 +12,7 @@ use ledgerline_model::layout::{Change, Layout};
 use ledgerline_model::{ByGroup, Group, GroupId, Term, Timestamp};
 use ledgerline_protocol::{Admin, Every, Message, Request, RequestId, Response, Unavailable};
 
+use super::planner::{self, View};
 use crate::{Caller, Shared};
 
 const QUEUED_CHANGES: usize = 16;
@@ -59,13 +60,17 @@ impl Reshaping {
     }
 
     /// The layout to follow this node's, which must be the log's. It has yet to be given its version.
-    pub fn next(&mut self, fences: &ByGroup<Term>, shared: &mut Shared) -> Option<Layout> {
+    pub fn next(&mut self, view: View, shared: &mut Shared) -> Option<Layout> {
         let &(caller, ref change) = self.changes.front()?;
         // A fence outlives the layout of its shard if all coordinators lose that.
-        let unused = GroupId(fences.values().len() as u16);
+        let unused = GroupId(view.fences.values().len() as u16);
         // Cluster files may differ in their spares, so the first layout is not known to be everybody's.
         let is_logged = shared.topology.version() > Timestamp::default();
-        let response = match change.apply(&shared.topology, unused) {
+        if matches!(change, Change::RemoveHost(_)) && !view.census.has_asked_all() {
+            return None;
+        }
+        let checked = |layout| planner::check_departures(view, &layout).map(|()| layout);
+        let response = match change.apply(view.topology, unused).and_then(checked) {
             Ok(layout) if is_logged && layout == *shared.topology.layout() => Response::Done,
             Ok(layout) => return Some(layout),
             Err(invalid) => Response::Rejected(invalid.into()),

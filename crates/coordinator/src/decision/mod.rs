@@ -188,7 +188,7 @@ impl DecisionReplica {
         layout: LayoutMark,
     ) {
         if let Some(roll_call) = self.roll_call.as_mut().filter(|it| it.nonce == nonce)
-            && roll_call.note_replica(from, logged)
+            && roll_call.note_replica((shard, from), logged)
         {
             roll_call.await_layout(shard, layout);
             self.recall_fence(shard, term);
@@ -265,14 +265,14 @@ impl DecisionReplica {
     }
 
     fn handle_inquiry(&mut self, from: NodeId, inquiry: Inquiry, shared: &mut Shared) {
-        let asker = inquiry.asker;
+        let Inquiry { asker, shard, .. } = inquiry;
         if let Some((decision_leader, cx)) = self.decision_leader(shared) {
             let finishes = decision_leader.answer_inquiry(&inquiry, &cx);
             if from == asker {
-                deliver(asker, finishes, shared);
+                deliver(asker, shard, finishes, shared);
             } else if !finishes.is_empty() {
                 probe!("an answer to an inquiry is relayed");
-                shared.send(from, ToCoordinator::Relay { to: asker, finishes });
+                shared.send(from, ToCoordinator::Relay { to: asker, shard, finishes });
             }
         } else if let Some(leader) = self.replica.leader().filter(|_| from == asker) {
             shared.send(leader, ToCoordinator::Inquire(inquiry));
@@ -484,7 +484,11 @@ impl DecisionReplica {
     }
 }
 
-pub fn deliver(to: NodeId, finishes: Vec<Finish>, shared: &mut Shared) {
+/// The node may hold another shard by now.
+pub fn deliver(to: NodeId, shard: GroupId, finishes: Vec<Finish>, shared: &mut Shared) {
+    if shared.topology.shard_of(to) != Some(shard) {
+        return;
+    }
     for finish in finishes {
         shared.send(to, ToShard::Finish(finish));
     }

@@ -72,7 +72,7 @@ pub struct RollCall {
     asking: Every,
     /// The shards whose leaders have not answered, and what their replicas have said.
     silent: BTreeMap<GroupId, Tally>,
-    by_replica: BTreeMap<NodeId, FeedOffset>,
+    by_replica: BTreeMap<(GroupId, NodeId), FeedOffset>,
     finding: Option<Finding>,
     /// The shards' terms that it has heard of, and that are not yet fences in the log.
     unfenced: BTreeMap<GroupId, Term>,
@@ -289,8 +289,8 @@ impl RollCall {
     }
 
     /// Likewise.
-    pub fn note_replica(&mut self, node: NodeId, logged: FeedOffset) -> bool {
-        self.by_replica.insert(node, logged).is_none()
+    pub fn note_replica(&mut self, holder: (GroupId, NodeId), logged: FeedOffset) -> bool {
+        self.by_replica.insert(holder, logged).is_none()
     }
 
     pub fn turn(&mut self, feeds: &Feeds, replica: &Replica, shared: &mut Shared) {
@@ -300,7 +300,7 @@ impl RollCall {
         self.unfenced.retain(|&shard, term| *term > feeds.of(shard).fence);
         for (&shard, tally) in &mut self.silent {
             let members = shared.topology.group(shard).members;
-            let answers = members.iter().filter_map(|member| self.by_replica.get(member));
+            let answers = members.iter().filter_map(|&it| self.by_replica.get(&(shard, it)));
             *tally = if answers.clone().any(|&logged| logged > feeds.of(shard).end) {
                 Tally::OneIsAhead
             } else if answers.count() >= members.majority() {

@@ -23,7 +23,8 @@ const LEAST_DOUBT: Duration = Duration::from_secs(60);
 type Offset = i64;
 
 pub struct Dates {
-    majority: usize,
+    /// The coordinators that hold a replica. One that has been replaced may be gone for good.
+    voters: Vec<NodeId>,
     /// Bounds that are no further apart than this say what the date is, for all that it matters.
     narrow_ms: u64,
     now: Moment,
@@ -48,13 +49,12 @@ pub struct Dates {
 impl Dates {
     pub fn new(topology: &Topology) -> Self {
         let (now, own, last_jump, heard, sorted, believed, logged, settled) = Default::default();
-        let majority = topology.coordinators().len() / 2 + 1;
         let retention = Duration::from_secs(topology.file().retention.outcomes_s);
         let quarter_retention_ms = retention.as_millis() as u64 / 4;
         let narrow_ms = quarter_retention_ms.min(limits::ID_AHEAD.as_millis() as u64);
         let doubt = retention.saturating_mul(DOUBTED_PERIODS).max(LEAST_DOUBT);
         Self {
-            majority,
+            voters: voters(topology),
             narrow_ms,
             now,
             own,
@@ -67,6 +67,11 @@ impl Dates {
             settled,
             doubt,
         }
+    }
+
+    pub fn set_topology(&mut self, topology: &Topology) {
+        self.voters = voters(topology);
+        self.sort();
     }
 
     pub fn set_clock(&mut self, clock: Clock) {
@@ -136,14 +141,15 @@ impl Dates {
     }
 
     fn sort(&mut self) {
-        self.heard.retain(|_, (_, at)| self.now - *at <= FORGET_AFTER);
+        self.heard
+            .retain(|node, (_, at)| self.now - *at <= FORGET_AFTER && self.voters.contains(node));
         self.sorted.clear();
         self.sorted.extend(self.heard.values().map(|(offset, _)| offset));
         self.sorted.sort_unstable();
         let said = |(offset, at): &(Offset, Moment)| (at.0 / 1_000).saturating_add_signed(*offset);
         let mut readings = Vec::from_iter(self.heard.values().map(said));
         readings.sort_unstable();
-        self.reached_ms = readings.into_iter().nth_back(self.majority - 1);
+        self.reached_ms = readings.into_iter().nth_back(self.voters.len() / 2);
         if let Some((earliest, latest)) = self.bounds() {
             let first = (latest.abs_diff(earliest) <= self.narrow_ms).then_some(self.own);
             self.believed = self.believed.or(first).map(|it| it.clamp(earliest, latest));
@@ -159,8 +165,9 @@ impl Dates {
     }
 
     fn bounds(&self) -> Option<(Offset, Offset)> {
-        let latest = *self.sorted.get(self.majority - 1)?;
-        Some((self.sorted[self.sorted.len() - self.majority], latest))
+        let majority = self.voters.len() / 2 + 1;
+        let latest = *self.sorted.get(majority - 1)?;
+        Some((self.sorted[self.sorted.len() - majority], latest))
     }
 
     fn offset_of(&self, unix_ms: u64) -> Offset {
@@ -170,6 +177,10 @@ impl Dates {
     fn date_of(&self, offset: Offset) -> u64 {
         (self.now.0 / 1_000).saturating_add_signed(offset)
     }
+}
+
+fn voters(topology: &Topology) -> Vec<NodeId> {
+    topology.coordinators().iter().copied().filter(|&node| !topology.is_idle(node)).collect()
 }
 
 pub fn from_the_future() -> Response {
@@ -201,6 +212,7 @@ mod tests {
         let file = ClusterFile {
             id: "test".into(),
             spares: Vec::new(),
+            spare_coordinators: Vec::new(),
             security: None,
             retention: Default::default(),
             catalog: members("c"),

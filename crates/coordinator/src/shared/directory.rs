@@ -63,6 +63,14 @@ impl Directory {
         (0..=last.0).map(|number| Some(live(GroupId(number))?.node)).collect()
     }
 
+    /// Such a node may hold another shard by now, and must get nothing that is meant for this one.
+    pub fn forget_former_holders(&mut self, topology: &Topology) {
+        for (group, leader) in self.leaders.iter_mut() {
+            let members = topology.find_group(group).map(|it| it.members);
+            leader.take_if(|it| members.is_none_or(|members| !members.contains(&it.node)));
+        }
+    }
+
     /// Returns whether that is news.
     pub fn learn(&mut self, group: GroupId, leader: Leader) -> bool {
         let known = &mut self.leaders[group];

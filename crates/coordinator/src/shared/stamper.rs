@@ -235,8 +235,12 @@ impl TimestampClient {
         number: u64,
         answer: Answer,
     ) -> Vec<(Purpose, Timestamp)> {
-        let members = topology.group(Topology::CATALOG).members;
-        let member = members.iter().position(|&node| node == from);
+        let catalog = topology.group(Topology::CATALOG);
+        // By the sender's layout it may hold another member.
+        let is_its_own = |&it: &usize| {
+            answer.seen.get(it).is_some_and(|own| own.tenure == catalog.tenure(it).since)
+        };
+        let (members, member) = (catalog.members, catalog.member_of(from).filter(is_its_own));
         let at = self.batches.iter().position(|batch| batch.number == number);
         let (Some(member), Some(at)) = (member, at) else { return Vec::new() };
         let batch = &mut self.batches[at];

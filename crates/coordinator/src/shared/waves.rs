@@ -104,6 +104,12 @@ impl Waves {
         }
     }
 
+    /// What is held for the node was for a shard that it holds no longer.
+    pub fn forget(&mut self, node: NodeId) {
+        self.messages -= mem::take(&mut self.held[node]).len();
+        self.recipients.retain(|&it| it != node);
+    }
+
     pub fn note_reply(&mut self, from: NodeId) {
         if let Some(at) = self.voters.iter().position(|&voter| voter == from) {
             self.voters.swap_remove(at);

@@ -19,6 +19,10 @@ pub enum Change {
     AddHost(NewHost),
     /// With the spares that have just answered. The store is placed on no others.
     AddStore(NewStore, Vec<NodeId>),
+    /// Its nodes are to be emptied, and then removed.
+    RemoveHost(OldHost),
+    /// The same as [`Self::AddHost`], but the new nodes are coordinators.
+    AddCoordinators(NewHost),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,12 +42,48 @@ pub struct NewStore {
     pub shards: usize,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OldHost {
+    /// Or else the name of a single node.
+    pub host: String,
+    /// Those of its nodes that have not been removed yet are to stay after all.
+    #[serde(default)]
+    pub cancel: bool,
+}
+
+impl OldHost {
+    /// With those that have been removed.
+    pub fn nodes<'a>(&self, layout: &'a Layout) -> Vec<&'a NodeRecord> {
+        let named = |is_it: &dyn Fn(&&NodeRecord) -> bool| {
+            Vec::from_iter(layout.nodes.iter().filter(is_it))
+        };
+        let on_it = named(&|node| node.entry().host() == self.host);
+        if on_it.is_empty() { named(&|node| node.name == self.host) } else { on_it }
+    }
+
+    fn remove_from(&self, layout: &mut Layout, topology: &Topology) -> Result<(), Invalid> {
+        let nodes = self.nodes(topology.layout());
+        if nodes.is_empty() {
+            return Err(Invalid::new("host", "the cluster has no host and no node of that name"));
+        }
+        for node in nodes.into_iter().filter(|node| node.pool != Pool::Removed) {
+            layout.node_mut(node.id).is_leaving = !self.cancel;
+        }
+        Ok(())
+    }
+}
+
 impl Change {
     /// The layout that results, still under the old version. No new group gets a number below `unused`.
     pub fn apply(&self, topology: &Topology, unused: GroupId) -> Result<Layout, Invalid> {
         let mut layout = topology.layout().clone();
         match self {
-            Self::AddHost(host) => host.add_to(&mut layout, topology)?,
+            Self::AddHost(host) => host.add_to(&mut layout, topology, Pool::Spare)?,
+            Self::AddCoordinators(host) => {
+                host.add_to(&mut layout, topology, Pool::Coordinators)?
+            }
+            Self::RemoveHost(host) => host.remove_from(&mut layout, topology)?,
             Self::AddStore(store, _) if store.is_in(topology)? => {}
             Self::AddStore(NewStore { name, kind, shards }, spares) => {
                 let holders = Spares::place(topology, spares, *shards)?;
@@ -74,14 +114,14 @@ impl NewStore {
 }
 
 impl NewHost {
-    fn add_to(&self, layout: &mut Layout, topology: &Topology) -> Result<(), Invalid> {
+    fn add_to(&self, layout: &mut Layout, topology: &Topology, pool: Pool) -> Result<(), Invalid> {
         if !(1..=NODES_PER_HOST).contains(&self.spares.len()) {
             return Err(Invalid::new("spares", format!("must be from 1 to {NODES_PER_HOST}")));
         }
         for (index, spare) in self.spares.iter().enumerate() {
             if layout.nodes.iter().all(|node| node.entry() != *spare) {
                 check_newcomer(spare, layout).map_err(|bad| bad.within("spares", index))?;
-                layout.push_node(spare.clone(), Pool::Spare)?;
+                layout.push_node(spare.clone(), pool)?;
             }
         }
         check_addresses(&Vec::from_iter(layout.nodes.iter().map(NodeRecord::entry)))?;

@@ -39,6 +39,11 @@ impl Layout {
             if !is_plain(&group.name) || !names.insert(&group.name) {
                 return Err(invalid(format!("its store's name {NAME_RULE}")));
             }
+            if ![0, group.members.len()].contains(&group.tenures.len())
+                || group.predecessors().any(|id| nodes[id].is_none())
+            {
+                return Err(invalid("its tenures do not fit its members".into()));
+            }
             for (at, &id) in group.members.iter().enumerate() {
                 let node = nodes[id].ok_or_else(|| invalid(format!("there is no node {id}")))?;
                 if (group.store().is_some() && is_taken[id]) || group.members[..at].contains(&id) {

@@ -7,14 +7,18 @@
 
 mod change;
 mod check;
+mod homes;
 mod spares;
+mod tenure;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Not, Range};
 
 use serde::{Deserialize, Serialize};
 
-pub use self::change::{Change, NODES_PER_HOST, NewHost, NewStore};
+pub use self::change::{Change, NODES_PER_HOST, NewHost, NewStore, OldHost};
+pub use self::homes::{Homes, Zones};
+pub use self::tenure::Tenure;
 use crate::cluster::{ClusterFile, Members, NodeEntry};
 use crate::{GroupId, Invalid, Membership, NodeId, StoreKind, Timestamp};
 
@@ -54,6 +58,16 @@ pub struct NodeRecord {
     pub api: String,
     pub zone: Option<String>,
     pub pool: Pool,
+    /// It began as one, so it may hold any store's data.
+    #[serde(default, skip_serializing_if = "<&bool>::not")]
+    pub was_spare: bool,
+    /// It has held a shard that it holds no longer. A node with another layout may take it for a member of
+    /// another shard, so messages to and from it name the one that they are about.
+    #[serde(default, skip_serializing_if = "<&bool>::not")]
+    pub has_served: bool,
+    /// An operator wants it emptied and removed.
+    #[serde(default, skip_serializing_if = "<&bool>::not")]
+    pub is_leaving: bool,
 }
 
 /// Whose replicas a node may hold, and so how far it is trusted.
@@ -66,6 +80,8 @@ pub enum Pool {
     /// An idle store node, which any store may take.
     #[default]
     Spare,
+    /// It is no longer part of the cluster. Its record keeps its name and number from being used again.
+    Removed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +103,9 @@ pub struct Group {
     pub members: Membership,
     /// Those that a shard has of its store. The other groups have none.
     pub slots: Range<u16>,
+    /// By member. It is empty until one of them changes hands.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tenures: Vec<Tenure>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,7 +150,18 @@ impl Layout {
             numbers.insert(&entry.name, layout.push_node(entry.clone(), Pool::Coordinators)?);
         }
         for entry in &file.spares {
-            layout.push_node(entry.clone(), Pool::Spare)?;
+            let is_coordinator = file.spare_coordinators.contains(&entry.name);
+            layout.push_node(
+                entry.clone(),
+                if is_coordinator { Pool::Coordinators } else { Pool::Spare },
+            )?;
+        }
+        if let Some(name) = file
+            .spare_coordinators
+            .iter()
+            .find(|&it| file.spares.iter().all(|spare| spare.name != *it))
+        {
+            return Err(Invalid::new("spare_coordinators", format!("there is no spare `{name}`")));
         }
         layout.check_nodes()?;
         let holders = |group: &str, names: &Members| {
@@ -161,7 +191,18 @@ impl Layout {
         self.next_node.0 =
             id.0.checked_add(1).ok_or_else(|| Invalid::new("node", "lists too many"))?;
         let NodeEntry { name, peer, api, zone } = entry;
-        self.nodes.push(NodeRecord { id, name, peer, api, zone, pool });
+        let (was_spare, has_served, is_leaving) = (pool == Pool::Spare, false, false);
+        self.nodes.push(NodeRecord {
+            id,
+            name,
+            peer,
+            api,
+            zone,
+            pool,
+            was_spare,
+            has_served,
+            is_leaving,
+        });
         Ok(id)
     }
 
@@ -196,7 +237,7 @@ impl Layout {
             return Err(invalid_group(&name, "is one too many".into()));
         }
         self.next_group.0 += 1;
-        self.groups.push(Group { id, name, kind, members, slots });
+        self.groups.push(Group { id, name, kind, members, slots, tenures: Vec::new() });
         Ok(())
     }
 }

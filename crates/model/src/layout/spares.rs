@@ -51,14 +51,13 @@ impl<'a> Spares<'a> {
     fn new(topology: &'a Topology, offered: &[NodeId]) -> Self {
         let zone_of = |node| topology.node(node).zone.as_deref();
         let catalog = topology.group(Topology::CATALOG).members;
-        let is_one_machine =
-            BTreeSet::from_iter(catalog.map(|it| topology.node(it).host())).len() == 1;
         let mut free = BTreeMap::<_, Vec<_>>::new();
         for &node in BTreeSet::from_iter(offered).into_iter().rev() {
-            if topology.has_node(node) && topology.pool_of(node) == Pool::Spare {
-                let entry = topology.node(node);
-                let host = if is_one_machine { &entry.name } else { entry.host() };
-                free.entry((zone_of(node), host)).or_default().push(node);
+            if topology.has_node(node)
+                && topology.pool_of(node) == Pool::Spare
+                && !topology.is_leaving(node)
+            {
+                free.entry((zone_of(node), topology.host_of(node))).or_default().push(node);
             }
         }
         let zones = BTreeSet::from_iter(topology.nodes().map(zone_of));

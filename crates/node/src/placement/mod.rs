@@ -101,6 +101,15 @@ struct Watched {
     log: DiskDelay,
 }
 
+impl Watched {
+    fn new(group: &Group, topology: &Topology) -> Self {
+        let needed = prober::needed_by(group, topology).count() as u16;
+        let policy = Policy::new(group.kind, group.members[0], needed);
+        let (disk, log) = Default::default();
+        Self { policy, asked: None, disk, log }
+    }
+}
+
 /// The sum and the count of this round's samples of a wait, and what the last round's came to.
 #[derive(Default)]
 struct DiskDelay {
@@ -146,12 +155,7 @@ fn is_shard(group: &Group) -> bool {
 
 impl Placement {
     pub fn new(topology: Arc<Topology>, me: NodeId, clock: Clock) -> Self {
-        let watch = |group: &Group| {
-            let needed = prober::needed_by(group, &topology).count() as u16;
-            let policy = Policy::new(group.kind, group.members[0], needed);
-            let (disk, log) = Default::default();
-            (group.id, Watched { policy, asked: None, disk, log })
-        };
+        let watch = |group: &Group| (group.id, Watched::new(group, &topology));
         Self {
             replicas: topology.groups_of(me).map(watch).collect(),
             prober: Prober::new(),
@@ -168,9 +172,13 @@ impl Placement {
     }
 
     pub fn set_topology(&mut self, topology: Arc<Topology>) {
-        for (&group, watched) in &mut self.replicas {
-            let needed = prober::needed_by(topology.group(group), &topology);
-            watched.policy.set_needed(needed.count() as u16);
+        let mut earlier = std::mem::take(&mut self.replicas);
+        for group in topology.groups_of(self.me) {
+            let mut watched =
+                earlier.remove(&group.id).unwrap_or_else(|| Watched::new(group, &topology));
+            watched.policy.set_needed(prober::needed_by(group, &topology).count() as u16);
+            watched.policy.set_preferred(group.members[0]);
+            self.replicas.insert(group.id, watched);
         }
         self.topology = topology;
     }

@@ -163,6 +163,12 @@ impl Policy {
         Self { kind, preferred, needed, predecessor: None, term: None, rest: Rest::default() }
     }
 
+    pub fn set_preferred(&mut self, preferred: NodeId) {
+        if std::mem::replace(&mut self.preferred, preferred) != preferred {
+            self.miss_preferred();
+        }
+    }
+
     pub fn set_needed(&mut self, needed: u16) {
         self.needed = needed;
     }

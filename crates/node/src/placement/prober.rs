@@ -322,6 +322,7 @@ mod tests {
             stores: vec![StoreEntry { name, kind, shards: vec![names("def")] }],
             nodes: names("abcdef").into_iter().map(node).collect(),
             spares: Vec::new(),
+            spare_coordinators: Vec::new(),
             security: None,
             retention: Default::default(),
         };

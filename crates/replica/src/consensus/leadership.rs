@@ -50,6 +50,7 @@ pub struct Leadership {
     flushing: Wait,
     merging: Wait,
     draining: bool,
+    is_leaving: bool,
     /// The last tick at which a leader's message came late, and how late.
     heard_late: Option<(u64, u64)>,
     /// The term that the owner wants to see ended.
@@ -78,6 +79,7 @@ impl Leadership {
             flushing: Wait::default(),
             merging: Wait::default(),
             draining: false,
+            is_leaving: false,
             heard_late: None,
             unwanted_term: None,
             stood: 0,
@@ -166,6 +168,11 @@ impl Replica {
     /// Makes this replica unfit to lead until it restarts.
     pub fn drain(&mut self) {
         self.leadership.draining = true;
+    }
+
+    /// It is unfit to lead while its node is being emptied.
+    pub fn set_leaving(&mut self, is_leaving: bool) {
+        self.leadership.is_leaving = is_leaving;
     }
 
     /// Makes this replica unfit to lead in this term, so that it ends as soon as there is an heir.
@@ -273,7 +280,8 @@ impl Replica {
         let is_unfit = match self.is_raft_leader() {
             true => self.leadership.unwanted_term == Some(self.raft.raft.term),
             false => self.disk_wait() >= STALL,
-        } || self.is_stopped_by_a_hung_job()
+        } || self.leadership.is_leaving
+            || self.is_stopped_by_a_hung_job()
             || self.is_behind_with_outcomes()
             || self.is_held_up_by_room();
         if self.is_hollow() {

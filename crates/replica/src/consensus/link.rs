@@ -18,6 +18,7 @@ use crate::consensus::leadership::Fitness;
 use crate::message::Message;
 use crate::rollback::forks::EntryId;
 use crate::rollback::history::Reach;
+use crate::rollback::tenures::Tenures;
 use crate::{Envelope, Member, Replica, Round};
 
 /// Half a second: two round trips of the slowest link that a leader is kept on.
@@ -123,6 +124,8 @@ impl Replica {
         Envelope {
             from: link.mine,
             to: link.theirs,
+            member: self.me,
+            tenures: self.tenures,
             rejoins,
             tick,
             echo,
@@ -137,6 +140,45 @@ impl Replica {
             losses: self.losses.news_for(to),
             message,
         }
+    }
+
+    /// Takes in the envelope's tenures, and strikes out what it says of former holders.
+    pub(crate) fn is_between_present_holders(
+        &mut self,
+        from: Member,
+        envelope: &mut Envelope,
+    ) -> bool {
+        if envelope.tenures != self.tenures {
+            self.note_tenures(envelope.tenures);
+            let replaced = self.tenures.later_than(envelope.tenures);
+            replaced.for_each(|member| envelope.marks.forget_generation(member));
+        }
+        let theirs = envelope.tenures.of(from);
+        envelope.member == from
+            && theirs == self.tenures.of(from)
+            && theirs == self.group.tenure(from.0).since
+            && !self.has_successor()
+    }
+
+    pub(crate) fn note_tenures(&mut self, theirs: Tenures) {
+        for member in theirs.later_than(self.tenures) {
+            if member.0 >= self.links.len() {
+                return;
+            }
+            self.tenures.adopt(member, &theirs);
+            self.marks.forget_generation(member);
+            self.log_generations();
+            if member != self.me {
+                self.forget_holder(member);
+            }
+        }
+    }
+
+    fn forget_holder(&mut self, member: Member) {
+        let link = &mut self.links[member.0];
+        *link = Link { mine: link.mine, ..Link::new(link.mine.incarnation) };
+        self.renew_link(member);
+        self.handle_peer_gone(self.group.members[member.0]);
     }
 
     pub(crate) fn unwrap_envelope(&mut self, from: Member, envelope: Envelope) -> Option<Message> {

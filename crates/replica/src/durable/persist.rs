@@ -17,6 +17,7 @@ use crate::durable::scrub::{self, Scrub};
 use crate::rollback::history::History;
 use crate::rollback::marks::Marks;
 use crate::rollback::quarantine::Quarantine;
+use crate::rollback::tenures::Tenures;
 use crate::{Entries, Envelope, Finished, Member, Position, Replica};
 
 /// A log that has been quiet for this long gets one more frame, if that has something to say. It makes
@@ -38,6 +39,8 @@ pub enum Record {
     Moved(Position, Bytes),
     /// The last checkpoint again, with these in the place of its own.
     Cut { base: Position, first_frame: u64 },
+    /// In every frame, once a member has changed hands.
+    Tenures(Tenures),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -207,6 +210,9 @@ impl Replica {
         if !wanted || self.log.is_writing() {
             return;
         }
+        if self.tenures != Tenures::default() {
+            self.log.append(&Record::Tenures(self.tenures));
+        }
         let raft = &self.raft.raft;
         self.log.append(&Record::DurableState(Box::new(DurableState {
             term: raft.term,
@@ -351,6 +357,7 @@ pub struct Recovered {
     pub lost: bool,
     pub is_exposed: bool,
     pub marks: Marks,
+    pub tenures: Tenures,
     pub history: History,
     pub is_in_use: bool,
     pub has_broken_end: bool,
@@ -397,7 +404,7 @@ fn replay(
     let mut durable_state = DurableState { lost: true, ..DurableState::default() };
     let (mut checkpoint, mut start, mut needed_from) =
         (Manifest::default(), Position::default(), 1);
-    let mut progress = None;
+    let (mut progress, mut tenures) = (None, Tenures::default());
     let mut logged = BTreeMap::new();
     let first_number = frames.first().map(|first| first.number);
     for frame in frames {
@@ -416,6 +423,7 @@ fn replay(
                         (manifest, base, first_frame, copied);
                 }
                 Record::Cut { base, first_frame } => (start, needed_from) = (base, first_frame),
+                Record::Tenures(latest) => tenures = latest,
                 Record::DurableState(latest) => durable_state = *latest,
             }
         }
@@ -467,6 +475,7 @@ fn replay(
         lost,
         is_exposed: durable_state.is_exposed && provenance != Provenance::Behind,
         marks: durable_state.marks,
+        tenures,
         history: durable_state.history,
         is_in_use: is_current && durable_state.is_in_use,
         has_broken_end,

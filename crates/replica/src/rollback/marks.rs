@@ -45,6 +45,11 @@ impl Marks {
         self.generations[member.0] = Generation { number, unix_ms };
     }
 
+    /// Each holder of a member counts its generations afresh.
+    pub fn forget_generation(&mut self, member: Member) {
+        self.generations[member.0] = Generation::default();
+    }
+
     pub fn generation_of(&self, member: Member) -> u32 {
         self.generations[member.0].number
     }
@@ -213,6 +218,7 @@ impl Replica {
                 }
             };
             Seen {
+                tenure: self.tenures.of(Member(member)),
                 generation: self.marks.generation_of(Member(member)),
                 index,
                 life: life as u16,

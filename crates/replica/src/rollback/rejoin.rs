@@ -76,6 +76,8 @@ enum Worth {
     Unverified,
     /// Its floor is verified, but not its disk.
     Floor,
+    /// The same, from a newcomer. Its log says nothing of what its predecessor had acknowledged.
+    NewcomersFloor,
     Sound,
 }
 
@@ -89,6 +91,7 @@ pub struct RejoinRound {
     earlier: [Option<(Answer, u64)>; Membership::MOST],
     has_claimed: bool,
     is_vouched_for: bool,
+    takes_only_verified: bool,
     /// The highest heard, in any of a suspect's rounds, or else in this round.
     term: u64,
     floor: Position,
@@ -121,7 +124,7 @@ impl RejoinRound {
     fn suffices(&self, twice: bool, verified: Worth, is_lost: bool, members: usize) -> bool {
         let worths = self.worths(twice);
         let bad = worths.clone().filter(|&it| it <= Worth::Exposed).count() + usize::from(is_lost);
-        let has_heard_all = worths.clone().count() == members - 1;
+        let has_heard_all = worths.clone().count() == members - 1 && !self.takes_only_verified;
         let minority = (members - 1) / 2;
         let least = if has_heard_all && bad <= minority { Worth::Exposed } else { verified };
         worths.filter(|&it| it >= least).count() > minority
@@ -171,7 +174,9 @@ impl Replica {
     /// Declares that an empty disk is new rather than lost. It still asks the others, so a
     /// mistaken call on one replica of a living group does no harm.
     pub fn bootstrap(&mut self) {
-        if let Standing::Suspect { lost, unused: true, .. } = &mut self.standing {
+        if !self.is_newcomer()
+            && let Standing::Suspect { lost, unused: true, .. } = &mut self.standing
+        {
             *lost = false;
             self.log_durable_state();
         }
@@ -232,6 +237,11 @@ impl Replica {
     /// cut interrupted, or an acknowledged one that has been damaged since. No operator can know which.
     pub fn has_broken_end(&self) -> bool {
         self.has_broken_end
+    }
+
+    /// It has been given its member, and has yet to catch up. See `tenures`.
+    fn is_newcomer(&self) -> bool {
+        self.group.tenure(self.me.0).is_new && self.standing.is_lost()
     }
 
     pub fn is_suspect(&self) -> bool {
@@ -374,6 +384,11 @@ impl Replica {
         let is_stranded = self.standing.is_lost() && !self.is_whole() || has_forked;
         let end = if is_stranded { Position::default() } else { self.synced_position() };
         let floor = if worth == Worth::Floor { floor.max(self.synced_position()) } else { floor };
+        let worth = match (self.is_newcomer(), worth) {
+            (false, _) => worth,
+            (true, Worth::Floor) => Worth::NewcomersFloor,
+            (true, _) => return,
+        };
         let answer =
             Answer { term: self.raft.raft.term, end, floor, worth, is_whole: self.is_whole() };
         self.hearsay.note_answer(from, self.links[from.0].their_incarnation());
@@ -382,6 +397,7 @@ impl Replica {
 
     pub(crate) fn handle_answer(&mut self, from: Member, nonce: u64, answer: Answer) {
         let (lost, members) = (self.standing.is_lost(), self.links.len());
+        let is_newcomer = self.is_newcomer();
         let (rejoin_round, floor, verified, reach) = match &mut self.standing {
             Standing::Suspect { rejoin_round, .. } => {
                 (rejoin_round, None, Worth::Floor, answer.end.max(answer.floor))
@@ -393,9 +409,12 @@ impl Replica {
             }
             Standing::Sound => return,
         };
-        if nonce != rejoin_round.nonce {
+        if nonce != rejoin_round.nonce
+            || answer.worth == Worth::NewcomersFloor && answer.worth < verified
+        {
             return;
         }
+        rejoin_round.takes_only_verified = is_newcomer;
         rejoin_round.answers[from.0] = Some((answer, self.links[from.0].their_incarnation()));
         rejoin_round.hear_of_term(answer.term);
         rejoin_round.floor = rejoin_round.floor.max(reach);
@@ -403,8 +422,8 @@ impl Replica {
             return;
         }
         let is_last = rejoin_round.suffices(true, verified, lost, members);
-        let is_informed =
-            rejoin_round.worths(true).filter(|&it| it >= verified).count() > members / 2;
+        let is_informed = is_newcomer
+            || rejoin_round.worths(true).filter(|&it| it >= verified).count() > members / 2;
         rejoin_round.next_round(&mut self.rng);
         if let Some(floor) = floor {
             let reach = mem::take(&mut rejoin_round.floor);

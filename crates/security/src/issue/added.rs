@@ -8,9 +8,9 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use ledgerline_model::cluster::NodeEntry;
+use ledgerline_model::cluster::{ClusterFile, NodeEntry};
 
-use super::{create, new_authority, node_params, write_key};
+use super::{create, new_authority, params_with_role, write_key};
 use crate::Keys;
 
 /// Who signs the new nodes' certificates.
@@ -23,7 +23,7 @@ pub enum Signer {
 
 /// Adds their files to `keys`, durably. A new authority's certificate goes beside each node's.
 pub fn issue_for_added(
-    cluster_id: &str,
+    file: &ClusterFile,
     nodes: &[NodeEntry],
     keys: &Keys,
     signer: Signer,
@@ -35,11 +35,13 @@ pub fn issue_for_added(
     };
     let write = |path: &Path, text: &str| create(path, text).and_then(|()| sync(path));
     // Some clients try only the first authority of each name.
-    let subject = format!("Ledgerline {cluster_id} {}", nodes.first().context("no nodes")?.name);
+    let subject = format!("Ledgerline {} {}", file.id, nodes.first().context("no nodes")?.name);
     let issuer = (signer == Signer::NewAuthority).then(|| new_authority(&subject)).transpose()?;
     DirBuilder::new().mode(0o700).recursive(true).create(&keys.0)?;
     for node in nodes {
-        write_key(keys, &node.name, node_params(cluster_id, node)?, issuer.as_ref(), write)?;
+        let params =
+            params_with_role(&file.id, node, file.spare_coordinators.contains(&node.name))?;
+        write_key(keys, &node.name, params, issuer.as_ref(), write)?;
         if let Some(issuer) = &issuer {
             write(&keys.authority_of(&node.name), &issuer.pem())?;
         }

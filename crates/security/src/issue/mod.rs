@@ -7,8 +7,8 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::{collections::BTreeSet, io, io::Write, path, path::Path};
 
 use anyhow::{Context, Result, ensure};
+use ledgerline_model::Topology;
 use ledgerline_model::cluster::{NodeEntry, Security};
-use ledgerline_model::{NodeId, Topology};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::KeyUsagePurpose::{DigitalSignature, KeyCertSign};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
@@ -43,7 +43,9 @@ fn issue_with(
         (&topology.file().id, Vec::from_iter(topology.nodes().map(|it| topology.node(it))));
     let names: BTreeSet<_> = nodes.iter().map(|node| node.name.to_lowercase()).collect();
     ensure!(names.len() == nodes.len(), "certificates cannot tell names apart by case alone");
-    let wanted = topology.nodes().map(|node| params_with_role(topology, node));
+    let wanted = topology.nodes().map(|node| {
+        params_with_role(&topology.file().id, topology.node(node), topology.is_coordinator(node))
+    });
     let wanted = wanted.collect::<Result<Vec<_>>>()?;
     let (authority, issuer) = match authority {
         Some(theirs) => {
@@ -105,10 +107,13 @@ fn write_key(
 
 /// Clients that have no cluster file know a coordinator by its name. All coordinators also share a second,
 /// for clients and proxies that can check only one name.
-fn params_with_role(topology: &Topology, node: NodeId) -> Result<CertificateParams> {
-    let (id, entry) = (&topology.file().id, topology.node(node));
+fn params_with_role(
+    id: &str,
+    entry: &NodeEntry,
+    is_coordinator: bool,
+) -> Result<CertificateParams> {
     let mut params = node_params(id, entry)?;
-    if topology.is_coordinator(node) {
+    if is_coordinator {
         let name = tls::identity(id, coordinator::NAME).try_into()?;
         params.subject_alt_names.push(rcgen::SanType::DnsName(name));
     } else {

@@ -18,6 +18,7 @@ fn topology() -> Topology {
     let file = ClusterFile {
         id: "test".into(),
         spares: Vec::new(),
+        spare_coordinators: Vec::new(),
         security: None,
         retention: Default::default(),
         catalog: members("c"),

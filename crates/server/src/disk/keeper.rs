@@ -1,7 +1,7 @@
 //! Puts a running node's witnesses back, if something removes or replaces them. The end of a login
 //! can empty the runtime directory, and the node's next restart would then count as a reboot.
 
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle};
 use std::{mem, time::Duration};
 
@@ -14,6 +14,7 @@ const PERIOD: Duration = Duration::from_millis(250);
 
 /// A thread of its own, so that no sync of the log waits for it. It looks once more when it is dropped.
 pub struct WitnessKeeper {
+    witnesses: Arc<Mutex<Vec<Arc<Witness>>>>,
     stop: mpsc::Sender<()>,
     thread: Option<JoinHandle<()>>,
 }
@@ -22,8 +23,10 @@ impl WitnessKeeper {
     pub fn start(directory: RuntimeDirectory, witnesses: Vec<Arc<Witness>>) -> Result<Self> {
         directory.remove_former_witnesses()?;
         witnesses.iter().try_for_each(|witness| witness.erase_if_of_another_boot())?;
-        let mut is_failing = false;
+        let witnesses = Arc::new(Mutex::new(witnesses));
+        let (kept, mut is_failing) = (witnesses.clone(), false);
         let mut look = move || {
+            let witnesses = kept.lock().expect("a panic stops the node").clone();
             let restored = witnesses.iter().try_for_each(|witness| witness.restore());
             let result = restored.and_then(|()| Ok(directory.record()?));
             if let (false, Err(error)) = (mem::replace(&mut is_failing, result.is_err()), result) {
@@ -40,7 +43,13 @@ impl WitnessKeeper {
             }
             look();
         })?;
-        Ok(Self { stop, thread: Some(thread) })
+        Ok(Self { witnesses, stop, thread: Some(thread) })
+    }
+
+    pub fn add(&self, witness: Arc<Witness>) -> Result<()> {
+        witness.erase_if_of_another_boot()?;
+        self.witnesses.lock().expect("a panic stops the node").push(witness);
+        Ok(())
     }
 }
 

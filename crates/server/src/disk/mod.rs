@@ -11,17 +11,17 @@ mod runtime_directory;
 mod warm;
 mod witness;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map::Entry};
 use std::fs::{self, DirBuilder, OpenOptions};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{self, Path, PathBuf};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_model::{Group, GroupId, NodeId, Topology};
 use ledgerline_node::HypervisorWatch;
-use ledgerline_storage::{Access, Disk, File, OpenFiles, Space, directory};
+use ledgerline_storage::{Access, Disk, File, OpenFiles, Space, directory, tenure};
 
 pub use file::stand_back_as;
 pub use runtime_directory::witness_directory;
@@ -31,12 +31,23 @@ use self::{held_path::HeldPath, keeper::WitnessKeeper};
 use self::{runtime_directory::RuntimeDirectory, witness::Witness};
 use crate::{os, outwait_predecessor};
 
+/// Ends the name of a replica's directory while that holds only its label.
+const DRAFT: &str = "empty";
+
 pub struct DataDir {
-    replicas: BTreeMap<GroupId, Arc<dyn Disk>>,
+    path: PathBuf,
+    /// That with which it was opened.
+    topology: Topology,
+    me: NodeId,
+    replicas: Mutex<BTreeMap<GroupId, Arc<dyn Disk>>>,
+    /// One for each group that the node has held since it started, because each has a file to itself.
+    witnesses: Mutex<BTreeMap<GroupId, Arc<Witness>>>,
+    runtime: PathBuf,
+    hypervisor: HypervisorWatch,
+    files: Arc<OpenFiles>,
     /// The replicas' directories that have not been used since the machine booted.
     cold: Vec<PathBuf>,
-    _keeper: WitnessKeeper,
-    _lock: Option<fs::File>,
+    keeper: WitnessKeeper,
 }
 
 impl DataDir {
@@ -53,43 +64,39 @@ impl DataDir {
         let lock = fs::File::open(&path)?;
         outwait_predecessor(io::ErrorKind::WouldBlock, || Ok(lock.try_lock()?))
             .context("another process is using it")?;
-        // Held until the process ends, because a disk thread may be writing until then. A spare has none.
-        let is_spare = topology.groups_of(me).next().is_none();
-        let _lock = is_spare.then(|| lock.try_clone()).transpose()?;
-        if !is_spare {
-            std::mem::forget(lock);
-        }
+        // Held until the process ends, because a disk thread may be writing until then.
+        std::mem::forget(lock);
 
         let is_a_replicas = path.join(directory::IDENTITY).is_file();
         ensure!(!is_a_replicas, "it is the directory of one replica. Give the one above it");
-        // Replicas check whose their own directory is, but would take a missing one for lost.
-        for group in topology.groups().iter().filter(|group| !group.members.contains(&me)) {
-            let name = &group.name;
-            ensure!(!path.join(name).exists(), "it holds {name}, so it is another node's");
-        }
+        let witness_of = |group: &str| witness_name(topology, me, group);
+        let mut names = Vec::from_iter(topology.groups_of(me).map(|it| witness_of(&it.name)));
         // Another cluster's groups may have other names. A directory that has been renamed is in nobody's way.
         for entry in fs::read_dir(&path)? {
             let name = entry?.file_name().display().to_string();
-            let identity = fs::read(path.join(&name).join(directory::IDENTITY)).unwrap_or_default();
-            let identified = directory::owner_in(&identity);
-            let is_identified = identified.is_some();
-            let owners = identified.map_or_else(|| label::owners(&path.join(&name)), |it| vec![it]);
-            let Some(owner) = owners.first() else { continue };
-            let is_usable = match topology.groups_of(me).find(|group| group.name == name) {
-                Some(own) => is_identified || owners.contains(&topology.describe_replica(own, me)),
-                // It has lost the layout that gave it this shard, and will fetch that again.
-                None if is_spare && *owner == topology.describe_replica_of(&name, me) => true,
-                None => owner.split(' ').next() != Some(&name),
+            let (owners, is_identified) = owners_of(&path.join(&name));
+            let own = topology.describe_replica_of(&name, me);
+            let group = topology.groups().iter().find(|group| group.name == name);
+            let is_usable = match (group, owners.first()) {
+                (Some(group), owner) if group.members.contains(&me) => {
+                    owner.is_none() || is_identified || owners.contains(&own)
+                }
+                // It has held this replica, or has lost the layout that gave it, and will fetch that again.
+                (_, Some(owner)) if *owner == own => {
+                    names.push(witness_of(&name));
+                    true
+                }
+                // Replicas check whose their own directory is, but would take a missing one for lost.
+                (Some(_), _) => bail!("it holds {name}, so it is another node's"),
+                (None, owner) => owner.is_none_or(|it| it.split(' ').next() != Some(&name)),
             };
-            ensure!(is_usable, "it holds {owner}, so it is another node's");
+            ensure!(is_usable, "it holds {}, so it is another node's", owners[0]);
         }
 
-        let witness_of = |group: &Group| format!("{}.{}", topology.node(me).name, group.name);
-        let names = Vec::from_iter(topology.groups_of(me).map(witness_of));
         let runtime = RuntimeDirectory::choose(&path, &topology.file().id, &names)?;
         let mut replicas = BTreeMap::new();
         for group in topology.groups_of(me) {
-            let witness = runtime.path.join(witness_of(group));
+            let witness = runtime.path.join(witness_of(&group.name));
             let witness = Witness::open(&witness, hypervisor)
                 .with_context(|| format!("opening {witness:?}"))?;
             let replica = ReplicaDir::new(path.join(&group.name), witness);
@@ -102,14 +109,83 @@ impl DataDir {
         for group in topology.groups_of(me) {
             replicas[&group.id].claim(&topology.describe_replica(group, me))?;
         }
-        let witnesses = replicas.values().map(|it| it.witness.clone()).collect();
-        let _keeper = WitnessKeeper::start(runtime, witnesses)?;
+        let witnesses =
+            BTreeMap::from_iter(replicas.iter().map(|(&id, it)| (id, it.own_witness().clone())));
+        let runtime_path = runtime.path.clone();
+        let keeper = WitnessKeeper::start(runtime, witnesses.values().cloned().collect())?;
         // Witnesses last as long as the boot, and so does the page cache.
-        let cold = replicas.values().filter(|it| it.witness.get().is_ok_and(|it| it.is_none()));
+        let cold =
+            replicas.values().filter(|it| it.own_witness().get().is_ok_and(|it| it.is_none()));
         let cold = cold.map(|replica| replica.path.clone()).collect();
         let files = OpenFiles::new(most_files);
         let shared = replicas.into_iter().map(|(group, disk)| Ok((group, files.share(disk)?)));
-        Ok(Self { replicas: shared.collect::<Result<_>>()?, cold, _keeper, _lock })
+        Ok(Self {
+            replicas: Mutex::new(shared.collect::<Result<_>>()?),
+            witnesses: Mutex::new(witnesses),
+            topology: topology.clone(),
+            runtime: runtime_path,
+            hypervisor: hypervisor.clone(),
+            path,
+            me,
+            files,
+            cold,
+            keeper,
+        })
+    }
+
+    /// The directory of a replica that a later layout has given the node.
+    pub fn mount(&self, topology: &Topology, group: GroupId) -> Result<Arc<dyn Disk>> {
+        if let Some(disk) = locked(&self.replicas).get(&group) {
+            return Ok(disk.clone());
+        }
+        let group = topology.group(group);
+        let witness = match locked(&self.witnesses).entry(group.id) {
+            Entry::Occupied(known) => known.get().clone(),
+            Entry::Vacant(place) => {
+                let path = self.runtime.join(witness_name(topology, self.me, &group.name));
+                runtime_directory::create(&self.runtime)?;
+                let witness = Arc::new(Witness::open(&path, &self.hypervisor)?);
+                self.keeper.add(witness.clone())?;
+                place.insert(witness).clone()
+            }
+        };
+        let replica = ReplicaDir::new(self.path.join(&group.name), witness);
+        let owner = topology.describe_replica(group, self.me);
+        if !replica.path.exists() {
+            // A start that has lost the layout would take a directory without a label for another node's.
+            let draft = replica.path.with_extension(DRAFT);
+            create_private_directory(&draft)?;
+            wait_for_room(|| label::put(&draft, &owner))?;
+            fs::File::open(&draft)?.sync_all()?;
+            fs::rename(draft, &replica.path)?;
+        }
+        replica.check_owner(&owner)?;
+        replica.claim(&owner)?;
+        let disk = self.files.share(Arc::new(replica))?;
+        locked(&self.replicas).insert(group.id, disk.clone());
+        Ok(disk)
+    }
+
+    /// No replica may have the group's directory open. A failure costs only room.
+    pub fn remove_if_released(&self, group: &Group) {
+        let path = self.path.join(&group.name);
+        let remove = || -> io::Result<()> {
+            let files = ReplicaDir { path: path.clone(), held: OnceLock::new(), witness: None };
+            if tenure::end_if_released(&files, group, self.me)?
+                && files.list()?.len() == label::owners(&path).len()
+            {
+                locked(&self.replicas).remove(&group.id);
+                fs::rename(&path, path.with_extension(DRAFT))?;
+                fs::remove_dir_all(path.with_extension(DRAFT))?;
+                tracing::info!(?path, "deleted a replica that another node holds now");
+            }
+            Ok(())
+        };
+        if owners_of(&path).0 == [self.topology.describe_replica(group, self.me)]
+            && let Err(error) = remove()
+        {
+            tracing::warn!(%error, ?path, "cannot delete a replica that another node holds now");
+        }
     }
 
     /// For when the logs have been read, which would otherwise share the disk with this.
@@ -118,7 +194,23 @@ impl DataDir {
     }
 
     pub fn disk(&self, group: GroupId) -> Arc<dyn Disk> {
-        self.replicas[&group].clone()
+        locked(&self.replicas)[&group].clone()
+    }
+}
+
+fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic stops the node")
+}
+
+fn witness_name(topology: &Topology, node: NodeId, group: &str) -> String {
+    format!("{}.{group}", topology.node(node).name)
+}
+
+/// Whose a directory is, and whether its identity says so rather than its labels.
+fn owners_of(path: &Path) -> (Vec<String>, bool) {
+    match directory::owner_in(&fs::read(path.join(directory::IDENTITY)).unwrap_or_default()) {
+        Some(owner) => (vec![owner], true),
+        None => (label::owners(path), false),
     }
 }
 
@@ -126,12 +218,17 @@ struct ReplicaDir {
     path: PathBuf,
     /// From when the directory has been checked and made.
     held: OnceLock<HeldPath>,
-    witness: Arc<Witness>,
+    /// `None` for a directory that is only being emptied.
+    witness: Option<Arc<Witness>>,
 }
 
 impl ReplicaDir {
-    fn new(path: PathBuf, witness: Witness) -> Self {
-        Self { path, held: OnceLock::new(), witness: Arc::new(witness) }
+    fn new(path: PathBuf, witness: impl Into<Arc<Witness>>) -> Self {
+        Self { path, held: OnceLock::new(), witness: Some(witness.into()) }
+    }
+
+    fn own_witness(&self) -> &Arc<Witness> {
+        self.witness.as_ref().expect("a replica's directory has one")
     }
 
     fn hold(&self) -> io::Result<()> {
@@ -225,15 +322,15 @@ impl Disk for ReplicaDir {
     }
 
     fn witness(&self) -> io::Result<Option<Vec<u8>>> {
-        self.witness.get()
+        self.own_witness().get()
     }
 
     fn is_witness_a_copy(&self) -> io::Result<bool> {
-        self.witness.is_a_copy()
+        self.own_witness().is_a_copy()
     }
 
     fn set_witness(&self, witness: Option<&[u8]>) -> io::Result<()> {
-        self.witness.set(witness)
+        self.own_witness().set(witness)
     }
 }
 

@@ -21,8 +21,8 @@ pub const PIECE_BYTES: usize = 64 << 10;
 pub fn is_bulk(message: &Message) -> bool {
     use protocol::Message::{Coordinator, Shard};
     matches!(
-        message,
-        Message::Protocol(
+        message.protocol(),
+        Some(
             Shard(ToShard::Read(_))
                 | Coordinator(
                     ToCoordinator::Readings { .. }

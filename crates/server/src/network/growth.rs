@@ -18,6 +18,9 @@ impl<M> Network<M> {
                 self.peers[node] = peer;
             }
         }
+        for removed in self.topology.nodes().filter(|&node| !topology.has_node(node)) {
+            self.peers[removed].dismiss();
+        }
         if let Some((tls, authority)) = self.tls.as_mut().zip(topology.authority()) {
             tls.trust(&authority)?;
         }

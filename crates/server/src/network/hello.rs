@@ -64,7 +64,9 @@ impl Hello {
     /// The sender's name, if it claims to be of this cluster, and the topology lacks it.
     pub fn unknown_sender(&self, topology: &Topology) -> Option<&str> {
         let is_ours = self.fingerprint == topology.fingerprint();
-        (is_ours && topology.node_named(&self.from).is_none()).then_some(&self.from)
+        let is_known =
+            topology.node_named(&self.from).is_some() || topology.has_removed(&self.from);
+        (is_ours && !is_known).then_some(&self.from)
     }
 
     /// Returns the sender if this hello fits `ours`, and otherwise what an operator should hear.

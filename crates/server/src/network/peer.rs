@@ -74,6 +74,11 @@ impl Peer {
         (self.neighbour, self.is_outsider) = (other.neighbour, other.is_outsider);
     }
 
+    /// It has been removed from the cluster.
+    pub fn dismiss(&mut self) {
+        (self.neighbour, self.is_outsider) = (false, true);
+    }
+
     /// Whether one more line about its comings and goings may be logged, since it could cause any number.
     pub fn may_log(&mut self, now: Moment) -> bool {
         let may = self.logged_until - now < LINES_AT_ONCE * WARNING_INTERVAL;

@@ -1,6 +1,6 @@
 //! Starting, stopping and harming hosts.
 
-use std::{io::ErrorKind, time::Duration};
+use std::{collections::BTreeSet, io::ErrorKind, time::Duration};
 
 use ledgerline_model::{Group, GroupId, NodeId};
 use ledgerline_node::{Hypervisor, HypervisorWatch, Node};
@@ -20,7 +20,7 @@ impl Cluster {
     /// Does nothing to a node that is up.
     pub fn start(&mut self, node: NodeId) {
         let host = &mut self.hosts[usize::from(node.0)];
-        if host.is_up() {
+        if host.is_up() || !self.topology.has_node(node) {
             return;
         }
         trace!(self.now, "{node} starts");
@@ -36,7 +36,8 @@ impl Cluster {
         let mount = |group: &Group| host.drive.mount(group.id, watch.clone());
         match Node::open(topology, node, tuning, seed, clock, watch.clone(), mount) {
             Ok(opened) => {
-                host.process = Some(Process::new(opened, id, Inbox::new(self.pace.slowdown)));
+                host.process =
+                    Some(Process::new(opened, watch, id, Inbox::new(self.pace.slowdown)));
                 self.turn(node);
             }
             Err(fault) => self.stop(node, Some(fault)),
@@ -80,9 +81,11 @@ impl Cluster {
         trace!(self.now, "{node} has lost power");
         self.perhaps_lose_layouts(node);
         let host = &mut self.hosts[usize::from(node.0)];
-        for group in self.topology.groups_of(node) {
-            host.drive.state().directory(group.id).lose_power(&mut self.dice);
-            host.doubt(group.id, Doubt::Rebooted);
+        let mut groups = BTreeSet::from_iter(self.topology.groups_of(node).map(|group| group.id));
+        groups.extend(host.drive.state().directories.keys());
+        for group in groups {
+            host.drive.state().directory(group).lose_power(&mut self.dice);
+            host.doubt(group, Doubt::Rebooted);
         }
         host.drive.state().witnesses.clear();
     }
@@ -147,6 +150,8 @@ impl Cluster {
         host.clocks.offset_us -= unnoticed.min(idle).as_micros() as i64;
         process.owed.values_mut().for_each(|due| *due += idle);
         process.wake_at = Time::MAX;
+        let chores = process.chores.len();
+        self.schedule_chores(node, chores);
         self.turn(node);
         self.move_lanes(node);
     }

@@ -60,7 +60,7 @@ impl Idleness {
         if arrives.is_none_or(|at| at > now + PROMPT) {
             self.note_trouble(link, arrives.unwrap_or(now));
         }
-        if let Message::Protocol(protocol::Message::Shard(ToShard::Prepare(prepare))) = message {
+        if let Some(protocol::Message::Shard(ToShard::Prepare(prepare))) = message.protocol() {
             let (key, sent) =
                 ((prepare.attempt.group, shard_of(topology, link.1)), prepare.attempt);
             if self.newest.get(&key).is_none_or(|(newest, _)| *newest < sent) {
@@ -82,7 +82,7 @@ impl Idleness {
     }
 
     pub fn note_arrived(&mut self, topology: &Topology, from: NodeId, message: &Message) {
-        if let Message::Protocol(protocol::Message::Coordinator(message)) = message
+        if let Some(protocol::Message::Coordinator(message)) = message.protocol()
             && let ToCoordinator::Reply(attempt, reply) = message
             && !matches!(reply, Reply::Freed | Reply::Probed)
             && let Some(newest) = self.newest.get_mut(&(attempt.group, shard_of(topology, from)))
@@ -165,5 +165,5 @@ impl Idleness {
 }
 
 fn shard_of(topology: &Topology, store_node: NodeId) -> GroupId {
-    topology.groups_of(store_node).next().expect("every node has a group").id
+    topology.shard_of(store_node).unwrap_or(GroupId::NONE)
 }

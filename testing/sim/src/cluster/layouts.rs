@@ -6,9 +6,11 @@ use std::sync::Arc;
 use ledgerline_model::cluster::ClusterFile;
 use ledgerline_model::layout::NodeRecord;
 use ledgerline_model::status::ReplicaStatus;
-use ledgerline_model::{NodeId, Timestamp, Topology};
+use ledgerline_model::{GroupId, NodeId, Timestamp, Topology};
+use ledgerline_node::Chore;
+use ledgerline_storage::tenure;
 
-use super::{Cluster, Host, Local};
+use super::{Cluster, Doubt, Host, Local};
 use crate::trace;
 
 pub(super) struct Layouts {
@@ -39,7 +41,49 @@ impl Cluster {
     /// `None` unless the node answers, and has opened every replica that the latest layout gives it.
     pub fn all_replicas(&mut self, node: NodeId) -> Option<Vec<ReplicaStatus>> {
         let replicas = self.status(node)?.replicas;
-        (replicas.len() == self.topology.groups_of(node).count()).then_some(replicas)
+        let has_all = replicas.len() == self.topology.groups_of(node).count();
+        (has_all && replicas.iter().all(|it| self.is_present_holder(node, it.group)))
+            .then_some(replicas)
+    }
+
+    /// Whether the node runs with the tenure that the latest layout gives it.
+    pub(super) fn is_present_holder(&mut self, node: NodeId, group: GroupId) -> bool {
+        let since = |it: &Topology| Some(it.find_group(group)?.tenure_of(node)?.since);
+        since(&self.topology_of(node)) == since(&self.topology)
+    }
+
+    pub(super) fn schedule_chores(&mut self, node: NodeId, count: usize) {
+        for _ in 0..count {
+            let at = self.now + self.dice.within(self.pace.background) + self.host(node).disk_delay;
+            self.schedule(node, at, Local::Chore);
+        }
+    }
+
+    pub(super) fn do_chore(&mut self, node: NodeId) {
+        let host = &mut self.hosts[usize::from(node.0)];
+        let Some(process) = host.process.as_mut().filter(|_| !host.paused) else { return };
+        let watch = process.watch.clone();
+        let mount = |group| host.drive.mount(group, watch.clone());
+        match process.chores.pop_front() {
+            Some(Chore::Open(vacancy)) => {
+                let group = vacancy.group;
+                trace!(self.now, "{node} opens its replica of group {group}");
+                match vacancy.open(mount(group), self.tuning.clone()) {
+                    Ok(replica) => process.handle_opened(group, replica),
+                    Err(fault) => return self.stop(node, Some(fault)),
+                }
+            }
+            Some(Chore::Tidy(mut groups)) => {
+                groups.retain(|group| host.drive.state().directories.contains_key(&group.id));
+                let ended =
+                    groups.iter().map(|it| tenure::end_if_released(&*mount(it.id), it, node));
+                if let Err(error) = ended.collect::<Result<Vec<_>, _>>() {
+                    return self.stop(node, Some(error.into()));
+                }
+            }
+            None => {}
+        }
+        self.wake(node, self.now);
     }
 
     pub(super) fn follow_layout(&mut self, node: NodeId, topology: Arc<Topology>) {
@@ -49,14 +93,15 @@ impl Cluster {
         if topology.version() > self.topology.version() {
             let follows = topology.extends(&self.topology);
             assert!(follows || self.has_lost_data, "a layout undoes an earlier one");
-            self.topology = topology.clone();
+            let earlier = std::mem::replace(&mut self.topology, topology.clone());
             self.start_new_hosts();
+            self.doubt_newcomers(&earlier);
         }
         self.host(node).layout = Some(topology);
     }
 
     pub(super) fn open_again(&mut self, node: NodeId) {
-        let is_spare = self.topology_of(node).groups_of(node).next().is_none();
+        let is_spare = self.topology_of(node).is_idle(node) || !self.topology.has_node(node);
         assert!(is_spare || self.has_lost_data, "node {node} restarts for a layout");
         self.crash(node);
         self.schedule(node, self.now, Local::Start);
@@ -74,6 +119,22 @@ impl Cluster {
         }
     }
 
+    fn doubt_newcomers(&mut self, earlier: &Topology) {
+        for group in self.topology.clone().groups() {
+            for (node, tenure) in group.members.into_iter().zip(&group.tenures) {
+                if tenure.since > earlier.version() {
+                    trace!(self.now, "{node} is given a member of group {}: {tenure:?}", group.id);
+                    self.harmed_groups.insert(group.id);
+                    let host = self.host(node);
+                    host.doubt(group.id, Doubt::New);
+                    host.was_sound.remove(&group.id);
+                    host.gone_back.remove(&group.id);
+                    host.marks.remove(&group.id);
+                }
+            }
+        }
+    }
+
     fn start_new_hosts(&mut self) {
         let latest = self.topology.clone();
         let added = latest.layout().nodes[latest.file().nodes.len()..].iter();
@@ -81,7 +142,7 @@ impl Cluster {
             ClusterFile { spares: added.map(NodeRecord::entry).collect(), ..latest.file().clone() };
         let first =
             Arc::new(Topology::new(file).expect("it is valid").with_limits(*latest.limits()));
-        for node in latest.nodes().skip(self.hosts.len()) {
+        for node in latest.layout().nodes.iter().skip(self.hosts.len()).map(|it| it.id) {
             self.layouts.firsts.insert(node, first.clone());
             self.hosts.push(Host::default());
             self.network.add_node();

@@ -95,6 +95,7 @@ enum Local {
     /// A witness has answered a new connection.
     Receipt,
     Job(GroupId, Lane),
+    Chore,
 }
 
 impl Cluster {
@@ -195,9 +196,13 @@ impl Cluster {
                 self.idleness.note_trouble(link, self.now);
             }
             Event::Message((from, to), bytes, _) => {
-                let message = codec::decode(&bytes).expect("a message decodes as it was encoded");
+                let message: Message =
+                    codec::decode(&bytes).expect("a message decodes as it was encoded");
                 trace!(self.now, "{from} -> {to} {message:?}");
-                self.idleness.note_arrived(&self.topology, from, &message);
+                let topology = self.topology_of(to);
+                if message.fits(&topology, [to, from]) {
+                    self.idleness.note_arrived(&topology, from, &message);
+                }
                 self.deliver(to, Input::Message(from, message));
             }
             Event::Request(node, id, request, timeout) => {
@@ -216,6 +221,7 @@ impl Cluster {
             Event::Inspect => self.inspect(),
             Event::Local(node, life, _) if life != self.host(node).life => {}
             Event::Local(node, _, Local::Start) => self.start(node),
+            Event::Local(node, _, Local::Chore) => self.do_chore(node),
             Event::Local(node, _, Local::Receipt) => self.expose(node),
             Event::Local(node, _, Local::Wake) => {
                 let now = self.now;
@@ -327,21 +333,23 @@ impl Cluster {
             process.lanes.entry((group, lane)).or_default().jobs.push_back(job);
             self.move_lane(node, group, lane);
         }
+        let chores = self.process(node).map_or(0, Process::take_chores);
+        self.schedule_chores(node, chores);
         if output.topology.take().is_some_and(|new| new.needs_new_node) {
             self.open_again(node);
         }
     }
 
     fn send(&mut self, link: Link, message: &Message, at: Time) {
-        let mut bytes = codec::encode(message);
+        let (mut bytes, topology) = (codec::encode(message), self.topology_of(link.0));
         self.fingerprint = xxh3_64_with_seed(&bytes, self.fingerprint ^ self.now.as_nanos() as u64);
         if self.hold.as_mut().is_some_and(|hold| hold(link, message)) {
-            self.idleness.note_sent(&self.topology, link, message, (self.now, None));
+            self.idleness.note_sent(&topology, link, message, (self.now, None));
             return self.held.push((link, bytes));
         }
         let at = self.network.departure(link, bytes.len(), at);
         let [first, second] = self.network.arrivals(link, at, &mut self.dice);
-        self.idleness.note_sent(&self.topology, link, message, (self.now, first));
+        self.idleness.note_sent(&topology, link, message, (self.now, first));
         if let Some(at) = second {
             self.agenda.add(at, Event::Message(link, bytes.clone(), self.now));
         }

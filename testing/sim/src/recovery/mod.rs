@@ -56,6 +56,7 @@ pub fn converges(sim: &mut Sim) -> Result<()> {
     demand_progress(sim, &[])?;
     for group in topology.groups() {
         let digests = sim.wait(PATIENCE, |sim| {
+            let group = &sim.cluster.topology.group(group.id).clone();
             vouch_if_in_doubt(&mut sim.cluster, group);
             digests(&mut sim.cluster, group)
         })?;

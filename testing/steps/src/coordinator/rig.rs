@@ -253,6 +253,7 @@ fn topology() -> Arc<Topology> {
     let file = ClusterFile {
         id: "steps".into(),
         spares: Vec::new(),
+        spare_coordinators: Vec::new(),
         security: None,
         retention: Default::default(),
         catalog: three("c"),

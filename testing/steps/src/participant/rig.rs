@@ -297,6 +297,7 @@ fn topology(kind: StoreKind) -> Arc<Topology> {
     let file = ClusterFile {
         id: "steps".into(),
         spares: Vec::new(),
+        spare_coordinators: Vec::new(),
         security: None,
         retention: Default::default(),
         catalog: three("c").into(),

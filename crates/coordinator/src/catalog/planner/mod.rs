@@ -4,9 +4,14 @@
 //! in every round of the census and after every entry, but only in a catalog that is in use, and only once the
 //! last layout is replicated. Whatever a change must remember is in the layout, so a new leader carries it on.
 
+mod healing;
+
+use std::time::Duration;
+
 use ledgerline_model::layout::Layout;
 use ledgerline_model::{ByGroup, GroupId, Term, Timestamp, Topology};
 
+pub use self::healing::check_departures;
 use super::census::Census;
 
 /// All that the planner goes by.
@@ -18,10 +23,13 @@ pub struct View<'a> {
     pub fences: &'a ByGroup<Term>,
     /// That which the next layout will have.
     pub version: Timestamp,
+    /// As in [`Tuning`](ledgerline_protocol::Tuning).
+    pub replace_after: Duration,
 }
 
 /// One for each kind of change, the most urgent first.
-const RULES: &[fn(View) -> Option<Layout>] = &[with_a_store_opened];
+const RULES: &[fn(View) -> Option<Layout>] =
+    &[with_a_store_opened, healing::with_changes_ended, healing::with_members_moved];
 
 /// The next layout, still under the old version, if anything is to change.
 pub fn plan(view: View) -> Option<Layout> {

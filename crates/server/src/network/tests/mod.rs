@@ -35,6 +35,7 @@ fn cluster() -> (ClusterFile, [TcpListener; 3]) {
     let file = ClusterFile {
         id: "test".into(),
         spares: Vec::new(),
+        spare_coordinators: Vec::new(),
         security: None,
         retention: Retention::default(),
         catalog: names.clone().into(),

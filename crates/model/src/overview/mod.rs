@@ -1,9 +1,12 @@
 //! What operators are told about the whole cluster, put together from each node's own status.
 
+mod health;
+
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::health::{Health, Move};
 use crate::loss::Loss;
 use crate::status::{LockHolder, NodeStatus, ReplicaStatus, Work};
 use crate::{ByNode, Group, GroupKind, NodeId, Term, Timestamp, Topology, layout::Pool};
@@ -32,6 +35,11 @@ pub struct LayoutStatus {
     pub hosts: Vec<HostStatus>,
     /// The stores that are being added.
     pub forming: Vec<String>,
+    pub moves: Vec<Move>,
+    /// The nodes that are being removed.
+    pub leaving: Vec<String>,
+    /// As in [`Health::lacking_spares`].
+    pub lacking_spares: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +50,7 @@ pub struct HostStatus {
     /// How many of them answered, and how many of those are idle.
     pub up: usize,
     pub spares: usize,
+    pub safe_to_restart: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,6 +85,7 @@ pub struct NodeReport {
     pub api: String,
     pub host: String,
     pub zone: Option<String>,
+    pub safe_to_restart: bool,
     /// `None` if the node did not answer in time.
     pub status: Option<NodeStatus>,
 }
@@ -108,14 +118,19 @@ impl ClusterStatus {
     /// `statuses` has one entry for each of [`Topology::nodes`].
     pub fn new(topology: &Topology, statuses: Vec<Option<NodeStatus>>) -> Self {
         let mut statuses = ByNode::from_iter(topology.nodes().zip(statuses));
-        let layout = LayoutStatus::new(topology, &statuses);
+        let health = Health::new(topology, statuses.values().flatten());
+        let layout = LayoutStatus::new(topology, &health);
+        let can_restart =
+            ByNode::from_iter(topology.nodes().map(|it| (it, health.can_restart(&[it]))));
         let groups: Vec<_> =
             topology.groups().iter().map(|g| GroupStatus::new(topology, g, &statuses)).collect();
-        let nodes = topology.layout().nodes.iter().map(|node| NodeReport {
+        let nodes = topology.layout().nodes.iter().filter(|node| node.pool != Pool::Removed);
+        let nodes = nodes.map(|node| NodeReport {
             name: node.name.clone(),
             api: node.api.clone(),
             host: topology.node(node.id).host().into(),
             zone: node.zone.clone(),
+            safe_to_restart: can_restart[node.id],
             status: statuses[node.id].take(),
         });
         let in_doubt = groups.iter().map(|group| group.in_doubt).sum();
@@ -134,26 +149,35 @@ impl ClusterStatus {
 }
 
 impl LayoutStatus {
-    fn new(topology: &Topology, statuses: &ByNode<Option<NodeStatus>>) -> Self {
+    fn new(topology: &Topology, health: &Health) -> Self {
         let mut homes = BTreeMap::<_, Vec<_>>::new();
         for node in topology.nodes() {
             let entry = topology.node(node);
             homes.entry((&entry.zone, entry.host())).or_default().push(node);
         }
         let hosts = homes.into_iter().map(|((zone, name), nodes)| {
-            let up = nodes.iter().filter(|&&node| statuses[node].is_some());
-            let spares = up.clone().filter(|&&node| topology.pool_of(node) == Pool::Spare).count();
+            let up = nodes.iter().filter(|&&node| health.answers(node));
+            let spares = up.clone().filter(|&&node| topology.is_idle(node)).count();
             HostStatus {
                 name: name.into(),
                 zone: zone.clone(),
                 nodes: nodes.len(),
                 up: up.count(),
                 spares,
+                safe_to_restart: health.can_restart(&nodes),
             }
         });
         let forming = topology.stores().iter().filter(|store| store.is_forming);
         let forming = forming.map(|store| store.name.clone()).collect();
-        Self { version: topology.version(), hosts: hosts.collect(), forming }
+        let leaving = topology.nodes().filter(|&node| topology.is_leaving(node));
+        Self {
+            version: topology.version(),
+            hosts: hosts.collect(),
+            forming,
+            moves: health.moves(),
+            leaving: leaving.map(|node| topology.node(node).name.clone()).collect(),
+            lacking_spares: health.lacking_spares(),
+        }
     }
 }
 

@@ -1,0 +1,175 @@
+//! Keeping every group whole: which member changes hands next, and when a change is over.
+//!
+//! No move can lose a commit, whatever the census says: the replicas see to that. But a move shuts the
+//! former holder out, and its successor needs a verified majority to begin. So a member is moved only while its
+//! group serves and has such a majority without it. Otherwise the silent holder may be the group's best hope.
+
+use std::collections::BTreeSet;
+
+use ledgerline_model::layout::{Homes, Layout, Pool, Zones};
+use ledgerline_model::{Group, Invalid, NodeId};
+use ledgerline_protocol::{Condition, probe};
+
+use super::View;
+
+/// In multiples of [`View::replace_after`], so ten minutes. A member waits this long for a node in a fitting zone
+/// before any other will do, and a node must have been up this long to get a member that is well where it is.
+const LONG_WAIT: u32 = 20;
+
+/// Why a member is to move, the most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Reason {
+    Silent,
+    Leaving,
+    /// An earlier move has left its zone with more than the group can spare.
+    Zone,
+    /// An earlier move may have left a coordinator with more than its share.
+    Balance,
+}
+
+/// Ends the changes that are complete. All go into one layout, because every node must fetch each.
+pub fn with_changes_ended(view: View) -> Option<Layout> {
+    let View { topology, census, .. } = view;
+    let mut next = None;
+    let blank = || topology.layout().clone();
+    for group in
+        topology.groups().iter().filter(|it| !it.tenures.is_empty() && census.is_complete())
+    {
+        for member in 0..group.members.len() {
+            if group.tenure(member).is_new && is_sound(view, group, member) {
+                next.get_or_insert_with(blank).group_mut(group.id).tenures[member].is_new = false;
+            }
+        }
+        // After a loss, a former holder's files may be the last of what is missing.
+        let has_all = census.leader(group).is_some_and(|it| it.serves && !it.has_loss);
+        if has_all && !group.has_newcomer() && group.predecessors().next().is_some() {
+            let next = next.get_or_insert_with(blank);
+            group.predecessors().for_each(|node| next.release(node));
+            next.group_mut(group.id).tenures.iter_mut().for_each(|it| it.predecessors.clear());
+        }
+    }
+    for node in topology.nodes().filter(|&it| topology.is_leaving(it) && topology.is_idle(it)) {
+        let has_files = topology.groups().iter().flat_map(Group::predecessors).any(|it| it == node)
+            || census.report(node).is_some_and(|it| it.layout < topology.version());
+        if !has_files && census.is_complete() {
+            next.get_or_insert_with(blank).node_mut(node).pool = Pool::Removed;
+        }
+    }
+    next
+}
+
+/// Begins as many moves as the limits allow.
+pub fn with_members_moved(view: View) -> Option<Layout> {
+    let View { topology, census, version, replace_after, .. } = view;
+    let groups = topology.groups().iter().filter(|_| census.is_complete());
+    let members = groups.flat_map(|group| (0..group.members.len()).map(move |it| (group, it)));
+    let mut wanted = Vec::from_iter(
+        members.filter_map(|(group, member)| Some((reason(view, group, member)?, group, member))),
+    );
+    wanted.sort_by_key(|&(reason, ..)| reason);
+    wanted.first()?;
+    let (mut homes, mut moved, mut next) = (homes(view), BTreeSet::new(), None);
+    let long = replace_after.saturating_mul(LONG_WAIT);
+    for (reason, group, member) in wanted {
+        let from = group.members[member];
+        let zones = match reason {
+            _ if moved.contains(&group.id) => continue,
+            Reason::Silent if census.absence(group, member) >= long => Zones::Any,
+            Reason::Zone => Zones::Sparable,
+            _ => Zones::NoWorse,
+        };
+        let will_do = |&to: &NodeId| {
+            homes.can_copy(to)
+                && (reason <= Reason::Leaving || census.uptime(to) >= long)
+                && (reason != Reason::Balance || homes.is_fairer(group, member, to))
+        };
+        let Some(to) = homes.best_first(group, member, zones).into_iter().find(will_do) else {
+            continue;
+        };
+        probe!("a member is given to another node");
+        let name = |node| &topology.node(node).name;
+        tracing::warn!(
+            group = group.name,
+            from = name(from),
+            to = name(to),
+            ?reason,
+            "moving a replica"
+        );
+        homes.note_move(group, member, to);
+        moved.insert(group.id);
+        next.get_or_insert_with(|| topology.layout().clone()).reseat(group.id, member, to, version);
+    }
+    next
+}
+
+/// Fails unless every member on the nodes that are leaving by that layout has somewhere to go.
+pub fn check_departures(view: View, next: &Layout) -> Result<(), Invalid> {
+    let leaving = BTreeSet::from_iter(next.nodes.iter().filter(|it| it.is_leaving).map(|it| it.id));
+    if leaving.iter().all(|&node| view.topology.is_leaving(node)) {
+        return Ok(());
+    }
+    let mut homes = homes(view).without(&leaving);
+    for mut group in view.topology.groups().iter().cloned() {
+        for member in 0..group.members.len() {
+            let from = group.members[member];
+            if !leaving.contains(&from) {
+                continue;
+            }
+            let Some(&to) = homes.best_first(&group, member, Zones::NoWorse).first() else {
+                let (kind, flag) =
+                    group.store().map_or(("coordinator", " --coordinators 1"), |_| ("spare", ""));
+                let problem = format!(
+                    "{} on {} would have nowhere to go. It needs a {kind} that answers, on a host with \
+                     no replica of that group, and in a zone that the group does not depend on. \
+                     `ledgerline host add{flag}` adds one",
+                    group.name,
+                    view.topology.node(from).name
+                );
+                return Err(Invalid::new("host", problem));
+            };
+            homes.note_move(&group, member, to);
+            group.members[member] = to;
+        }
+    }
+    Ok(())
+}
+
+/// `None` if the member is to stay, or cannot move yet.
+fn reason(view: View, group: &Group, member: usize) -> Option<Reason> {
+    let View { topology, census, replace_after, .. } = view;
+    let holder = group.members[member];
+    let (is_leaving, has_moved) = (topology.is_leaving(holder), group.tenure(member).since.0 > 0);
+    let reason = if census.absence(group, member) >= replace_after
+        || is_leaving && census.report(holder).is_none()
+    {
+        Reason::Silent
+    } else if is_leaving {
+        Reason::Leaving
+    } else if has_moved && !Zones::Sparable.allow(topology, group, member, holder) {
+        Reason::Zone
+    } else if has_moved && group.store().is_none() {
+        Reason::Balance
+    } else {
+        return None;
+    };
+    let others = (0..group.members.len()).filter(|&other| other != member);
+    let sound = others.clone().filter(|&other| is_sound(view, group, other));
+    let sound = sound.filter(|&other| census.has_just_answered(group.members[other])).count();
+    let is_ready = match reason {
+        Reason::Silent => {
+            sound >= group.members.majority() && !{ others }.any(|it| group.tenure(it).is_new)
+        }
+        _ => sound == others.count() && !group.has_newcomer(),
+    };
+    (is_ready && census.leader(group).is_some_and(|it| it.serves)).then_some(reason)
+}
+
+fn homes(View { topology, census, .. }: View) -> Homes {
+    Homes::new(topology, |node| census.report(node).is_some())
+}
+
+fn is_sound(view: View, group: &Group, member: usize) -> bool {
+    view.census
+        .replica(group, group.members[member])
+        .is_some_and(|it| it.condition == Condition::Sound)
+}

@@ -1,0 +1,101 @@
+//! Opening and closing replicas while the node runs.
+//!
+//! A replica is closed as soon as the layout, or a peer, says that it has a successor. Its jobs may still be
+//! running then, so its directory stays *busy* until they have ended. Opening one waits for the disk, so the
+//! driver does that: see [`Node::take_chores`](crate::Node::take_chores).
+
+use std::{collections::BTreeMap, mem, sync::Arc};
+
+use ledgerline_model::{ByGroup, Group, GroupId, NodeId, Timestamp, Topology};
+use ledgerline_protocol::{Moment, Tuning};
+use ledgerline_replica::Replica;
+use ledgerline_storage::{Disk, Fault, tenure};
+
+/// Work on directories that no replica has open. The driver does these one at a time, in order.
+pub enum Chore {
+    /// The result goes to [`Node::handle_opened`](crate::Node::handle_opened).
+    Open(Vacancy),
+    /// For each of these groups that the node has a directory of, [`tenure::end_if_released`].
+    Tidy(Vec<Group>),
+}
+
+/// A replica that the layout gives the node.
+pub struct Vacancy {
+    pub topology: Arc<Topology>,
+    pub group: GroupId,
+    me: NodeId,
+    seed: u64,
+    now: Moment,
+}
+
+impl Vacancy {
+    /// `None` if the disk shows that the layout is out of date.
+    pub fn open(self, disk: Arc<dyn Disk>, tuning: Tuning) -> Result<Option<Replica>, Fault> {
+        let Self { topology, group, me, seed, now } = self;
+        let since = topology.group(group).tenure_of(me).expect("it holds a member").since;
+        if !tenure::begin(&*disk, since)? {
+            return Ok(None);
+        }
+        let replica = Replica::open(&topology, group, me, disk, tuning, seed, now)?;
+        Ok(Some(replica).filter(|it| !it.has_successor()))
+    }
+}
+
+pub struct Holdings {
+    me: NodeId,
+    pub rng: fastrand::Rng,
+    /// The latest tenure for which each directory has been opened. None is opened twice for one.
+    opened: BTreeMap<GroupId, Timestamp>,
+    /// The jobs that the driver has yet to finish. To open the directory counts as one.
+    jobs: ByGroup<usize>,
+    may_have_chores: bool,
+}
+
+impl Holdings {
+    pub fn new(me: NodeId, seed: u64) -> Self {
+        let (opened, jobs) = Default::default();
+        Self { me, rng: fastrand::Rng::with_seed(seed), opened, jobs, may_have_chores: true }
+    }
+
+    pub fn note_jobs(&mut self, group: GroupId, count: usize) {
+        self.jobs[group] += count;
+    }
+
+    pub fn note_done(&mut self, group: GroupId) {
+        self.jobs[group] -= 1;
+    }
+
+    /// The layout has changed, or a directory may no longer be busy.
+    pub fn look_again(&mut self) {
+        self.may_have_chores = true;
+    }
+
+    pub fn take_vacancies(&mut self, topology: &Arc<Topology>, now: Moment) -> Vec<Vacancy> {
+        let mut vacancies = Vec::new();
+        for group in topology.groups() {
+            if let Some(tenure) = group.tenure_of(self.me)
+                && self.jobs[group.id] == 0
+                && self.opened.insert(group.id, tenure.since) != Some(tenure.since)
+            {
+                self.jobs[group.id] += 1;
+                let (topology, seed) = (topology.clone(), self.rng.u64(..));
+                vacancies.push(Vacancy { topology, group: group.id, me: self.me, seed, now });
+            }
+        }
+        vacancies
+    }
+
+    pub fn take_chores(&mut self, topology: &Arc<Topology>, now: Moment) -> Vec<Chore> {
+        if !mem::take(&mut self.may_have_chores) {
+            return Vec::new();
+        }
+        let left = topology.groups().iter().filter(|group| {
+            self.jobs[group.id] == 0 && group.has_released(self.me, Timestamp::default())
+        });
+        // First, because it makes room.
+        let tidy = Some(Vec::from_iter(left.cloned())).filter(|it| !it.is_empty()).map(Chore::Tidy);
+        tidy.into_iter()
+            .chain(self.take_vacancies(topology, now).into_iter().map(Chore::Open))
+            .collect()
+    }
+}
