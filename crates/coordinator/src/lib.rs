@@ -449,9 +449,9 @@ impl Coordinator {
         self.shared.waves.next_wave().is_some()
     }
 
-    /// The turn that has just ended took so long.
-    pub fn record_turn(&mut self, wall: Duration, cpu: Duration) {
-        self.thread_load.note_turn(work::spent() - self.spent_before, wall, cpu);
+    /// The turn that has just ended took so much CPU time.
+    pub fn record_turn(&mut self, cpu: Duration) {
+        self.thread_load.note_turn(work::spent() - self.spent_before, cpu);
     }
 
     /// Messages to send, some of them to this node, to be drained.
@@ -541,7 +541,7 @@ impl Coordinator {
         let Some(thread_load) = self.thread_load.poll(clock.now) else { return };
         let leaders = self.decision_replicas.iter().filter_map(|it| it.fullness(tuning));
         let groups = topology.decision_groups().len() as u16;
-        if let Some(fullness) = leaders.reduce(f64::max)
+        if let Some(fullness) = leaders.reduce(f64::max).map(|it| open_groups.lasting(it))
             && let Some(count) =
                 open_groups.handle_load(thread_load.max(fullness), groups, clock.now)
         {

@@ -353,7 +353,7 @@ impl Node {
         self.placement.record_turn(wall, cpu, has_backlog);
         self.turns.record(self.now, wall, cpu);
         if let Role::Coordinator(coordinator) = &mut self.role {
-            coordinator.record_turn(wall, cpu);
+            coordinator.record_turn(cpu);
         }
     }
 

@@ -36,6 +36,8 @@ pub struct OpenGroups {
     risen: Option<(u16, Moment)>,
     /// What this node last asked for.
     asked: (u16, Moment),
+    /// Of its leaders' queues, at the ends of the last few periods.
+    fullness: [f64; 3],
 }
 
 impl OpenGroups {
@@ -51,6 +53,13 @@ impl OpenGroups {
             self.risen = Some((before, now));
         }
         self.wanted.insert(count, now);
+    }
+
+    /// Takes how full a leader's queues are just now, and returns how much of that has lasted. One slow
+    /// sync fills them, and among many leaders there is always one that has just had it.
+    pub fn lasting(&mut self, fullness: f64) -> f64 {
+        self.fullness = [self.fullness[1], self.fullness[2], fullness];
+        self.fullness.into_iter().fold(fullness, f64::min)
     }
 
     /// Takes a leader's load, where one is all that it can bear. Returns a count to tell every coordinator.
@@ -121,6 +130,13 @@ mod tests {
         assert_eq!((surge[0], surge[9]), (2 * FEWEST, 11));
         assert_eq!(model.run(0.1, 10), [11; 10]);
         assert_eq!(model.run(0.1, 50).last(), Some(&FEWEST));
+    }
+
+    #[test]
+    fn a_full_queue_counts_only_if_it_stays_full() {
+        let mut open = OpenGroups::default();
+        let lasting = [0.1, 1.0, 0.1, 1.0, 0.9, 1.0, 0.2].map(|it| open.lasting(it));
+        assert_eq!(lasting, [0.0, 0.0, 0.1, 0.1, 0.1, 0.9, 0.2]);
     }
 
     #[test]

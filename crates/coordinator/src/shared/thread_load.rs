@@ -4,6 +4,9 @@
 //! work meter does, because it charges for transactions and not for turns. But the meter knows nothing of
 //! the machine. So the thread's *capacity*, in metered work, is lowered whenever it falls behind, and
 //! creeps back afterwards.
+//!
+//! Time that it spends waiting for a core does not count. More groups would leave a crowded machine
+//! with still less to spare, and so would keep themselves open.
 
 use std::{mem, time::Duration};
 
@@ -11,12 +14,12 @@ use ledgerline_protocol::{Moment, work::Work};
 
 /// Load is measured over this long.
 pub const PERIOD: Duration = Duration::from_millis(100);
-/// A turn takes this much CPU time only if work has piled up for it.
-const LONG_TURN: Duration = Duration::from_millis(3);
+/// A turn takes more CPU time than the longest tick only if work has piled up for it.
+const LONG_TURN: Duration = Duration::from_millis(6);
 /// As shares of the time. Sockets and encoding, which the meter does not see, take as much again.
 const MOST_CAPACITY: f64 = 0.4;
 const LEAST_CAPACITY: f64 = MOST_CAPACITY / 16.0;
-/// Factors for a period that went mostly on long turns, and for any other. Recovery from one takes 15 s.
+/// Factors for a period in which it was behind, and for any other. Recovery from one takes 15 s.
 const SETBACK: f64 = 0.75;
 const RECOVERY: f64 = 1.002;
 
@@ -33,10 +36,10 @@ impl ThreadLoad {
         Self { capacity: MOST_CAPACITY, began: Moment(0), work: 0, in_long_turns: Duration::ZERO }
     }
 
-    pub fn note_turn(&mut self, work: Work, wall: Duration, cpu: Duration) {
+    pub fn note_turn(&mut self, work: Work, cpu: Duration) {
         self.work += work;
         if cpu >= LONG_TURN {
-            self.in_long_turns += wall;
+            self.in_long_turns += cpu;
         }
     }
 
@@ -44,7 +47,8 @@ impl ThreadLoad {
     pub fn poll(&mut self, now: Moment) -> Option<f64> {
         let elapsed = Some(now - self.began).filter(|&it| it >= PERIOD)?;
         self.began = now;
-        let is_behind = mem::take(&mut self.in_long_turns) > elapsed / 2;
+        // On a machine of one core, the API's threads and the log's take the rest.
+        let is_behind = mem::take(&mut self.in_long_turns) > elapsed / 3;
         let factor = if is_behind { SETBACK } else { RECOVERY };
         self.capacity = (self.capacity * factor).clamp(LEAST_CAPACITY, MOST_CAPACITY);
         let share = Duration::from_nanos(mem::take(&mut self.work)).div_duration_f64(elapsed);
@@ -59,7 +63,7 @@ mod tests {
     /// A period without a pause, of which the meter sees a tenth.
     fn period_of(turns: u32, load: &mut ThreadLoad) -> f64 {
         let turn = PERIOD / turns;
-        (0..turns).for_each(|_| load.note_turn(turn.as_nanos() as Work / 10, turn, turn));
+        (0..turns).for_each(|_| load.note_turn(turn.as_nanos() as Work / 10, turn));
         assert_eq!(load.poll(load.began + PERIOD / 2), None);
         load.poll(load.began + PERIOD).unwrap()
     }
