@@ -23,9 +23,9 @@ use std::{sync::Arc, time::Duration};
 use ledgerline_model::status::{Histogram, ReplicaStatus};
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology};
 use ledgerline_protocol::{
-    CensusRound, Clock, EncodedLayout, Every, Inquiry, LayoutMark, Leader, Message, Moment,
-    NodeReport, Nonce, Outbox, Request, RequestId, Response, ShardRead, ToCoordinator, ToShard,
-    Tuning, work,
+    AttemptId, CensusRound, Clock, EncodedLayout, Every, Inquiry, LayoutMark, Leader, Message,
+    Moment, NodeReport, Nonce, Outbox, Reply, Request, RequestId, Response, ShardRead,
+    ToCoordinator, ToShard, Tuning, work,
 };
 use ledgerline_replica::Replica;
 use ledgerline_storage::{Fault, Job, Lane};
@@ -284,14 +284,25 @@ impl Coordinator {
         }
     }
 
+    pub fn handle_replies(
+        &mut self,
+        from: NodeId,
+        shard: GroupId,
+        replies: impl IntoIterator<Item = (AttemptId, Reply)>,
+    ) {
+        self.shared.waves.note_reply(from);
+        for (attempt, reply) in replies {
+            if let Some((decision_leader, mut cx)) = self.decision_leader_of(attempt.group) {
+                decision_leader.handle_reply(attempt, shard, reply, &mut cx);
+            }
+        }
+    }
+
     /// `shard` is the one that the sender is a replica of, if it is a store node.
     pub fn handle(&mut self, from: NodeId, shard: Option<GroupId>, message: ToCoordinator) {
         match (message, shard) {
             (ToCoordinator::Reply(attempt, reply), Some(shard)) => {
-                self.shared.waves.note_reply(from);
-                if let Some((decision_leader, mut cx)) = self.decision_leader_of(attempt.group) {
-                    decision_leader.handle_reply(attempt, shard, reply, &mut cx);
-                }
+                self.handle_replies(from, shard, [(attempt, reply)]);
             }
             (ToCoordinator::Inquire(it), _) if it.attempts.len() > Inquiry::ATTEMPTS => {}
             (ToCoordinator::Inquire(inquiry), _)
@@ -426,7 +437,9 @@ impl Coordinator {
             decision_replica.turn(shared)?;
         }
         self.gateway.turn(shared);
-        if shared.waves.grant_batch(shared.timestamp_client.demand(now), now) {
+        if shared.waves.grant_batch(shared.timestamp_client.demand(now), now)
+            || shared.timestamp_client.has_readers(now) && shared.waves.grant_batch_to_readers(now)
+        {
             let attempts = self.decision_replicas.iter().map(DecisionReplica::attempts).sum();
             shared.timestamp_client.close_batch(attempts, now);
         }

@@ -52,6 +52,15 @@ pub struct Output {
     pub topology: Option<NewTopology>,
 }
 
+impl Output {
+    /// Has every part of a frame be a message of its own, for a driver that looks at them or gives each its own fate.
+    pub fn take_frames_apart(&mut self) {
+        for (to, message) in mem::take(&mut self.messages) {
+            self.messages.extend(message.parts().into_iter().map(|part| (to, part)));
+        }
+    }
+}
+
 pub struct Node {
     topology: Arc<Topology>,
     me: NodeId,
@@ -414,6 +423,15 @@ impl Node {
         let sender_is_in = |group| is_member(&self.topology, from, group);
         match (message, &mut self.role) {
             _ if self.topology.pool_of(from) == Pool::Removed => {}
+            (Frame(frame), Role::Store(_)) if self.topology.is_coordinator(from) => {
+                frame.parts().try_for_each(|part| self.route(from, Shard(part)))?;
+            }
+            (Replies(replies), Role::Coordinator(coordinator)) => {
+                if let Some(shard) = sender_shard {
+                    self.placement.note_vote(shard, from);
+                    coordinator.handle_replies(from, shard, replies);
+                }
+            }
             (Layout(AboutLayout::Present(group, nonce, layout)), Role::Coordinator(it)) => {
                 it.handle_present(from, group, nonce, layout);
             }

@@ -30,6 +30,16 @@ impl Message {
         }
     }
 
+    pub(crate) fn parts(self) -> Vec<Self> {
+        match self {
+            Self::Protocol(whole) => whole.parts().into_iter().map(Self::Protocol).collect(),
+            Self::OfShard(shard, whole) => {
+                whole.parts().into_iter().map(|part| Self::OfShard(shard, part)).collect()
+            }
+            Self::Replica(..) | Self::Placement(..) => vec![self],
+        }
+    }
+
     pub(crate) fn between(
         topology: &Topology,
         ends: [NodeId; 2],

@@ -27,6 +27,9 @@ pub enum Message {
     Detour(Detour),
     Layout(AboutLayout),
     Census(crate::AboutCensus),
+    /// Each of these two stands for its [parts](Self::parts).
+    Frame(crate::Frame),
+    Replies(Vec<(AttemptId, Reply)>),
 }
 
 /// A message between two coordinators whose own link is cut or poor, by way of a third.
@@ -92,7 +95,7 @@ pub enum ToShard {
 
 /// Validate this branch, claim its keys and vote. Repeating it changes nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Prepare {
+pub struct Prepare<Body = Bytes> {
     pub attempt: AttemptId,
     /// The sender's attempts below this sequence number are over.
     pub floor: u64,
@@ -105,7 +108,7 @@ pub struct Prepare {
     pub may_wait: bool,
     /// If an operation fails, the answer is to be [`Reply::Failed`].
     pub holds_failure: bool,
-    pub body: Bytes,
+    pub body: Body,
 }
 
 /// Never acknowledged: a shard that misses it makes an [`Inquiry`].

@@ -189,16 +189,19 @@ impl TimestampClient {
         self.fences[shard]
     }
 
-    /// [`Demand::None`] while no further batch may be under way.
+    /// That of the commits. [`Demand::None`] while no further batch may be under way.
     pub fn demand(&self, now: Moment) -> Demand {
-        let is_time = self.batches.last().is_none_or(|last| now - last.closed >= BATCH_GAP);
-        if !is_time || self.batches.len() >= BATCHES {
-            Demand::None
-        } else if self.waiting.is_empty() {
-            self.ordered
-        } else {
-            Demand::Now
-        }
+        if self.has_room(now) { self.ordered } else { Demand::None }
+    }
+
+    /// Whether any [request](Self::request) waits for a batch that could be closed now.
+    pub fn has_readers(&self, now: Moment) -> bool {
+        !self.waiting.is_empty() && self.has_room(now)
+    }
+
+    fn has_room(&self, now: Moment) -> bool {
+        self.batches.len() < BATCHES
+            && self.batches.last().is_none_or(|last| now - last.closed >= BATCH_GAP)
     }
 
     /// `attempts` is how many are in progress on this node.

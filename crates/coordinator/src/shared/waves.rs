@@ -3,8 +3,11 @@
 //! A write, a wake-up and a sync each cost about the same for one transaction as for a hundred. So
 //! what is meant for the shards is held here until the tick is over, and then leaves as a *wave*,
 //! together with one request for timestamps. When the wave's votes are in, the catalog is asked once
-//! more if some vote or read needs that, and then the decisions go into the log. The steps share
+//! more if some vote needs that, and then the decisions go into the log. The steps share
 //! the one clock, so a transaction waits for it once, and not once for each step.
+//!
+//! Reads get their timestamps just before a wave, and leave with it. A read that went by itself would cost
+//! two wake-ups, and its shard would then refuse the timestamps of the commits that are on their way.
 //!
 //! A tick is as long as its wave was large. So a quiet node hardly waits, and a busy one makes a
 //! bounded number of writes and syncs a second. The clock only delays things, by one tick at most
@@ -12,8 +15,9 @@
 
 use std::{mem, time::Duration};
 
+use bytes::Bytes;
 use ledgerline_model::{ByNode, NodeId};
-use ledgerline_protocol::{Moment, Outbox, ToShard, Tuning};
+use ledgerline_protocol::{FrameWriter, Message, Moment, Outbox, Prepare, ToShard, Tuning};
 
 use crate::shared::budget::cost;
 use crate::shared::stamper::Demand;
@@ -25,9 +29,13 @@ const TICK_PER_MESSAGE: Duration = Duration::from_micros(3);
 const LONGEST_TICK: Duration = Duration::from_micros(5_500);
 /// Writes that may be made between two waves, for messages that are wanted soon.
 const EARLY_WRITES: usize = 24;
+/// Reads are wanted soon only in a tick this short, which shows that the node has time to spare.
+const SHORT_TICK: Duration = Duration::from_micros(1_500);
+/// So long before a wave, its reads ask the catalog, which as a rule answers sooner.
+const READERS_LEAD: Duration = Duration::from_millis(1);
 
 pub struct Waves {
-    held: ByNode<Vec<ToShard>>,
+    held: ByNode<Held>,
     /// The nodes for which something is held, and how many messages that is in all.
     recipients: Vec<NodeId>,
     messages: usize,
@@ -46,10 +54,30 @@ pub struct Waves {
     last_batch: Moment,
     /// Whether the catalog has been asked a second time in this tick.
     has_asked_again: bool,
+    readers: Readers,
     /// The last tick that has come as far as its entry.
     decided: TickNumber,
     /// Somebody has been told to wait in this turn, and needs another.
     is_awaited: bool,
+}
+
+/// What waits for one node: these messages, and then the frame that is being written.
+#[derive(Default)]
+struct Held {
+    messages: Vec<Message>,
+    frame: FrameWriter,
+    /// Each part of a frame counts as one.
+    count: usize,
+    has_a_branch: bool,
+}
+
+/// Those who have come to read in this tick.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Readers {
+    None,
+    Waiting,
+    /// Later ones share the batch that goes with the wave.
+    Served,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -78,35 +106,47 @@ impl Waves {
             tick_ends: Moment::default(),
             last_batch: Moment::default(),
             has_asked_again: false,
+            readers: Readers::None,
             decided: TickNumber::default(),
             is_awaited: false,
         }
     }
 
     /// Each node gets its messages in the order in which they were held.
+    ///
+    /// Some are *wanted soon*. They are few as a rule, and each is one of several steps that its caller takes in a row.
     pub fn hold(&mut self, to: NodeId, message: ToShard) {
-        if is_wanted_soon(&message) && self.early_writes_left > 0 && !self.early.contains(&to) {
-            self.early_writes_left -= 1;
-            self.early.push(to);
+        let is_wanted_soon = match message {
+            ToShard::Finish(it) => return self.place_for(to, it.is_urgent).frame.finish(it),
+            ToShard::Read(_) => self.tick_ends - self.tick_began <= SHORT_TICK,
+            ToShard::Page(_) => true,
+            _ => false,
+        };
+        let held = self.place_for(to, is_wanted_soon);
+        held.messages.extend(held.frame.take().into_iter().chain([message.into()]));
+    }
+
+    pub fn hold_branch(&mut self, to: NodeId, prepare: Prepare<()>, body: &Bytes) {
+        let held = self.place_for(to, prepare.may_wait);
+        held.has_a_branch = true;
+        if FrameWriter::takes(body) {
+            held.frame.prepare(prepare, body);
+        } else {
+            let message = ToShard::Prepare(prepare.with(body.clone())).into();
+            held.messages.extend(held.frame.take().into_iter().chain([message]));
         }
-        let held = &mut self.held[to];
-        if held.is_empty() {
-            self.recipients.push(to);
-        }
-        held.push(message);
-        self.messages += 1;
     }
 
     /// Has whatever is held for the node leave at the end of this turn.
     pub fn hurry(&mut self, to: NodeId) {
-        if !self.held[to].is_empty() {
+        if self.held[to].count > 0 {
             self.early.push(to);
         }
     }
 
     /// What is held for the node was for a shard that it holds no longer.
     pub fn forget(&mut self, node: NodeId) {
-        self.messages -= mem::take(&mut self.held[node]).len();
+        self.messages -= mem::take(&mut self.held[node]).count;
         self.recipients.retain(|&it| it != node);
     }
 
@@ -119,6 +159,9 @@ impl Waves {
     /// Begins a turn. `is_fetching` says that a batch of timestamps is under way.
     pub fn advance(&mut self, demand: Demand, is_fetching: bool, now: Moment) {
         self.is_awaited = false;
+        if self.readers == Readers::Waiting {
+            self.readers = Readers::None;
+        }
         if self.messages >= self.most_messages {
             (self.votes_due, self.tick_ends) = (now, now);
         }
@@ -157,6 +200,16 @@ impl Waves {
         is_granted
     }
 
+    /// Whether it may be asked for the sake of reads alone.
+    pub fn grant_batch_to_readers(&mut self, now: Moment) -> bool {
+        if self.readers == Readers::Served && now < self.tick_ends {
+            self.is_awaited = true;
+            return false;
+        }
+        self.readers = if now < self.readers_due() { Readers::Waiting } else { Readers::Served };
+        self.readers == Readers::Served
+    }
+
     /// Ends a turn: sends the wave if the tick is over, and otherwise what may go early.
     pub fn release(&mut self, now: Moment, out: &mut Outbox) {
         let is_a_wave = self.next_wave().is_some_and(|due| due <= now);
@@ -167,11 +220,11 @@ impl Waves {
         }
         for to in self.recipients.extract_if(.., |to| is_a_wave || self.early.contains(to)) {
             let held = &mut self.held[to];
-            if is_a_wave && held.iter().any(|it| matches!(it, ToShard::Prepare(_))) {
+            if mem::take(&mut held.has_a_branch) && is_a_wave {
                 self.voters.push(to);
             }
-            self.messages -= held.len();
-            out.extend(held.drain(..).map(|message| (to, message.into())));
+            self.messages -= mem::take(&mut held.count);
+            out.extend(held.messages.drain(..).chain(held.frame.take()).map(|it| (to, it)));
         }
         self.early.clear();
     }
@@ -183,11 +236,33 @@ impl Waves {
 
     /// When the clock needs a turn, even if nothing arrives.
     pub fn due(&self) -> Option<Moment> {
-        match self.phase {
+        let due = match self.phase {
             _ if !self.is_awaited => self.next_wave(),
             Phase::Voting => Some(self.votes_due),
             Phase::Stamping | Phase::Deciding => Some(self.tick_ends),
+        };
+        due.into_iter().chain((self.readers == Readers::Waiting).then(|| self.readers_due())).min()
+    }
+
+    fn readers_due(&self) -> Moment {
+        self.tick_began + (self.tick_ends - self.tick_began).saturating_sub(READERS_LEAD)
+    }
+
+    /// Counts one more message for the node.
+    fn place_for(&mut self, to: NodeId, is_wanted_soon: bool) -> &mut Held {
+        if is_wanted_soon && self.early_writes_left > 0 && !self.early.contains(&to) {
+            self.early_writes_left -= 1;
+            self.early.push(to);
         }
+        let held = &mut self.held[to];
+        if held.count == 0 {
+            self.recipients.push(to);
+        } else if held.frame.is_full() {
+            held.messages.extend(held.frame.take());
+        }
+        held.count += 1;
+        self.messages += 1;
+        held
     }
 
     fn begin_tick(&mut self, now: Moment) {
@@ -196,17 +271,8 @@ impl Waves {
         (self.tick_began, self.votes_due, self.tick_ends) = (now, now + tick / 2, now + tick);
         (self.phase, self.has_asked_again) = (Phase::Voting, false);
         self.early_writes_left = EARLY_WRITES;
+        self.readers = Readers::None;
         self.voters.clear();
-    }
-}
-
-/// These are few as a rule, and each is one of several steps that its caller takes in a row.
-fn is_wanted_soon(message: &ToShard) -> bool {
-    match message {
-        ToShard::Read(_) | ToShard::Page(_) => true,
-        ToShard::Prepare(prepare) => prepare.may_wait,
-        ToShard::Finish(finish) => finish.is_urgent,
-        _ => false,
     }
 }
 
@@ -294,6 +360,18 @@ mod tests {
         assert!(!waves.grant_entry(&mut last, START) && !waves.grant_batch(Demand::Now, START));
         let end = waves.due().expect("both wait for the tick's end");
         assert!(waves.grant_entry(&mut last, end) && waves.grant_batch(Demand::Now, end));
+    }
+
+    #[test]
+    fn readers_ask_the_catalog_once_just_before_a_wave_and_at_once_when_there_is_none() {
+        let (mut waves, end) = (after_a_wave(99), START + LONGEST_TICK);
+        waves.advance(Demand::None, false, START);
+        assert!(!waves.grant_batch_to_readers(START));
+        let due = waves.due().expect("they wait");
+        assert_eq!(due + READERS_LEAD, end);
+        assert!(waves.grant_batch_to_readers(due) && !waves.grant_batch_to_readers(due));
+        assert_eq!(waves.due(), Some(end));
+        assert!(waves.grant_batch_to_readers(end) && waves.grant_batch_to_readers(end));
     }
 
     #[test]

@@ -27,7 +27,7 @@ use ledgerline_model::{GroupId, NodeId, Term, Timestamp};
 use ledgerline_protocol::work::{self, Allowance};
 use ledgerline_protocol::{
     AttemptId, BranchBody, Every, FeedOffset, Inquiry, LayoutMark, Moment, Nonce, Outbox, Page,
-    Reply, ShardMemory, ToCoordinator, ToShard,
+    Reply, ShardMemory, ToShard,
 };
 use ledgerline_replica::{Fetches, Replica};
 use ledgerline_storage::Fault;
@@ -358,5 +358,5 @@ impl Context<'_> {
 }
 
 fn reply(out: &mut Outbox, to: NodeId, attempt: AttemptId, reply: Reply) {
-    out.push((to, ToCoordinator::Reply(attempt, reply).into()));
+    ledgerline_protocol::send_reply(out, to, attempt, reply);
 }

@@ -313,6 +313,7 @@ impl Cluster {
         if output.wants_new_connections {
             self.ask_for_receipts(node);
         }
+        output.take_frames_apart();
         for (to, message) in output.messages.drain(..) {
             assert_ne!(to, node, "a node sends nothing to itself");
             self.send((node, to), &message, done_at);

@@ -236,6 +236,7 @@ impl Host {
         (cost.cpu, cost.longest_turn) = (cost.cpu + cpu, cost.longest_turn.max(cpu));
         (cost.work, cost.most_work_in_a_turn) =
             (cost.work + work, cost.most_work_in_a_turn.max(work));
+        output.take_frames_apart();
         let sent = output.messages.len() + output.responses.len();
         cost.most_output_in_a_turn = cost.most_output_in_a_turn.max(sent);
         output

@@ -270,6 +270,7 @@ impl Host {
             handled.expect("a disk in memory has no faults");
         }
         self.due = self.node.turn(&mut output).expect("a disk in memory has no faults");
+        output.take_frames_apart();
         output
     }
 }

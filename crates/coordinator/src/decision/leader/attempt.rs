@@ -233,9 +233,10 @@ impl Attempt {
                 feed_end: cx.state.feeds.of(branch.shard).end,
                 may_wait: front == Some(at),
                 holds_failure: self.blame.holds_failures(),
-                body: branch.body.clone(),
+                body: (),
             };
-            cx.shared.send(leader.node, ToShard::Prepare(prepare));
+            work::charge(cost::MESSAGE);
+            cx.shared.waves.hold_branch(leader.node, prepare, &branch.body);
             self.trying_since.get_or_insert(cx.now);
         }
     }
@@ -310,9 +311,10 @@ impl DecisionLeader {
                 attempt.note_blocked(at);
                 self.restart(sequence, cx);
             }
-            _ if attempt.progress.iter().any(|it| !matches!(it, Progress::Voted(..))) => {
+            _ if attempt.progress.contains(&Progress::Idle) => {
                 attempt.send((id, floor), false, (&mut self.admission, &self.stamping), cx);
             }
+            _ if attempt.awaited_shards().next().is_some() => {}
             _ => match attempt.blame.failure() {
                 None => {
                     self.admission.sent(Topology::CATALOG, sequence, 0, cx.now);

@@ -81,8 +81,13 @@ impl Window {
         if self.is_open() {
             self.silent_since = now;
         }
-        let at = self.unanswered.partition_point(|it| it.sequence <= sequence);
-        self.unanswered.insert(at, Sent { sequence, weight, at: now });
+        let sent = Sent { sequence, weight, at: now };
+        if self.unanswered.back().is_none_or(|last| last.sequence <= sequence) {
+            self.unanswered.push_back(sent);
+        } else {
+            let at = self.unanswered.partition_point(|it| it.sequence <= sequence);
+            self.unanswered.insert(at, sent);
+        }
         self.weight += weight;
     }
 
