@@ -13,6 +13,7 @@
 //! At every step a request asks its token's `lease` whether it may go on.
 
 mod auth;
+mod changes;
 mod channel;
 mod grpc;
 mod http;
@@ -47,6 +48,7 @@ pub use process::{Count, Process};
 
 /// The HTTP API's JSON, for tools that take it and print it.
 pub mod json {
+    pub use crate::http::changes::Change;
     pub use crate::http::requests::{Draft, commit, reads};
     pub use crate::http::responses::{Outcome, ReadResults};
 }
@@ -87,6 +89,7 @@ struct Api {
     me: NodeId,
     node: NodeHandle,
     console: Arc<http::Console>,
+    feed: Arc<changes::Feed>,
     keyring: Arc<Keyring>,
     ids: Arc<Ids>,
     uploads: Uploads,
@@ -104,6 +107,7 @@ impl Api {
         let (console, uploads, costly, readiness, metrics, trusts_loopback) = Default::default();
         Self {
             ids: Arc::new(Ids::new(topology.clone())),
+            feed: Arc::new(changes::Feed::new(&topology, me)),
             first_topology: topology,
             me,
             node,

@@ -15,7 +15,7 @@ const LAYOUT_PATIENCE: Duration = Duration::from_secs(1);
 #[derive(clap::Args)]
 pub struct ClusterArg {
     /// The cluster file, as written by `init` or `dev`
-    #[arg(long, env = "LEDGERLINE_CLUSTER", value_name = "FILE")]
+    #[arg(long, env = "LEDGERLINE_CLUSTER", value_name = "FILE", group = "ClusterArg")]
     cluster: PathBuf,
     #[command(flatten)]
     identity: IdentityArg,

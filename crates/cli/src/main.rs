@@ -2,8 +2,10 @@
 
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
+mod archive;
 mod bench;
 mod bootstrap;
+mod changes;
 mod cluster;
 mod demo;
 mod dev;
@@ -14,6 +16,7 @@ mod losses;
 mod node;
 mod read;
 mod rekey;
+mod restore;
 mod send;
 mod status;
 mod store;
@@ -47,6 +50,7 @@ enum Command {
     Lookup(send::IdArgs),
     /// Give an id's final outcome, cancelling it if it has none
     Resolve(send::IdArgs),
+    Changes(changes::Args),
     Locks(locks::Args),
     Init(init::Args),
     Node(node::Args),
@@ -54,6 +58,9 @@ enum Command {
     Status(status::Args),
     Host(host::Args),
     Store(store::Args),
+    Backup(archive::BackupArgs),
+    Archive(archive::Args),
+    Restore(restore::Args),
     Vouch(vouch::Args),
     Losses(losses::Args),
     /// Have a node hand over what it leads, and not ask to lead until it restarts
@@ -95,6 +102,10 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Bootstrap(args) => bootstrap::run(args),
         Command::Host(args) => host::run(args),
         Command::Store(args) => store::run(args),
+        Command::Changes(args) => changes::run(args),
+        Command::Backup(args) => archive::backup(args),
+        Command::Archive(args) => archive::run(args),
+        Command::Restore(args) => restore::run(args),
         Command::Vouch(args) => vouch::run(args),
         Command::Losses(args) => losses::run(args),
         Command::Drain(args) => upkeep::drain(args),

@@ -15,6 +15,7 @@
 mod catalog;
 mod decision;
 mod gateway;
+pub mod history;
 mod shared;
 
 use std::collections::{BTreeSet, VecDeque};

@@ -67,6 +67,12 @@ impl LocalCluster {
         Ok(self)
     }
 
+    /// For a new cluster whose directories a restore makes.
+    pub fn skip_bootstrap(&self) -> Result<()> {
+        let unformed = self.dir.join("unformed");
+        Ok(unformed.exists().then(|| fs::remove_file(unformed)).transpose().map(drop)?)
+    }
+
     /// Gives a prepared cluster TLS and tokens, for good, unless it has them.
     pub fn secure(mut self) -> Result<Self> {
         let mut file = self.topology.file().clone();

@@ -4,6 +4,7 @@
 
 pub mod access;
 mod by_number;
+mod change;
 pub mod cluster;
 mod date;
 mod digest;
@@ -27,6 +28,7 @@ mod topology;
 mod transaction;
 
 pub use by_number::{ByGroup, ByNode, ByNumber, Number};
+pub use change::{Changes, Committed};
 pub use date::Date;
 pub use digest::ContentDigest;
 pub use id::{AppId, GroupId, NodeId, Term, Timestamp, TxnId};

@@ -108,6 +108,8 @@ pub enum Rejection {
     /// The caller may not do that.
     #[error(transparent)]
     Forbidden(Invalid),
+    #[error("after: is older than the changes that are kept; begin again from a fresh snapshot")]
+    CursorExpired,
 }
 
 impl Rejection {
@@ -117,6 +119,7 @@ impl Rejection {
             Self::Invalid(invalid) | Self::Forbidden(invalid) => &invalid.field,
             Self::IdReused | Self::IdExpired => "id",
             Self::SnapshotExpired => "snapshot",
+            Self::CursorExpired => "after",
             Self::Unauthenticated => "token",
         }
     }

@@ -200,6 +200,8 @@ pub struct StorageStats {
     pub log_disk_bytes: u64,
     /// Of the log that is kept for a peer that is away.
     pub archive_bytes: u64,
+    /// Of the log that is kept for archives and the change feed.
+    pub trail_bytes: u64,
     pub table_disk_bytes: u64,
     pub table_runs: u64,
     /// Of the files that a start could not use, and that may be the last copy of something.
@@ -269,6 +271,8 @@ pub struct DecisionStats {
     pub throttled: Vec<GroupId>,
     /// Committed branches that it keeps now, because their shards may not have logged them.
     pub kept: u64,
+    /// For how long the stalest continuous archive has stood still, to within a minute.
+    pub archive_age_s: u64,
     pub committed: u64,
     pub aborted: BTreeMap<Reason, u64>,
     /// Requests turned away, with no outcome, because too many were in flight.

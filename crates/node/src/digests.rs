@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ledgerline_model::{GroupId, NodeId};
-use ledgerline_protocol::RequestId;
+use ledgerline_protocol::{Moment, RequestId};
 
 /// A digest can outlast its request, and the operator then asks again. The earliest are forgotten.
 const MOST_ASKERS: usize = 16;
@@ -13,6 +13,7 @@ const MOST_ASKERS: usize = 16;
 pub struct Asker {
     pub id: RequestId,
     pub via: Option<NodeId>,
+    pub deadline: Moment,
 }
 
 /// One job at a time for each replica. Whoever asks meanwhile gets its result too.

@@ -228,7 +228,7 @@ impl Node {
         let rejected = |problem| Response::Rejected(Invalid::new("node", problem).into());
         let response = match (request, &mut self.role) {
             (Request::Admin(node, admin), _) if node == self.me => {
-                let asker = Asker { id, via: None };
+                let asker = Asker { id, via: None, deadline: self.now + timeout };
                 return self.administer(admin, asker).inspect_err(|fault| self.mark(fault));
             }
             (Request::Admin(node, _), _) if !self.topology.has_node(node) => {
@@ -330,6 +330,16 @@ impl Node {
             self.holdings.note_jobs(group, work.jobs.len());
             output.jobs.extend(work.jobs.drain(..).map(|job| (group, job)));
             next_turn = next_turn.min(due);
+            for ((id, via), lent) in replica.lender.answers() {
+                match via {
+                    Some(via) => {
+                        self.outbox
+                            .push((via, protocol::Message::Response(id, Response::Lent(lent))));
+                        next_turn = self.now;
+                    }
+                    None => output.responses.push((id, Response::Lent(lent))),
+                }
+            }
         }
         self.placement.expect_turn(next_turn);
         // Last of all, so that it covers every input on which the output depends.
@@ -484,8 +494,13 @@ impl Node {
             {
                 shard.handle_new_term(group, term);
             }
-            (Request(id, protocol::Request::Admin(_, admin), _), _) if sender_shard.is_none() => {
-                self.administer(admin, Asker { id, via: Some(from) })?;
+            (Request(id, protocol::Request::Admin(_, admin), timeout), _)
+                if sender_shard.is_none() =>
+            {
+                self.administer(
+                    admin,
+                    Asker { id, via: Some(from), deadline: self.now + timeout },
+                )?;
             }
             (Request(id, request, timeout), Role::Coordinator(it)) if sender_shard.is_none() => {
                 it.handle_request(from, id, request, timeout)?;

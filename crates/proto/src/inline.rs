@@ -37,6 +37,23 @@ pub mod encoding {
             encoding::key_len(tag) + encoding::encoded_len_varint(text.len() as u64) + text.len()
         }
 
+        pub fn encode_repeated(tag: u32, texts: &[Text], buffer: &mut impl BufMut) {
+            texts.iter().for_each(|text| encode(tag, text, buffer));
+        }
+
+        pub fn encoded_len_repeated(tag: u32, texts: &[Text]) -> usize {
+            texts.iter().map(|text| encoded_len(tag, text)).sum()
+        }
+
+        pub fn merge_repeated(
+            wire_type: WireType,
+            texts: &mut Vec<Text>,
+            buffer: &mut impl Buf,
+            context: DecodeContext,
+        ) -> Result<(), DecodeError> {
+            merge(wire_type, texts.push_mut(Text::default()), buffer, context)
+        }
+
         /// Whatever is long, in pieces or malformed is left to `prost`.
         pub fn merge(
             wire_type: WireType,

@@ -64,7 +64,9 @@ impl From<Rejection> for pb::Rejection {
             Rejection::Invalid(_) => rejection::Kind::TooLarge,
             Rejection::IdReused => rejection::Kind::IdReused,
             Rejection::IdExpired => rejection::Kind::IdExpired,
-            Rejection::SnapshotExpired => rejection::Kind::SnapshotExpired,
+            Rejection::SnapshotExpired | Rejection::CursorExpired => {
+                rejection::Kind::SnapshotExpired
+            }
             Rejection::Unauthenticated => rejection::Kind::Unauthenticated,
             Rejection::Forbidden(_) => rejection::Kind::Forbidden,
         };

@@ -16,6 +16,9 @@ use crate::{Leader, Nonce, ToShard};
 pub struct FeedOffset(pub u64);
 
 impl FeedOffset {
+    /// Where a restored cluster's feeds begin. So a group that has been formed without its data halts.
+    pub const RESTORED: Self = Self(1);
+
     pub fn next(self) -> Self {
         Self(self.0 + 1)
     }

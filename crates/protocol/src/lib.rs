@@ -4,6 +4,7 @@
 
 mod calendar;
 mod census;
+pub mod changes;
 mod check;
 pub mod codec;
 mod feed;
@@ -12,6 +13,7 @@ mod gathered;
 mod hash_map;
 mod lag;
 mod layout;
+pub mod lending;
 mod message;
 mod plan;
 pub mod probe;

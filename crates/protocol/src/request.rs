@@ -8,6 +8,7 @@ use ledgerline_model::status::{LockHolder, NodeStatus};
 use ledgerline_model::{GroupId, NodeId, Outcome, ReadResponse, Rejection, layout, partition_hash};
 use serde::{Deserialize, Serialize};
 
+use crate::lending::{Borrow, Follow, Lent};
 use crate::{CommitPlan, DateQuestion, Gathered, MissingStore, ReadPlan, TxnKey, codec};
 
 /// Pairs a response with its request. The caller chooses it, unique among those unanswered.
@@ -52,6 +53,8 @@ pub enum Request {
     /// Answered with its rejection, or with [`Response::Unavailable`].
     MissingStore(Box<MissingStore>),
     Date(DateQuestion),
+    /// Answered with [`Response::Done`] once the leader has heard it.
+    Follow(Follow),
 }
 
 impl Request {
@@ -119,6 +122,8 @@ pub enum Admin {
     VouchIfSafe(GroupId),
     /// An operator has dealt with the group's loss of this id, so it is no longer to be reported.
     ClearLoss(GroupId, u32),
+    /// Answered with [`Response::Lent`].
+    Borrow(GroupId, Borrow),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -147,6 +152,10 @@ pub enum Response {
     Gathered(Gathered),
     /// In Unix seconds. A timestamp from before the catalog kept dates has none.
     Dates(Vec<Option<u64>>),
+    Lent(Lent),
+    /// The id is from before the cluster was restored, and has no outcome here. No copy of the request can have
+    /// changed anything, so a gateway turns this into a rejection.
+    Unrestored,
 }
 
 impl Response {

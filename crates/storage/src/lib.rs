@@ -29,12 +29,12 @@ pub fn checksum(bytes: &[u8]) -> u32 {
 }
 
 /// Appends a checksum of `bytes[from..]`.
-fn seal(bytes: &mut Vec<u8>, from: usize) {
+pub fn seal(bytes: &mut Vec<u8>, from: usize) {
     bytes.extend(checksum(&bytes[from..]).to_le_bytes());
 }
 
 /// What was sealed, if it is intact.
-fn unseal(bytes: &[u8]) -> Option<&[u8]> {
+pub fn unseal(bytes: &[u8]) -> Option<&[u8]> {
     let (content, sum) = bytes.split_last_chunk()?;
     (checksum(content) == u32::from_le_bytes(*sum)).then_some(content)
 }

@@ -212,7 +212,7 @@ func (x Leaders_Place) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Leaders_Place.Descriptor instead.
 func (Leaders_Place) EnumDescriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{30, 0}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{33, 0}
 }
 
 type Rejection_Kind int32
@@ -274,7 +274,193 @@ func (x Rejection_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Rejection_Kind.Descriptor instead.
 func (Rejection_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{31, 0}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{34, 0}
+}
+
+type ChangesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A page's `through`, or any other timestamp, such as a read's snapshot. 0 is the cluster's beginning.
+	After uint64 `protobuf:"fixed64,1,opt,name=after,proto3" json:"after,omitempty"`
+	// Without any, all that the token may read.
+	Stores []string `protobuf:"bytes,2,rep,name=stores,proto3" json:"stores,omitempty"`
+	// The most transactions in a page. 0 means 10,000.
+	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangesRequest) Reset() {
+	*x = ChangesRequest{}
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangesRequest) ProtoMessage() {}
+
+func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangesRequest.ProtoReflect.Descriptor instead.
+func (*ChangesRequest) Descriptor() ([]byte, []int) {
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ChangesRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *ChangesRequest) GetStores() []string {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
+}
+
+func (x *ChangesRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type ChangePage struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Transactions []*Change              `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	// Nothing else has committed, or ever will, at or below this.
+	Through uint64 `protobuf:"fixed64,2,opt,name=through,proto3" json:"through,omitempty"`
+	// Above every commit that had been acknowledged when the page was begun.
+	Latest        uint64 `protobuf:"fixed64,3,opt,name=latest,proto3" json:"latest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangePage) Reset() {
+	*x = ChangePage{}
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangePage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangePage) ProtoMessage() {}
+
+func (x *ChangePage) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangePage.ProtoReflect.Descriptor instead.
+func (*ChangePage) Descriptor() ([]byte, []int) {
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ChangePage) GetTransactions() []*Change {
+	if x != nil {
+		return x.Transactions
+	}
+	return nil
+}
+
+func (x *ChangePage) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *ChangePage) GetLatest() uint64 {
+	if x != nil {
+		return x.Latest
+	}
+	return 0
+}
+
+// A committed transaction, with its operations on the stores that were asked for.
+type Change struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Timestamp     uint64                 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Ops           []*Op                  `protobuf:"bytes,3,rep,name=ops,proto3" json:"ops,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Change) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Change) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *Change) GetOps() []*Op {
+	if x != nil {
+		return x.Ops
+	}
+	return nil
 }
 
 type Empty struct {
@@ -285,7 +471,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[0]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +483,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[0]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +496,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{0}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{3}
 }
 
 type CommitRequest struct {
@@ -334,7 +520,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[1]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +532,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[1]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +545,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{1}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CommitRequest) GetId() []byte {
@@ -420,7 +606,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[2]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -432,7 +618,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[2]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -445,7 +631,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{2}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Op) GetStore() string {
@@ -544,7 +730,7 @@ type KvOp struct {
 
 func (x *KvOp) Reset() {
 	*x = KvOp{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[3]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +742,7 @@ func (x *KvOp) String() string {
 func (*KvOp) ProtoMessage() {}
 
 func (x *KvOp) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[3]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,7 +755,7 @@ func (x *KvOp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KvOp.ProtoReflect.Descriptor instead.
 func (*KvOp) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{3}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *KvOp) GetPartition() string {
@@ -676,7 +862,7 @@ type KvAdd struct {
 
 func (x *KvAdd) Reset() {
 	*x = KvAdd{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[4]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +874,7 @@ func (x *KvAdd) String() string {
 func (*KvAdd) ProtoMessage() {}
 
 func (x *KvAdd) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[4]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +887,7 @@ func (x *KvAdd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KvAdd.ProtoReflect.Descriptor instead.
 func (*KvAdd) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{4}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *KvAdd) GetDelta() int64 {
@@ -735,7 +921,7 @@ type LedgerOpen struct {
 
 func (x *LedgerOpen) Reset() {
 	*x = LedgerOpen{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[5]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +933,7 @@ func (x *LedgerOpen) String() string {
 func (*LedgerOpen) ProtoMessage() {}
 
 func (x *LedgerOpen) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[5]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +946,7 @@ func (x *LedgerOpen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerOpen.ProtoReflect.Descriptor instead.
 func (*LedgerOpen) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{5}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LedgerOpen) GetAccount() string {
@@ -789,7 +975,7 @@ type LedgerTransfer struct {
 
 func (x *LedgerTransfer) Reset() {
 	*x = LedgerTransfer{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[6]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +987,7 @@ func (x *LedgerTransfer) String() string {
 func (*LedgerTransfer) ProtoMessage() {}
 
 func (x *LedgerTransfer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[6]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +1000,7 @@ func (x *LedgerTransfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerTransfer.ProtoReflect.Descriptor instead.
 func (*LedgerTransfer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{6}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LedgerTransfer) GetFrom() string {
@@ -863,7 +1049,7 @@ type DocOp struct {
 
 func (x *DocOp) Reset() {
 	*x = DocOp{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[7]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +1061,7 @@ func (x *DocOp) String() string {
 func (*DocOp) ProtoMessage() {}
 
 func (x *DocOp) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[7]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +1074,7 @@ func (x *DocOp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocOp.ProtoReflect.Descriptor instead.
 func (*DocOp) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{7}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DocOp) GetPartition() string {
@@ -999,7 +1185,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[8]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1197,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[8]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1210,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{8}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Condition) GetKind() isCondition_Kind {
@@ -1112,7 +1298,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[9]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1310,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[9]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1323,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{9}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Value) GetKind() isValue_Kind {
@@ -1191,7 +1377,7 @@ type IdRequest struct {
 
 func (x *IdRequest) Reset() {
 	*x = IdRequest{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[10]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1389,7 @@ func (x *IdRequest) String() string {
 func (*IdRequest) ProtoMessage() {}
 
 func (x *IdRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[10]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1402,7 @@ func (x *IdRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdRequest.ProtoReflect.Descriptor instead.
 func (*IdRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{10}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *IdRequest) GetId() []byte {
@@ -1249,7 +1435,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[11]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1447,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[11]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1460,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{11}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Outcome) GetId() []byte {
@@ -1354,7 +1540,7 @@ type Aborted struct {
 
 func (x *Aborted) Reset() {
 	*x = Aborted{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[12]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1552,7 @@ func (x *Aborted) String() string {
 func (*Aborted) ProtoMessage() {}
 
 func (x *Aborted) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[12]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1565,7 @@ func (x *Aborted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aborted.ProtoReflect.Descriptor instead.
 func (*Aborted) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{12}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Aborted) GetReason() Reason {
@@ -1408,7 +1594,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[13]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1606,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[13]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1619,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{13}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadRequest) GetSnapshot() uint64 {
@@ -1475,7 +1661,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[14]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1673,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[14]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1686,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{14}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Read) GetStore() string {
@@ -1622,7 +1808,7 @@ type Get struct {
 
 func (x *Get) Reset() {
 	*x = Get{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[15]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1820,7 @@ func (x *Get) String() string {
 func (*Get) ProtoMessage() {}
 
 func (x *Get) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[15]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1833,7 @@ func (x *Get) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Get.ProtoReflect.Descriptor instead.
 func (*Get) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{15}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Get) GetPartition() string {
@@ -1677,7 +1863,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[16]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1875,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[16]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1888,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{16}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Scan) GetPartition() string {
@@ -1739,7 +1925,7 @@ type DocScan struct {
 
 func (x *DocScan) Reset() {
 	*x = DocScan{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[17]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1937,7 @@ func (x *DocScan) String() string {
 func (*DocScan) ProtoMessage() {}
 
 func (x *DocScan) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[17]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1950,7 @@ func (x *DocScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocScan.ProtoReflect.Descriptor instead.
 func (*DocScan) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{17}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DocScan) GetPartition() string {
@@ -1806,7 +1992,7 @@ type Entries struct {
 
 func (x *Entries) Reset() {
 	*x = Entries{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[18]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +2004,7 @@ func (x *Entries) String() string {
 func (*Entries) ProtoMessage() {}
 
 func (x *Entries) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[18]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +2017,7 @@ func (x *Entries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entries.ProtoReflect.Descriptor instead.
 func (*Entries) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{18}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Entries) GetAccount() string {
@@ -1868,7 +2054,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[19]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +2066,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[19]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +2079,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{19}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReadResponse) GetSnapshot() uint64 {
@@ -1934,7 +2120,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[20]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +2132,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[20]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +2145,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{20}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Answer) GetKind() isAnswer_Kind {
@@ -2077,7 +2263,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[21]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2089,7 +2275,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[21]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2102,7 +2288,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{21}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Item) GetKey() string {
@@ -2137,7 +2323,7 @@ type ItemPage struct {
 
 func (x *ItemPage) Reset() {
 	*x = ItemPage{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[22]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2335,7 @@ func (x *ItemPage) String() string {
 func (*ItemPage) ProtoMessage() {}
 
 func (x *ItemPage) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[22]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2348,7 @@ func (x *ItemPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemPage.ProtoReflect.Descriptor instead.
 func (*ItemPage) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{22}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ItemPage) GetItems() []*Item {
@@ -2189,7 +2375,7 @@ type Balance struct {
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[23]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2387,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[23]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2400,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{23}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Balance) GetBalance() int64 {
@@ -2238,7 +2424,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[24]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2250,7 +2436,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[24]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2263,7 +2449,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{24}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Entry) GetTransaction() []byte {
@@ -2311,7 +2497,7 @@ type EntryPage struct {
 
 func (x *EntryPage) Reset() {
 	*x = EntryPage{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[25]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2323,7 +2509,7 @@ func (x *EntryPage) String() string {
 func (*EntryPage) ProtoMessage() {}
 
 func (x *EntryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[25]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2336,7 +2522,7 @@ func (x *EntryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryPage.ProtoReflect.Descriptor instead.
 func (*EntryPage) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{25}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *EntryPage) GetItems() []*Entry {
@@ -2363,7 +2549,7 @@ type Calls struct {
 
 func (x *Calls) Reset() {
 	*x = Calls{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[26]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2561,7 @@ func (x *Calls) String() string {
 func (*Calls) ProtoMessage() {}
 
 func (x *Calls) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[26]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +2574,7 @@ func (x *Calls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Calls.ProtoReflect.Descriptor instead.
 func (*Calls) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{26}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Calls) GetCalls() []*Call {
@@ -2419,7 +2605,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[27]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2431,7 +2617,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[27]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2444,7 +2630,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{27}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Call) GetTag() uint64 {
@@ -2561,7 +2747,7 @@ type Replies struct {
 
 func (x *Replies) Reset() {
 	*x = Replies{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[28]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2573,7 +2759,7 @@ func (x *Replies) String() string {
 func (*Replies) ProtoMessage() {}
 
 func (x *Replies) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[28]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2586,7 +2772,7 @@ func (x *Replies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replies.ProtoReflect.Descriptor instead.
 func (*Replies) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{28}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Replies) GetReplies() []*Reply {
@@ -2620,7 +2806,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[29]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2632,7 +2818,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[29]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2645,7 +2831,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{29}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Reply) GetTag() uint64 {
@@ -2762,7 +2948,7 @@ type Leaders struct {
 
 func (x *Leaders) Reset() {
 	*x = Leaders{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[30]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2774,7 +2960,7 @@ func (x *Leaders) String() string {
 func (*Leaders) ProtoMessage() {}
 
 func (x *Leaders) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[30]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2787,7 +2973,7 @@ func (x *Leaders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leaders.ProtoReflect.Descriptor instead.
 func (*Leaders) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{30}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Leaders) GetNodes() []int32 {
@@ -2823,7 +3009,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[31]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2835,7 +3021,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[31]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2848,7 +3034,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{31}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Rejection) GetKind() Rejection_Kind {
@@ -2886,7 +3072,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[32]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2898,7 +3084,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[32]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2911,7 +3097,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{32}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Cluster) GetFile() string {
@@ -2932,7 +3118,20 @@ var File_ledgerline_v1_ledgerline_proto protoreflect.FileDescriptor
 
 const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\n" +
-	"\x1eledgerline/v1/ledgerline.proto\x12\rledgerline.v1\"\a\n" +
+	"\x1eledgerline/v1/ledgerline.proto\x12\rledgerline.v1\"T\n" +
+	"\x0eChangesRequest\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x06R\x05after\x12\x16\n" +
+	"\x06stores\x18\x02 \x03(\tR\x06stores\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"y\n" +
+	"\n" +
+	"ChangePage\x129\n" +
+	"\ftransactions\x18\x01 \x03(\v2\x15.ledgerline.v1.ChangeR\ftransactions\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x06R\athrough\x12\x16\n" +
+	"\x06latest\x18\x03 \x01(\x06R\x06latest\"[\n" +
+	"\x06Change\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12#\n" +
+	"\x03ops\x18\x03 \x03(\v2\x11.ledgerline.v1.OpR\x03ops\"\a\n" +
 	"\x05Empty\"\xe7\x01\n" +
 	"\rCommitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12#\n" +
@@ -3148,7 +3347,7 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\vUnavailable\x12\x19\n" +
 	"\x15UNAVAILABLE_TIMED_OUT\x10\x00\x12\x1a\n" +
 	"\x16UNAVAILABLE_OVERLOADED\x10\x01\x12\x17\n" +
-	"\x13UNAVAILABLE_STALLED\x10\x022\xfc\x02\n" +
+	"\x13UNAVAILABLE_STALLED\x10\x022\xc3\x03\n" +
 	"\n" +
 	"Ledgerline\x12>\n" +
 	"\x06Commit\x12\x1c.ledgerline.v1.CommitRequest\x1a\x16.ledgerline.v1.Outcome\x12?\n" +
@@ -3156,7 +3355,8 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\x06Lookup\x12\x18.ledgerline.v1.IdRequest\x1a\x16.ledgerline.v1.Outcome\x12;\n" +
 	"\aResolve\x12\x18.ledgerline.v1.IdRequest\x1a\x16.ledgerline.v1.Outcome\x12:\n" +
 	"\x06Stream\x12\x14.ledgerline.v1.Calls\x1a\x16.ledgerline.v1.Replies(\x010\x01\x128\n" +
-	"\bDescribe\x12\x14.ledgerline.v1.Empty\x1a\x16.ledgerline.v1.ClusterB?\n" +
+	"\bDescribe\x12\x14.ledgerline.v1.Empty\x1a\x16.ledgerline.v1.Cluster\x12E\n" +
+	"\aChanges\x12\x1d.ledgerline.v1.ChangesRequest\x1a\x19.ledgerline.v1.ChangePage0\x01B?\n" +
 	"\x11dev.ledgerline.v1B\x0fLedgerlineProtoP\x01Z\x17ledgerline/ledgerlinepbb\x06proto3"
 
 var (
@@ -3172,112 +3372,119 @@ func file_ledgerline_v1_ledgerline_proto_rawDescGZIP() []byte {
 }
 
 var file_ledgerline_v1_ledgerline_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ledgerline_v1_ledgerline_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_ledgerline_v1_ledgerline_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_ledgerline_v1_ledgerline_proto_goTypes = []any{
 	(Reason)(0),            // 0: ledgerline.v1.Reason
 	(Unavailable)(0),       // 1: ledgerline.v1.Unavailable
 	(Leaders_Place)(0),     // 2: ledgerline.v1.Leaders.Place
 	(Rejection_Kind)(0),    // 3: ledgerline.v1.Rejection.Kind
-	(*Empty)(nil),          // 4: ledgerline.v1.Empty
-	(*CommitRequest)(nil),  // 5: ledgerline.v1.CommitRequest
-	(*Op)(nil),             // 6: ledgerline.v1.Op
-	(*KvOp)(nil),           // 7: ledgerline.v1.KvOp
-	(*KvAdd)(nil),          // 8: ledgerline.v1.KvAdd
-	(*LedgerOpen)(nil),     // 9: ledgerline.v1.LedgerOpen
-	(*LedgerTransfer)(nil), // 10: ledgerline.v1.LedgerTransfer
-	(*DocOp)(nil),          // 11: ledgerline.v1.DocOp
-	(*Condition)(nil),      // 12: ledgerline.v1.Condition
-	(*Value)(nil),          // 13: ledgerline.v1.Value
-	(*IdRequest)(nil),      // 14: ledgerline.v1.IdRequest
-	(*Outcome)(nil),        // 15: ledgerline.v1.Outcome
-	(*Aborted)(nil),        // 16: ledgerline.v1.Aborted
-	(*ReadRequest)(nil),    // 17: ledgerline.v1.ReadRequest
-	(*Read)(nil),           // 18: ledgerline.v1.Read
-	(*Get)(nil),            // 19: ledgerline.v1.Get
-	(*Scan)(nil),           // 20: ledgerline.v1.Scan
-	(*DocScan)(nil),        // 21: ledgerline.v1.DocScan
-	(*Entries)(nil),        // 22: ledgerline.v1.Entries
-	(*ReadResponse)(nil),   // 23: ledgerline.v1.ReadResponse
-	(*Answer)(nil),         // 24: ledgerline.v1.Answer
-	(*Item)(nil),           // 25: ledgerline.v1.Item
-	(*ItemPage)(nil),       // 26: ledgerline.v1.ItemPage
-	(*Balance)(nil),        // 27: ledgerline.v1.Balance
-	(*Entry)(nil),          // 28: ledgerline.v1.Entry
-	(*EntryPage)(nil),      // 29: ledgerline.v1.EntryPage
-	(*Calls)(nil),          // 30: ledgerline.v1.Calls
-	(*Call)(nil),           // 31: ledgerline.v1.Call
-	(*Replies)(nil),        // 32: ledgerline.v1.Replies
-	(*Reply)(nil),          // 33: ledgerline.v1.Reply
-	(*Leaders)(nil),        // 34: ledgerline.v1.Leaders
-	(*Rejection)(nil),      // 35: ledgerline.v1.Rejection
-	(*Cluster)(nil),        // 36: ledgerline.v1.Cluster
+	(*ChangesRequest)(nil), // 4: ledgerline.v1.ChangesRequest
+	(*ChangePage)(nil),     // 5: ledgerline.v1.ChangePage
+	(*Change)(nil),         // 6: ledgerline.v1.Change
+	(*Empty)(nil),          // 7: ledgerline.v1.Empty
+	(*CommitRequest)(nil),  // 8: ledgerline.v1.CommitRequest
+	(*Op)(nil),             // 9: ledgerline.v1.Op
+	(*KvOp)(nil),           // 10: ledgerline.v1.KvOp
+	(*KvAdd)(nil),          // 11: ledgerline.v1.KvAdd
+	(*LedgerOpen)(nil),     // 12: ledgerline.v1.LedgerOpen
+	(*LedgerTransfer)(nil), // 13: ledgerline.v1.LedgerTransfer
+	(*DocOp)(nil),          // 14: ledgerline.v1.DocOp
+	(*Condition)(nil),      // 15: ledgerline.v1.Condition
+	(*Value)(nil),          // 16: ledgerline.v1.Value
+	(*IdRequest)(nil),      // 17: ledgerline.v1.IdRequest
+	(*Outcome)(nil),        // 18: ledgerline.v1.Outcome
+	(*Aborted)(nil),        // 19: ledgerline.v1.Aborted
+	(*ReadRequest)(nil),    // 20: ledgerline.v1.ReadRequest
+	(*Read)(nil),           // 21: ledgerline.v1.Read
+	(*Get)(nil),            // 22: ledgerline.v1.Get
+	(*Scan)(nil),           // 23: ledgerline.v1.Scan
+	(*DocScan)(nil),        // 24: ledgerline.v1.DocScan
+	(*Entries)(nil),        // 25: ledgerline.v1.Entries
+	(*ReadResponse)(nil),   // 26: ledgerline.v1.ReadResponse
+	(*Answer)(nil),         // 27: ledgerline.v1.Answer
+	(*Item)(nil),           // 28: ledgerline.v1.Item
+	(*ItemPage)(nil),       // 29: ledgerline.v1.ItemPage
+	(*Balance)(nil),        // 30: ledgerline.v1.Balance
+	(*Entry)(nil),          // 31: ledgerline.v1.Entry
+	(*EntryPage)(nil),      // 32: ledgerline.v1.EntryPage
+	(*Calls)(nil),          // 33: ledgerline.v1.Calls
+	(*Call)(nil),           // 34: ledgerline.v1.Call
+	(*Replies)(nil),        // 35: ledgerline.v1.Replies
+	(*Reply)(nil),          // 36: ledgerline.v1.Reply
+	(*Leaders)(nil),        // 37: ledgerline.v1.Leaders
+	(*Rejection)(nil),      // 38: ledgerline.v1.Rejection
+	(*Cluster)(nil),        // 39: ledgerline.v1.Cluster
 }
 var file_ledgerline_v1_ledgerline_proto_depIdxs = []int32{
-	6,  // 0: ledgerline.v1.CommitRequest.ops:type_name -> ledgerline.v1.Op
-	18, // 1: ledgerline.v1.CommitRequest.reads:type_name -> ledgerline.v1.Read
-	7,  // 2: ledgerline.v1.Op.kv:type_name -> ledgerline.v1.KvOp
-	9,  // 3: ledgerline.v1.Op.open:type_name -> ledgerline.v1.LedgerOpen
-	10, // 4: ledgerline.v1.Op.transfer:type_name -> ledgerline.v1.LedgerTransfer
-	11, // 5: ledgerline.v1.Op.doc:type_name -> ledgerline.v1.DocOp
-	12, // 6: ledgerline.v1.KvOp.condition:type_name -> ledgerline.v1.Condition
-	4,  // 7: ledgerline.v1.KvOp.delete:type_name -> ledgerline.v1.Empty
-	4,  // 8: ledgerline.v1.KvOp.check:type_name -> ledgerline.v1.Empty
-	8,  // 9: ledgerline.v1.KvOp.add:type_name -> ledgerline.v1.KvAdd
-	12, // 10: ledgerline.v1.DocOp.condition:type_name -> ledgerline.v1.Condition
-	4,  // 11: ledgerline.v1.DocOp.delete:type_name -> ledgerline.v1.Empty
-	4,  // 12: ledgerline.v1.DocOp.check:type_name -> ledgerline.v1.Empty
-	4,  // 13: ledgerline.v1.Condition.absent:type_name -> ledgerline.v1.Empty
-	4,  // 14: ledgerline.v1.Condition.present:type_name -> ledgerline.v1.Empty
-	13, // 15: ledgerline.v1.Condition.equals:type_name -> ledgerline.v1.Value
-	16, // 16: ledgerline.v1.Outcome.aborted:type_name -> ledgerline.v1.Aborted
-	0,  // 17: ledgerline.v1.Aborted.reason:type_name -> ledgerline.v1.Reason
-	18, // 18: ledgerline.v1.ReadRequest.reads:type_name -> ledgerline.v1.Read
-	19, // 19: ledgerline.v1.Read.kv_get:type_name -> ledgerline.v1.Get
-	20, // 20: ledgerline.v1.Read.kv_scan:type_name -> ledgerline.v1.Scan
-	19, // 21: ledgerline.v1.Read.doc_get:type_name -> ledgerline.v1.Get
-	21, // 22: ledgerline.v1.Read.doc_scan:type_name -> ledgerline.v1.DocScan
-	22, // 23: ledgerline.v1.Read.entries:type_name -> ledgerline.v1.Entries
-	24, // 24: ledgerline.v1.ReadResponse.results:type_name -> ledgerline.v1.Answer
-	25, // 25: ledgerline.v1.Answer.kv_get:type_name -> ledgerline.v1.Item
-	26, // 26: ledgerline.v1.Answer.kv_scan:type_name -> ledgerline.v1.ItemPage
-	25, // 27: ledgerline.v1.Answer.doc_get:type_name -> ledgerline.v1.Item
-	26, // 28: ledgerline.v1.Answer.doc_scan:type_name -> ledgerline.v1.ItemPage
-	27, // 29: ledgerline.v1.Answer.balance:type_name -> ledgerline.v1.Balance
-	29, // 30: ledgerline.v1.Answer.entries:type_name -> ledgerline.v1.EntryPage
-	13, // 31: ledgerline.v1.Item.value:type_name -> ledgerline.v1.Value
-	25, // 32: ledgerline.v1.ItemPage.items:type_name -> ledgerline.v1.Item
-	28, // 33: ledgerline.v1.EntryPage.items:type_name -> ledgerline.v1.Entry
-	31, // 34: ledgerline.v1.Calls.calls:type_name -> ledgerline.v1.Call
-	5,  // 35: ledgerline.v1.Call.commit:type_name -> ledgerline.v1.CommitRequest
-	17, // 36: ledgerline.v1.Call.read:type_name -> ledgerline.v1.ReadRequest
-	14, // 37: ledgerline.v1.Call.lookup:type_name -> ledgerline.v1.IdRequest
-	14, // 38: ledgerline.v1.Call.resolve:type_name -> ledgerline.v1.IdRequest
-	4,  // 39: ledgerline.v1.Call.leaders:type_name -> ledgerline.v1.Empty
-	33, // 40: ledgerline.v1.Replies.replies:type_name -> ledgerline.v1.Reply
-	15, // 41: ledgerline.v1.Reply.outcome:type_name -> ledgerline.v1.Outcome
-	23, // 42: ledgerline.v1.Reply.read:type_name -> ledgerline.v1.ReadResponse
-	34, // 43: ledgerline.v1.Reply.leaders:type_name -> ledgerline.v1.Leaders
-	35, // 44: ledgerline.v1.Reply.rejected:type_name -> ledgerline.v1.Rejection
-	1,  // 45: ledgerline.v1.Reply.unavailable:type_name -> ledgerline.v1.Unavailable
-	2,  // 46: ledgerline.v1.Leaders.decision_groups:type_name -> ledgerline.v1.Leaders.Place
-	3,  // 47: ledgerline.v1.Rejection.kind:type_name -> ledgerline.v1.Rejection.Kind
-	5,  // 48: ledgerline.v1.Ledgerline.Commit:input_type -> ledgerline.v1.CommitRequest
-	17, // 49: ledgerline.v1.Ledgerline.Read:input_type -> ledgerline.v1.ReadRequest
-	14, // 50: ledgerline.v1.Ledgerline.Lookup:input_type -> ledgerline.v1.IdRequest
-	14, // 51: ledgerline.v1.Ledgerline.Resolve:input_type -> ledgerline.v1.IdRequest
-	30, // 52: ledgerline.v1.Ledgerline.Stream:input_type -> ledgerline.v1.Calls
-	4,  // 53: ledgerline.v1.Ledgerline.Describe:input_type -> ledgerline.v1.Empty
-	15, // 54: ledgerline.v1.Ledgerline.Commit:output_type -> ledgerline.v1.Outcome
-	23, // 55: ledgerline.v1.Ledgerline.Read:output_type -> ledgerline.v1.ReadResponse
-	15, // 56: ledgerline.v1.Ledgerline.Lookup:output_type -> ledgerline.v1.Outcome
-	15, // 57: ledgerline.v1.Ledgerline.Resolve:output_type -> ledgerline.v1.Outcome
-	32, // 58: ledgerline.v1.Ledgerline.Stream:output_type -> ledgerline.v1.Replies
-	36, // 59: ledgerline.v1.Ledgerline.Describe:output_type -> ledgerline.v1.Cluster
-	54, // [54:60] is the sub-list for method output_type
-	48, // [48:54] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	6,  // 0: ledgerline.v1.ChangePage.transactions:type_name -> ledgerline.v1.Change
+	9,  // 1: ledgerline.v1.Change.ops:type_name -> ledgerline.v1.Op
+	9,  // 2: ledgerline.v1.CommitRequest.ops:type_name -> ledgerline.v1.Op
+	21, // 3: ledgerline.v1.CommitRequest.reads:type_name -> ledgerline.v1.Read
+	10, // 4: ledgerline.v1.Op.kv:type_name -> ledgerline.v1.KvOp
+	12, // 5: ledgerline.v1.Op.open:type_name -> ledgerline.v1.LedgerOpen
+	13, // 6: ledgerline.v1.Op.transfer:type_name -> ledgerline.v1.LedgerTransfer
+	14, // 7: ledgerline.v1.Op.doc:type_name -> ledgerline.v1.DocOp
+	15, // 8: ledgerline.v1.KvOp.condition:type_name -> ledgerline.v1.Condition
+	7,  // 9: ledgerline.v1.KvOp.delete:type_name -> ledgerline.v1.Empty
+	7,  // 10: ledgerline.v1.KvOp.check:type_name -> ledgerline.v1.Empty
+	11, // 11: ledgerline.v1.KvOp.add:type_name -> ledgerline.v1.KvAdd
+	15, // 12: ledgerline.v1.DocOp.condition:type_name -> ledgerline.v1.Condition
+	7,  // 13: ledgerline.v1.DocOp.delete:type_name -> ledgerline.v1.Empty
+	7,  // 14: ledgerline.v1.DocOp.check:type_name -> ledgerline.v1.Empty
+	7,  // 15: ledgerline.v1.Condition.absent:type_name -> ledgerline.v1.Empty
+	7,  // 16: ledgerline.v1.Condition.present:type_name -> ledgerline.v1.Empty
+	16, // 17: ledgerline.v1.Condition.equals:type_name -> ledgerline.v1.Value
+	19, // 18: ledgerline.v1.Outcome.aborted:type_name -> ledgerline.v1.Aborted
+	0,  // 19: ledgerline.v1.Aborted.reason:type_name -> ledgerline.v1.Reason
+	21, // 20: ledgerline.v1.ReadRequest.reads:type_name -> ledgerline.v1.Read
+	22, // 21: ledgerline.v1.Read.kv_get:type_name -> ledgerline.v1.Get
+	23, // 22: ledgerline.v1.Read.kv_scan:type_name -> ledgerline.v1.Scan
+	22, // 23: ledgerline.v1.Read.doc_get:type_name -> ledgerline.v1.Get
+	24, // 24: ledgerline.v1.Read.doc_scan:type_name -> ledgerline.v1.DocScan
+	25, // 25: ledgerline.v1.Read.entries:type_name -> ledgerline.v1.Entries
+	27, // 26: ledgerline.v1.ReadResponse.results:type_name -> ledgerline.v1.Answer
+	28, // 27: ledgerline.v1.Answer.kv_get:type_name -> ledgerline.v1.Item
+	29, // 28: ledgerline.v1.Answer.kv_scan:type_name -> ledgerline.v1.ItemPage
+	28, // 29: ledgerline.v1.Answer.doc_get:type_name -> ledgerline.v1.Item
+	29, // 30: ledgerline.v1.Answer.doc_scan:type_name -> ledgerline.v1.ItemPage
+	30, // 31: ledgerline.v1.Answer.balance:type_name -> ledgerline.v1.Balance
+	32, // 32: ledgerline.v1.Answer.entries:type_name -> ledgerline.v1.EntryPage
+	16, // 33: ledgerline.v1.Item.value:type_name -> ledgerline.v1.Value
+	28, // 34: ledgerline.v1.ItemPage.items:type_name -> ledgerline.v1.Item
+	31, // 35: ledgerline.v1.EntryPage.items:type_name -> ledgerline.v1.Entry
+	34, // 36: ledgerline.v1.Calls.calls:type_name -> ledgerline.v1.Call
+	8,  // 37: ledgerline.v1.Call.commit:type_name -> ledgerline.v1.CommitRequest
+	20, // 38: ledgerline.v1.Call.read:type_name -> ledgerline.v1.ReadRequest
+	17, // 39: ledgerline.v1.Call.lookup:type_name -> ledgerline.v1.IdRequest
+	17, // 40: ledgerline.v1.Call.resolve:type_name -> ledgerline.v1.IdRequest
+	7,  // 41: ledgerline.v1.Call.leaders:type_name -> ledgerline.v1.Empty
+	36, // 42: ledgerline.v1.Replies.replies:type_name -> ledgerline.v1.Reply
+	18, // 43: ledgerline.v1.Reply.outcome:type_name -> ledgerline.v1.Outcome
+	26, // 44: ledgerline.v1.Reply.read:type_name -> ledgerline.v1.ReadResponse
+	37, // 45: ledgerline.v1.Reply.leaders:type_name -> ledgerline.v1.Leaders
+	38, // 46: ledgerline.v1.Reply.rejected:type_name -> ledgerline.v1.Rejection
+	1,  // 47: ledgerline.v1.Reply.unavailable:type_name -> ledgerline.v1.Unavailable
+	2,  // 48: ledgerline.v1.Leaders.decision_groups:type_name -> ledgerline.v1.Leaders.Place
+	3,  // 49: ledgerline.v1.Rejection.kind:type_name -> ledgerline.v1.Rejection.Kind
+	8,  // 50: ledgerline.v1.Ledgerline.Commit:input_type -> ledgerline.v1.CommitRequest
+	20, // 51: ledgerline.v1.Ledgerline.Read:input_type -> ledgerline.v1.ReadRequest
+	17, // 52: ledgerline.v1.Ledgerline.Lookup:input_type -> ledgerline.v1.IdRequest
+	17, // 53: ledgerline.v1.Ledgerline.Resolve:input_type -> ledgerline.v1.IdRequest
+	33, // 54: ledgerline.v1.Ledgerline.Stream:input_type -> ledgerline.v1.Calls
+	7,  // 55: ledgerline.v1.Ledgerline.Describe:input_type -> ledgerline.v1.Empty
+	4,  // 56: ledgerline.v1.Ledgerline.Changes:input_type -> ledgerline.v1.ChangesRequest
+	18, // 57: ledgerline.v1.Ledgerline.Commit:output_type -> ledgerline.v1.Outcome
+	26, // 58: ledgerline.v1.Ledgerline.Read:output_type -> ledgerline.v1.ReadResponse
+	18, // 59: ledgerline.v1.Ledgerline.Lookup:output_type -> ledgerline.v1.Outcome
+	18, // 60: ledgerline.v1.Ledgerline.Resolve:output_type -> ledgerline.v1.Outcome
+	35, // 61: ledgerline.v1.Ledgerline.Stream:output_type -> ledgerline.v1.Replies
+	39, // 62: ledgerline.v1.Ledgerline.Describe:output_type -> ledgerline.v1.Cluster
+	5,  // 63: ledgerline.v1.Ledgerline.Changes:output_type -> ledgerline.v1.ChangePage
+	57, // [57:64] is the sub-list for method output_type
+	50, // [50:57] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_ledgerline_v1_ledgerline_proto_init() }
@@ -3285,45 +3492,45 @@ func file_ledgerline_v1_ledgerline_proto_init() {
 	if File_ledgerline_v1_ledgerline_proto != nil {
 		return
 	}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[1].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[2].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[4].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[5].OneofWrappers = []any{
 		(*Op_Kv)(nil),
 		(*Op_Open)(nil),
 		(*Op_Transfer)(nil),
 		(*Op_Doc)(nil),
 	}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[3].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[6].OneofWrappers = []any{
 		(*KvOp_Put)(nil),
 		(*KvOp_Delete)(nil),
 		(*KvOp_Check)(nil),
 		(*KvOp_Add)(nil),
 	}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[4].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[6].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[7].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[7].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[9].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[10].OneofWrappers = []any{
 		(*DocOp_Put)(nil),
 		(*DocOp_Patch)(nil),
 		(*DocOp_Delete)(nil),
 		(*DocOp_Check)(nil),
 	}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[8].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[11].OneofWrappers = []any{
 		(*Condition_Absent)(nil),
 		(*Condition_Present)(nil),
 		(*Condition_Equals)(nil),
 		(*Condition_Version)(nil),
 	}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[9].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[12].OneofWrappers = []any{
 		(*Value_Text)(nil),
 		(*Value_Counter)(nil),
 	}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[11].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[14].OneofWrappers = []any{
 		(*Outcome_Committed)(nil),
 		(*Outcome_Aborted)(nil),
 		(*Outcome_Unknown)(nil),
 	}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[12].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[13].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[14].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[15].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[16].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[17].OneofWrappers = []any{
 		(*Read_KvGet)(nil),
 		(*Read_KvScan)(nil),
 		(*Read_DocGet)(nil),
@@ -3331,10 +3538,10 @@ func file_ledgerline_v1_ledgerline_proto_init() {
 		(*Read_Balance)(nil),
 		(*Read_Entries)(nil),
 	}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[16].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[17].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[18].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[20].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[19].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[20].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[21].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[23].OneofWrappers = []any{
 		(*Answer_KvGet)(nil),
 		(*Answer_KvScan)(nil),
 		(*Answer_DocGet)(nil),
@@ -3342,18 +3549,18 @@ func file_ledgerline_v1_ledgerline_proto_init() {
 		(*Answer_Balance)(nil),
 		(*Answer_Entries)(nil),
 	}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[22].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[23].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[24].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[25].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[27].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[26].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[27].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[28].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[30].OneofWrappers = []any{
 		(*Call_Commit)(nil),
 		(*Call_Read)(nil),
 		(*Call_Lookup)(nil),
 		(*Call_Resolve)(nil),
 		(*Call_Leaders)(nil),
 	}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[29].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[32].OneofWrappers = []any{
 		(*Reply_Outcome)(nil),
 		(*Reply_Read)(nil),
 		(*Reply_Leaders)(nil),
@@ -3366,7 +3573,7 @@ func file_ledgerline_v1_ledgerline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerline_v1_ledgerline_proto_rawDesc), len(file_ledgerline_v1_ledgerline_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   33,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

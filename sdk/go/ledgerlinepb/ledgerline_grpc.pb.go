@@ -31,6 +31,7 @@ const (
 	Ledgerline_Resolve_FullMethodName  = "/ledgerline.v1.Ledgerline/Resolve"
 	Ledgerline_Stream_FullMethodName   = "/ledgerline.v1.Ledgerline/Stream"
 	Ledgerline_Describe_FullMethodName = "/ledgerline.v1.Ledgerline/Describe"
+	Ledgerline_Changes_FullMethodName  = "/ledgerline.v1.Ledgerline/Changes"
 )
 
 // LedgerlineClient is the client API for Ledgerline service.
@@ -57,6 +58,9 @@ type LedgerlineClient interface {
 	Stream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Calls, Replies], error)
 	// What a client needs in order to send each call straight to its leader. Any node answers.
 	Describe(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Cluster, error)
+	// The committed transactions, in order, for as long as the caller listens. A page comes about every
+	// second even if it is empty. OUT_OF_RANGE means that those after the cursor are no longer kept.
+	Changes(ctx context.Context, in *ChangesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ChangePage], error)
 }
 
 type ledgerlineClient struct {
@@ -130,6 +134,25 @@ func (c *ledgerlineClient) Describe(ctx context.Context, in *Empty, opts ...grpc
 	return out, nil
 }
 
+func (c *ledgerlineClient) Changes(ctx context.Context, in *ChangesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ChangePage], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Ledgerline_ServiceDesc.Streams[1], Ledgerline_Changes_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ChangesRequest, ChangePage]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Ledgerline_ChangesClient = grpc.ServerStreamingClient[ChangePage]
+
 // LedgerlineServer is the server API for Ledgerline service.
 // All implementations must embed UnimplementedLedgerlineServer
 // for forward compatibility.
@@ -154,6 +177,9 @@ type LedgerlineServer interface {
 	Stream(grpc.BidiStreamingServer[Calls, Replies]) error
 	// What a client needs in order to send each call straight to its leader. Any node answers.
 	Describe(context.Context, *Empty) (*Cluster, error)
+	// The committed transactions, in order, for as long as the caller listens. A page comes about every
+	// second even if it is empty. OUT_OF_RANGE means that those after the cursor are no longer kept.
+	Changes(*ChangesRequest, grpc.ServerStreamingServer[ChangePage]) error
 	mustEmbedUnimplementedLedgerlineServer()
 }
 
@@ -181,6 +207,9 @@ func (UnimplementedLedgerlineServer) Stream(grpc.BidiStreamingServer[Calls, Repl
 }
 func (UnimplementedLedgerlineServer) Describe(context.Context, *Empty) (*Cluster, error) {
 	return nil, status.Error(codes.Unimplemented, "method Describe not implemented")
+}
+func (UnimplementedLedgerlineServer) Changes(*ChangesRequest, grpc.ServerStreamingServer[ChangePage]) error {
+	return status.Error(codes.Unimplemented, "method Changes not implemented")
 }
 func (UnimplementedLedgerlineServer) mustEmbedUnimplementedLedgerlineServer() {}
 func (UnimplementedLedgerlineServer) testEmbeddedByValue()                    {}
@@ -300,6 +329,17 @@ func _Ledgerline_Describe_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledgerline_Changes_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ChangesRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(LedgerlineServer).Changes(m, &grpc.GenericServerStream[ChangesRequest, ChangePage]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Ledgerline_ChangesServer = grpc.ServerStreamingServer[ChangePage]
+
 // Ledgerline_ServiceDesc is the grpc.ServiceDesc for Ledgerline service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -334,6 +374,11 @@ var Ledgerline_ServiceDesc = grpc.ServiceDesc{
 			Handler:       _Ledgerline_Stream_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
+		},
+		{
+			StreamName:    "Changes",
+			Handler:       _Ledgerline_Changes_Handler,
+			ServerStreams: true,
 		},
 	},
 	Metadata: "ledgerline/v1/ledgerline.proto",

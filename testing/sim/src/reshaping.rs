@@ -56,18 +56,20 @@ impl Setup {
     }
 }
 
-pub(crate) fn tell(seed: u64) -> Result<Sim> {
+pub(crate) fn tell(story: Story, seed: u64) -> Result<Sim> {
     let mut dice = (0..Story::Reshape as u8).fold(Dice::new(seed), |mut dice, _| dice.fork());
     let (mut operator, spares) = Operator::new(dice.fork());
     let setup = Setup::random(&mut dice, group_size(seed)).with_room_to_grow(spares);
     let mut sim = Sim::formed(setup, dice.fork()).context("forming the cluster")?;
-    sim.cluster.run = Some((Story::Reshape, seed));
+    sim.cluster.run = Some((story, seed));
+    let readers = story.start_readers(&mut sim, seed);
     spread_out(&mut sim, &mut dice);
     let mut clients = Clients::new(&mut sim, Everyday::new, dice.fork());
     operator.work_through_a_storm(&mut sim, &mut clients);
     let told = operator.finish(&mut sim).context("finishing the changes");
     let told = told.and_then(|()| storm(&mut sim, &mut clients, &mut dice));
-    both(told, sim.finish()).map(|()| sim)
+    both(told, sim.finish())?;
+    readers.map_or(Ok(()), |it| it.check(&mut sim)).map(|()| sim)
 }
 
 impl Operator {

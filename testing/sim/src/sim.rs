@@ -15,6 +15,7 @@ use ledgerline_protocol::{
 
 use crate::clients::ops;
 use crate::cluster::Cluster;
+use crate::readers::Tasks;
 use crate::{Dice, History, Setup, Time, both, ms, recovery, trace, unix_ms};
 
 /// How often [`Sim::wait`] looks.
@@ -26,6 +27,7 @@ pub struct Sim {
     pub history: History,
     /// Ids that were sent to commit, and whose end nobody has heard.
     pub unsettled: BTreeSet<TxnId>,
+    pub(crate) tasks: Option<Tasks>,
     dice: Dice,
 }
 
@@ -33,7 +35,14 @@ impl Sim {
     /// Starts every node on an empty disk.
     pub fn new(setup: Setup, mut dice: Dice) -> Self {
         let cluster = Cluster::new(&setup, dice.fork());
-        Self { setup, cluster, history: History::default(), unsettled: BTreeSet::new(), dice }
+        Self {
+            setup,
+            cluster,
+            history: History::default(),
+            unsettled: BTreeSet::new(),
+            tasks: None,
+            dice,
+        }
     }
 
     pub fn formed(setup: Setup, dice: Dice) -> Result<Self> {
@@ -113,7 +122,10 @@ impl Sim {
 
     /// Runs until a call ends, with or without an answer, or else until the time given.
     pub fn run_until(&mut self, until: Time) -> Option<RequestId> {
-        let reply = self.cluster.run_until(until);
+        let reply = match &mut self.tasks {
+            Some(tasks) => tasks.run_until(&mut self.cluster, until),
+            None => self.cluster.run_until(until),
+        };
         self.setup.topology.clone_from(&self.cluster.topology);
         let (call, response) = reply?;
         trace!(self.now(), "client <- {call:?} {response:?}");
@@ -174,15 +186,17 @@ impl Sim {
 
     fn check_history(&mut self) -> Result<()> {
         self.read_everything().context("reading everything")?;
+        check::history(&self.terms(), &self.history)
+    }
+
+    pub(crate) fn terms(&self) -> Terms {
         let retention = self.setup.topology.file().retention;
         let fastest_start_unix_ms = unix_ms(self.setup.pace.skew);
-        let terms =
-            Terms { limits: *self.setup.topology.limits(), retention, fastest_start_unix_ms };
-        check::history(&terms, &self.history)
+        Terms { limits: *self.setup.topology.limits(), retention, fastest_start_unix_ms }
     }
 
     /// Follows every cursor, and splits a request that is too large.
-    fn read_everything(&mut self) -> Result<()> {
+    pub(crate) fn read_everything(&mut self) -> Result<()> {
         let topology = self.setup.topology.clone();
         // A second is plenty at full speed, and a slow machine has the same work to do.
         let timeout = ms(1_000).max(ms(250) * self.setup.pace.slowdown as u32);

@@ -63,3 +63,8 @@ fn ordinary_seeds_pass_while_members_change_hands() {
 fn ordinary_seeds_pass_while_hosts_and_stores_are_added() {
     assert_all_pass(&seeds_of_all_sizes(1_000_000..1_000_060), &[Story::Reshape]);
 }
+
+#[test]
+fn ordinary_seeds_are_followed_archived_and_restored() {
+    assert_all_pass(&seeds_of_all_sizes(1_000_000..1_000_040), &[Story::Archive]);
+}

@@ -41,6 +41,8 @@ pub enum Need {
     Member,
     /// A permission on some store.
     Data,
+    /// The permission to read some store.
+    Read,
     /// To give an id an outcome, which is a write to the decision log: that, or `admin`.
     Resolve,
     /// `monitor` or `admin`.
@@ -109,6 +111,18 @@ impl Caller {
         Ok(request(txn, self.credential))
     }
 
+    /// For the change feed of these stores, or of all that it [`reads`](Self::reads).
+    pub fn may_follow(&self, stores: &[String]) -> Result<(), Denial> {
+        self.may(Need::Read)?;
+        let allowed = stores.iter().try_for_each(|store| self.on(Right::Read, store, ""));
+        allowed.map_err(|lack| Rejection::Forbidden(Invalid { field: "stores".into(), ..lack }))?;
+        self.is_verified()
+    }
+
+    pub fn reads(&self, store: &str) -> bool {
+        self.has(|it| it.allows(Right::Read, store, ""))
+    }
+
     /// Only orders need a verified token here. Status is most wanted when the catalog is down.
     pub fn may(&self, need: Need) -> Result<(), Denial> {
         self.lease.is_unrevoked()?;
@@ -159,6 +173,7 @@ impl Need {
             Self::Metrics => matches!(permission, Metrics | Monitor | Admin),
             Self::Member => *permission != Metrics,
             Self::Data => permission.store().is_some(),
+            Self::Read => matches!(permission, Permission::Read(_)),
             Self::Resolve => permission.store().is_some() || *permission == Admin,
             Self::Monitor => matches!(permission, Monitor | Admin),
             Self::Admin => *permission == Admin,
@@ -171,6 +186,7 @@ impl Need {
             Self::Metrics => "needs the permission `metrics`",
             Self::Member => "needs a permission on a store, or `monitor`",
             Self::Data => "needs a permission on a store",
+            Self::Read => "needs the permission to read a store",
             Self::Resolve => "needs a permission on a store, or `admin`",
             Self::Monitor => "needs the permission `monitor`",
             Self::Admin => "needs the permission `admin`",

@@ -41,7 +41,7 @@ impl Warrant {
             Request::Leaders | Request::Admin(_, Admin::Status | Admin::Locks { .. }) => {
                 (false, false)
             }
-            Request::Registry | Request::Admin(..) => (true, false),
+            Request::Registry | Request::Admin(..) | Request::Follow(_) => (true, false),
         };
         Self { needs_verified_token, is_work, needs_caller: matches!(request, Request::Read(_)) }
     }

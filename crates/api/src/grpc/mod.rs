@@ -4,12 +4,12 @@ mod health;
 mod places;
 pub(crate) mod stream;
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use axum::routing::{post, post_service};
 use axum::{middleware::map_response, response};
-use futures_util::stream::Empty;
-use ledgerline_model::{Invalid, Rejection, TxnId};
+use futures_util::stream::{BoxStream, Empty, try_unfold};
+use ledgerline_model::{Invalid, Rejection, Timestamp, TxnId};
 use ledgerline_proto::pb::ledgerline_server::{self, Ledgerline, LedgerlineServer};
 use ledgerline_proto::{DESCRIPTORS, MESSAGE_BYTES, pb};
 use ledgerline_protocol::{Request, Response, Unavailable};
@@ -18,6 +18,7 @@ use tonic::{Code, Status, Streaming};
 use tonic_health::pb::{FILE_DESCRIPTOR_SET as HEALTH_DESCRIPTORS, health_server::HealthServer};
 
 use crate::auth::caller::{self, Caller, Denial, Need};
+use crate::changes::Subscription;
 use crate::inputs::HeaderId;
 use crate::limits::uploads::Framing;
 use crate::routes::Route;
@@ -25,6 +26,8 @@ use crate::{Api, UNDECIDED, ids};
 
 type Served<T> = Result<tonic::Response<T>, Status>;
 
+/// A stream of changes sends a page this often, so that its reader knows that it is alive.
+const HEARTBEAT: Duration = Duration::from_secs(1);
 /// A question about the service's description names one file or symbol.
 const REFLECTION_BYTES: usize = 1_024;
 
@@ -54,6 +57,7 @@ pub fn routes(api: &Api) -> Vec<Route> {
         Route::new(Member, path("Stream"), post(stream::open))
             .framed(Framing::Stream(MESSAGE_BYTES)),
         rpc(Member, "Describe"),
+        rpc(Need::Read, "Changes"),
         Route::new(Member, reflect("v1"), post_service(current)).framed(questions),
         Route::new(Member, reflect("v1alpha"), post_service(older)).framed(questions),
         Route::open(
@@ -67,6 +71,7 @@ pub fn routes(api: &Api) -> Vec<Route> {
 #[tonic::async_trait]
 impl Ledgerline for Api {
     type StreamStream = Empty<Result<pb::Replies, Status>>;
+    type ChangesStream = BoxStream<'static, Result<pb::ChangePage, Status>>;
 
     async fn commit(&self, request: tonic::Request<pb::CommitRequest>) -> Served<pb::Outcome> {
         let id = id_of(&request, &request.get_ref().id).map_err(rejected)?;
@@ -109,6 +114,24 @@ impl Ledgerline for Api {
 
     async fn stream(&self, _: tonic::Request<Streaming<pb::Calls>>) -> Served<Self::StreamStream> {
         unreachable!("its route goes to `stream::open`")
+    }
+
+    async fn changes(
+        &self,
+        request: tonic::Request<pb::ChangesRequest>,
+    ) -> Served<Self::ChangesStream> {
+        let (api, caller, pb::ChangesRequest { after, stores, limit }) = self.admit(request)?;
+        let stores = stores.into_iter().map(String::from).collect();
+        let wanted = Arc::new(Subscription { caller, stores, limit: (limit > 0).then_some(limit) });
+        wanted.check(&self.topology()).map_err(failure)?;
+        let pages = try_unfold((Timestamp(after), Duration::ZERO), move |(after, wait)| {
+            let (api, wanted) = (api.clone(), wanted.clone());
+            async move {
+                let next = api.next_changes(&wanted, Some(after), wait, pb::ChangePage::from).await;
+                next.map(|(page, through)| Some((page, (through, HEARTBEAT)))).map_err(failure)
+            }
+        });
+        Ok(tonic::Response::new(Box::pin(pages)))
     }
 
     async fn describe(&self, _: tonic::Request<pb::Empty>) -> Served<pb::Cluster> {
@@ -154,7 +177,7 @@ fn id_of<T>(request: &tonic::Request<T>, named: &[u8]) -> Result<Vec<u8>, Invali
 /// `OUT_OF_RANGE`, which in this API mean "send it again" and "expired". Only a call that failed
 /// before its first reply has its status among the headers.
 async fn reject_unreadable(response: response::Response) -> response::Response {
-    let expiries = [Rejection::IdExpired, Rejection::SnapshotExpired];
+    let expiries = [Rejection::IdExpired, Rejection::SnapshotExpired, Rejection::CursorExpired];
     let is_tonics = |status: &Status| match status.code() {
         Code::OutOfRange => expiries.iter().all(|it| it.to_string() != status.message()),
         code => code == Code::Internal,
@@ -207,7 +230,9 @@ fn rejected(rejection: impl Into<Rejection>) -> Status {
     let code = match rejection {
         Rejection::Invalid(_) => Code::InvalidArgument,
         Rejection::IdReused => Code::AlreadyExists,
-        Rejection::IdExpired | Rejection::SnapshotExpired => Code::OutOfRange,
+        Rejection::IdExpired | Rejection::SnapshotExpired | Rejection::CursorExpired => {
+            Code::OutOfRange
+        }
         Rejection::Unauthenticated => Code::Unauthenticated,
         Rejection::Forbidden(_) => Code::PermissionDenied,
     };

@@ -143,6 +143,7 @@ impl Labelled<'_> {
         self.gauge("disk_short", "Whether only the reserve is free", it.disk_short.into());
         self.gauge("log_disk_bytes", "The size of the log's files", it.log_disk_bytes);
         self.gauge("archive_bytes", "Old log that is kept for an absent peer", it.archive_bytes);
+        self.gauge("trail_bytes", "Old log that is kept for archives and the feed", it.trail_bytes);
         self.gauge("table_disk_bytes", "The size of the table's files", it.table_disk_bytes);
         self.gauge("set_aside_bytes", "The size of its damaged-* files", it.set_aside_bytes);
         self.gauge("table_runs", "The number of the table's files", it.table_runs);
@@ -158,6 +159,7 @@ impl Labelled<'_> {
     fn decision(&mut self, stats: &DecisionStats) {
         self.gauge("in_flight", "Transactions being driven now", stats.in_flight);
         self.gauge("kept", "Committed branches that shards have yet to log", stats.kept);
+        self.gauge("archive_age_seconds", "Since the stalest archive moved", stats.archive_age_s);
         self.counter("committed", "Transactions committed", stats.committed);
         for reason in Reason::ALL {
             let count = stats.aborted.get(&reason).copied().unwrap_or(0);

@@ -1,11 +1,13 @@
 //! The HTTP front. This file has the routes and the calls for data; `operate` has the rest.
 
 mod batch;
+pub(crate) mod changes;
 mod console;
 mod dates;
 mod decode;
 mod integer;
 mod layout;
+mod lending;
 mod metrics;
 mod openapi;
 mod operate;
@@ -13,6 +15,7 @@ mod portable;
 mod problem;
 pub(crate) mod requests;
 pub(crate) mod responses;
+mod sent_op;
 mod tokens;
 
 use std::{sync::Arc, time::Duration};
@@ -53,6 +56,7 @@ pub fn routes(api: &Api) -> Vec<Route> {
         Route::new(Admin, "/v1/node/groups/{group}/clear-loss", post(operate::clear_loss))
             .with_query(&["loss"]),
         Route::new(Admin, "/v1/node/groups/{group}/digest", get(operate::digest)),
+        Route::new(Need::Root, "/v1/node/groups/{group}/borrow", post(lending::borrow)).with_body(),
     ];
     if api.is_coordinator() {
         // Made once, because anyone may ask for it.
@@ -72,6 +76,9 @@ pub fn routes(api: &Api) -> Vec<Route> {
             Route::new(Data, "/v1/reads", post(read)).with_body(),
             Route::new(Member, "/v1/timestamps", get(dates::timestamp_at))
                 .with_query(&["at", "timeout_ms"]),
+            Route::new(Need::Read, "/v1/changes", get(changes::changes))
+                .with_query(&["after", "wait_ms", "stores", "limit"]),
+            Route::new(Need::Root, "/v1/archive/holds", post(lending::hold)).with_body(),
             Route::new(Monitor, "/v1/status", get(operate::status)),
             Route::new(Monitor, "/v1/locks", get(operate::locks)).with_query(&["limit"]),
             Route::new(Member, "/v1/layout", get(layout::layout)),

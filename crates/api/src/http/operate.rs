@@ -244,7 +244,7 @@ impl Api {
         self.node.call(Request::Admin(self.me, admin), limits::TIMEOUT_DEFAULT).await
     }
 
-    fn my_group(&self, Segment(name): Segment) -> Result<GroupId, Invalid> {
+    pub(super) fn my_group(&self, Segment(name): Segment) -> Result<GroupId, Invalid> {
         let topology = self.topology();
         let mine = || topology.groups_of(self.me);
         mine().find(|group| group.name == name).map(|group| group.id).ok_or_else(|| {

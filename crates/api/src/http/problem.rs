@@ -54,7 +54,9 @@ impl From<Rejection> for Problem {
             Rejection::Invalid(Invalid { too_large: true, .. }) => StatusCode::PAYLOAD_TOO_LARGE,
             Rejection::Invalid(_) => StatusCode::BAD_REQUEST,
             Rejection::IdReused => StatusCode::UNPROCESSABLE_ENTITY,
-            Rejection::IdExpired | Rejection::SnapshotExpired => StatusCode::GONE,
+            Rejection::IdExpired | Rejection::SnapshotExpired | Rejection::CursorExpired => {
+                StatusCode::GONE
+            }
             Rejection::Unauthenticated => StatusCode::UNAUTHORIZED,
             Rejection::Forbidden(_) => StatusCode::FORBIDDEN,
         };

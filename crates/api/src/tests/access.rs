@@ -29,7 +29,7 @@ const KINDS: &str = "rwsSmaR0?";
 const ANYONE: &str = KINDS;
 
 /// Who may call what. It is written out, and not derived from the code, so that it can disagree.
-const RULES: [(&str, &str); 43] = [
+const RULES: [(&str, &str); 47] = [
     ("GET /", ANYONE),
     ("GET /console.css", ANYONE),
     ("GET /console.js", ANYONE),
@@ -53,6 +53,10 @@ const RULES: [(&str, &str); 43] = [
     ("POST /ledgerline.v1.Ledgerline/Describe", "rwmaR"),
     ("POST /grpc.reflection.v1.ServerReflection/{method}", "rwmaR"),
     ("POST /grpc.reflection.v1alpha.ServerReflection/{method}", "rwmaR"),
+    ("GET /v1/changes", "rR"),
+    ("POST /ledgerline.v1.Ledgerline/Changes", "rR"),
+    ("POST /v1/archive/holds", "R"),
+    ("POST /v1/node/groups/{group}/borrow", "R"),
     ("GET /v1/node", "maR"),
     ("GET /v1/node/locks", "maR"),
     ("GET /v1/status", "maR"),

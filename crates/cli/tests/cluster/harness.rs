@@ -60,6 +60,12 @@ impl Cluster {
         Self::of(nodes.and_then(adjust).and_then(LocalCluster::launch).unwrap(), turn)
     }
 
+    /// Starts the one that is there.
+    pub async fn in_directory(dir: &std::path::Path) -> Self {
+        let turn = CLUSTERS.acquire().await.unwrap();
+        Self::of(LocalCluster::start(BINARY.as_ref(), Some(dir), &Shape::Small).unwrap(), turn)
+    }
+
     /// Stops an insecure cluster, and starts it again as [`Self::secure`] would have.
     pub fn secured(self) -> Self {
         self.kill_all();

@@ -3,7 +3,9 @@
 mod access;
 mod anomalies;
 mod audit;
+mod backups;
 mod bench;
+mod changes;
 mod client_commands;
 mod commands;
 mod connections;

@@ -11,6 +11,7 @@ pub mod census;
 mod dating;
 mod planner;
 mod reshaping;
+pub mod restored;
 pub mod roll_call;
 
 use std::collections::{BTreeMap, VecDeque};

@@ -2,6 +2,7 @@
 //! `leader` while it leads.
 
 pub mod feeds;
+pub mod holds;
 pub mod horizon;
 pub mod leader;
 pub mod outcomes;
@@ -13,7 +14,7 @@ use std::{collections::BTreeSet, time::Duration};
 use bytes::Bytes;
 use ledgerline_model::loss::Cause;
 use ledgerline_model::status::{DecisionStats, Halt, ReplicaStatus, Work};
-use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology};
+use ledgerline_model::{GroupId, NodeId, Outcome, Term, Timestamp, Topology};
 use ledgerline_protocol::{
     Every, FeedOffset, Fence, Finish, Inquiry, LayoutMark, Leader, Message, Moment, Nonce,
     PageSize, ShardMemory, ToCoordinator, ToShard, Tuning, codec, probe,
@@ -23,7 +24,7 @@ use ledgerline_storage::{Fault, Job};
 
 use crate::Shared;
 use crate::decision::leader::{Context, DecisionLeader};
-use crate::decision::outcomes::{Applied, State};
+use crate::decision::outcomes::{Applied, Decided, State};
 use crate::decision::questions::{Question, Questions};
 use crate::decision::roll_call::{RollCall, Trust};
 
@@ -95,6 +96,7 @@ impl DecisionReplica {
     /// Whether it leads, but must answer nobody.
     pub fn is_held_up(&self, now: Moment) -> bool {
         self.roll_call.as_ref().is_some_and(|it| it.holds_up_service(now))
+            || self.state.restored_ms == State::UNDATED
     }
 
     pub fn vouch(&mut self) {
@@ -309,6 +311,8 @@ impl DecisionReplica {
             decision_leader.turn(&mut cx)?;
         }
         self.follow_log(shared);
+        let trail = &mut self.replica.lender.trail;
+        trail.keep(self.state.holds.wanted(trail.is_young()));
         self.complete_checkpoint();
         if let Some(roll_call) = &mut self.roll_call {
             roll_call.turn(&self.state.feeds, &self.replica, shared);
@@ -368,6 +372,7 @@ impl DecisionReplica {
             in_flight,
             throttled,
             kept,
+            archive_age_s: self.state.holds.archive_age_s(),
             ..self.stats.clone()
         };
         let work = Work::Decision(stats.into());
@@ -397,12 +402,15 @@ impl DecisionReplica {
     /// The feeds hold megabytes at any instant, and writing those again would hold up the log. But
     /// a moment later the shards have logged them, and the checkpoint can leave them out.
     fn complete_checkpoint(&mut self) {
+        if self.replica.lender.trail.awaits_reader() && self.replica.can_checkpoint_wait() {
+            return;
+        }
         let is_time = |outline: &mut State| {
             self.state.feeds.have_passed(&outline.feeds) || !self.replica.can_checkpoint_wait()
         };
         if let Some(mut state) = self.outline.take_if(is_time) {
             self.state.feeds.fill(&mut state.feeds);
-            self.replica.complete_checkpoint(codec::encode(&state));
+            self.replica.complete_checkpoint(state.encode());
         }
     }
 
@@ -423,7 +431,8 @@ impl DecisionReplica {
         while let Some(event) = self.replica.poll() {
             match event {
                 Event::Restore(state) => {
-                    self.state = codec::decode(&state).expect("checksummed");
+                    self.state = State::decode(&state).expect("checksummed");
+                    self.replica.lender.trail.annotate(self.state.newest, Vec::new());
                     self.state.feeds.rebuild_indexes();
                     (self.outline, self.last_tick) = (None, None);
                 }
@@ -442,11 +451,17 @@ impl DecisionReplica {
     }
 
     fn apply(&mut self, term: Term, entry: &Bytes, shared: &mut Shared) {
-        for record in codec::decode_each(entry) {
-            let record = record.expect("checksummed");
+        let (mut void, mut is_sorted) = (Vec::new(), true);
+        for (number, record) in (0..).zip(codec::decode_each(entry)) {
+            let (record, mark) = (record.expect("checksummed"), self.state.newest);
             let applied = self.state.apply(record, term, entry, self.replica.table_mut());
-            if let Applied::Ticked = applied {
-                self.last_tick = Some(shared.clock.now);
+            match applied {
+                Applied::Ticked => self.last_tick = Some(shared.clock.now),
+                Applied::Decided(_, None) => void.push(number),
+                Applied::Decided(_, Some(Decided { outcome: Outcome::Committed(at), .. })) => {
+                    is_sorted &= at > mark;
+                }
+                _ => {}
             }
             let Some((decision_leader, mut cx)) = self.decision_leader(shared) else { continue };
             match applied {
@@ -456,8 +471,13 @@ impl DecisionReplica {
                 Applied::Fenced(fence) => self.ask(fence.asker, Question::Fence(fence)),
                 Applied::Dropped(shard, bytes) => decision_leader.room.give_back(shard, bytes),
                 Applied::Probed(id) => decision_leader.handle_probed(id.group, id, cx.now),
-                Applied::Recalled | Applied::Ticked => {}
+                Applied::Recalled | Applied::Followed | Applied::Ticked => {}
             }
+        }
+        self.replica.lender.trail.annotate(self.state.newest, void);
+        // The first release logged commits in any order.
+        if !is_sorted {
+            self.replica.lender.trail.leave_gap();
         }
     }
 

@@ -8,6 +8,7 @@ use std::{ops::ControlFlow, sync::Arc};
 
 use bytes::Bytes;
 use ledgerline_model::{AppId, GroupId, Outcome, Term, Timestamp, Topology, TxnId};
+use ledgerline_protocol::lending::Hold;
 use ledgerline_protocol::{
     AttemptId, ContentDigest, FeedOffset, Fence, TxnKey, WritesHash, codec, probe, work,
 };
@@ -18,6 +19,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::decision::feeds::Feeds;
+use crate::decision::holds::Holds;
 use crate::decision::horizon::{Horizon, Tick};
 use crate::shared::budget::cost;
 
@@ -47,6 +49,9 @@ pub enum Record<'a> {
     Probe(AttemptId),
     /// As a fence, on the word of the shard's answer to a roll call.
     Recall(GroupId, Term),
+    /// No later record commits at or below this.
+    Watermark(Timestamp),
+    Hold(Hold),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -59,6 +64,17 @@ pub struct Decided {
     pub is_outdated: bool,
 }
 
+impl Decided {
+    /// Stands for a commit that came after the instant to which the cluster was restored.
+    pub fn undone(self) -> Self {
+        Self { digest: None, ..self }
+    }
+
+    pub fn is_undone(self) -> bool {
+        matches!(self, Self { outcome: Outcome::Committed(_), digest: None, .. })
+    }
+}
+
 /// What somebody may be waiting to hear.
 pub enum Applied {
     /// The id's outcome, which is `None` if it has expired.
@@ -68,6 +84,7 @@ pub enum Applied {
     Dropped(GroupId, usize),
     Probed(AttemptId),
     Recalled,
+    Followed,
     Ticked,
 }
 
@@ -76,18 +93,54 @@ pub enum Applied {
 pub struct State {
     pub horizon: Horizon,
     pub feeds: Feeds,
-    /// The highest timestamp of any commit.
+    /// The highest timestamp of any commit or watermark.
     pub newest: Timestamp,
+    #[serde(skip)]
+    pub holds: Holds,
+    /// If the cluster was restored, an id from before this date may have had an outcome that is not here.
+    #[serde(skip)]
+    pub restored_ms: u64,
+}
+
+/// Any number of these follow a [`State`]. Format 11 has none.
+#[derive(Serialize, Deserialize)]
+enum Tail {
+    Holds(Holds),
+    Restored(u64),
 }
 
 impl State {
+    /// The date of a restore until the group's first tick.
+    pub const UNDATED: u64 = u64::MAX;
+
     pub fn new(topology: &Topology) -> Self {
-        Self { horizon: Horizon::new(), feeds: Feeds::new(topology), newest: Timestamp::default() }
+        let (newest, holds, restored_ms) = Default::default();
+        Self { horizon: Horizon::new(), feeds: Feeds::new(topology), newest, holds, restored_ms }
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        codec::encode(&(self, Tail::Holds(self.holds.clone()), Tail::Restored(self.restored_ms)))
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, codec::Malformed> {
+        let (mut state, tail) = codec::decode_first::<Self>(bytes)?;
+        for part in codec::decode_each(tail) {
+            match part? {
+                Tail::Holds(holds) => state.holds = holds,
+                Tail::Restored(date_ms) => state.restored_ms = date_ms,
+            }
+        }
+        Ok(state)
     }
 
     /// All but the commits in the feeds.
     pub fn outline(&self) -> Self {
-        Self { horizon: self.horizon.clone(), feeds: self.feeds.outline(), newest: self.newest }
+        Self {
+            horizon: self.horizon.clone(),
+            feeds: self.feeds.outline(),
+            holds: self.holds.clone(),
+            ..*self
+        }
     }
 
     pub fn has_expired(&self, txn: TxnKey) -> bool {
@@ -114,7 +167,7 @@ impl State {
                     !matches!(work::unmetered(|| Miss::wait_out(|| find(table, txn))), Ok(Some(_))),
                     "one outcome for each id"
                 );
-                table.push(&key(txn), |row| codec::encode_into(&decided, row));
+                put(table, txn, decided);
                 self.horizon.note_outcome(txn.id.unix_ms());
                 if let Outcome::Committed(at) = decided.outcome {
                     self.newest = self.newest.max(at);
@@ -138,7 +191,20 @@ impl State {
             Record::Logged(shard, place) => {
                 return Applied::Dropped(shard, self.feeds.of_mut(shard).drop_through(place));
             }
-            Record::Expire(tick) => self.horizon.apply(tick),
+            Record::Expire(tick) => {
+                let latest_ms = tick.date_ms.as_ref().map_or(u64::MAX, |it| *it.end());
+                self.restored_ms = self.restored_ms.min(latest_ms);
+                self.holds.tick(tick.elapsed_ms);
+                self.horizon.apply(tick);
+            }
+            Record::Watermark(through) => {
+                self.newest = self.newest.max(through);
+                return Applied::Followed;
+            }
+            Record::Hold(hold) => {
+                self.holds.apply(hold);
+                return Applied::Followed;
+            }
             Record::Probe(id) => return Applied::Probed(id),
         }
         Applied::Ticked
@@ -160,6 +226,10 @@ impl State {
     }
 }
 
+pub fn put(table: &mut Table, txn: TxnKey, decided: Decided) {
+    table.push(&key(txn), |row| codec::encode_into(&decided, row));
+}
+
 /// An id that got its outcome before the cluster was secured may be any application's, so it has that
 /// outcome for all of them. No request can reach a secure cluster's log without an application.
 pub fn find(table: &Table, txn: TxnKey) -> Result<Option<Decided>, Fault> {
@@ -177,12 +247,16 @@ pub fn is_committed_by_any(table: &Table, id: TxnId) -> Result<bool, Fault> {
     let mut cursor = table.seek(&first)?;
     while let Some((_, row)) = cursor.row().filter(|(key, _)| key.starts_with(&first[..18])) {
         let decided: Decided = codec::decode(row).expect("checksummed");
-        if matches!(decided.outcome, Outcome::Committed(_)) {
+        if matches!(decided.outcome, Outcome::Committed(_)) && !decided.is_undone() {
             return Ok(true);
         }
         cursor.advance()?;
     }
     Ok(false)
+}
+
+pub fn id_in(key: &[u8]) -> &[u8] {
+    &key[2..18]
 }
 
 /// An id begins with six bytes of milliseconds, so two zeros before it make those its family.

@@ -105,6 +105,7 @@ pub fn group_for(request: &Request, topology: &Topology) -> Option<GroupId> {
         Request::Registry | Request::Register { .. } | Request::Reshape(_) | Request::Date(_) => {
             Some(Topology::CATALOG)
         }
+        Request::Follow(follow) => Some(follow.group),
         Request::Read(_) | Request::Leaders | Request::Admin(..) | Request::MissingStore(_) => None,
     }
 }
@@ -212,6 +213,7 @@ impl Gateway {
                 let work = Work::Forward(Request::Commit(plan.clone()));
                 return self.begin_again(id.0, work, shared);
             }
+            (_, Response::Unrestored) => Response::Rejected(Rejection::IdExpired),
             // It has expired since it was taken on, perhaps after another copy had committed.
             (Work::Forward(Request::Commit(_)), Response::Rejected(Rejection::IdExpired)) => {
                 probe!("an id expires after it was taken on");

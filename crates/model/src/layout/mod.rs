@@ -142,6 +142,22 @@ impl Layout {
         serde_json::from_slice(json).map_err(|error| Invalid::new("layout", error.to_string()))
     }
 
+    /// The store and the slots of any shard that there is or has been.
+    pub fn slots_of(&self, shard: GroupId) -> Option<(&StoreRecord, &Range<u16>)> {
+        let group = &self.groups[self.groups.binary_search_by_key(&shard, |it| it.id).ok()?];
+        Some((&self.stores[group.store()?], &group.slots))
+    }
+
+    /// Together they have each slot of each open store once.
+    pub fn serving_shards(&self) -> impl Iterator<Item = &Group> {
+        self.groups.iter().filter(|it| it.store().is_some_and(|it| !self.stores[it].is_forming))
+    }
+
+    /// Whether that was a shard, whose rows others have taken over.
+    pub fn has_retired(&self, shard: GroupId) -> bool {
+        shard < self.next_group && self.groups.iter().all(|it| it.id != shard)
+    }
+
     /// Nodes are numbered in the file's order, spares last. The catalog is the first group, then come the decision
     /// groups, and then each store's shards.
     pub(crate) fn first(file: &ClusterFile) -> Result<Self, Invalid> {

@@ -63,6 +63,12 @@ pub struct DurableState {
     has_broken_end: bool,
 }
 
+impl DurableState {
+    pub fn in_term(term: u64) -> Self {
+        Self { term, ..Self::default() }
+    }
+}
+
 pub struct Persistence {
     waiting: VecDeque<Waiting>,
     /// The last frame with something in it that Raft relies on.

@@ -30,6 +30,7 @@ pub fn is_bulk(message: &Message) -> bool {
                         | ToCoordinator::RelayedReadings { .. }
                 )
                 | protocol::Message::Request(_, Request::Commit(_), _)
+                | protocol::Message::Response(_, protocol::Response::Lent(_))
                 | protocol::Message::Detour(Detour { is_bulk: true, .. })
         )
     )

@@ -43,8 +43,8 @@ pub use self::miss::Miss;
 pub use self::pins::Pins;
 use self::rewrite::{NoRoom, Rewrite};
 pub use self::rewrite::{Retention, Sieve, Verdict};
+pub use self::run::{FileHash, Run, RunInfo, Verification};
 use self::run::{Packing, Reader};
-pub use self::run::{Run, RunInfo, Verification};
 use crate::{Disk, Fault, Job, Lane, directory};
 
 /// Lookups are few if there is less than one for this much that is written. A table of large values

@@ -71,6 +71,7 @@ pub fn check(
                 let latest_unix_ms = terms.fastest_start_unix_ms + heard.at.as_millis() as u64;
                 id.unix_ms() + terms.retention.outcomes_s * 1000 <= latest_unix_ms
             }),
+            Rejection::CursorExpired => anyhow::bail!("no call here has a cursor"),
             Rejection::SnapshotExpired => {
                 snapshot.is_some_and(|it| snapshots.may_have_expired(it, heard.at))
             }

@@ -14,6 +14,7 @@ mod blame;
 mod cold;
 mod collect;
 mod contention;
+mod following;
 mod load;
 mod proposals;
 mod stamping;
@@ -83,6 +84,7 @@ pub struct DecisionLeader {
     contention: Contention,
     stamping: Stamping,
     collector: collect::Collector,
+    following: following::Following,
     chores: Every,
 }
 
@@ -161,6 +163,7 @@ impl DecisionLeader {
             contention: Contention::default(),
             stamping: Stamping::new(state.newest),
             collector: collect::Collector::new(last_tick, shared),
+            following: <_>::default(),
             chores: Every::new(Duration::from_millis(20)),
         }
     }
@@ -189,6 +192,11 @@ impl DecisionLeader {
         timeout: Duration,
         cx: &mut Context,
     ) -> Result<(), Fault> {
+        if let Request::Follow(follow) = request {
+            self.handle_follow(follow, cx);
+            cx.shared.respond(caller, Response::Done);
+            return Ok(());
+        }
         self.try_request(caller, request, timeout, Miss::default(), cx)
     }
 
@@ -377,6 +385,7 @@ impl DecisionLeader {
             self.send_probes(cx);
         }
         self.stamp_waiting(cx);
+        self.oblige_readers(cx);
         self.reroute(cx);
         self.check_timers(cx);
         self.answer_lookups(cx)?;
@@ -573,6 +582,9 @@ fn known(txn: TxnKey, request: &Request, cx: &Context) -> Result<Option<Response
         let problem = "was committed by another application: name that one with `--as-app`, or in \
             the header `Ledgerline-App`";
         return Ok(Some(Response::Rejected(Rejection::Forbidden(Invalid::new("id", problem)))));
+    }
+    if own.map_or(txn.id.unix_ms() < cx.state.restored_ms, Decided::is_undone) {
+        return Ok(Some(Response::Unrestored));
     }
     Ok(own.map(|decided| response(Some(decided), digest)))
 }

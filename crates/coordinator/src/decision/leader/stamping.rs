@@ -43,6 +43,14 @@ impl Stamping {
         Self { heard: ByGroup::default(), waiting: BTreeSet::new(), latest }
     }
 
+    pub fn latest(&self) -> Timestamp {
+        self.latest
+    }
+
+    pub fn stay_above(&mut self, watermark: Timestamp) {
+        self.latest = self.latest.max(watermark);
+    }
+
     /// A branch is being sent. Returns the latest arrival there that precedes the attempt's batch.
     pub fn note_sent(
         &self,

@@ -28,6 +28,8 @@ use ledgerline_protocol::{codec, work};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+pub use self::hash::FileHash;
+use self::index::Index;
 pub(super) use self::{
     block::Packing,
     cache::{CacheSize, Reader},
@@ -35,7 +37,6 @@ pub(super) use self::{
     rows::{Place, Rows},
     writer::Writer,
 };
-use self::{hash::FileHash, index::Index};
 use super::{Miss, cost, pins};
 use crate::{Access, CHECKSUM_BYTES, Disk, Fault, File, PAGE_BYTES, unseal};
 

@@ -1,0 +1,85 @@
+//! The change feed over HTTP.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::extract::Extension;
+use axum::{Json, http::Uri, response::IntoResponse};
+use ledgerline_model::{self as model, Invalid, Timestamp, TxnId};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::decode::{in_query, number_in_query};
+use super::{Problem, openapi::schemas, requests, sent_op::SentOp};
+use crate::Api;
+use crate::auth::caller::Caller;
+use crate::changes::Subscription;
+
+/// Proxies commonly give up on a response after a minute.
+const LONGEST_WAIT_MS: u32 = 30_000;
+
+#[derive(Serialize, ToSchema)]
+pub struct Changes {
+    /// In commit order.
+    transactions: Vec<Change>,
+    /// The next page's `after`. Nothing else has committed, or ever will, at or below it.
+    #[schema(value_type = schemas::Timestamp)]
+    through: Timestamp,
+    /// It is above every commit that was acknowledged before the request. If `through` is less, there is more.
+    #[schema(value_type = schemas::Timestamp)]
+    latest: Timestamp,
+}
+
+/// A committed transaction, with its operations on the stores that were asked for.
+#[derive(Serialize, ToSchema)]
+pub struct Change {
+    #[schema(value_type = schemas::Id)]
+    id: TxnId,
+    #[schema(value_type = schemas::Timestamp)]
+    timestamp: Timestamp,
+    #[schema(value_type = Vec<requests::Op>)]
+    ops: Vec<SentOp>,
+}
+
+impl From<model::Committed> for Change {
+    fn from(model::Committed { id, timestamp, ops }: model::Committed) -> Self {
+        Self { id, timestamp, ops: ops.into_iter().map(SentOp).collect() }
+    }
+}
+
+/// The change feed
+///
+/// The transactions that committed after a timestamp, in order, each whole and once.
+#[utoipa::path(get, path = "/v1/changes",
+    params(
+        ("after" = Option<String>, Query, nullable = false, pattern = "^(now|[0-9a-f]{16})$",
+            description = "A page's `through`, any other timestamp, or `now`. Without it, the cluster's beginning."),
+        ("wait_ms" = Option<u32>, Query, maximum = 30000, nullable = false,
+            description = "How long to wait for a transaction, if there is none yet."),
+        ("stores" = Option<String>, Query, nullable = false, example = "seats,orders",
+            description = "Without it, all that the token may read."),
+        ("limit" = Option<u32>, Query, minimum = 1, maximum = 10000, nullable = false),
+    ),
+    responses((status = 200, description = "A page, which may be empty.", body = Changes)),
+)]
+pub async fn changes(
+    api: Api,
+    Extension(caller): Extension<Caller>,
+    uri: Uri,
+) -> Result<impl IntoResponse, Problem> {
+    let after = match in_query::<String>(&uri, "after", "")?.as_deref() {
+        Some("now") => None,
+        _ => Some(in_query(&uri, "after", "must be a timestamp, or `now`")?.unwrap_or_default()),
+    };
+    let wait_ms = number_in_query(&uri, "wait_ms")?.unwrap_or(0);
+    if wait_ms > LONGEST_WAIT_MS {
+        return Err(Invalid::new("wait_ms", format!("must be at most {LONGEST_WAIT_MS}")).into());
+    }
+    let stores = in_query::<String>(&uri, "stores", "")?;
+    let stores = stores.iter().flat_map(|it| it.split(',')).map(String::from).collect();
+    let wanted = Arc::new(Subscription { caller, stores, limit: number_in_query(&uri, "limit")? });
+    let encode = |model::Changes { transactions, through, latest }| {
+        let transactions = transactions.into_iter().map(Change::from).collect();
+        Json(Changes { transactions, through, latest }).into_response()
+    };
+    Ok(api.next_changes(&wanted, after, Duration::from_millis(wait_ms.into()), encode).await?.0)
+}

@@ -1,0 +1,53 @@
+//! What `ledgerline backup` and `ledgerline archive` ask of nodes. These calls are no part of the public API.
+
+use std::time::Duration;
+
+use axum::Json;
+use futures_util::future::join_all;
+use ledgerline_model::{GroupId, Invalid, Timestamp, limits};
+use ledgerline_protocol::lending::{Addressed, Borrow, Follow, Followed, Hold};
+use ledgerline_protocol::{Admin, ReadPlan, Request, Response, codec};
+use serde::de::DeserializeOwned;
+
+use super::Problem;
+use super::decode::{self, Body, Segment};
+use crate::Api;
+
+/// A group that has not heard a reader by then is asked again later, and holds up no other.
+const FOLLOW_TIMEOUT: Duration = Duration::from_millis(250);
+
+pub async fn hold(api: Api, body: Body) -> Result<Json<Followed>, Problem> {
+    let (holds, topology) = (api.addressed::<Vec<(GroupId, Hold)>>(body)?, api.topology());
+    let hold_of = |group| holds.iter().find(|it| it.0 == group).copied();
+    let holds = Vec::from_iter(topology.decision_groups().iter().filter_map(|it| hold_of(it.id)));
+    let through = api.fresh_timestamp(limits::TIMEOUT_DEFAULT).await?;
+    join_all(holds.into_iter().map(|(group, hold)| api.follow(group, through, hold))).await;
+    Ok(Json(Followed { through, layout: api.topology().version() }))
+}
+
+pub async fn borrow(api: Api, group: Segment, body: Body) -> Result<Vec<u8>, Problem> {
+    match api.ask_me(Admin::Borrow(api.my_group(group)?, api.addressed::<Borrow>(body)?)).await {
+        Response::Lent(lent) => {
+            Ok(api.costly.encode(usize::MAX, move || codec::encode(&lent)).await)
+        }
+        other => Err(other.into()),
+    }
+}
+
+impl Api {
+    /// It is above every commit that has been acknowledged.
+    pub(crate) async fn fresh_timestamp(&self, timeout: Duration) -> Result<Timestamp, Response> {
+        let nothing = Request::Read(ReadPlan { snapshot: None, parts: Vec::new() });
+        self.answer_read(Ok(nothing), timeout, |response| response.snapshot).await
+    }
+
+    pub(crate) async fn follow(&self, group: GroupId, through: Timestamp, hold: Hold) {
+        self.node.call(Request::Follow(Follow { group, through, hold }), FOLLOW_TIMEOUT).await;
+    }
+
+    fn addressed<T: DeserializeOwned>(&self, body: Body) -> Result<T, Invalid> {
+        let Addressed { cluster, request } = decode::object(&body.0)?;
+        let is_own = cluster == self.topology().file().id;
+        is_own.then_some(request).ok_or_else(|| Invalid::new("cluster", "is not this node's"))
+    }
+}

@@ -1,0 +1,129 @@
+//! An operation as JSON, in the form in which it can be sent.
+
+use ledgerline_model::{Action, Condition, Json, Op, doc, kv, ledger};
+use serde::ser::{Error, Serialize, SerializeMap, Serializer};
+use serde_json::value::RawValue;
+
+pub struct SentOp<T = Op>(pub T);
+
+#[derive(serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+enum SentCondition<V> {
+    Absent,
+    Present,
+    Equals(V),
+    Version(ledgerline_model::Timestamp),
+}
+
+#[derive(serde::Serialize)]
+#[serde(untagged)]
+enum Value<'a> {
+    Text(&'a str),
+    Counter(i64),
+}
+
+struct Document<'a>(&'a Json);
+
+impl Serialize for Document<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serde_json::from_str::<&RawValue>(&self.0.0).map_err(Error::custom)?.serialize(serializer)
+    }
+}
+
+impl<T: std::borrow::Borrow<Op>> Serialize for SentOp<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let (Op { store, action }, mut fields) = (self.0.borrow(), serializer.serialize_map(None)?);
+        fields.serialize_entry("op", name_of(action))?;
+        fields.serialize_entry("store", store)?;
+        match action {
+            Action::Kv(op) => kv_fields(op, &mut fields)?,
+            Action::Doc(op) => doc_fields(op, &mut fields)?,
+            Action::Ledger(op) => ledger_fields(op, &mut fields)?,
+        }
+        fields.end()
+    }
+}
+
+fn name_of(action: &Action) -> &'static str {
+    match action {
+        Action::Kv(op) => match op.change {
+            kv::Change::Put(_) => "kv.put",
+            kv::Change::Delete => "kv.delete",
+            kv::Change::Check => "kv.check",
+            kv::Change::Add { .. } => "kv.add",
+        },
+        Action::Doc(op) => match op.change {
+            doc::Change::Put(_) => "doc.put",
+            doc::Change::Patch(_) => "doc.patch",
+            doc::Change::Delete => "doc.delete",
+            doc::Change::Check => "doc.check",
+        },
+        Action::Ledger(ledger::Op::Open { .. }) => "ledger.open",
+        Action::Ledger(ledger::Op::Transfer { .. }) => "ledger.transfer",
+    }
+}
+
+fn kv_fields<M: SerializeMap>(op: &kv::Op, fields: &mut M) -> Result<(), M::Error> {
+    let kv::Op { partition, key, change, condition } = op;
+    fields.serialize_entry("partition", partition)?;
+    fields.serialize_entry("key", key)?;
+    match change {
+        kv::Change::Put(value) => fields.serialize_entry("value", value)?,
+        kv::Change::Delete | kv::Change::Check => {}
+        kv::Change::Add { delta, min, max } => {
+            fields.serialize_entry("delta", delta)?;
+            optional("min", *min, fields)?;
+            optional("max", *max, fields)?;
+        }
+    }
+    let condition = sent(condition, |value| match value {
+        kv::Value::Text(text) => Value::Text(text),
+        kv::Value::Counter(count) => Value::Counter(*count),
+    });
+    optional("if", condition, fields)
+}
+
+fn doc_fields<M: SerializeMap>(op: &doc::Op, fields: &mut M) -> Result<(), M::Error> {
+    let doc::Op { partition, key, change, condition } = op;
+    fields.serialize_entry("partition", partition)?;
+    fields.serialize_entry("key", key)?;
+    if let doc::Change::Put(body) | doc::Change::Patch(body) = change {
+        fields.serialize_entry("body", &Document(body))?;
+    }
+    optional("if", sent(condition, Document), fields)
+}
+
+fn ledger_fields<M: SerializeMap>(op: &ledger::Op, fields: &mut M) -> Result<(), M::Error> {
+    match op {
+        ledger::Op::Open { account, overdraft } => {
+            fields.serialize_entry("account", account)?;
+            optional("overdraft", overdraft.then_some(true), fields)
+        }
+        ledger::Op::Transfer { from, to, amount, memo } => {
+            fields.serialize_entry("from", from)?;
+            fields.serialize_entry("to", to)?;
+            fields.serialize_entry("amount", amount)?;
+            optional("memo", memo.as_ref(), fields)
+        }
+    }
+}
+
+fn sent<'a, V, W>(
+    condition: &'a Option<Condition<V>>,
+    value: impl FnOnce(&'a V) -> W,
+) -> Option<SentCondition<W>> {
+    condition.as_ref().map(|condition| match condition {
+        Condition::Absent => SentCondition::Absent,
+        Condition::Present => SentCondition::Present,
+        Condition::Equals(wanted) => SentCondition::Equals(value(wanted)),
+        Condition::Version(version) => SentCondition::Version(*version),
+    })
+}
+
+fn optional<M: SerializeMap>(
+    name: &str,
+    value: Option<impl Serialize>,
+    fields: &mut M,
+) -> Result<(), M::Error> {
+    value.map_or(Ok(()), |value| fields.serialize_entry(name, &value))
+}

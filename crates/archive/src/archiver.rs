@@ -1,0 +1,363 @@
+//! Copies the coordinators' logs into an archive, a segment at a time, and has bases taken meanwhile.
+//!
+//! Its holds name only what the archive has, so it may be killed at any moment.
+
+use std::cell::{Cell, RefCell};
+use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures_util::future::{Either, join_all, select};
+use ledgerline_coordinator::history;
+use ledgerline_follow::{Lenders, NotKept};
+use ledgerline_model::{ByGroup, Group, GroupId, GroupKind, Timestamp, Topology, layout::Layout};
+use ledgerline_protocol::lending::{Borrow, Hold, Lent, LogCursor, Stretch};
+use ledgerline_replica::lending::cursor_after;
+
+use crate::base::BaseTaker;
+use crate::files::{Archive, Base, Head, Segment, Summary, base_name, segment_name};
+use crate::{Place, Progress, Report, Source};
+
+/// Between two segments. About this much is lost with the cluster.
+const PERIOD: Duration = Duration::from_millis(400);
+/// The same while nothing is decided.
+const IDLE_PERIOD: Duration = Duration::from_secs(5);
+const POLL: Duration = Duration::from_millis(25);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// For one replica to apply a watermark.
+const PATIENCE: Duration = Duration::from_millis(150);
+/// A segment takes no more of a group's log once it has so much.
+const GROUP_BYTES: usize = 4 << 20;
+
+pub struct Archiver<'a, S, P> {
+    source: &'a S,
+    archive: &'a Archive<P>,
+    report: Report<'a>,
+    is_continuous: bool,
+    /// The last segment that is known to be in the archive.
+    tail: RefCell<Option<Summary>>,
+    bases: Cell<u64>,
+    /// The archive should be resolved up to here without delay.
+    owed: Cell<Timestamp>,
+    stored_layout: RefCell<Option<Arc<Layout>>>,
+}
+
+/// What has been read, and is not in the archive yet.
+struct Draft {
+    segment: Segment,
+    is_urgent: bool,
+    began: Duration,
+    /// Each group's mark before its latest entries were read.
+    read_from: ByGroup<Timestamp>,
+}
+
+impl Draft {
+    fn after(tail: &Summary, read_from: ByGroup<Timestamp>, began: Duration) -> Self {
+        let dates = tail.dates.last().copied().into_iter().collect();
+        let summary = Summary { number: tail.number + 1, dates, ..tail.clone() };
+        Self { segment: Segment { summary, logs: Vec::new() }, is_urgent: false, began, read_from }
+    }
+
+    /// Returns the mark of the last entry that decides anything.
+    fn add(&mut self, group: GroupId, stretch: Stretch) -> Result<Option<Timestamp>> {
+        let Summary { cursors, resolved, dates, .. } = &mut self.segment.summary;
+        let mut decided = None;
+        if group == Topology::CATALOG {
+            for entry in &stretch.entries {
+                dates.extend(history::dates_in(entry)?);
+            }
+        } else {
+            for entry in stretch.entries.iter().rev() {
+                if !history::decisions_in(entry)?.is_empty() {
+                    decided = Some(entry.mark);
+                    break;
+                }
+            }
+        }
+        let own = cursors.iter_mut().find(|(it, _)| *it == group).expect("it was read from there");
+        own.1 = cursor_after(&stretch, stretch.entries.len());
+        *resolved = lowest_mark(cursors);
+        self.segment.logs.push((group, stretch));
+        Ok(decided)
+    }
+}
+
+fn lowest_mark(cursors: &[(GroupId, LogCursor)]) -> Timestamp {
+    let decision_groups = cursors.iter().filter(|(group, _)| *group != Topology::CATALOG);
+    decision_groups.map(|(_, cursor)| cursor.mark).min().unwrap_or_default()
+}
+
+fn coordinator_groups(layout: &Layout) -> impl Iterator<Item = &Group> {
+    layout.groups.iter().filter(|group| group.store().is_none())
+}
+
+impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
+    /// The cluster raises an alert if one that `is_continuous` stops without [`release`](Self::release).
+    pub async fn new(
+        source: &'a S,
+        archive: &'a Archive<P>,
+        is_continuous: bool,
+        report: Report<'a>,
+    ) -> Result<Self> {
+        let Head { segments, bases } = archive.head().await?;
+        let tail = match segments.checked_sub(1) {
+            Some(last) => Some(archive.summary(last).await?),
+            None => None,
+        };
+        let (tail, bases, (owed, stored_layout)) = (tail.into(), bases.into(), Default::default());
+        Ok(Self { source, archive, report, is_continuous, tail, bases, owed, stored_layout })
+    }
+
+    /// Copies the logs until `task` ends. The next four need that.
+    pub async fn copy_logs_during<T>(&self, task: impl Future<Output = T>) -> T {
+        let Either::Left((result, _)) = select(pin!(task), pin!(self.copy_logs())).await;
+        result
+    }
+
+    /// Waits until the archive has every commit that has been acknowledged so far. Returns its resolved timestamp.
+    pub async fn catch_up(&self) -> Timestamp {
+        self.caught_up().await.resolved
+    }
+
+    /// Tries until it has added a base, and the log up to then. Returns the resolved timestamp.
+    pub async fn take_base(&self) -> Timestamp {
+        self.persist(async || self.try_base().await).await
+    }
+
+    /// Whether the log that is being copied follows on from no base.
+    pub async fn lacks_a_base(&self) -> bool {
+        let base = self.persist(async || self.newest_base().await).await;
+        base.zip(self.tail.borrow().as_ref()).is_none_or(|(base, tail)| base.chain != tail.chain)
+    }
+
+    /// Waits until the newest base is so old, or is of an earlier chain.
+    pub async fn until_a_base_is_due(&self, age: Duration) {
+        let Some(base) = self.persist(async || self.newest_base().await).await else { return };
+        while self.tail.borrow().as_ref().is_some_and(|tail| tail.chain == base.chain)
+            && self.source.now().abs_diff(Duration::from_millis(base.unix_ms)) < age
+        {
+            self.source.sleep(PERIOD).await;
+        }
+    }
+
+    /// Tells the cluster to keep no more log for this archive, and not to miss it.
+    pub async fn release(&self) -> Result<()> {
+        let (_, layout) = self.source.follow(Vec::new()).await?;
+        let groups = layout.groups.iter().filter(|it| it.kind == GroupKind::Decision);
+        let holds = groups.map(|it| (it.id, Hold::Release { reader: self.reader() }));
+        self.source.follow(holds.collect()).await.map(drop)
+    }
+
+    /// A backup must not release the hold of a continuous archive in the same place.
+    fn reader(&self) -> u64 {
+        self.archive.identity.id ^ u64::from(self.is_continuous)
+    }
+
+    async fn persist<T>(&self, attempt: impl AsyncFn() -> Result<T>) -> T {
+        loop {
+            match attempt().await {
+                Ok(result) => return result,
+                Err(error) => (self.report)(Progress::Setback(&error)),
+            }
+            self.source.sleep(RETRY_AFTER).await;
+        }
+    }
+
+    async fn caught_up(&self) -> Summary {
+        let (fresh, _) = self.persist(async || self.source.follow(Vec::new()).await).await;
+        self.owed.update(|owed| owed.max(fresh));
+        loop {
+            if let Some(tail) = self.tail.borrow().as_ref().filter(|it| it.resolved >= fresh) {
+                return tail.clone();
+            }
+            self.source.sleep(POLL).await;
+        }
+    }
+
+    async fn newest_base(&self) -> Result<Option<Base>> {
+        match self.archive.base_numbers().await?.pop() {
+            Some(number) => self.archive.base(number).await.map(Some),
+            None => Ok(None),
+        }
+    }
+
+    async fn try_base(&self) -> Result<Timestamp> {
+        let (start, earlier) = (self.caught_up().await, self.newest_base().await?);
+        let number = self.bases.get().max(earlier.as_ref().map_or(0, |it| it.number + 1));
+        let Self { source, archive, report, .. } = *self;
+        let taker = BaseTaker::new(source, archive, report, self.reader(), number, earlier).await?;
+        let mut base = taker.take(&start).await?;
+        // The log then reaches every checkpoint, and shows that it is of the same history.
+        let end = self.caught_up().await;
+        ensure!(end.chain == start.chain, "the log has a gap, so the base must be taken again");
+        base.unix_ms = source.now().as_millis() as u64;
+        ensure!(archive.create(&base_name(number), &base).await?, "another base was quicker");
+        self.bases.set(number + 1);
+        archive.put_head(Head { segments: end.number + 1, bases: number + 1 }).await?;
+        report(Progress::Based(base.earliest));
+        Ok(end.resolved)
+    }
+
+    async fn copy_logs(&self) -> Infallible {
+        let (mut draft, mut lenders) = (None, ByGroup::default());
+        loop {
+            let began = self.source.now();
+            let pause = match self.copy_segment(&mut draft, &mut lenders).await {
+                Ok(false) => PERIOD.saturating_sub(self.source.now().abs_diff(began)),
+                Ok(true) => Duration::ZERO,
+                Err(error) => {
+                    (self.report)(Progress::Setback(&error));
+                    PERIOD
+                }
+            };
+            self.source.sleep(pause).await;
+        }
+    }
+
+    /// Returns whether there is more to copy at once.
+    async fn copy_segment(
+        &self,
+        slot: &mut Option<Draft>,
+        lenders: &mut ByGroup<Lenders>,
+    ) -> Result<bool> {
+        let Some(tail) = self.tail.borrow().clone() else {
+            return self.begin_chain(None).await.map(|()| true);
+        };
+        let holds = tail.cursors.iter().map(|(group, cursor)| (*group, cursor.index));
+        let (fresh, layout) = self.hold(holds).await?;
+        let new_draft = || Draft::after(&tail, ByGroup::default(), self.source.now());
+        let mut draft = slot.take().unwrap_or_else(new_draft);
+        let Summary { cursors, resolved, .. } = draft.segment.summary.clone();
+        draft.segment.summary.layout = layout.version.max(tail.layout);
+
+        cursors.iter().for_each(|(group, _)| _ = &mut lenders[*group]);
+        // A restore keeps in memory what is not resolved, so no log may get far ahead of the others.
+        let due = coordinator_groups(&layout).zip(cursors);
+        let due = due.filter(|(group, _)| draft.read_from[group.id] <= resolved);
+        let lenders = &*lenders;
+        let reads = due.map(async |(group, (_, after))| {
+            let mut stretches = Vec::new();
+            let end = self.read_log(group, &lenders[group.id], after, fresh, &mut stretches).await;
+            (group, stretches, end)
+        });
+        let (mut has_more, mut setback, mut lost) = (false, None, None);
+        for (group, stretches, end) in join_all(reads).await {
+            if let Some(first) = stretches.first() {
+                draft.read_from[group.id] = first.after.mark;
+            }
+            for stretch in stretches {
+                let decided =
+                    draft.add(group.id, stretch).context("the cluster has a later build")?;
+                draft.is_urgent |= decided.is_some();
+                self.owed.update(|owed| owed.max(decided.unwrap_or_default()));
+            }
+            match end {
+                Ok(Ok(is_full)) => has_more |= is_full,
+                Ok(Err(NotKept)) => lost = Some(&group.name),
+                Err(error) => setback = Some(error),
+            }
+        }
+
+        let is_owed = tail.resolved < self.owed.get().min(draft.segment.summary.resolved);
+        let is_stale = self.source.now().abs_diff(draft.began) >= IDLE_PERIOD;
+        if draft.is_urgent || is_owed || has_more || is_stale && !draft.segment.logs.is_empty() {
+            let is_own = self.append(&draft.segment).await?;
+            let summary = &draft.segment.summary;
+            *slot = is_own.then(|| Draft::after(summary, draft.read_from, self.source.now()));
+        } else {
+            *slot = Some(draft);
+        }
+        if let Some(group) = lost {
+            let gap =
+                anyhow!("{group} no longer has the log that is next, so a new base is needed");
+            (self.report)(Progress::Setback(&gap));
+            let tail = self.tail.borrow().clone();
+            *slot = None;
+            self.begin_chain(tail).await?;
+        }
+        setback.map_or(Ok(has_more), Err)
+    }
+
+    /// Reads until the mark has reached `fresh`. Returns true if it stops sooner for lack of room.
+    async fn read_log(
+        &self,
+        group: &Group,
+        lenders: &Lenders,
+        mut after: LogCursor,
+        fresh: Timestamp,
+        stretches: &mut Vec<Stretch>,
+    ) -> Result<Result<bool, NotKept>> {
+        let is_catalog = group.kind == GroupKind::Catalog;
+        let (patience, mut bytes) = (if is_catalog { Duration::ZERO } else { PATIENCE }, 0);
+        while after.mark < fresh && bytes < GROUP_BYTES {
+            // Its log has no mark. A replica that is behind costs only time, since the next round has another.
+            if is_catalog {
+                let end = self.source.borrow(lenders.current(group), group.id, Borrow::End).await;
+                if !matches!(end, Ok(Lent::End(end)) if !end.agrees_with(&after)) {
+                    lenders.pass_over();
+                    break;
+                }
+            }
+            match lenders.borrow(self.source, group, Borrow::Log { after }, patience).await {
+                Ok(Ok(Lent::Log(stretch))) => {
+                    after = cursor_after(&stretch, stretch.entries.len());
+                    bytes += stretch.entries.iter().map(|it| it.data.len()).sum::<usize>();
+                    stretches.push(*stretch);
+                }
+                Ok(Ok(other)) => bail!("{} answered {other:?}", group.name),
+                Ok(Err(NotKept)) => return Ok(Err(NotKept)),
+                Err(_) if is_catalog => break,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(Ok(bytes >= GROUP_BYTES))
+    }
+
+    /// Goes on from where the logs end now.
+    async fn begin_chain(&self, tail: Option<Summary>) -> Result<()> {
+        let (_, layout) = self.source.follow(Vec::new()).await?;
+        let (_, layout) = self.hold(coordinator_groups(&layout).map(|it| (it.id, 0))).await?;
+        let ends = coordinator_groups(&layout).map(async |group| {
+            match Lenders::default().borrow(self.source, group, Borrow::End, PATIENCE).await? {
+                Ok(Lent::End(cursor)) => Ok((group.id, cursor)),
+                other => bail!("{} answered {other:?}", group.name),
+            }
+        });
+        let cursors = join_all(ends).await.into_iter().collect::<Result<Vec<_>>>()?;
+        let (number, dates) = tail.map_or_else(Default::default, |it| (it.number + 1, it.dates));
+        let (resolved, layout) = (lowest_mark(&cursors), layout.version);
+        let summary = Summary { number, chain: number, resolved, layout, cursors, dates };
+        self.append(&Segment { summary, logs: Vec::new() }).await.map(drop)
+    }
+
+    /// Has each group keep its entries after the index given. Returns a fresh timestamp, and a layout that the archive has.
+    async fn hold(
+        &self,
+        indexes: impl Iterator<Item = (GroupId, u64)>,
+    ) -> Result<(Timestamp, Arc<Layout>)> {
+        let (reader, is_continuous) = (self.reader(), self.is_continuous);
+        let holds = indexes.filter(|(group, _)| *group != Topology::CATALOG);
+        let holds = holds.map(|(group, after)| (group, Hold::Log { reader, after, is_continuous }));
+        let (fresh, layout) = self.source.follow(holds.collect()).await?;
+        let stored = self.stored_layout.borrow().clone();
+        if let Some(stored) = stored.filter(|it| it.version >= layout.version) {
+            return Ok((fresh, stored));
+        }
+        self.archive.put_layout(&layout).await?;
+        self.stored_layout.replace(Some(layout.clone()));
+        Ok((fresh, layout))
+    }
+
+    /// Returns false if the number was taken, by another archiver or by a write that had seemed to fail.
+    /// That segment is as good as this one.
+    async fn append(&self, segment: &Segment) -> Result<bool> {
+        let number = segment.summary.number;
+        let is_own = self.archive.create(&segment_name(number), segment).await?;
+        let tail = match is_own {
+            true => segment.summary.clone(),
+            false => self.archive.summary(self.archive.head().await?.segments - 1).await?,
+        };
+        self.archive.put_head(Head { segments: tail.number + 1, bases: self.bases.get() }).await?;
+        self.tail.replace(Some(tail));
+        Ok(is_own)
+    }
+}

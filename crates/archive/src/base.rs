@@ -1,0 +1,174 @@
+//! Copies a checkpoint of every group.
+//!
+//! The decision groups come first. A commit that their checkpoints no longer have is in its shard's log
+//! by then, and so in any later checkpoint of that shard. All others are in the archive.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use ledgerline_coordinator::history;
+use ledgerline_follow::Lenders;
+use ledgerline_model::{ByGroup, Group, GroupId, GroupKind, Timestamp, Topology};
+use ledgerline_participant::restore::saved_places;
+use ledgerline_protocol::lending::{Borrow, Lent, LogCursor};
+use ledgerline_protocol::{FeedOffset, codec};
+use ledgerline_replica::lending::image::Image;
+use ledgerline_storage::table::FileHash;
+
+use crate::files::{Archive, Base, PIECE_BYTES, Part, StoredRun, Summary};
+use crate::{Place, Progress, Report, Source};
+
+const GROUPS_AT_ONCE: usize = 4;
+/// For one replica to take a checkpoint.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+pub struct BaseTaker<'a, S, P> {
+    source: &'a S,
+    archive: &'a Archive<P>,
+    report: Report<'a>,
+    reader: u64,
+    number: u64,
+    /// The runs of the base before, by group and hash, each with the base that stored it. No pruning removes those.
+    inherited: BTreeMap<(GroupId, u64), u64>,
+    /// The files that earlier tries at this base have left.
+    left: BTreeSet<String>,
+}
+
+impl<'a, S: Source, P: Place> BaseTaker<'a, S, P> {
+    pub async fn new(
+        source: &'a S,
+        archive: &'a Archive<P>,
+        report: Report<'a>,
+        reader: u64,
+        number: u64,
+        earlier: Option<Base>,
+    ) -> Result<Self> {
+        let runs = earlier.iter().flat_map(|base| &base.parts).flat_map(Part::runs);
+        let inherited = runs.map(|run| ((run.group, run.info.hash), run.base)).collect();
+        let left = archive.place.list(&format!("runs/{number:06}")).await?.into_iter().collect();
+        Ok(Self { source, archive, report, reader, number, inherited, left })
+    }
+
+    /// `start` is the archive's last segment.
+    pub async fn take(&self, start: &Summary) -> Result<Base> {
+        let (_, layout) = self.source.follow(Vec::new()).await?;
+        (self.report)(Progress::Step("Copying each group's files", layout.groups.len() as u64));
+        let groups = layout.groups.iter().filter(|it| it.store().is_none()).zip(&start.cursors);
+        let copy = async |(group, (_, after)): (_, &(_, LogCursor))| {
+            self.copy(group, after.index, |_| Ok(())).await
+        };
+        let copies = stream::iter(groups).map(copy).buffer_unordered(GROUPS_AT_ONCE);
+        let mut parts: Vec<Part> = copies.try_collect().await?;
+
+        // By shard, and then by decision group.
+        let mut dropped = BTreeMap::<GroupId, ByGroup<FeedOffset>>::new();
+        let mut earliest = start.resolved;
+        for part in parts.iter().filter(|it| it.group != Topology::CATALOG) {
+            let (mark, feeds) = history::saved_feeds(&part.image.state)?;
+            earliest = earliest.max(mark);
+            for feed in feeds.iter().filter(|it| it.dropped() > FeedOffset::default()) {
+                dropped.entry(feed.shard).or_default()[part.group] = feed.dropped();
+            }
+        }
+
+        let (_, layout) = self.source.follow(Vec::new()).await?;
+        let shards = Vec::from_iter(layout.serving_shards());
+        let is_known =
+            |id: &GroupId| shards.iter().any(|it| it.id == *id) || layout.has_retired(*id);
+        ensure!(dropped.keys().all(is_known), "the layout has just changed");
+        let groups = || layout.groups.iter().filter(|it| it.kind == GroupKind::Decision);
+        let places_in = |image: &Image| saved_places(&image.state, groups().map(|it| it.id));
+        let copy = async |shard: &Group| {
+            let meets_the_feeds = |image: &Image| {
+                let (places, feeds) = (places_in(image)?.1, dropped.get(&shard.id));
+                let mut feeds = feeds.iter().flat_map(|it| it.iter());
+                ensure!(feeds.all(|(group, &it)| it <= places[group]), "its replica is behind");
+                Ok(())
+            };
+            self.copy(shard, 0, meets_the_feeds).await
+        };
+        let mut copies = stream::iter(shards).map(copy).buffer_unordered(GROUPS_AT_ONCE);
+        while let Some(part) = copies.try_next().await? {
+            earliest = earliest.max(places_in(&part.image)?.0);
+            parts.push(part);
+        }
+        self.archive.put_layout(&layout).await?;
+        let (earliest, layout): (Timestamp, _) = (earliest.max(layout.version), layout.version);
+        let Summary { number: segment, chain, .. } = *start;
+        Ok(Base { number: self.number, unix_ms: 0, chain, segment, earliest, layout, parts })
+    }
+
+    /// Copies a fresh checkpoint that is at `least` at this index, and passes the check.
+    async fn copy(
+        &self,
+        group: &Group,
+        least: u64,
+        check: impl Fn(&Image) -> Result<()>,
+    ) -> Result<Part> {
+        let (lenders, mut tries) = (Lenders::default(), 2 * group.members.len());
+        loop {
+            let result = self.copy_from(group, &lenders, least, &check).await;
+            // The loan would lapse anyway.
+            let ended = Borrow::Return { reader: self.reader };
+            _ = self.source.borrow(lenders.current(group), group.id, ended).await;
+            tries -= 1;
+            match result.map_err(|error| error.context(format!("copying {}", group.name))) {
+                Err(error) if tries > 0 => (self.report)(Progress::Setback(&error)),
+                result => return result.inspect(|_| (self.report)(Progress::Done(1))),
+            }
+            lenders.pass_over();
+        }
+    }
+
+    async fn copy_from(
+        &self,
+        group: &Group,
+        lenders: &Lenders,
+        least: u64,
+        check: impl Fn(&Image) -> Result<()>,
+    ) -> Result<Part> {
+        let borrow = async |it, patience| lenders.borrow(self.source, group, it, patience).await;
+        let Ok(Lent::End(end)) = borrow(Borrow::End, Duration::ZERO).await? else {
+            bail!("it did not say where its log ends");
+        };
+        let checkpoint = Borrow::Checkpoint { reader: self.reader, index: end.index.max(least) };
+        let Ok(Lent::Checkpoint(image)) = borrow(checkpoint, PATIENCE).await? else {
+            bail!("it gave no checkpoint");
+        };
+        let image: Image = codec::decode(&image)?;
+        check(&image)?;
+        let base_of = |hash| self.inherited.get(&(group.id, hash)).copied().unwrap_or(self.number);
+        let stored_by = image.runs.iter().map(|run| base_of(run.hash)).collect();
+        let part = Part { group: group.id, image, stored_by };
+        for run in part.runs().filter(|run| run.base == self.number) {
+            if run.pieces().next_back().is_some_and(|last| !self.left.contains(&last)) {
+                self.copy_run(run, group, lenders).await?;
+            }
+        }
+        Ok(part)
+    }
+
+    async fn copy_run(&self, run: StoredRun, group: &Group, lenders: &Lenders) -> Result<()> {
+        let (info, reader) = (run.info, self.reader);
+        let (mut offset, mut hash) = (0, FileHash::starting_at(info.start));
+        for name in run.pieces() {
+            let end = info.bytes.min(offset + PIECE_BYTES);
+            let mut piece = Vec::with_capacity((end - offset) as usize + 16);
+            while offset < end {
+                let next = Borrow::Piece { reader, run: info.hash, offset };
+                let lent = self.source.borrow(lenders.current(group), group.id, next).await?;
+                let Lent::Piece(mut bytes) = lent else { bail!("its checkpoint has gone") };
+                bytes.truncate((end - offset) as usize);
+                piece.extend_from_slice(&bytes);
+                offset += bytes.len() as u64;
+                (self.report)(Progress::Copied { bytes: bytes.len() as u64 });
+            }
+            hash.update(&piece);
+            ensure!(end < info.bytes || hash.digest() == info.hash, "a replica's file is damaged");
+            self.archive.put(&name, piece).await?;
+        }
+        Ok(())
+    }
+}

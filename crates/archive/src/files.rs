@@ -1,0 +1,272 @@
+//! An archive's files.
+//!
+//! | name | holds |
+//! |---|---|
+//! | `identity` | the format, and whose archive this is |
+//! | `head` | how many segments and bases there are at least, which shows if the last ones are missing |
+//! | `log/N` | a [`Segment`] |
+//! | `layouts/VERSION` | a layout that a segment or a base names |
+//! | `bases/N` | a [`Base`], once all that it needs is there |
+//! | `runs/N/…` | the pieces of the runs that base N was the first to have |
+//!
+//! Only `head` ever changes. Each file ends in a hash that also covers its name and the archive's random id,
+//! so none can pass for another. A segment is written only if its number is free, so archivers cannot disagree.
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use futures_util::{Stream, StreamExt, stream};
+use ledgerline_model::{GroupId, Timestamp, cluster::Retention, layout::Layout};
+use ledgerline_protocol::codec;
+use ledgerline_protocol::lending::{LogCursor, Stretch};
+use ledgerline_replica::lending::image::Image;
+use ledgerline_storage::table::RunInfo;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
+
+use crate::Place;
+
+const FORMAT: u32 = 1;
+const IDENTITY: &str = "identity";
+const HEAD: &str = "head";
+/// A run is stored in pieces of this size, so that memory does not grow with it.
+pub const PIECE_BYTES: u64 = 8 << 20;
+/// How many files are read at once.
+pub const READ_AHEAD: usize = 8;
+
+pub struct Archive<P> {
+    pub(crate) place: P,
+    pub identity: Identity,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Identity {
+    /// Random.
+    pub id: u64,
+    pub cluster: String,
+    pub retention: Retention,
+    pub is_secure: bool,
+}
+
+/// The numbers that the next ones will get, unless a writer has yet to note its last.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Head {
+    pub segments: u64,
+    pub bases: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Segment {
+    pub summary: Summary,
+    pub logs: Vec<(GroupId, Stretch)>,
+}
+
+/// Where the archive stands after a segment.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Summary {
+    pub number: u64,
+    /// The number of the first segment since which no log has a gap.
+    pub chain: u64,
+    pub resolved: Timestamp,
+    pub layout: Timestamp,
+    /// Of the catalog, and of each decision group.
+    pub cursors: Vec<(GroupId, LogCursor)>,
+    /// The seconds that began in its part of the catalog's log, or else the last one before, each with the
+    /// timestamp that had been reached by then.
+    pub dates: Vec<(u64, Timestamp)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Base {
+    pub number: u64,
+    /// When it was complete, by the archiver's clock.
+    pub unix_ms: u64,
+    pub chain: u64,
+    /// No checkpoint is older than the end of this segment.
+    pub segment: u64,
+    /// No checkpoint has a commit above this.
+    pub earliest: Timestamp,
+    pub layout: Timestamp,
+    pub parts: Vec<Part>,
+}
+
+/// One group's checkpoint.
+#[derive(Serialize, Deserialize)]
+pub struct Part {
+    pub group: GroupId,
+    pub image: Image,
+    /// For each run, the base that stored it.
+    pub stored_by: Vec<u64>,
+}
+
+#[derive(Clone, Copy)]
+pub struct StoredRun {
+    pub base: u64,
+    pub group: GroupId,
+    pub info: RunInfo,
+}
+
+pub fn segment_name(number: u64) -> String {
+    format!("log/{number:012}")
+}
+
+pub fn base_name(number: u64) -> String {
+    format!("bases/{number:06}")
+}
+
+/// The number that follows a name's first directory.
+pub fn number_in(name: &str) -> Option<u64> {
+    name.split('/').nth(1)?.parse().ok()
+}
+
+impl Part {
+    pub fn runs(&self) -> impl Iterator<Item = StoredRun> {
+        let runs = self.stored_by.iter().zip(&self.image.runs);
+        runs.map(|(&base, &info)| StoredRun { base, group: self.group, info })
+    }
+}
+
+impl StoredRun {
+    /// The last is written last, and only once the run has matched its hash.
+    pub fn pieces(self) -> impl DoubleEndedIterator<Item = String> {
+        let Self { base, group, info: RunInfo { hash, bytes, .. } } = self;
+        let name = move |piece| format!("runs/{base:06}/{group}-{hash:016x}-{bytes}-{piece}");
+        (0..bytes.div_ceil(PIECE_BYTES)).map(name)
+    }
+}
+
+impl<P: Place> Archive<P> {
+    pub async fn open(place: P) -> Result<Self> {
+        let file = place.get(IDENTITY).await?;
+        let file = file.context("there is no archive here: the file `identity` is missing")?;
+        let content = unseal(0, IDENTITY, file)?;
+        let (format, identity) = codec::decode_first::<u32>(&content)?;
+        ensure!(format == FORMAT, "identity: this build cannot read archives of format {format}");
+        Ok(Self { place, identity: codec::decode(identity)? })
+    }
+
+    /// Opens the cluster's archive, or makes one with this identity if the place has none.
+    pub async fn open_for(place: P, identity: Identity) -> Result<Self> {
+        if place.get(IDENTITY).await?.is_none() && place.list("layouts").await?.is_empty() {
+            place.create(IDENTITY, seal(0, IDENTITY, codec::encode(&(FORMAT, &identity)))).await?;
+        }
+        let archive = Self::open(place).await?;
+        let (theirs, own) = (&archive.identity.cluster, identity.cluster);
+        ensure!(*theirs == own, "identity: this archive is of cluster {theirs}, not of {own}");
+        Ok(archive)
+    }
+
+    /// With any segments and bases that were written after the file.
+    pub(crate) async fn head(&self) -> Result<Head> {
+        let noted = self.find::<Head>(HEAD).await?;
+        let bases = self.base_numbers().await?.last().map_or(0, |last| last + 1);
+        ensure!(noted.is_some() || bases == 0, "{HEAD} is missing");
+        let mut head = noted.unwrap_or_default();
+        while self.place.get(&segment_name(head.segments)).await?.is_some() {
+            head.segments += 1;
+        }
+        Ok(Head { bases: head.bases.max(bases), ..head })
+    }
+
+    pub(crate) async fn put_head(&self, head: Head) -> Result<()> {
+        self.put(HEAD, codec::encode(&head)).await
+    }
+
+    /// In order.
+    pub(crate) async fn base_numbers(&self) -> Result<Vec<u64>> {
+        let names = self.place.list("bases").await?;
+        let number = |name: &String| number_in(name).filter(|&it| base_name(it) == *name);
+        let mut numbers = Vec::from_iter(names.iter().filter_map(number));
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+
+    /// The numbers of the bases that should be there. Only the oldest are ever pruned.
+    pub(crate) async fn expected_bases(&self, head: Head) -> Result<std::ops::Range<u64>> {
+        ensure!(head.bases > 0, "the archive has no complete base yet");
+        Ok(self.base_numbers().await?.first().copied().unwrap_or(head.bases - 1)..head.bases)
+    }
+
+    pub(crate) async fn base(&self, number: u64) -> Result<Base> {
+        self.read(&base_name(number)).await
+    }
+
+    pub(crate) async fn summary(&self, number: u64) -> Result<Summary> {
+        self.read(&segment_name(number)).await
+    }
+
+    pub(crate) fn segments(
+        &self,
+        numbers: std::ops::Range<u64>,
+    ) -> impl Stream<Item = Result<Segment>> {
+        let read = move |number| async move { self.read(&segment_name(number)).await };
+        stream::iter(numbers).map(read).buffered(READ_AHEAD)
+    }
+
+    /// The first of these segments of which `is_past` holds, as it must of all later ones.
+    pub(crate) async fn search(
+        &self,
+        std::ops::Range { mut start, mut end }: std::ops::Range<u64>,
+        is_past: impl Fn(&Summary) -> bool,
+    ) -> Result<u64> {
+        while start < end {
+            let middle = start.midpoint(end);
+            match is_past(&self.summary(middle).await?) {
+                true => end = middle,
+                false => start = middle + 1,
+            }
+        }
+        Ok(start)
+    }
+
+    pub(crate) async fn layout(&self, version: Timestamp) -> Result<Layout> {
+        Ok(Layout::from_json(&self.content(&format!("layouts/{version}")).await?)?)
+    }
+
+    pub(crate) async fn put_layout(&self, layout: &Layout) -> Result<()> {
+        self.put(&format!("layouts/{}", layout.version), layout.to_json().into()).await
+    }
+
+    pub(crate) async fn put(&self, name: &str, content: Vec<u8>) -> Result<()> {
+        let put = self.place.put(name, seal(self.identity.id, name, content)).await;
+        put.with_context(|| format!("writing {name}"))
+    }
+
+    pub(crate) async fn create(&self, name: &str, content: &impl Serialize) -> Result<bool> {
+        let file = seal(self.identity.id, name, codec::encode(content));
+        self.place.create(name, file).await.with_context(|| format!("writing {name}"))
+    }
+
+    pub(crate) async fn content(&self, name: &str) -> Result<Bytes> {
+        self.content_if_there(name).await?.with_context(|| format!("{name} is missing"))
+    }
+
+    async fn content_if_there(&self, name: &str) -> Result<Option<Bytes>> {
+        let file = self.place.get(name).await.with_context(|| format!("reading {name}"))?;
+        file.map(|file| unseal(self.identity.id, name, file)).transpose()
+    }
+
+    async fn read<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
+        self.find(name).await?.with_context(|| format!("{name} is missing"))
+    }
+
+    async fn find<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+        let decoded = self.content_if_there(name).await?.map(|it| codec::decode(&it)).transpose();
+        decoded.with_context(|| format!("{name} was written by a later build"))
+    }
+}
+
+fn hash(id: u64, name: &str, content: &[u8]) -> [u8; 16] {
+    xxh3_128_with_seed(content, xxh3_64_with_seed(name.as_bytes(), id)).to_le_bytes()
+}
+
+fn seal(id: u64, name: &str, mut content: Vec<u8>) -> Bytes {
+    content.extend(hash(id, name, &content));
+    content.into()
+}
+
+fn unseal(id: u64, name: &str, file: Bytes) -> Result<Bytes> {
+    match file.split_last_chunk() {
+        Some((content, sum)) if *sum == hash(id, name, content) => Ok(file.slice_ref(content)),
+        _ => bail!("{name} is damaged, cut short, or from another archive"),
+    }
+}

@@ -1,0 +1,75 @@
+//! The committed branches that a base lacks, in the order of their timestamps.
+//!
+//! Whether a shard's checkpoint has a branch goes by the branch's place in its feed, and never by its
+//! timestamp: additions reach a shard in any order.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use ledgerline_coordinator::history::{self, Branches, SavedFeed};
+use ledgerline_model::{ByGroup, GroupId, GroupKind, Timestamp, TxnId, layout::Layout};
+use ledgerline_participant::restore::saved_places;
+use ledgerline_protocol::{Commit, FeedOffset};
+
+use crate::files::Base;
+
+#[derive(Default)]
+pub struct MissingBranches {
+    /// By decision group: the last entry that its checkpoint has, and where each shard's feed ends by now.
+    groups: ByGroup<(u64, ByGroup<FeedOffset>)>,
+    /// By shard of the base, and then by decision group.
+    places: BTreeMap<GroupId, ByGroup<FeedOffset>>,
+    /// The version of the base's layout.
+    layout: Timestamp,
+    /// Not yet resolved, each with its shard.
+    pending: Vec<(GroupId, Commit)>,
+}
+
+impl MissingBranches {
+    /// `layout` is the base's.
+    pub fn new(base: &Base, layout: &Layout) -> Result<Self> {
+        let groups = layout.groups.iter().filter(|it| it.kind == GroupKind::Decision);
+        let groups = Vec::from_iter(groups.map(|it| it.id));
+        let mut missing = Self { layout: layout.version, ..Self::default() };
+        for part in base.parts.iter().filter(|it| layout.slots_of(it.group).is_some()) {
+            let (_, places) = saved_places(&part.image.state, groups.iter().copied())?;
+            missing.places.insert(part.group, places);
+        }
+        for part in base.parts.iter().filter(|it| groups.contains(&it.group)) {
+            missing.groups[part.group].0 = part.image.index;
+            for SavedFeed { shard, end, commits } in history::saved_feeds(&part.image.state)?.1 {
+                missing.groups[part.group].1[shard] = end;
+                commits.into_iter().for_each(|commit| missing.offer(part.group, shard, commit));
+            }
+        }
+        Ok(missing)
+    }
+
+    pub fn is_in_the_base(&self, group: GroupId, index: u64) -> bool {
+        index <= self.groups[group].0
+    }
+
+    /// The group's next commit.
+    pub fn add(&mut self, group: GroupId, txn: TxnId, at: Timestamp, branches: Branches) {
+        for (shard, body, writes) in branches {
+            let end = &mut self.groups[group].1[shard];
+            let place = end.next();
+            *end = place;
+            self.offer(group, shard, Commit { place, txn, at, body, writes });
+        }
+    }
+
+    pub fn take_through(&mut self, resolved: Timestamp) -> impl Iterator<Item = (GroupId, Commit)> {
+        self.pending.sort_by_key(|(_, commit)| commit.at);
+        self.pending.drain(..self.pending.partition_point(|(_, commit)| commit.at <= resolved))
+    }
+
+    fn offer(&mut self, group: GroupId, shard: GroupId, commit: Commit) {
+        let is_missing = match self.places.get(&shard) {
+            Some(places) => commit.place > places[group],
+            // It began to serve after the base, or else it had handed all its rows to others by then.
+            None => commit.at > self.layout,
+        };
+        self.pending.extend(is_missing.then_some((shard, commit)));
+    }
+}

@@ -1,0 +1,137 @@
+//! A thread that builds one group of the new cluster, and then makes the directories of its replicas.
+
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use ledgerline_coordinator::history::{self, Decision, RestoredCatalog};
+use ledgerline_model::{Group, GroupKind, Term, Timestamp, Topology};
+use ledgerline_participant::restore::{self, RestoredShard};
+use ledgerline_protocol::{Commit, lending::AppliedEntry};
+use ledgerline_storage::{Disk, Table};
+
+use super::workshop::{Site, Stock, Workshop};
+
+/// Items go to a thread in batches of this many, and so many batches may wait.
+const BATCH_ITEMS: usize = 2_048;
+const BATCHES: usize = 8;
+
+pub enum Item {
+    Commit(Commit),
+    Outcome(Decision),
+    CatalogEntry(AppliedEntry),
+    /// Nothing is missing.
+    End,
+}
+
+pub struct Order {
+    pub topology: Arc<Topology>,
+    pub group: Group,
+    pub site: Site,
+    pub stock: Stock,
+    /// That of the old catalog's checkpoint, if the group is the catalog.
+    pub state: bytes::Bytes,
+    pub through: Timestamp,
+    /// The new cluster's timestamps are above this.
+    pub floor: Timestamp,
+    /// For each member, with a random salt.
+    pub disks: Vec<(Arc<dyn Disk>, u64)>,
+}
+
+pub struct Builder {
+    batch: Vec<Item>,
+    /// `None` once it has ended.
+    thread: Option<(Batches, JoinHandle<Result<()>>)>,
+}
+
+type Batches = mpsc::SyncSender<Vec<Item>>;
+
+impl Builder {
+    pub fn start(order: Order) -> Self {
+        let (batches, items) = mpsc::sync_channel::<Vec<_>>(BATCHES);
+        let thread = thread::spawn(move || {
+            let name = format!("restoring {}", order.group.name);
+            build(order, items.into_iter().flatten()).context(name)
+        });
+        Self { batch: Vec::new(), thread: Some((batches, thread)) }
+    }
+
+    pub fn give(&mut self, item: Item) -> Result<()> {
+        let is_last = matches!(item, Item::End);
+        self.batch.push(item);
+        if is_last || self.batch.len() == BATCH_ITEMS {
+            let batch = std::mem::replace(&mut self.batch, Vec::with_capacity(BATCH_ITEMS));
+            if self.thread.as_ref().is_none_or(|(batches, _)| batches.send(batch).is_err()) {
+                return self.join().and(Err(anyhow!("a group was finished too soon")));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn join(&mut self) -> Result<()> {
+        let thread = self.thread.take().map(|(_, thread)| thread);
+        thread.map_or(Ok(()), |it| it.join().expect("a panic ends the process"))
+    }
+}
+
+/// A restore that has failed leaves nobody writing.
+impl Drop for Builder {
+    fn drop(&mut self) {
+        _ = self.thread.take().map(|(_, thread)| thread).map(JoinHandle::join);
+    }
+}
+
+enum Owner {
+    Catalog(RestoredCatalog),
+    Decisions,
+    Shard(Box<RestoredShard>),
+}
+
+impl Owner {
+    fn apply(&mut self, item: Item, through: Timestamp, table: &mut Table) -> Result<()> {
+        match (self, item) {
+            (Self::Catalog(catalog), Item::CatalogEntry(entry)) => catalog.apply(&entry, table)?,
+            (Self::Decisions, Item::Outcome(decision)) => decision.restore(through, table),
+            (Self::Shard(shard), Item::Commit(commit)) => ensure!(
+                shard.replay(&commit, table)?,
+                "transaction {} at {} does not write what it wrote when it committed. If the \
+                 cluster had accepted a loss, restore to before that, or from a later base",
+                commit.txn,
+                commit.at
+            ),
+            _ => unreachable!("a group is given only its own kind of item"),
+        }
+        Ok(())
+    }
+}
+
+fn build(order: Order, mut items: impl Iterator<Item = Item>) -> Result<()> {
+    let Order { topology, group, site, stock, state, through, floor, disks } = order;
+    let mut workshop = Workshop::open(site, stock)?;
+    let mut owner = match group.kind {
+        GroupKind::Catalog => Owner::Catalog(RestoredCatalog::new(&state)?),
+        GroupKind::Decision => Owner::Decisions,
+        GroupKind::Shard { store, .. } => {
+            let store = ledgerline_stores::store_of(topology.stores()[store].kind);
+            Owner::Shard(RestoredShard::new(topology.clone(), group.id, store).into())
+        }
+    };
+    loop {
+        match items.next() {
+            None => bail!("the restore was abandoned"),
+            Some(Item::End) => break,
+            Some(item) => workshop.take(|table| owner.apply(item, through, table))?,
+        }
+    }
+    let (state, term) = match owner {
+        Owner::Catalog(catalog) => (catalog.first_state(&topology), floor.term()),
+        Owner::Decisions => (history::first_state(&topology, floor), Term(1)),
+        Owner::Shard(_) => (restore::first_state(&topology, floor), Term(1)),
+    };
+    let image = workshop.finish(state)?;
+    for (node, (disk, salt)) in group.members.into_iter().zip(disks) {
+        let owner = topology.describe_replica(&group, node);
+        image.install(&disk, (&owner, salt), term, || workshop.copy_runs_to(&*disk))?;
+    }
+    Ok(())
+}

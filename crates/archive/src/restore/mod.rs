@@ -1,0 +1,240 @@
+//! Makes the directories of a new cluster that has exactly an archive's commits up to some instant.
+//!
+//! No node runs meanwhile. Each new group begins with the rows of a base that are its own, and then takes in the log:
+//! outcomes by their ids, and branches by their slots. So the new cluster needs only the same stores, and a
+//! restore follows the old one's changes of layout without knowing what they were.
+
+mod branches;
+mod builder;
+mod point;
+mod workshop;
+
+use std::{collections::BTreeMap, io, ops::Range, pin::pin, sync::Arc};
+
+use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use ledgerline_coordinator::history;
+use ledgerline_model::layout::{Layout, StoreRecord};
+use ledgerline_model::{Group, GroupId, GroupKind, NodeId, Term, Timestamp, Topology};
+use ledgerline_participant::restore::latest_rows;
+use ledgerline_protocol::{Tuning, changes::LoggedCommit, codec};
+use ledgerline_storage::table::{Retention, Run, RunInfo};
+use ledgerline_storage::{Access, Disk};
+use xxhash_rust::xxh3::xxh3_64;
+
+use self::branches::MissingBranches;
+use self::builder::{Builder, Item, Order};
+pub use self::point::{Instant, Point};
+use self::workshop::{Site, Stock};
+use crate::files::{Archive, Part, READ_AHEAD, Segment, StoredRun, segment_name};
+use crate::{Place, Progress, Report};
+
+/// The old cluster may have gone on after its archive ended, but hardly through so many leaders of its catalog.
+const SKIPPED_TERMS: u64 = 4_096;
+
+/// Where a restore writes.
+pub trait Destination {
+    /// A directory to work in. If it is the same as last time, the work goes on from where it was.
+    fn workshop(&mut self, group: &Group) -> io::Result<Arc<dyn Disk>>;
+    /// An empty directory. It is of no use unless the whole restore succeeds.
+    fn replica(&mut self, group: &Group, node: NodeId) -> io::Result<Arc<dyn Disk>>;
+    /// An archived commit that came after the instant. They come in no one order.
+    fn note_undone(&mut self, commit: &LoggedCommit, layout: &Layout) -> io::Result<()>;
+}
+
+pub struct Restore<'a, P> {
+    pub archive: &'a Archive<P>,
+    pub point: &'a Point,
+    /// The new cluster's.
+    pub topology: Arc<Topology>,
+    pub tuning: Tuning,
+    pub report: Report<'a>,
+}
+
+type Builders = BTreeMap<GroupId, Builder>;
+
+fn overlap(one: &Range<u16>, other: &Range<u16>) -> bool {
+    one.start < other.end && other.start < one.end
+}
+
+fn give(builders: &mut Builders, group: GroupId, item: Item) -> Result<()> {
+    builders.get_mut(&group).expect("every group has one").give(item)
+}
+
+impl<P: Place> Restore<'_, P> {
+    /// `seed` must be random.
+    pub async fn run(&self, destination: &mut impl Destination, seed: u64) -> Result<()> {
+        let Self { archive, point, topology, report, .. } = self;
+        ensure!(
+            topology.file().id != archive.identity.cluster,
+            "a restore makes a new cluster, and this is the archived one's own file"
+        );
+        let layout = archive.layout(point.base.layout).await?;
+        for store in point.layout.stores.iter().chain(&layout.stores) {
+            self.shards_of(store)?;
+        }
+        let floor = Timestamp::new(Term(point.newest.term().0 + SKIPPED_TERMS), 0);
+        let (mut builders, mut rng) = (Builders::new(), fastrand::Rng::with_seed(seed));
+        report(Progress::Step("Fetching each group's files", topology.groups().len() as u64));
+        for group in topology.groups() {
+            let site = self.site(group, destination.workshop(group)?, seed);
+            let (parts, is_mixed) = self.parts_for(group, &layout);
+            let stock = match site.leftover() {
+                Some(stock) => stock,
+                None => self.fetch(&parts, is_mixed, &site).await?,
+            };
+            let disks = group.members.into_iter();
+            let disks = disks.map(|node| Ok((destination.replica(group, node)?, rng.u64(..))));
+            let disks = disks.collect::<io::Result<_>>()?;
+            let state = parts.first().map(|it| it.image.state.clone()).unwrap_or_default();
+            let (topology, group, through) = (topology.clone(), group.clone(), point.through);
+            let id = group.id;
+            let order = Order { topology, group, site, stock, state, through, floor, disks };
+            builders.insert(id, Builder::start(order));
+            report(Progress::Done(1));
+        }
+        self.replay(layout, &mut builders, destination).await?;
+        report(Progress::Step("Writing each group's replicas", builders.len() as u64));
+        builders.values_mut().try_for_each(|it| it.give(Item::End))?;
+        builders.values_mut().try_for_each(|it| it.join().map(|()| report(Progress::Done(1))))
+    }
+
+    fn shards_of(&self, StoreRecord { name, kind, .. }: &StoreRecord) -> Result<&[GroupId]> {
+        let store = self.topology.store_named(name).filter(|it| it.kind == *kind);
+        Ok(&store.with_context(|| format!("the new cluster needs the store {name}:{kind}"))?.shards)
+    }
+
+    fn site(&self, group: &Group, disk: Arc<dyn Disk>, seed: u64) -> Site {
+        let (topology, Point { base, through, .. }) = (&self.topology, self.point);
+        let retention = match group.kind {
+            GroupKind::Catalog => Retention::everything(),
+            GroupKind::Decision => history::own_outcomes(topology.clone(), group.id),
+            GroupKind::Shard { .. } => latest_rows(group.slots.clone()),
+        };
+        let which = (self.archive.identity.id, base.number, through, topology.fingerprint());
+        // The catalog's state is not all in its table, so it always begins again.
+        let key =
+            if group.id == Topology::CATALOG { seed } else { xxh3_64(&codec::encode(&which)) };
+        Site { disk, key, retention, tuning: self.tuning.clone() }
+    }
+
+    /// The checkpoints that have rows of the new group, and whether they have others too.
+    fn parts_for(&self, group: &Group, layout: &Layout) -> (Vec<&Part>, bool) {
+        let (parts, catalog) = (self.point.base.parts.iter(), Topology::CATALOG);
+        match group.kind {
+            GroupKind::Catalog => (
+                self.point.newest_base.parts.iter().filter(|it| it.group == catalog).collect(),
+                false,
+            ),
+            GroupKind::Decision => {
+                let decides =
+                    |it: &&Part| it.group != catalog && layout.slots_of(it.group).is_none();
+                let mut parts = Vec::from_iter(parts.filter(decides));
+                let is_mixed = parts.len() != self.topology.decision_groups().len();
+                parts.retain(|it| is_mixed || it.group == group.id);
+                (parts, is_mixed)
+            }
+            GroupKind::Shard { store, .. } => {
+                let (name, own) = (&self.topology.stores()[store].name, &group.slots);
+                let mut is_mixed = false;
+                let parts = parts.filter(|part| {
+                    let old = layout.slots_of(part.group);
+                    let old = old.filter(|(store, it)| store.name == *name && overlap(it, own));
+                    is_mixed |= old.iter().any(|(_, it)| it.start < own.start || it.end > own.end);
+                    old.is_some()
+                });
+                (parts.collect(), is_mixed)
+            }
+        }
+    }
+
+    /// No two of the parts have the same key, so their layers may lie in any order.
+    async fn fetch(&self, parts: &[&Part], is_mixed: bool, site: &Site) -> Result<Stock> {
+        site.forget_leftover()?;
+        let runs = parts.iter().flat_map(|part| part.runs()).zip(0..);
+        let runs = stream::iter(runs).map(|(run, name)| self.fetch_run(run, name, &*site.disk));
+        let mut stock = Stock::default();
+        stock.runs = runs.buffered(READ_AHEAD).try_collect().await?;
+        stock.layers = parts.iter().flat_map(|part| part.image.layers.clone()).collect();
+        stock.is_mixed = is_mixed;
+        Ok(stock)
+    }
+
+    async fn fetch_run(&self, run: StoredRun, name: u64, disk: &dyn Disk) -> Result<RunInfo> {
+        let mut info = run.info;
+        info.name = name;
+        if Run::open(disk, info).and_then(|earlier| earlier.verify()).is_ok() {
+            disk.open(&Run::file_name(name), Access::Bulk)?.sync()?;
+            return Ok(info);
+        }
+        let (file, mut offset) = (disk.create(&Run::file_name(name), Access::Bulk)?, info.start);
+        for piece in run.pieces() {
+            let piece = self.archive.content(&piece).await?;
+            file.write_if_room(offset, &piece)?;
+            offset += piece.len() as u64;
+            (self.report)(Progress::Copied { bytes: piece.len() as u64 });
+        }
+        Ok(file.sync().map(|()| info)?)
+    }
+
+    async fn replay(
+        &self,
+        mut layout: Layout,
+        builders: &mut Builders,
+        destination: &mut impl Destination,
+    ) -> Result<()> {
+        let Self { archive, topology, report, .. } = self;
+        let Point { through, ref base, ref newest_base, ref segments, .. } = *self.point;
+        let mut missing = MissingBranches::new(base, &layout)?;
+        let (catalog, _) = self.parts_for(topology.group(Topology::CATALOG), &layout);
+        report(Progress::Step("Replaying the log", segments.end - segments.start));
+        let mut segments = pin!(archive.segments(segments.clone()));
+        while let Some(Segment { summary, logs }) = segments.try_next().await? {
+            if summary.layout > layout.version {
+                layout = archive.layout(summary.layout).await?;
+            }
+            let name = || segment_name(summary.number);
+            let entries = logs.into_iter().flat_map(|(group, stretch)| {
+                (stretch.after.index + 1..).zip(stretch.entries).map(move |it| (group, it))
+            });
+            for (group, (index, entry)) in entries {
+                if group == Topology::CATALOG {
+                    if summary.chain == newest_base.chain && index > catalog[0].image.index {
+                        give(builders, group, Item::CatalogEntry(entry))?;
+                    }
+                    continue;
+                } else if summary.chain == base.chain && missing.is_in_the_base(group, index) {
+                    continue;
+                }
+                for (decision, branches) in history::decisions_in(&entry).with_context(name)? {
+                    let id = decision.txn.id;
+                    // A later chain may be of another history, if the cluster has accepted a loss.
+                    let is_own = summary.chain == base.chain;
+                    if is_own {
+                        give(builders, topology.decision_group_of(id), Item::Outcome(decision))?;
+                    }
+                    match decision.committed_at() {
+                        Some(at) if at <= through && is_own => missing.add(group, id, at, branches),
+                        Some(at) => {
+                            let branches =
+                                branches.iter().map(|it| (it.0, it.1[..].into())).collect();
+                            destination.note_undone(&LoggedCommit { id, at, branches }, &layout)?;
+                        }
+                        None => {}
+                    }
+                }
+            }
+            for (shard, commit) in missing.take_through(summary.resolved) {
+                let unknown = || format!("{} has a shard that its layout lacks", name());
+                let (store, slots) = layout.slots_of(shard).with_context(unknown)?;
+                for &heir in self.shards_of(store)? {
+                    if overlap(&topology.group(heir).slots, slots) {
+                        give(builders, heir, Item::Commit(commit.clone()))?;
+                    }
+                }
+            }
+            report(Progress::Done(1));
+        }
+        Ok(())
+    }
+}

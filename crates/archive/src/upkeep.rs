@@ -1,0 +1,99 @@
+//! Checking an archive, and removing its oldest parts.
+
+use std::{collections::BTreeSet, pin::pin};
+
+use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use ledgerline_coordinator::history;
+use ledgerline_model::{Timestamp, Topology};
+
+use crate::files::{Archive, Part, READ_AHEAD, Segment, StoredRun};
+use crate::files::{base_name, number_in, segment_name};
+use crate::{Place, Progress, Report};
+
+/// The instants that one chain can be restored to. Each end has a second that is within it, if any is.
+#[derive(Clone, Copy, Debug)]
+pub struct Reach {
+    pub earliest: Timestamp,
+    pub latest: Timestamp,
+    pub seconds: Option<(u64, u64)>,
+}
+
+impl<P: Place> Archive<P> {
+    /// Reads every file that a restore could need.
+    pub async fn verify(&self, report: Report<'_>) -> Result<Vec<Reach>> {
+        let head = self.head().await?;
+        let (mut pieces, mut layouts) = (BTreeSet::new(), BTreeSet::new());
+        let (mut chains, mut first_segment) = (Vec::<(u64, Reach)>::new(), head.segments);
+        for number in self.expected_bases(head).await? {
+            let base = self.base(number).await?;
+            pieces.extend(base.parts.iter().flat_map(Part::runs).flat_map(StoredRun::pieces));
+            layouts.insert(base.layout);
+            first_segment = first_segment.min(base.segment);
+            let reach = Reach { earliest: base.earliest, latest: base.earliest, seconds: None };
+            chains.push((base.chain, reach));
+        }
+        chains.dedup_by_key(|(chain, _)| *chain);
+
+        report(Progress::Step("Reading the bases", pieces.len() as u64));
+        let mut reads = stream::iter(&pieces).map(|it| self.content(it)).buffered(READ_AHEAD);
+        while reads.try_next().await?.is_some() {
+            report(Progress::Done(1));
+        }
+
+        report(Progress::Step("Reading the log", head.segments - first_segment));
+        let mut segments = pin!(self.segments(first_segment..head.segments));
+        while let Some(Segment { summary, logs }) = segments.try_next().await? {
+            let name = segment_name(summary.number);
+            for (_, stretch) in logs.iter().filter(|(group, _)| *group != Topology::CATALOG) {
+                let mut mark = stretch.after.mark;
+                for entry in &stretch.entries {
+                    let decisions = history::decisions_in(entry).context(name.clone())?;
+                    let mut commits = decisions.iter().filter_map(|(it, _)| it.committed_at());
+                    ensure!(commits.all(|at| at > mark), "{name} has commits out of order");
+                    mark = entry.mark;
+                }
+            }
+            layouts.insert(summary.layout);
+            for (_, reach) in chains.iter_mut().filter(|(chain, _)| *chain == summary.chain) {
+                reach.latest = summary.resolved;
+                for &(second, at) in &summary.dates {
+                    if (reach.earliest..=reach.latest).contains(&at) {
+                        reach.seconds = Some((reach.seconds.map_or(second, |it| it.0), second));
+                    }
+                }
+            }
+            report(Progress::Done(1));
+        }
+        for version in layouts {
+            self.layout(version).await?;
+        }
+        Ok(chains.into_iter().map(|(_, reach)| reach).collect())
+    }
+
+    /// Removes what only a restore to before this date could need, and returns how many files that was.
+    /// The newest base always stays. An archiver may be running.
+    pub async fn prune(&self, before_unix_ms: u64) -> Result<usize> {
+        let mut numbers = self.base_numbers().await?;
+        let newest = *numbers.last().context("the archive has no complete base yet")?;
+        let (mut pieces, mut first_segment) = (BTreeSet::new(), u64::MAX);
+        while let Some(number) = numbers.pop() {
+            let base = self.base(number).await?;
+            pieces.extend(base.parts.iter().flat_map(Part::runs).flat_map(StoredRun::pieces));
+            first_segment = first_segment.min(base.segment);
+            if base.unix_ms <= before_unix_ms {
+                break;
+            }
+        }
+        // The bases go first, and the oldest first, so that an interruption leaves a whole archive.
+        for &number in &numbers {
+            self.place.remove(vec![base_name(number)]).await?;
+        }
+        let mut names = self.place.list("runs").await?;
+        names.retain(|it| number_in(it).is_some_and(|it| it <= newest) && !pieces.contains(it));
+        let segments = self.place.list("log").await?.into_iter();
+        names.extend(segments.filter(|it| number_in(it).is_some_and(|it| it < first_segment)));
+        let count = numbers.len() + names.len();
+        self.place.remove(names).await.map(|()| count)
+    }
+}

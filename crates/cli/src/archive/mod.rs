@@ -1,0 +1,203 @@
+//! `ledgerline backup` and `ledgerline archive`.
+
+pub mod narrator;
+pub mod place;
+mod source;
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result};
+use ledgerline_archive::{Archive, Archiver, Identity, Progress, Reach, Source};
+use ledgerline_client::Client;
+use ledgerline_local::{note, say};
+use ledgerline_model::Date;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::timeout;
+
+use self::narrator::Narrator;
+use self::place::{Address, Objects};
+use self::source::Nodes;
+use crate::cluster::ClusterArg;
+
+/// A backup gives up once it has made no progress for so long.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// For the last commits, when an archiver is told to stop.
+const FAREWELL: Duration = Duration::from_secs(3);
+const HOUR: Duration = Duration::from_secs(3_600);
+
+/// Copy a running cluster, with every commit that has been acknowledged
+///
+/// Run it again to go on after an interruption, or to add a later backup to the same place.
+#[derive(clap::Args)]
+pub struct BackupArgs {
+    #[command(flatten)]
+    cluster: ClusterArg,
+    /// A directory, or s3://BUCKET/PREFIX with the usual AWS_… variables
+    #[arg(long, value_name = "PLACE")]
+    to: Address,
+}
+
+/// Copy a running cluster and then each commit, so that it can be restored to any instant
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+pub struct Args {
+    #[command(subcommand)]
+    upkeep: Option<Upkeep>,
+    /// A directory, or s3://BUCKET/PREFIX with the usual AWS_… variables
+    #[arg(long, value_name = "PLACE", required = true)]
+    to: Option<Address>,
+    #[command(flatten)]
+    cluster: Option<ClusterArg>,
+    #[command(flatten)]
+    schedule: Schedule,
+}
+
+#[derive(clap::Args)]
+pub struct Schedule {
+    /// Copy every group's files again after this many hours. A restore replays the log from the last copy
+    #[arg(long, value_name = "HOURS", default_value = "6", value_parser = hours)]
+    base_every: Duration,
+    /// After each copy, prune what only a restore to more than this many hours ago could need [default:
+    /// keep everything]
+    #[arg(long, value_name = "HOURS", value_parser = hours)]
+    keep: Option<Duration>,
+}
+
+impl Default for Schedule {
+    fn default() -> Self {
+        Self { base_every: 6 * HOUR, keep: None }
+    }
+}
+
+#[derive(clap::Subcommand)]
+enum Upkeep {
+    /// Read all of an archive or a backup, and say which instants it can restore
+    Verify { place: Address },
+    /// Remove what only a restore to before some date could need. The newest base always stays
+    Prune {
+        place: Address,
+        /// As in 2027-01-31T18:00:00Z
+        #[arg(long, value_name = "DATE")]
+        before: Date,
+    },
+    /// Tell the cluster that an archiver has stopped for good, which ends its alert
+    Release(BackupArgs),
+}
+
+fn hours(text: &str) -> Result<Duration> {
+    let duration = Duration::try_from_secs_f64(text.parse::<f64>()? * HOUR.as_secs_f64()).ok();
+    duration.filter(|it| it.as_secs() > 0).context("it must come to a second or more")
+}
+
+pub fn backup(BackupArgs { cluster, to }: BackupArgs) -> Result<()> {
+    crate::block_on(async {
+        let ((nodes, archive), narrator) =
+            (connect(cluster.client()?, &to).await?, Narrator::new());
+        let report = |progress: Progress| narrator.tell(progress);
+        let archiver = Archiver::new(&nodes, &archive, false, &report).await?;
+        let result = tokio::select! {
+            through = archiver.copy_logs_during(archiver.take_base()) => Ok(through),
+            stall = narrator.stalled_for(PATIENCE) => Err(stall),
+        };
+        // The hold would lapse anyway.
+        _ = archiver.release().await;
+        result.map(|through| say!("Backed up every commit up to {through} to {to}"))
+    })
+}
+
+pub fn run(Args { upkeep, to, cluster, schedule }: Args) -> Result<()> {
+    crate::block_on(async {
+        match upkeep {
+            Some(Upkeep::Verify { place }) => verify(&place).await,
+            Some(Upkeep::Prune { place, before }) => {
+                let pruned = place.open().await?.prune(before.unix_s() * 1_000).await;
+                pruned.map(|files| say!("Removed {files} files")).with_context(|| place.to_string())
+            }
+            Some(Upkeep::Release(BackupArgs { cluster, to })) => {
+                let (nodes, archive) = (Nodes::new(cluster.client()?), to.open().await?);
+                Archiver::new(&nodes, &archive, true, &|_| ()).await?.release().await
+            }
+            None => {
+                let (cluster, to) = cluster.zip(to).expect("the parser demands them");
+                let ready = || say!("ready: archiving to {to}");
+                keep_archive(cluster.client()?, &to, schedule, ready, told_to_stop()?).await
+            }
+        }
+    })
+}
+
+/// Archives until `stop` ends. It calls `ready` once the archive can be restored up to the present.
+pub async fn keep_archive(
+    client: Client,
+    to: &Address,
+    Schedule { base_every, keep }: Schedule,
+    ready: impl FnOnce(),
+    stop: impl Future<Output = ()>,
+) -> Result<()> {
+    let ((nodes, archive), narrator) = (connect(client, to).await?, Narrator::new());
+    let report = |progress: Progress| narrator.tell(progress);
+    let archiver = Archiver::new(&nodes, &archive, true, &report).await;
+    let archiver = archiver.with_context(|| to.to_string())?;
+    let take_bases = async {
+        archiver.catch_up().await;
+        if archiver.lacks_a_base().await {
+            archiver.take_base().await;
+        }
+        ready();
+        loop {
+            if let Some(before) = keep.and_then(|it| SystemTime::now().checked_sub(it))
+                && let Err(error) = archive.prune(Date::from(before).unix_s() * 1_000).await
+            {
+                report(Progress::Setback(&error.context("pruning")));
+            }
+            archiver.until_a_base_is_due(base_every).await;
+            archiver.take_base().await;
+        }
+    };
+    let until_stopped = async {
+        tokio::select! { () = stop => {}, () = take_bases => {} }
+        timeout(FAREWELL, archiver.catch_up()).await
+    };
+    match archiver.copy_logs_during(until_stopped).await {
+        Ok(through) => note!("The archive's log has every commit up to {through}"),
+        Err(_) => note!("warning: the archive may lack the last commits"),
+    }
+    Ok(())
+}
+
+/// Ends with SIGINT or SIGTERM.
+pub fn told_to_stop() -> Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
+    })
+}
+
+/// A wrong token or cluster file fails here, before anything is written.
+async fn connect(client: Client, to: &Address) -> Result<(Nodes, Archive<Objects>)> {
+    let (file, nodes) = (client.topology().file().clone(), Nodes::new(client));
+    nodes.follow(Vec::new()).await?;
+    let identity = Identity {
+        id: fastrand::u64(..),
+        cluster: file.id,
+        retention: file.retention,
+        is_secure: file.security.is_some(),
+    };
+    let archive = async { Archive::open_for(to.make()?, identity).await };
+    Ok((nodes, archive.await.with_context(|| to.to_string())?))
+}
+
+async fn verify(place: &Address) -> Result<()> {
+    let (archive, narrator) = (place.open().await?, Narrator::new());
+    let reaches =
+        archive.verify(&|it| narrator.tell(it)).await.with_context(|| place.to_string())?;
+    drop(narrator);
+    say!("The archive of cluster {} is intact. It can be restored", archive.identity.cluster);
+    for Reach { earliest, latest, seconds } in reaches {
+        let dates = seconds
+            .map(|(first, last)| format!(", or {} to {}", Date(first * 1_000), Date(last * 1_000)));
+        say!("  from {earliest} to {latest}{}", dates.unwrap_or_default());
+    }
+    Ok(())
+}

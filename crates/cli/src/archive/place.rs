@@ -1,0 +1,114 @@
+//! Where an archive is: in a directory, or in S3.
+
+use std::time::Duration;
+use std::{fmt, fs::DirBuilder, os::unix::fs::DirBuilderExt, path::PathBuf, str::FromStr};
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use ledgerline_archive::{Archive, Place};
+use object_store::aws::AmazonS3Builder;
+use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use object_store::{local::LocalFileSystem, path::Path, prefix::PrefixStore};
+
+/// After this a failure is reported. An archiver then tries again.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(15);
+
+#[derive(Clone)]
+pub enum Address {
+    Directory(PathBuf),
+    S3 { bucket: String, prefix: Path },
+}
+
+pub struct Objects(Box<dyn ObjectStore>);
+
+impl FromStr for Address {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        match text.split_once("://") {
+            None if !text.is_empty() => Ok(Self::Directory(text.into())),
+            Some(("s3", rest)) => {
+                let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+                ensure!(!bucket.is_empty(), "it names no bucket");
+                Ok(Self::S3 { bucket: bucket.into(), prefix: Path::parse(prefix)? })
+            }
+            _ => bail!("a place is a directory, or s3://BUCKET/PREFIX"),
+        }
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Directory(path) => path.display().fmt(f),
+            Self::S3 { bucket, prefix } => write!(f, "s3://{bucket}/{prefix}"),
+        }
+    }
+}
+
+impl Address {
+    /// Only its owner can read a directory that this makes.
+    pub fn make(&self) -> Result<Objects> {
+        if let Self::Directory(path) = self {
+            DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        }
+        self.objects()
+    }
+
+    pub async fn open(&self) -> Result<Archive<Objects>> {
+        async { Archive::open(self.objects()?).await }.await.with_context(|| self.to_string())
+    }
+
+    fn objects(&self) -> Result<Objects> {
+        Ok(Objects(match self {
+            Self::Directory(path) => {
+                Box::new(LocalFileSystem::new_with_prefix(path.canonicalize()?)?.with_fsync(true))
+            }
+            Self::S3 { bucket, prefix } => {
+                #[allow(
+                    deprecated,
+                    reason = "the nodes use the same, so one library of ciphers will do"
+                )]
+                drop(rustls::crypto::ring::default_provider().install_default());
+                let retry = RetryConfig { retry_timeout: RETRY_TIMEOUT, ..RetryConfig::default() };
+                let bucket = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
+                Box::new(PrefixStore::new(bucket.build()?, prefix.clone()))
+            }
+        }))
+    }
+}
+
+impl Place for Objects {
+    async fn get(&self, name: &str) -> Result<Option<Bytes>> {
+        match self.0.get(&name.into()).await {
+            Err(Error::NotFound { .. }) => Ok(None),
+            object => Ok(Some(object?.bytes().await?)),
+        }
+    }
+
+    async fn put(&self, name: &str, content: Bytes) -> Result<()> {
+        Ok(self.0.put(&name.into(), content.into()).await.map(drop)?)
+    }
+
+    async fn create(&self, name: &str, content: Bytes) -> Result<bool> {
+        match self.0.put_opts(&name.into(), content.into(), PutMode::Create.into()).await {
+            Err(Error::AlreadyExists { .. }) => Ok(false),
+            result => Ok(result.map(|_| true)?),
+        }
+    }
+
+    async fn list(&self, directory: &str) -> Result<Vec<String>> {
+        Ok(self
+            .0
+            .list(Some(&directory.into()))
+            .map_ok(|it| it.location.into())
+            .try_collect()
+            .await?)
+    }
+
+    async fn remove(&self, names: Vec<String>) -> Result<()> {
+        let paths = stream::iter(names).map(|name| Ok(Path::parse(name)?)).boxed();
+        Ok(self.0.delete_stream(paths).try_for_each(async |_| Ok(())).await?)
+    }
+}

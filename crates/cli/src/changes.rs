@@ -1,0 +1,67 @@
+//! `ledgerline changes`: the change feed.
+
+use std::io::{self, BufWriter, Write};
+
+use anyhow::Result;
+use ledgerline_api::json::Change;
+use ledgerline_client::Error;
+use ledgerline_local::note;
+use ledgerline_model::{Invalid, Timestamp};
+
+use crate::cluster::ClusterArg;
+
+/// Print the committed transactions in order, one JSON object on each line
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterArg,
+    /// A timestamp, or `now` [default: the cluster's beginning]
+    #[arg(long, value_name = "T", value_parser = start)]
+    after: Option<Start>,
+    /// Go on for ever. Otherwise it ends once it has every commit that was acknowledged before it began
+    #[arg(long)]
+    follow: bool,
+    /// Only the operations on these [default: all that the token may read]
+    #[arg(long, value_delimiter = ',', value_name = "STORE,...")]
+    stores: Vec<String>,
+}
+
+#[derive(Clone, Copy)]
+enum Start {
+    Now,
+    After(Timestamp),
+}
+
+fn start(text: &str) -> Result<Start, Invalid> {
+    if text == "now" { Ok(Start::Now) } else { text.parse().map(Start::After) }
+}
+
+pub fn run(Args { cluster, after, follow, stores }: Args) -> Result<()> {
+    crate::block_on(async {
+        let client = cluster.client()?;
+        let after = match after {
+            None => Timestamp::default(),
+            Some(Start::After(timestamp)) => timestamp,
+            Some(Start::Now) => client.read(Vec::new()).await?.snapshot,
+        };
+        let (mut feed, mut end) = (client.changes(after).of_stores(&stores), None);
+        let mut out = BufWriter::with_capacity(1 << 20, io::stdout().lock());
+        loop {
+            let page = match feed.next().await {
+                Err(Error::Unavailable(cause)) if follow && end.is_some() => {
+                    note!("warning: {cause}. Trying again");
+                    continue;
+                }
+                page => page?,
+            };
+            for transaction in page.transactions {
+                serde_json::to_writer(&mut out, &Change::from(transaction))?;
+                writeln!(out)?;
+            }
+            out.flush()?;
+            if page.through >= *end.get_or_insert(page.latest) && !follow {
+                return Ok(());
+            }
+        }
+    })
+}

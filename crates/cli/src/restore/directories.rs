@@ -1,0 +1,147 @@
+//! The directories that a restore writes. Until it is complete they are all under `restoring`, where no node looks.
+
+use std::fs::{self, DirBuilder, OpenOptions};
+use std::io::{self, BufWriter, Write};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use ledgerline_api::json::Change;
+use ledgerline_archive::restore::Destination;
+use ledgerline_model::{Committed, Group, NodeId, Topology, layout::Layout};
+use ledgerline_protocol::changes::LoggedCommit;
+use ledgerline_storage::{Access, Disk, File, Space};
+
+pub const UNFINISHED: &str = "restoring";
+pub const DATA: &str = "data";
+pub const UNDONE: &str = "undone.jsonl";
+
+pub struct Directories {
+    dir: PathBuf,
+    topology: Arc<Topology>,
+    undone: BufWriter<fs::File>,
+    undone_count: u64,
+    _lock: fs::File,
+}
+
+/// It has no witness, so a node takes it as it would after a reboot.
+struct PlainDisk(PathBuf);
+
+struct PlainFile(fs::File);
+
+fn create_private(path: PathBuf) -> io::Result<PathBuf> {
+    DirBuilder::new().recursive(true).mode(0o700).create(&path).map(|()| path)
+}
+
+fn private_file(is_new: bool) -> OpenOptions {
+    OpenOptions::new().read(true).write(true).create(is_new).truncate(is_new).mode(0o600).clone()
+}
+
+fn sync(directory: &Path) -> io::Result<()> {
+    fs::File::open(directory)?.sync_all()
+}
+
+impl Directories {
+    pub fn begin(dir: &Path, topology: Arc<Topology>) -> Result<Self> {
+        let unfinished = create_private(dir.join(UNFINISHED))?;
+        let lock = fs::File::open(&unfinished)?;
+        lock.try_lock().context("another restore is writing there")?;
+        fs::remove_dir_all(create_private(unfinished.join(DATA))?)?;
+        let undone = BufWriter::new(private_file(true).open(unfinished.join(UNDONE))?);
+        Ok(Self { dir: dir.into(), topology, undone, undone_count: 0, _lock: lock })
+    }
+
+    /// Returns how many commits are listed as undone.
+    pub fn finish(self) -> Result<u64> {
+        let unfinished = self.dir.join(UNFINISHED);
+        self.undone.into_inner()?.sync_all()?;
+        fs::rename(unfinished.join(UNDONE), self.dir.join(UNDONE))?;
+        fs::read_dir(unfinished.join(DATA))?.try_for_each(|node| sync(&node?.path()))?;
+        sync(&unfinished.join(DATA))?;
+        fs::rename(unfinished.join(DATA), self.dir.join(DATA))?;
+        sync(&self.dir)?;
+        fs::remove_dir_all(unfinished)?;
+        Ok(self.undone_count)
+    }
+}
+
+impl Destination for Directories {
+    fn workshop(&mut self, group: &Group) -> io::Result<Arc<dyn Disk>> {
+        let path = self.dir.join(UNFINISHED).join("groups").join(&group.name);
+        Ok(Arc::new(PlainDisk(create_private(path)?)))
+    }
+
+    fn replica(&mut self, group: &Group, node: NodeId) -> io::Result<Arc<dyn Disk>> {
+        let node = self.dir.join(UNFINISHED).join(DATA).join(&self.topology.node(node).name);
+        Ok(Arc::new(PlainDisk(create_private(node.join(&group.name))?)))
+    }
+
+    fn note_undone(&mut self, commit: &LoggedCommit, layout: &Layout) -> io::Result<()> {
+        let bare = || Committed { id: commit.id, timestamp: commit.at, ops: Vec::new() };
+        let change = Change::from(commit.assemble(layout, |_| true).unwrap_or_else(bare));
+        self.undone_count += 1;
+        serde_json::to_writer(&mut self.undone, &change)?;
+        writeln!(self.undone)
+    }
+}
+
+impl Disk for PlainDisk {
+    fn list(&self) -> io::Result<Vec<String>> {
+        let names = fs::read_dir(&self.0)?.map(|it| Ok(it?.file_name().display().to_string()));
+        let mut names = names.collect::<io::Result<Vec<_>>>()?;
+        names.sort();
+        Ok(names)
+    }
+
+    fn create(&self, name: &str, _: Access) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(PlainFile(private_file(true).open(self.0.join(name))?)))
+    }
+
+    fn open(&self, name: &str, _: Access) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(PlainFile(private_file(false).open(self.0.join(name))?)))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.0.join(from), self.0.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.0.join(name))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        sync(&self.0)
+    }
+
+    /// Nothing here would do otherwise for having less.
+    fn space(&self) -> io::Result<Space> {
+        Ok(Space { total_bytes: u64::MAX, free_bytes: u64::MAX })
+    }
+
+    fn witness(&self) -> io::Result<Option<Vec<u8>>> {
+        Ok(None)
+    }
+
+    fn set_witness(&self, _: Option<&[u8]>) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+}
+
+impl File for PlainFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.len())
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_all_at(bytes, offset)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync_all()
+    }
+}

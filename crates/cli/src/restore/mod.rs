@@ -1,0 +1,141 @@
+//! `ledgerline restore`: a new cluster from an archive.
+
+mod directories;
+
+use std::path::{Path, PathBuf};
+use std::{fs, time::SystemTime};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use ledgerline_archive::Archive;
+use ledgerline_archive::restore::{Instant, Point, Restore};
+use ledgerline_local::{Layout, LocalCluster, Shape, StoreLayout, note, say};
+use ledgerline_model::layout::{self, Pool};
+use ledgerline_model::{Date, cluster::ClusterFile};
+use ledgerline_protocol::Tuning;
+
+use self::directories::{DATA, Directories, UNDONE, UNFINISHED};
+use crate::archive::narrator::Narrator;
+use crate::archive::place::{Address, Objects};
+use crate::cluster;
+
+/// Make a new cluster that has exactly an archive's commits up to some instant
+///
+/// It writes each node's directory under DIR/data, and needs room for four times the data. If it is
+/// interrupted, run it again with the same --at.
+#[derive(clap::Args)]
+pub struct Args {
+    /// A directory, or s3://BUCKET/PREFIX, that `backup` or `archive` has written
+    #[arg(long, value_name = "PLACE")]
+    from: Address,
+    /// The timestamp of the last commit to keep, or a date like 2027-01-31T18:00:00Z [default: the
+    /// archive's end]
+    #[arg(long, value_name = "T", value_parser = instant)]
+    at: Option<Instant>,
+    /// Where to write
+    #[arg(long, default_value = "restored")]
+    dir: PathBuf,
+    /// The new cluster's file, from `init`. It needs the same stores, with any number of shards [default: a
+    /// cluster on this machine, for `dev --dir DIR`]
+    #[arg(long, value_name = "FILE")]
+    into: Option<PathBuf>,
+    /// Do without a damaged base, as in bases/000003, or without the log from a damaged file on
+    #[arg(long, value_name = "FILE")]
+    without: Vec<String>,
+}
+
+/// What to restore.
+pub struct Origin {
+    pub from: Address,
+    pub at: Option<Instant>,
+    pub without: Vec<String>,
+}
+
+pub fn instant(text: &str) -> Result<Instant> {
+    let date = |_| text.parse().map(|it: Date| Instant::Second(it.unix_s()));
+    let instant = text.parse().map(Instant::At).or_else(date);
+    instant.map_err(|_| anyhow!("it must be a timestamp, or a date like 2027-01-31T18:00:00Z"))
+}
+
+pub fn run(Args { from, at, dir, into, without }: Args) -> Result<()> {
+    let origin = Origin { from, at, without };
+    let Some(file) = into else {
+        restore_locally(&origin, &dir, None)?;
+        say!("Start it with: ledgerline dev --dir {}", dir.display());
+        return Ok(());
+    };
+    crate::block_on(async {
+        let (archive, point) = find(&origin, &dir).await?;
+        build(&archive, &point, &file, &dir).await.with_context(|| origin.from.to_string())
+    })?;
+    let data = dir.join(DATA).join("NAME");
+    say!("Move each {} to its host, and start the node with that --data-dir.", data.display());
+    say!("The cluster serves once all of them run. It needs no `bootstrap`.");
+    Ok(())
+}
+
+pub fn is_unfinished(dir: &Path) -> bool {
+    dir.join(UNFINISHED).exists() && !dir.join(DATA).exists()
+}
+
+/// Leaves a local cluster in `dir`. Without a shape, it has that of the archived one.
+pub fn restore_locally(origin: &Origin, dir: &Path, shape: Option<&Shape>) -> Result<()> {
+    crate::block_on(async {
+        let (archive, point) = find(origin, dir).await?;
+        let (binary, shape) = (std::env::current_exe()?, shape_for(&point.layout, shape));
+        fs::create_dir_all(dir.join(UNFINISHED))?;
+        let local = LocalCluster::prepare(&binary, Some(dir), &shape)?;
+        let local = if archive.identity.is_secure { local.secure()? } else { local };
+        let (path, retention) = (local.cluster_file(), archive.identity.retention);
+        cluster::save(&ClusterFile { retention, ..local.topology().file().clone() }, &path)?;
+        local.skip_bootstrap()?;
+        build(&archive, &point, &path, dir).await.with_context(|| origin.from.to_string())
+    })
+}
+
+async fn find(origin: &Origin, dir: &Path) -> Result<(Archive<Objects>, Point)> {
+    ensure!(
+        !dir.join(DATA).exists(),
+        "{0} already has a cluster. Restore to another directory, or start that one: ledgerline dev --dir {0}",
+        dir.display()
+    );
+    let archive = origin.from.open().await?;
+    let point = Point::find(&archive, origin.at.unwrap_or_default(), &origin.without).await;
+    Ok((archive, point.with_context(|| origin.from.to_string())?))
+}
+
+async fn build(archive: &Archive<Objects>, point: &Point, file: &Path, dir: &Path) -> Result<()> {
+    let (topology, began) = (cluster::load(file)?, SystemTime::now());
+    note!("Restoring cluster {} --at {}", archive.identity.cluster, point.through);
+    let (mut directories, narrator) = (Directories::begin(dir, topology.clone())?, Narrator::new());
+    let (tuning, report) =
+        (Tuning::within(0), &|it: ledgerline_archive::Progress| narrator.tell(it));
+    let restore = Restore { archive, point, topology, tuning, report };
+    restore.run(&mut directories, fastrand::u64(..)).await?;
+    drop(narrator);
+    let (undone, took) = (directories.finish()?, began.elapsed().unwrap_or_default());
+    note!("Restored every commit up to {}, in {took:.1?}", point.through);
+    if undone > 0 {
+        note!("The archive has {undone} later ones, listed in {}", dir.join(UNDONE).display());
+    }
+    Ok(())
+}
+
+/// A store that the shape does not name gets one shard.
+fn shape_for(old: &layout::Layout, shape: Option<&Shape>) -> Shape {
+    let wished = shape.map(Shape::layout);
+    let stores = old.stores.iter().enumerate().map(|(number, store)| {
+        let shards = match &wished {
+            Some(it) => it.stores.iter().find(|it| it.name == store.name).map_or(1, |it| it.shards),
+            None => old.serving_shards().filter(|it| it.store() == Some(number)).count().max(1),
+        };
+        StoreLayout { name: store.name.clone(), kind: store.kind, shards }
+    });
+    let stores = stores.collect();
+    let coordinators = old.nodes.iter().filter(|it| it.pool == Pool::Coordinators).count();
+    Shape::Custom(match wished {
+        Some(wished) => Layout { stores, ..wished },
+        None => {
+            Layout::usual(coordinators, coordinators, Some(old.groups[0].members.len()), stores)
+        }
+    })
+}

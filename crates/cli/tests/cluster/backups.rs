@@ -1,0 +1,220 @@
+//! Backups and archives that are taken during sales and faults, and the clusters that are restored from them.
+
+use std::net::{TcpListener, TcpStream};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::{fs, io::BufRead, io::BufReader, time::Duration, time::SystemTime};
+
+use futures_util::future::join_all;
+use ledgerline_client::{Error, Verdict};
+use ledgerline_model::access::{Grant, Permission};
+use ledgerline_model::{Date, Rejection, Timestamp, Transaction, TxnId};
+use serde_json::{Value, json};
+
+use crate::harness::*;
+use crate::sales::{Load, Record, audit, checkout, traces};
+
+/// It is killed when it is dropped.
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+fn ledgerline(words: &str, paths: &[&Path]) -> Command {
+    let (mut command, mut paths) = (Command::new(BINARY), paths.iter());
+    for word in words.split(' ') {
+        command.arg(if word == "{}" { paths.next().unwrap() } else { Path::new(word) });
+    }
+    command
+}
+
+/// What it printed, or else its complaint.
+fn outcome(command: &mut Command) -> Result<String, String> {
+    let output = tokio::task::block_in_place(|| command.output()).unwrap();
+    let [out, error] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+    if output.status.success() { Ok(out) } else { Err(error) }
+}
+
+fn archiver(cluster: &Cluster, place: &Path) -> Running {
+    let mut command = ledgerline("archive --cluster {} --to {}", &[&cluster.cluster_file(), place]);
+    let mut archiver = Running(command.stdout(Stdio::piped()).spawn().unwrap());
+    let mut lines = BufReader::new(archiver.0.stdout.take().unwrap()).lines();
+    assert!(tokio::task::block_in_place(|| lines.next()).unwrap().unwrap().starts_with("ready"));
+    archiver
+}
+
+fn timestamp_in(text: &str) -> Timestamp {
+    text.split_whitespace().find_map(|word| word.parse().ok()).unwrap()
+}
+
+/// Stops the load, and gives each record its final verdict.
+async fn settle(cluster: &Cluster, load: Load) -> Vec<Record> {
+    let mut records = load.stop().await;
+    for record in records.iter_mut().filter(|it| it.verdict.outcome().is_none()) {
+        record.verdict = cluster.client.resolve(record.id).await.unwrap().into();
+    }
+    records
+}
+
+/// The cluster has the sales up to the timestamp, whole, and no part of a later one. Returns those.
+async fn audit_restored(
+    cluster: &Cluster,
+    records: Vec<Record>,
+    through: Timestamp,
+) -> Vec<Record> {
+    let sales = records.into_iter().filter(|it| matches!(it.verdict, Verdict::Committed(_)));
+    let (kept, undone): (Vec<_>, Vec<_>) =
+        sales.partition(|it| matches!(it.verdict, Verdict::Committed(at) if at <= through));
+    assert!(audit(cluster, &kept).await >= 500 && !undone.is_empty());
+    assert!(
+        !cluster.read_all(undone.iter().flat_map(|it| traces(it.sale))).await.iter().any(exists)
+    );
+    for answer in
+        join_all(undone.iter().rev().take(200).map(|it| cluster.client.resolve(it.id))).await
+    {
+        assert_eq!(answer, Err(Error::Rejected(Rejection::IdExpired)));
+    }
+    let resent = Transaction { id: undone[0].id, ops: checkout(undone[0].sale), basis: None };
+    assert_eq!(cluster.client.commit(resent).await, Err(Rejection::IdExpired));
+    let again = cluster.commit(checkout(undone[0].sale)).await;
+    assert!(undone.iter().all(|it| committed(it.verdict) < again));
+    cluster.assert_replicas_equal().await;
+    undone
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_archive_outlasts_killed_leaders_and_archivers_and_restores_one_instant() {
+    let (cluster, dir) = (Cluster::secure().await, tempfile::tempdir().unwrap());
+    let [place, restored] = ["archive", "restored"].map(|it| dir.path().join(it));
+    let grant = |app: &str| Grant { app: app.into(), permissions: vec![Permission::Monitor] };
+    cluster.client.create_token(&grant("kept")).await.unwrap();
+    let (_, leaked) = cluster.client.create_token(&grant("leaked")).await.unwrap();
+    let load = Load::start(&cluster).await;
+    for group in ["decision-0", "payments-0", "catalog"] {
+        let archiver = archiver(&cluster, &place);
+        let [leader, ..] = cluster.roles(cluster.group(group)).await;
+        cluster.kill(leader);
+        load.sell(500).await;
+        drop(archiver);
+        cluster.start_node(leader).unwrap();
+        cluster.wait_ready().unwrap();
+    }
+    let through = cluster.commit(vec![seats().put("mark", "1", "").into()]).await;
+    cluster.client.revoke_token(&leaked).await.unwrap();
+    load.sell(500).await;
+    let (records, unsent) = (settle(&cluster, load).await, TxnId::generate());
+    drop(archiver(&cluster, &place));
+    drop(cluster);
+
+    let verified = outcome(&mut ledgerline("archive verify {}", &[&place])).unwrap();
+    assert_eq!(verified.matches("  from ").count(), 1, "the log has a gap: {verified}");
+    let restore = format!("restore --from {{}} --dir {{}} --at {through}");
+    outcome(&mut ledgerline(&restore, &[&place, &restored])).unwrap();
+    let cluster = Cluster::in_directory(&restored).await;
+    let undone = audit_restored(&cluster, records, through).await;
+    assert_eq!(cluster.client.resolve(unsent).await, Err(Rejection::IdExpired.into()));
+    let listed = fs::read_to_string(restored.join("undone.jsonl")).unwrap();
+    assert_eq!(listed.lines().count(), undone.len());
+    let first: Value = serde_json::from_str(listed.lines().next().unwrap()).unwrap();
+    assert_eq!(first["ops"][1]["to"], "gala");
+    let tokens = json!(cluster.client.tokens().await.unwrap()).to_string();
+    assert!(tokens.contains("kept") && !tokens.contains("leaked"), "{tokens}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_date_is_restored_and_a_damaged_cut_or_foreign_file_is_refused_by_its_name() {
+    let (cluster, dir) = (Cluster::small().await, tempfile::tempdir().unwrap());
+    let [place, other, restored] = ["archive", "other", "restored"].map(|it| dir.path().join(it));
+    let put = async |value| cluster.commit(vec![seats().put("A", "1", value).into()]).await;
+    put("in the base").await;
+    let running = archiver(&cluster, &place);
+    put("in the log").await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let date = Date::from(SystemTime::now() - Duration::from_millis(500));
+    put("a mistake").await;
+    drop((running, archiver(&cluster, &place), archiver(&cluster, &other), cluster));
+
+    let restore = format!("restore --from {{}} --dir {{}} --at {date}");
+    let last_in =
+        |directory: PathBuf| fs::read_dir(directory).unwrap().map(|it| it.unwrap().path());
+    let last_in = |it| last_in(it).filter(|it| !it.to_string_lossy().contains('#')).max().unwrap();
+    let files = ["log", "bases", "runs/000000"].map(|it| last_in(place.join(it)));
+    for file in files.into_iter().chain([place.join("head")]) {
+        let name = file.strip_prefix(&place).unwrap().to_str().unwrap();
+        let (whole, foreign) = (fs::read(&file).unwrap(), fs::read(other.join(name)).ok());
+        let flipped = [&[whole[0] ^ 1], &whole[1..]].concat();
+        for content in [Some(flipped), Some(whole[..whole.len() / 2].into()), foreign, None] {
+            content.map_or_else(|| fs::remove_file(&file), |it| fs::write(&file, it)).unwrap();
+            for words in ["archive verify {}", &restore] {
+                let complaint = outcome(&mut ledgerline(words, &[&place, &restored])).unwrap_err();
+                assert!(complaint.contains(name) && !restored.join("data").exists(), "{complaint}");
+            }
+            fs::write(&file, &whole).unwrap();
+        }
+    }
+    outcome(&mut ledgerline(&restore, &[&place, &restored])).unwrap();
+    let cluster = Cluster::in_directory(&restored).await;
+    assert_eq!(text(&cluster.get(seats().get("A", "1")).await), Some("in the log"));
+    let backup = cluster.run(&["backup", "--to", place.to_str().unwrap()]).unwrap_err();
+    assert!(backup.to_string().contains("this archive is of cluster"), "{backup}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn backups_go_to_s3_during_sales_and_the_last_is_restored_after_pruning() {
+    let dir = tempfile::tempdir().unwrap();
+    let Some((_server, endpoint)) = start_s3(dir.path()).await else {
+        return skip("backups to S3", "SeaweedFS's `weed` is not installed");
+    };
+    let with_s3 = |words: &str, paths: &[&Path]| {
+        let mut command = ledgerline(words, paths);
+        command.env_clear().envs(CREDENTIALS).env("AWS_ENDPOINT", &endpoint);
+        outcome(command.env("AWS_ALLOW_HTTP", "true"))
+    };
+    let (cluster, restored) = (Cluster::small().await, dir.path().join("restored"));
+    let load = Load::start(&cluster).await;
+    let backup = || with_s3("backup --cluster {} --to s3://vault/shop", &[&cluster.cluster_file()]);
+    let first = timestamp_in(&backup().unwrap());
+    let acknowledged = cluster.commit(vec![seats().put("mark", "1", "").into()]).await;
+    let through = timestamp_in(&backup().unwrap());
+    assert!(through >= acknowledged);
+    load.sell(500).await;
+    let records = settle(&cluster, load).await;
+    drop(cluster);
+
+    with_s3("archive prune s3://vault/shop --before 2999-01-01T00:00:00Z", &[]).unwrap();
+    let restore =
+        |at| with_s3(&format!("restore --from s3://vault/shop --dir {{}} --at {at}"), &[&restored]);
+    assert!(restore(first).unwrap_err().contains("does not reach"));
+    restore(through).unwrap();
+    audit_restored(&Cluster::in_directory(&restored).await, records, through).await;
+}
+
+const CREDENTIALS: [(&str, &str); 2] =
+    [("AWS_ACCESS_KEY_ID", "tester"), ("AWS_SECRET_ACCESS_KEY", "not-a-secret")];
+
+/// A real server on loopback, with the bucket `vault`, and its address.
+async fn start_s3(dir: &Path) -> Option<(Running, String)> {
+    let mut command = Command::new("weed");
+    command.args(["server", "-s3", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-dir=."]);
+    command.args(["-master.telemetry=false", "-s3.port.iceberg=0", "-master.peers=none"]);
+    command.args(["-master.volumeSizeLimitMB=64", "-volume.max=32"]);
+    let flags = ["s3", "master", "volume", "filer"]
+        .map(|it| [".port", ".port.grpc"].map(|port| format!("-{it}{port}")));
+    let free = |_| TcpListener::bind("127.0.0.1:0").unwrap();
+    let ports = std::array::from_fn::<_, 8, _>(free).map(|it| it.local_addr().unwrap().port());
+    command
+        .args(flags.as_flattened().iter().zip(ports).map(|(flag, port)| format!("{flag}={port}")));
+    let server = command.current_dir(dir).envs(CREDENTIALS).stderr(Stdio::null()).spawn().ok()?;
+    let (server, bucket) =
+        (Running(server), format!("http://127.0.0.1:{}/buckets/vault/", ports[6]));
+    until("the S3 server", async || {
+        TcpStream::connect(("127.0.0.1", ports[0])).is_ok()
+            && ureq::post(&bucket).send_empty().is_ok()
+    })
+    .await;
+    Some((server, format!("http://127.0.0.1:{}", ports[0])))
+}

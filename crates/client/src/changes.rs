@@ -1,0 +1,89 @@
+//! Following the change feed.
+
+use std::time::Duration;
+
+use ledgerline_model::{Changes, Invalid, Rejection, Timestamp};
+use ledgerline_proto::pb::{self, ledgerline_client::LedgerlineClient};
+use tokio::time::{Instant, sleep, timeout};
+use tonic::{Code, Status, Streaming};
+
+use crate::dial::{self, Dialler};
+use crate::{Client, Error};
+
+/// A coordinator that is well sends a page every second, if only an empty one.
+const SILENCE: Duration = Duration::from_secs(3);
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+/// A place in the feed. It goes on through another coordinator if one fails, and skips and repeats nothing.
+pub struct Feed {
+    client: Client,
+    request: pb::ChangesRequest,
+    stream: Option<Streaming<pb::ChangePage>>,
+    /// How many coordinators have failed it.
+    passed_over: usize,
+}
+
+impl Client {
+    /// The transactions that commit after this timestamp, such as a read's snapshot or an earlier page's
+    /// `through`. The default timestamp stands for the cluster's beginning.
+    pub fn changes(&self, after: Timestamp) -> Feed {
+        let request = pb::ChangesRequest { after: after.0, ..Default::default() };
+        Feed { client: self.clone(), request, stream: None, passed_over: 0 }
+    }
+}
+
+impl Feed {
+    /// Only the operations on these stores, in place of all that the token may read.
+    pub fn of_stores(mut self, stores: &[impl AsRef<str>]) -> Self {
+        self.request.stores = stores.iter().map(|it| it.as_ref().into()).collect();
+        Self { stream: None, ..self }
+    }
+
+    /// The next page, which may be empty. After [`Error::Unavailable`] it may be called again.
+    pub async fn next(&mut self) -> Result<Changes, Error> {
+        let deadline = Instant::now() + self.client.timeout;
+        loop {
+            let page = timeout(SILENCE, self.receive()).await;
+            match page.unwrap_or_else(|_| Err(Error::unavailable("the change feed is stalled"))) {
+                Err(error @ Error::Unavailable(_)) => {
+                    (self.stream, self.passed_over) = (None, self.passed_over + 1);
+                    if Instant::now() >= deadline {
+                        return Err(error);
+                    }
+                    sleep(RETRY_AFTER).await;
+                }
+                page => return page,
+            }
+        }
+    }
+
+    async fn receive(&mut self) -> Result<Changes, Error> {
+        let stream = match &mut self.stream {
+            Some(stream) => stream,
+            none => {
+                let (client, nodes) = (&self.client, Vec::from_iter(self.client.coordinators()));
+                let node = nodes[self.passed_over % nodes.len()];
+                let dialler = Dialler::node(client.topology(), node, &client.shared.credentials);
+                let node = LedgerlineClient::new(dialler.connect().await?);
+                let mut node = node.max_decoding_message_size(usize::MAX);
+                let stream = node.changes(dialler.request(self.request.clone())).await;
+                none.insert(stream.map_err(error_of)?.into_inner())
+            }
+        };
+        let page = stream.message().await.map_err(error_of)?;
+        let page = page.ok_or_else(|| Error::unavailable("the coordinator has left"))?;
+        let page = Changes::try_from(page).map_err(Rejection::from)?;
+        self.request.after = page.through.0;
+        Ok(page)
+    }
+}
+
+fn error_of(status: Status) -> Error {
+    match (status.code(), status.message().split_once(": ")) {
+        (Code::OutOfRange, Some(("after", _))) => Rejection::CursorExpired.into(),
+        (Code::InvalidArgument, Some((field, it))) => {
+            Rejection::from(Invalid::new(field, it)).into()
+        }
+        _ => dial::error_of(status),
+    }
+}

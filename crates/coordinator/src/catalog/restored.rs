@@ -1,0 +1,53 @@
+//! The catalog of a restored cluster. It has the old one's registry and dates, and neither its layout nor its fences.
+
+use ledgerline_model::{Timestamp, Topology};
+use ledgerline_protocol::codec::{self, Malformed};
+use ledgerline_protocol::lending::AppliedEntry;
+use ledgerline_replica::lending::content_of;
+use ledgerline_storage::Table;
+use serde::de::DeserializeOwned;
+
+use super::{Calendar, Entry, State, Tail, with_tail};
+
+pub struct RestoredCatalog {
+    state: State,
+    calendar: Calendar,
+}
+
+impl RestoredCatalog {
+    /// `state` is that of one of the old catalog's checkpoints.
+    pub fn new(state: &[u8]) -> Result<Self, Malformed> {
+        let (state, tail) = decode(state)?;
+        let calendar = |part| if let Tail::Calendar(it) = part { Some(it) } else { None };
+        Ok(Self { state, calendar: tail.into_iter().find_map(calendar).unwrap_or_default() })
+    }
+
+    pub fn apply(&mut self, entry: &AppliedEntry, table: &mut Table) -> Result<(), Malformed> {
+        let Some(content) = content_of(entry) else { return Ok(()) };
+        let (Entry { changes, .. }, tail) = decode(&content)?;
+        changes.into_iter().for_each(|change| drop(self.state.change(change)));
+        for part in tail {
+            if let Tail::Date(mark) = part {
+                self.calendar.apply(mark, table);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn first_state(self, topology: &Topology) -> Vec<u8> {
+        let state = State { fences: topology.by_first_groups(), ..self.state };
+        with_tail(&state, [Tail::Calendar(self.calendar)])
+    }
+}
+
+/// The seconds that began with this entry of the catalog's log, each with the timestamp that had been reached.
+pub fn dates_in(entry: &AppliedEntry) -> Result<Vec<(u64, Timestamp)>, Malformed> {
+    let Some(content) = content_of(entry) else { return Ok(Vec::new()) };
+    let date = |part| if let Tail::Date(it) = part { Some((it.unix_s, it.after)) } else { None };
+    Ok(decode::<Entry>(&content)?.1.into_iter().filter_map(date).collect())
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, Vec<Tail>), Malformed> {
+    let (head, tail) = codec::decode_first(bytes)?;
+    Ok((head, codec::decode_each(tail).collect::<Result<_, _>>()?))
+}

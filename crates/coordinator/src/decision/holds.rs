@@ -1,0 +1,102 @@
+//! Who reads this decision group's log from outside, and so how much of it each replica keeps.
+
+use std::collections::BTreeMap;
+
+use ledgerline_protocol::lending::Hold;
+use ledgerline_replica::lending::trail::Wanted;
+use serde::{Deserialize, Serialize};
+
+/// No entry is kept for longer, and the hold of the feed or of a continuous archive lasts as long.
+const DAY_MS: u64 = 24 * 3_600 * 1_000;
+/// A backup that has been silent for so long was interrupted.
+const BACKUP_MS: u64 = 10 * 60 * 1_000;
+const MOST_READERS: usize = 16;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Holds {
+    /// The time that the log's ticks have counted. No wall clock can end a hold early.
+    now_ms: u64,
+    /// When the change feed was last read.
+    feed_ms: Option<u64>,
+    logs: BTreeMap<u64, Held>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Held {
+    after: u64,
+    is_continuous: bool,
+    /// When it last moved.
+    moved_ms: u64,
+}
+
+impl Holds {
+    pub fn tick(&mut self, elapsed_ms: u64) {
+        self.now_ms += elapsed_ms;
+        // That of a continuous archive stays, so that its alert does.
+        self.logs.retain(|_, it| it.is_continuous || self.now_ms - it.moved_ms < BACKUP_MS);
+    }
+
+    pub fn would_change(&self, hold: Hold) -> bool {
+        match hold {
+            Hold::Feed => self.feed_ms != Some(self.now_ms),
+            Hold::Log { reader, after, .. } => {
+                self.logs.get(&reader).is_none_or(|it| it.after != after)
+            }
+            Hold::Release { reader } => self.logs.contains_key(&reader),
+        }
+    }
+
+    pub fn apply(&mut self, hold: Hold) {
+        match hold {
+            Hold::Feed => self.feed_ms = Some(self.now_ms),
+            Hold::Log { reader, after, is_continuous } => {
+                self.logs.insert(reader, Held { after, is_continuous, moved_ms: self.now_ms });
+            }
+            Hold::Release { reader } => drop(self.logs.remove(&reader)),
+        }
+        if self.logs.len() > MOST_READERS {
+            let stalest = self.logs.iter().min_by_key(|(_, it)| (it.is_continuous, it.moved_ms));
+            let stalest = *stalest.expect("there are many").0;
+            self.logs.remove(&stalest);
+        }
+    }
+
+    /// A log that `is_young` is kept whole, so that a new cluster's change feed can be read from its beginning.
+    pub fn wanted(&self, is_young: bool) -> Wanted {
+        let (now_ms, since_ms) = (self.now_ms, self.now_ms.saturating_sub(DAY_MS));
+        let logs = self.logs.values().filter(|it| it.moved_ms >= since_ms).map(|it| it.after);
+        let all = (is_young || self.feed_ms >= Some(since_ms)).then_some(0);
+        Wanted { after_index: logs.chain(all).min().unwrap_or(u64::MAX), now_ms, since_ms }
+    }
+
+    /// For how long the stalest continuous archive has stood still.
+    pub fn archive_age_s(&self) -> u64 {
+        let continuous = self.logs.values().filter(|it| it.is_continuous);
+        continuous.map(|it| (self.now_ms - it.moved_ms) / 1_000).max().unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn holds_lapse_but_a_silent_archive_is_reported_until_it_is_released() {
+        let mut holds = Holds::default();
+        holds.apply(Hold::Log { reader: 1, after: 70, is_continuous: true });
+        holds.apply(Hold::Log { reader: 2, after: 50, is_continuous: false });
+        let mut after = |elapsed_ms| {
+            holds.tick(elapsed_ms);
+            (holds.wanted(false).after_index, holds.archive_age_s())
+        };
+        assert_eq!(
+            [0, BACKUP_MS, DAY_MS].map(&mut after),
+            [(50, 0), (70, 600), (u64::MAX, 87_000)]
+        );
+        holds.apply(Hold::Release { reader: 1 });
+        holds.apply(Hold::Feed);
+        assert_eq!((holds.wanted(false).after_index, holds.archive_age_s()), (0, 0));
+        holds.tick(DAY_MS + 1);
+        assert_eq!([false, true].map(|it| holds.wanted(it).after_index), [u64::MAX, 0]);
+    }
+}

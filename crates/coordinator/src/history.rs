@@ -1,0 +1,121 @@
+//! A decision group's log and checkpoints, as readers outside the group see them, and what a restored group begins with.
+
+use std::{ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use ledgerline_model::{GroupId, Outcome, Timestamp, Topology, TxnId};
+use ledgerline_protocol::changes::LoggedCommit;
+use ledgerline_protocol::codec::{self, Malformed};
+use ledgerline_protocol::lending::{AppliedEntry, ChangePage};
+use ledgerline_protocol::{Commit, FeedOffset, TxnKey, WritesHash};
+use ledgerline_replica::lending::content_of;
+use ledgerline_storage::Table;
+use ledgerline_storage::table::{Retention, Verdict};
+use smallvec::SmallVec;
+
+pub use crate::catalog::restored::{RestoredCatalog, dates_in};
+use crate::decision::outcomes::{self, Decided, Record, State};
+
+/// An id and its outcome.
+#[derive(Clone, Copy)]
+pub struct Decision {
+    pub txn: TxnKey,
+    decided: Decided,
+}
+
+/// Each shard of a commit, its branch's body, and the hash that it voted with.
+pub type Branches = SmallVec<[(GroupId, Bytes, WritesHash); 4]>;
+
+/// What a checkpoint has of one shard's feed.
+pub struct SavedFeed {
+    pub shard: GroupId,
+    pub end: FeedOffset,
+    /// The last ones, which the shard may not have logged.
+    pub commits: Vec<Commit>,
+}
+
+impl Decision {
+    pub fn committed_at(&self) -> Option<Timestamp> {
+        if let Outcome::Committed(at) = self.decided.outcome { Some(at) } else { None }
+    }
+
+    /// Enters it in the table of a group that is restored to that instant.
+    pub fn restore(&self, through: Timestamp, table: &mut Table) {
+        let is_undone = self.committed_at() > Some(through);
+        outcomes::put(
+            table,
+            self.txn,
+            if is_undone { self.decided.undone() } else { self.decided },
+        );
+    }
+}
+
+impl SavedFeed {
+    /// The shard's log has the feed at least up to here.
+    pub fn dropped(&self) -> FeedOffset {
+        FeedOffset(self.end.0 - self.commits.len() as u64)
+    }
+}
+
+/// Those that took effect.
+pub fn decisions_in(entry: &AppliedEntry) -> Result<Vec<(Decision, Branches)>, Malformed> {
+    let (content, mut decisions) = (Bytes::from(content_of(entry).unwrap_or_default()), Vec::new());
+    for (number, record) in (0..).zip(codec::decode_each(&content)) {
+        if let Record::Decide { txn, decided, branches, .. } = record?
+            && entry.void.binary_search(&number).is_err()
+        {
+            let branches = branches.iter().map(|&(to, it, hash)| (to, content.slice_ref(it), hash));
+            decisions.push((Decision { txn, decided }, branches.collect()));
+        }
+    }
+    Ok(decisions)
+}
+
+/// As [`Extract`](ledgerline_replica::lending::Extract) says.
+pub fn changes(
+    entries: &[AppliedEntry],
+    within: Range<Timestamp>,
+    most_bytes: usize,
+) -> ChangePage {
+    let (mut through, mut commits) = (within.start, Vec::new());
+    for entry in &entries[entries.partition_point(|it| it.mark <= within.start)..] {
+        for (decision, branches) in decisions_in(entry).expect("it has been applied") {
+            let is_wanted = |&at: &Timestamp| within.start < at && at <= within.end;
+            let Some(at) = decision.committed_at().filter(is_wanted) else { continue };
+            let branches = branches.iter().map(|(shard, it, _)| (*shard, it[..].into())).collect();
+            codec::encode_into(&LoggedCommit { id: decision.txn.id, at, branches }, &mut commits);
+        }
+        through = entry.mark.min(within.end);
+        if through == within.end || commits.len() >= most_bytes {
+            break;
+        }
+    }
+    ChangePage { through, commits: commits.into() }
+}
+
+/// The log's mark as of a checkpoint, and its feeds.
+pub fn saved_feeds(state: &[u8]) -> Result<(Timestamp, Vec<SavedFeed>), Malformed> {
+    let state = State::decode(state)?;
+    let feeds = state.feeds.iter().map(|(shard, feed)| {
+        let commits = feed.commits().map(|kept| kept.commit.clone()).collect();
+        SavedFeed { shard, end: feed.end, commits }
+    });
+    Ok((state.newest, feeds.collect()))
+}
+
+/// That of a restored cluster's decision groups, which commit above `newest`.
+pub fn first_state(topology: &Topology, newest: Timestamp) -> Vec<u8> {
+    let mut state = State { newest, restored_ms: State::UNDATED, ..State::new(topology) };
+    topology.shards().iter().for_each(|it| state.feeds.of_mut(it.id).end = FeedOffset::RESTORED);
+    state.encode()
+}
+
+/// Keeps the outcomes that are this group's to give.
+pub fn own_outcomes(topology: Arc<Topology>, group: GroupId) -> Retention {
+    let sieve = move |key: &[u8], _: &[u8]| {
+        let id = TxnId::from_bytes(outcomes::id_in(key));
+        let is_own = id.is_ok_and(|id| topology.decision_group_of(id) == group);
+        if is_own { Verdict::KeepLast } else { Verdict::Tombstone }
+    };
+    Retention { sieve: Arc::new(sieve), ..Retention::everything() }
+}

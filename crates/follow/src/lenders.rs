@@ -1,0 +1,77 @@
+//! Which of a group's replicas to borrow from.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use ledgerline_model::{Group, NodeId};
+use ledgerline_protocol::lending::{Borrow, Lent};
+
+use crate::Replicas;
+
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_millis(200);
+
+/// It begins with the last member, since the first usually leads, and keeps to one for as long as that serves.
+#[derive(Default)]
+pub struct Lenders {
+    passed_over: AtomicUsize,
+}
+
+/// Most of the group's replicas no longer have what was asked for, and the others are silent.
+#[derive(Debug)]
+pub struct NotKept;
+
+fn member(group: &Group, passed_over: usize) -> NodeId {
+    group.members[group.members.len() - 1 - passed_over % group.members.len()]
+}
+
+impl Lenders {
+    pub fn preferring(group: &Group, node: NodeId) -> Self {
+        Self {
+            passed_over: group.members.iter().rev().position(|&it| it == node).unwrap_or(0).into(),
+        }
+    }
+
+    pub fn current(&self, group: &Group) -> NodeId {
+        member(group, self.passed_over.load(Relaxed))
+    }
+
+    pub fn pass_over(&self) {
+        self.passed_over.fetch_add(1, Relaxed);
+    }
+
+    /// Asks each replica in turn until one lends it, and waits so long for one that says "not yet".
+    pub async fn borrow(
+        &self,
+        replicas: &impl Replicas,
+        group: &Group,
+        borrow: Borrow,
+        patience: Duration,
+    ) -> Result<Result<Lent, NotKept>> {
+        let (mut refusals, mut may_have_it, mut last_error) = (0, false, None);
+        // Other readers may move on meanwhile, and this one must still ask each replica once.
+        for passed_over in (self.passed_over.load(Relaxed)..).take(group.members.len()) {
+            let (mut waited, mut pause) = (Duration::ZERO, FIRST_PAUSE);
+            loop {
+                match replicas.borrow(member(group, passed_over), group.id, borrow).await {
+                    Ok(Lent::NotYet) if waited < patience => {
+                        replicas.sleep(pause).await;
+                        (waited, pause) = (waited + pause, LONGEST_PAUSE.min(2 * pause));
+                        continue;
+                    }
+                    Ok(Lent::NotYet) => may_have_it = true,
+                    Ok(Lent::NotKept) => refusals += 1,
+                    Ok(lent) => return Ok(Ok(lent)),
+                    Err(error) => last_error = Some(error),
+                }
+                break self.passed_over.store(passed_over + 1, Relaxed);
+            }
+        }
+        if refusals >= group.members.majority() && !may_have_it {
+            return Ok(Err(NotKept));
+        }
+        let cause = last_error.unwrap_or_else(|| anyhow!("it may have no leader"));
+        Err(cause.context(format!("waiting for {}", group.name)))
+    }
+}

@@ -1,0 +1,63 @@
+//! The change feed: the decision groups' commits in one order, each put together again from its branches.
+
+use ledgerline_model::{Changes, Committed, GroupId, Op, Timestamp, TxnId, layout::Layout};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::lending::ChangePage;
+use crate::{BranchBody, codec};
+
+#[derive(Serialize, Deserialize)]
+pub struct LoggedCommit<'a> {
+    pub id: TxnId,
+    pub at: Timestamp,
+    /// Each shard, and its encoded [`BranchBody`].
+    #[serde(borrow)]
+    pub branches: SmallVec<[(GroupId, &'a serde_bytes::Bytes); 4]>,
+}
+
+impl LoggedCommit<'_> {
+    /// With its operations on the stores that are `wanted`, in their order. `None` if it has a shard of a later layout.
+    pub fn assemble(&self, layout: &Layout, wanted: impl Fn(&str) -> bool) -> Option<Committed> {
+        let mut ops = Vec::new();
+        for &(shard, body) in &self.branches {
+            let store = &layout.slots_of(shard)?.0.name;
+            if wanted(store) {
+                let BranchBody { steps, .. }: BranchBody =
+                    codec::decode(body).expect("its shard has voted for it");
+                // Every leg of an operation has the whole of it.
+                let whole = steps.into_iter().filter(|step| step.leg == 0);
+                ops.extend(whole.map(|it| (it.op, Op { store: store.into(), action: it.action })));
+            }
+        }
+        ops.sort_by_key(|(number, _)| *number);
+        let ops = ops.into_iter().map(|(_, op)| op).collect();
+        Some(Committed { id: self.id, timestamp: self.at, ops })
+    }
+}
+
+/// Takes consecutive pages of each decision group, all from the same timestamp on. Gives at `most` so many
+/// transactions, and ends with the one that reaches so many bytes. `None` if it needs a later layout.
+pub fn merge(
+    groups: &[Vec<ChangePage>],
+    layout: &Layout,
+    (most, most_bytes): (usize, usize),
+    wanted: impl Fn(&str) -> bool,
+) -> Option<Changes> {
+    let resolved = groups.iter().filter_map(|pages| Some(pages.last()?.through)).min()?;
+    let commits = groups.iter().flatten().flat_map(|page| codec::decode_each(&page.commits));
+    let commits = commits.map(|it| it.expect("a coordinator sent it"));
+    let mut commits = Vec::from_iter(commits.filter(|it: &LoggedCommit| it.at <= resolved));
+    commits.sort_by_key(|it| it.at);
+    let (mut page, mut bytes) = (Changes { through: resolved, ..Changes::default() }, 0);
+    for commit in commits {
+        page.transactions
+            .extend(Some(commit.assemble(layout, &wanted)?).filter(|it| !it.ops.is_empty()));
+        bytes += commit.branches.iter().map(|(_, body)| body.len()).sum::<usize>();
+        if page.transactions.len() >= most || bytes >= most_bytes {
+            page.through = commit.at;
+            break;
+        }
+    }
+    Some(page)
+}

@@ -1,0 +1,186 @@
+//! What a replica does for readers outside its group. Any replica will do, since all that it has applied is replicated.
+//!
+//! - `trail`: the entries that it has applied, kept for as long as its owner says;
+//! - `loans`: checkpoints, held open while they are copied;
+//! - `image`: a checkpoint apart from any replica, and a directory that begins with one.
+//!
+//! The group never waits for a reader. What is kept for one is given up when memory or the disk runs short.
+
+pub mod image;
+mod loans;
+pub mod trail;
+
+use std::{collections::VecDeque, ops::Range};
+
+use ledgerline_model::{NodeId, Timestamp};
+use ledgerline_protocol::lending::{AppliedEntry, Borrow, ChangePage, Lent, LogCursor, Stretch};
+use ledgerline_protocol::{Moment, RequestId, Tuning, codec};
+use ledgerline_storage::{Fault, Job, Lane};
+
+use self::image::Image;
+use self::loans::Loans;
+use self::trail::{Saved, Trail};
+use crate::durable::checkpoint::Checkpoints;
+use crate::rollback::content;
+use crate::space::DiskSpace;
+
+/// So many reads may wait for the disk. Further readers are told to ask again.
+const MOST_READS: usize = 32;
+
+/// A request, and the coordinator that passed it on, if one did.
+pub type Reader = (RequestId, Option<NodeId>);
+
+/// Gives the commits of these entries that are above the range's start and not above its end, or
+/// as many as come to the size given. Only the log's owner knows how.
+pub type Extract = fn(&[AppliedEntry], Range<Timestamp>, usize) -> ChangePage;
+
+pub struct Lender {
+    pub trail: Trail,
+    loans: Loans,
+    chunk_bytes: usize,
+    asked: Vec<(Reader, Moment, Borrow, Extract)>,
+    /// Who waits for each job in the lane of copies, and until when.
+    reads: VecDeque<Option<(Reader, Moment)>>,
+    answers: Vec<(Reader, Lent)>,
+}
+
+pub(crate) enum Finished {
+    Saved(Saved),
+    Read(Lent),
+    Removed,
+}
+
+/// The rest of the replica, for the length of one call.
+pub(crate) struct Context<'a> {
+    pub now: Moment,
+    /// Its table follows from the group's own history, as far as it can tell.
+    pub is_trusted: bool,
+    pub is_flushing: bool,
+    pub checkpoints: &'a mut Checkpoints,
+    pub room: &'a DiskSpace,
+}
+
+type Jobs = Vec<Job<Result<Finished, Fault>>>;
+
+/// What the log's owner proposed, unless a replica logged the entry for its own purposes.
+pub fn content_of(entry: &AppliedEntry) -> Option<Vec<u8>> {
+    content::owners(&entry.data)
+}
+
+/// The place after so many of its entries.
+pub fn cursor_after(stretch: &Stretch, count: usize) -> LogCursor {
+    stretch.entries[..count].last().map_or(stretch.after, |entry| LogCursor {
+        index: stretch.after.index + count as u64,
+        term: entry.term,
+        checksum: Some(ledgerline_storage::checksum(&entry.data)),
+        mark: entry.mark,
+    })
+}
+
+impl Lender {
+    pub(crate) fn new(trail: Trail, tuning: &Tuning) -> Self {
+        let (loans, asked, reads, answers) = Default::default();
+        Self { trail, loans, chunk_bytes: tuning.chunk_bytes, asked, reads, answers }
+    }
+
+    /// The answer is ready after this turn's flush, or a later one up to the deadline.
+    pub fn ask(&mut self, reader: Reader, deadline: Moment, borrow: Borrow, extract: Extract) {
+        self.asked.push((reader, deadline, borrow, extract));
+    }
+
+    pub fn answers(&mut self) -> impl Iterator<Item = (Reader, Lent)> {
+        self.answers.drain(..)
+    }
+
+    pub(crate) fn handle_done(&mut self, finished: Finished) {
+        match finished {
+            Finished::Saved(saved) => self.trail.handle_saved(saved),
+            Finished::Read(lent) => {
+                self.answers.extend(self.reads.pop_front().flatten().map(|it| (it.0, lent)));
+            }
+            Finished::Removed => {}
+        }
+    }
+
+    /// The jobs must be handed out before any flush of the table that follows this call.
+    pub(crate) fn turn(&mut self, mut cx: Context) -> Jobs {
+        let mut jobs = Jobs::new();
+        jobs.extend(self.trail.save(cx.is_flushing, cx.room));
+        jobs.extend(self.trail.trim(cx.room));
+        let late = self.reads.iter_mut().filter_map(|it| it.take_if(|it| it.1 <= cx.now));
+        self.answers.extend(late.map(|(reader, _)| (reader, Lent::NotYet)));
+        for (reader, deadline, borrow, extract) in std::mem::take(&mut self.asked) {
+            match self.lend(borrow, extract, &mut cx) {
+                Ok(read) => {
+                    self.reads.push_back(Some((reader, deadline)));
+                    jobs.push(read.map(|lent| lent.map(Finished::Read)));
+                }
+                Err(lent) => self.answers.push((reader, lent)),
+            }
+        }
+        jobs.extend(self.loans.recall(cx.now, cx.room));
+        jobs
+    }
+
+    /// The job that gives the answer, or else the answer itself.
+    fn lend(
+        &mut self,
+        borrow: Borrow,
+        extract: Extract,
+        cx: &mut Context,
+    ) -> Result<Job<Result<Lent, Fault>>, Lent> {
+        let (end, chunk_bytes) = (self.trail.end(), self.chunk_bytes);
+        match borrow {
+            _ if !cx.is_trusted || self.reads.len() >= MOST_READS => Err(Lent::NotYet),
+            Borrow::End => Err(Lent::End(end)),
+            // A shorter log with a later mark is of another history.
+            Borrow::Log { after } if after.index >= end.index => {
+                Err(if end.mark > after.mark { Lent::NotKept } else { Lent::NotYet })
+            }
+            Borrow::Log { after } => {
+                let read = self.trail.read_beyond(after.index, |it| it.index);
+                Ok(read.ok_or(Lent::NotKept)?.map(move |stretch| {
+                    Ok(stretch.and_then(|it| rest_of(it, after)).unwrap_or(Lent::NotKept))
+                }))
+            }
+            Borrow::Changes { until, .. } if end.mark < until => Err(Lent::NotYet),
+            Borrow::Changes { after, until } => {
+                let read = self.trail.read_beyond(after.0, |it| it.mark.0);
+                let page = move |it: Stretch| extract(&it.entries, after..until, chunk_bytes);
+                Ok(read
+                    .ok_or(Lent::NotKept)?
+                    .map(move |stretch| Ok(stretch.map(page).map_or(Lent::NotKept, Lent::Changes))))
+            }
+            Borrow::Checkpoint { reader, index } => {
+                let Checkpoints { latest, wanted_index, .. } = cx.checkpoints;
+                if latest.manifest.position.index < index.max(1) {
+                    *wanted_index = index.max(1).min(end.index).max(*wanted_index);
+                    return Err(Lent::NotYet);
+                }
+                self.loans.grant(reader, &latest.runs, cx.now);
+                Err(Lent::Checkpoint(codec::encode(&Image::of(&latest.manifest)).into()))
+            }
+            Borrow::Piece { reader, run, offset } => {
+                // A loan that was recalled can go on for as long as the table keeps its runs.
+                let mut runs = self.loans.renew(reader, cx.now).chain(&cx.checkpoints.latest.runs);
+                let run = runs.find(|it| it.info.hash == run && offset < it.info.bytes);
+                let run = run.ok_or(Lent::NotKept)?.clone();
+                Ok(Job::new(Lane::Copy, move || {
+                    Ok(Lent::Piece(run.read_raw(run.info.start + offset, 2 * chunk_bytes)?.into()))
+                }))
+            }
+            Borrow::Return { reader } => {
+                self.loans.end(reader);
+                Err(Lent::NotKept)
+            }
+        }
+    }
+}
+
+/// What follows the cursor, if that is a place in this stretch.
+fn rest_of(mut stretch: Stretch, after: LogCursor) -> Option<Lent> {
+    let passed = (after.index - stretch.after.index) as usize;
+    cursor_after(&stretch, passed)
+        .agrees_with(&after)
+        .then(|| Lent::Log(Box::new(Stretch { after, entries: stretch.entries.split_off(passed) })))
+}

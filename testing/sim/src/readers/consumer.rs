@@ -1,0 +1,109 @@
+//! A consumer of the change feed, which asks any coordinator for each page.
+
+use std::{cell::RefCell, rc::Rc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_archive::Source;
+use ledgerline_follow::{FeedReader, NotKept, Replicas};
+use ledgerline_history::check::{order, outcomes};
+use ledgerline_model::{AppId, Changes, GroupId, NodeId, Op, Timestamp, Transaction, TxnId};
+use ledgerline_protocol::lending::{Borrow, Hold, Lent};
+use ledgerline_protocol::{CommitPlan, changes};
+
+use super::tasks::World;
+use crate::{Sim, ms, recovery};
+
+#[derive(Clone, Default)]
+pub struct Consumer(Rc<RefCell<Consumed>>);
+
+#[derive(Default)]
+struct Consumed {
+    /// Each with its cursor.
+    pages: Vec<(Timestamp, Changes)>,
+    cursor: Timestamp,
+    /// How often it has been told that its cursor is too old, and has gone on from the present.
+    expiries: u32,
+}
+
+struct Via<'a>(&'a World, NodeId);
+
+impl Replicas for Via<'_> {
+    async fn borrow(&self, node: NodeId, group: GroupId, borrow: Borrow) -> Result<Lent> {
+        self.0.borrow_via(self.1, node, (group, borrow)).await
+    }
+
+    async fn sleep(&self, duration: Duration) {
+        self.0.sleep(duration).await;
+    }
+}
+
+impl Consumer {
+    pub async fn follow(self, world: World) {
+        loop {
+            let is_behind = self.read_a_page(&world).await.unwrap_or(false);
+            world
+                .sleep(if is_behind { ms(0) } else { world.roll(|it| it.span(ms(10), ms(800))) })
+                .await;
+        }
+    }
+
+    pub fn expiries(&self) -> u32 {
+        self.0.borrow().expiries
+    }
+
+    /// Waits until it has every commit, and checks that each page has exactly those of its range.
+    pub fn check(&self, sim: &mut Sim) -> Result<()> {
+        let history = sim.history.clone();
+        let commits = order::check(&history, &outcomes::check(&history)?)?.commits;
+        let last = commits.last().map(|it| it.timestamp).unwrap_or_default();
+        sim.wait(recovery::PATIENCE, |_| {
+            let cursor = self.0.borrow().cursor;
+            (cursor >= last).then_some(()).with_context(|| format!("the feed stands at {cursor}"))
+        })?;
+        // The same digest means the same operations, however their documents are written.
+        let digest = |id: TxnId, ops: &[Op]| {
+            let transaction = Transaction { id, ops: ops.to_vec(), basis: None };
+            CommitPlan::new(&sim.setup.topology, AppId::default(), &transaction).map(|it| it.digest)
+        };
+        for (after, Changes { transactions, through, .. }) in &self.0.borrow().pages {
+            let within =
+                commits.iter().filter(|it| *after < it.timestamp && it.timestamp <= *through);
+            let expected =
+                within.map(|it| (it.timestamp, it.transaction)).filter(|it| !it.1.ops.is_empty());
+            let expected = Vec::from_iter(expected);
+            let sent = expected.iter().map(|(at, it)| (*at, it.id, digest(it.id, &it.ops)));
+            ensure!(
+                sent.eq(transactions.iter().map(|it| (
+                    it.timestamp,
+                    it.id,
+                    digest(it.id, &it.ops)
+                ))),
+                "the feed from {after} through {through} has {transactions:?}, not {expected:?}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns whether there is more.
+    async fn read_a_page(&self, world: &World) -> Result<bool> {
+        let (node, after) = (world.any_coordinator(), self.0.borrow().cursor);
+        let topology = world.topology_of(node);
+        let holds = topology.decision_groups().iter().map(|it| (it.id, Hold::Feed));
+        let (latest, _) = world.follow(holds.collect()).await?;
+        let most =
+            world.roll(|dice| (dice.scale(1, 10_000) as usize, dice.scale(1, 1 << 24) as usize));
+        let reader = FeedReader::new(&topology, node);
+        let pages = reader.read(&Via(world, node), &topology, (after, latest), most.1).await?;
+        let mut consumed = self.0.borrow_mut();
+        match pages {
+            Ok(pages) => {
+                let page = changes::merge(&pages, topology.layout(), most, |_| true);
+                let page = page.context("the layout is too old")?;
+                consumed.cursor = page.through;
+                consumed.pages.push((after, page));
+            }
+            Err(NotKept) => (consumed.cursor, consumed.expiries) = (latest, consumed.expiries + 1),
+        }
+        Ok(consumed.cursor < latest)
+    }
+}

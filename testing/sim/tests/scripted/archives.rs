@@ -1,0 +1,117 @@
+//! What the coordinators keep for archivers and the change feed, and what they give up.
+
+use anyhow::{Result, ensure};
+use ledgerline_archive::restore::Instant;
+use ledgerline_model::status::Work;
+use ledgerline_protocol::Tuning;
+use ledgerline_sim::clients::ops;
+use ledgerline_sim::readers::{Consumer, Shelf, at_once, restore_and_check};
+use ledgerline_sim::{Dice, Setup, Shape, ms};
+
+use crate::{C0, C1, C2, Script};
+
+impl Script {
+    /// A few commits make a checkpoint, and memory keeps next to nothing of the log before it.
+    fn with_short_logs() -> Result<(Self, Shelf)> {
+        let setup = Setup::steady(Shape::default());
+        let tuning = Tuning { checkpoint_log_bytes: 32 << 10, catch_up_bytes: 1, ..setup.tuning };
+        let mut script = Self::with(Setup { tuning, ..setup });
+        script.sell_tickets(30)?;
+        let shelf = Shelf::new(script.tasks().world.clone());
+        Ok((script, shelf))
+    }
+
+    fn sell_tickets(&mut self, count: usize) -> Result<()> {
+        (0..count).try_for_each(|_| self.commit(C0, vec![ops::add("gala", "sold", 1, None, None)]))
+    }
+
+    fn reboot_coordinators(&mut self) {
+        [C0, C1, C2].into_iter().for_each(|node| self.cluster.cut_power(node));
+        [C0, C1, C2].into_iter().for_each(|node| self.cluster.start(node));
+        self.run_for(ms(3_000));
+    }
+
+    /// The decision group's files of old log, and for how long its archive has stood still.
+    fn trail(&mut self) -> (u64, u64) {
+        let group = self.setup.topology.decision_groups()[0].id;
+        let replica = self.cluster.replica(C1, group).expect("it is up");
+        let Work::Decision(stats) = replica.work else { unreachable!() };
+        (replica.storage.trail_bytes, stats.archive_age_s)
+    }
+
+    fn keep_archiving(&mut self, shelf: &Shelf) {
+        let shelf = shelf.clone();
+        self.tasks().spawn(async move {
+            _ = shelf.archive_during(async |_| std::future::pending::<()>().await).await;
+        });
+        self.run_for(ms(1_000));
+    }
+
+    /// Checks a restore of everything, and returns how many chains the archive has.
+    fn finish_archive(&mut self, shelf: &Shelf) -> Result<usize> {
+        self.finish()?;
+        self.archive_to(shelf)?;
+        restore_and_check(self, shelf, Instant::Latest, &mut Dice::new(1))?;
+        Ok(at_once(async { shelf.archive().await?.verify(&|_| ()).await })?.len())
+    }
+}
+
+#[test]
+fn a_consumer_that_was_away_through_a_power_cut_misses_nothing() -> Result<()> {
+    let (mut script, _) = Script::with_short_logs()?;
+    let (consumer, world) = (Consumer::default(), script.tasks().world.clone());
+    script.tasks().spawn(consumer.clone().follow(world.clone()));
+    script.run_for(ms(2_000));
+    ensure!(consumer.expiries() == 1, "nobody had asked for the first sales to be kept");
+    script.tasks().kill_all();
+    script.sell_tickets(60)?;
+    script.reboot_coordinators();
+    script.tasks().spawn(consumer.clone().follow(world));
+    script.finish()?;
+    consumer.check(&mut script)?;
+    ensure!(consumer.expiries() == 1);
+    Ok(())
+}
+
+#[test]
+fn an_archive_that_could_not_be_written_raises_an_alert_and_then_goes_on_without_a_gap()
+-> Result<()> {
+    let (mut script, shelf) = Script::with_short_logs()?;
+    script.archive_to(&shelf)?;
+    script.keep_archiving(&shelf);
+    shelf.failure_percent.set(100);
+    script.sell_tickets(60)?;
+    script.reboot_coordinators();
+    script.run_for(ms(125_000));
+    let (bytes, age_s) = script.trail();
+    ensure!(bytes > 0 && age_s >= 120, "{bytes} bytes are kept after {age_s} s");
+    shelf.failure_percent.set(0);
+    script.run_for(ms(3_000));
+    let (left, age_s) = script.trail();
+    ensure!(left < bytes / 10 && age_s == 0, "{left} bytes are kept after {age_s} s");
+    script.tasks().kill_all();
+    ensure!(script.finish_archive(&shelf)? == 1);
+    Ok(())
+}
+
+#[test]
+fn a_disk_that_fills_gives_up_the_log_of_an_absent_archiver_which_then_takes_a_new_base()
+-> Result<()> {
+    let (mut script, shelf) = Script::with_short_logs()?;
+    let early = script.archive_to(&shelf)?;
+    script.sell_tickets(60)?;
+    ensure!(script.trail().0 > 0);
+    for node in [C0, C1, C2] {
+        let mut drive = script.cluster.host(node).drive.state();
+        let used: usize = drive.directories.values().map(|it| it.bytes()).sum();
+        drive.capacity_bytes = Some(used as u64 * 100 / 83);
+    }
+    script.run_for(ms(500));
+    ensure!(script.trail().0 == 0);
+    script.sell_tickets(3)?;
+    for node in [C0, C1, C2] {
+        script.cluster.host(node).drive.state().capacity_bytes = None;
+    }
+    ensure!(script.finish_archive(&shelf)? == 2);
+    restore_and_check(&script, &shelf, Instant::At(early), &mut Dice::new(2)).map(drop)
+}
