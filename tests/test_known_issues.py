@@ -16,7 +16,6 @@ TIMED_OUT = 124
 
 OPEN = [
     "retries-outlast-the-surge",
-    "shard-waits-for-unrelated-group",
 ]
 
 

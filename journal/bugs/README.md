@@ -10,7 +10,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [unnoticed-old-majority](unnoticed-old-majority.md): A majority of old disks that nothing contradicts
 - [erased-last-frame](erased-last-frame.md): A last frame that is erased without a trace, and then vouched for
 - [coordinator-majority-is-not-enough](coordinator-majority-is-not-enough.md): A majority of the coordinators is not enough
-- [shard-waits-for-unrelated-group](shard-waits-for-unrelated-group.md): A shard waits for a decision group that it has nothing to do with
+- [group-and-leader-fail-together](group-and-leader-fail-together.md): A shard waits for a decision group that failed together with its leader
 - [lying-store-halts-decisions](lying-store-halts-decisions.md): A store that lies can halt every decision group
 - [silent-store-holds-up-rebooted-groups](silent-store-holds-up-rebooted-groups.md): A store that is taken over can hold up a decision group that has rebooted
 - [rebooted-replica-waits](rebooted-replica-waits.md): A group cannot trust a rebooted replica while another is away
@@ -130,6 +130,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 
 **Fixed: hangs**
 
+- [shard-waits-for-unrelated-group](shard-waits-for-unrelated-group.md): A shard waited for a decision group that it had nothing to do with
 - [deleted-witness-goes-unnoticed](deleted-witness-goes-unnoticed.md): A witness that was deleted under its node
 - [async-client-dies-of-cancels](async-client-dies-of-cancels.md): Cancelled calls killed the asyncio client
 - [cold-cache-stops-checkouts](cold-cache-stops-checkouts.md): Checkouts nearly stopped on a cold cache

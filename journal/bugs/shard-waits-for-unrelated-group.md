@@ -1,6 +1,6 @@
 # A shard waits for a decision group that it has nothing to do with
 
-**Open with groups of three or five.** It costs time, and has given no wrong answer. A fix was built, and undone because it could sell a seat twice.
+**Fixed**, by [closing the group](../closing-a-decision-group.md), which is the last idea in the table below. [One narrow case remains](group-and-leader-fail-together.md). The rest of this page is from before that.
 
 **How it shows.** While any decision group has no majority, a shard that changes leader stops too, though most coordinators are up.
 
@@ -13,7 +13,7 @@ That is not built: it would make every commit carry its writes over one more rou
 **What ends it.** [Groups that have every coordinator](coordinator-majority-is-not-enough.md). No decision group then lacks a majority while the coordinators have one, which is all that the five seconds ask.
 `twelve::a_shard_changes_its_leader_with_any_majority_of_the_coordinators` shows that.
 
-**Expected to fail:** `testing/defects/shard-waits-for-unrelated-group.py`, and `known_issues::a_shard_serves_through_a_healthy_decision_group_after_losing_one_node`, in the simulator.
+**Tests:** `testing/defects/shard-waits-for-unrelated-group.py`, and `known_issues::a_shard_serves_through_a_healthy_decision_group_after_losing_one_node`, in the simulator.
 
 ## The fix that was undone
 

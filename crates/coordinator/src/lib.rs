@@ -23,6 +23,7 @@ use std::{sync::Arc, time::Duration};
 
 use ledgerline_model::status::{Histogram, ReplicaStatus};
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology};
+use ledgerline_protocol::closing::AboutClosing;
 use ledgerline_protocol::{
     AttemptId, CensusRound, Clock, EncodedLayout, Every, Inquiry, LayoutMark, Leader, Message,
     Moment, NodeReport, Nonce, Outbox, Reply, Request, RequestId, Response, ShardRead,
@@ -407,6 +408,7 @@ impl Coordinator {
             (ToCoordinator::Ping { group, count }, None) => {
                 self.shared.send(from, ToCoordinator::Echo { group, count });
             }
+            (ToCoordinator::Closing(message), _) => self.handle_closing(from, shard, message),
             (ToCoordinator::Echo { group, count }, None) => self.gateway.handle_echo(group, count),
             (ToCoordinator::WantsOpen(count), None)
                 if usize::from(count) <= self.shared.topology.decision_groups().len() =>
@@ -585,6 +587,32 @@ impl Coordinator {
         let topology = &self.shared.topology;
         (sender == node || topology.is_coordinator(sender))
             && topology.shards().iter().any(|it| it.id == shard && it.members.contains(&node))
+    }
+
+    fn handle_closing(&mut self, from: NodeId, sender: Option<GroupId>, message: AboutClosing) {
+        match (message, &mut self.catalog) {
+            (AboutClosing::WhichAreClosed(shard, nonce), Some(catalog))
+                if sender.is_none_or(|it| it == shard) =>
+            {
+                catalog.handle_which_are_closed(from, shard, nonce, &mut self.shared);
+            }
+            _ if sender.is_some() => {}
+            (AboutClosing::Relay(closed), _) => {
+                let members = self.shared.topology.find_group(closed.shard).map(|it| it.members);
+                for member in members.into_iter().flatten() {
+                    self.shared.send(member, ToShard::Closed(closed.clone()));
+                }
+            }
+            (AboutClosing::Reopen(group), Some(catalog)) => {
+                catalog.handle_reopen(from, group, &mut self.shared);
+            }
+            (AboutClosing::Reopened { group, at, fences }, _) => {
+                if let Some((decision_leader, _)) = self.decision_leader_of(group) {
+                    decision_leader.handle_reopened(at, &fences);
+                }
+            }
+            _ => {}
+        }
     }
 
     fn handle_stamped(&mut self, from: NodeId, batch: u64, answer: Answer) {

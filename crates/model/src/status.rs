@@ -296,6 +296,8 @@ pub struct DecisionStats {
 pub struct ShardStats {
     /// The decision groups that a new leader has yet to hear from before it may serve.
     pub awaited: Vec<GroupId>,
+    /// The closed decision groups that it does without. Their intents keep their keys meanwhile.
+    pub parked: Vec<GroupId>,
     /// Why a new leader that has heard from them all serves nobody until an operator vouches.
     pub halt: Option<Halt>,
     /// Attempts that hold keys now.

@@ -554,6 +554,7 @@ fn may_tell_shard(topology: &Topology, from: NodeId, shard: GroupId, message: &T
         ToShard::Inquire(_) | ToShard::Fence(_) => is_peer(),
         ToShard::Read(_) | ToShard::Superseded(_) => topology.is_coordinator(from),
         ToShard::Survey(group) | ToShard::RollCall(group, _) => is_decision_group(*group),
+        ToShard::Closed(closed) => closed.shard == shard && topology.is_coordinator(from),
         ToShard::Extent(extent) => is_decision_group(extent.group),
         ToShard::Probe(attempt) => is_decision_group(attempt.group),
         ToShard::Page(page) => {

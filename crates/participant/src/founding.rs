@@ -57,7 +57,8 @@ impl Founding {
     }
 
     pub fn handle_extent(&mut self, extent: Extent, replica: &mut Replica, setup: &Setup) {
-        let Extent { group, nonce, fence, is_askers, dropped, end, has_known_a_leader } = extent;
+        let Extent { group, nonce, fence, is_askers, dropped, end, has_known_a_leader, .. } =
+            extent;
         let is_current = nonce == self.nonce && replica.refounder().bid() == Some(self.bid());
         if !is_current || !self.awaited.contains(&group) {
             return;

@@ -1,8 +1,13 @@
 //! What the log builds, alike on every replica: committed rows, and how far into each feed they go.
 
-use ledgerline_model::{ByGroup, GroupId, Timestamp, Topology};
-use ledgerline_protocol::{FeedOffset, work::Work};
+use std::collections::BTreeMap;
+
+use ledgerline_model::{ByGroup, GroupId, Term, Timestamp, Topology, TxnId};
+use ledgerline_protocol::{AttemptId, FeedOffset, codec, work::Work};
 use serde::{Deserialize, Serialize};
+
+use crate::branch::effect::{Grounds, Intent};
+use crate::locks::{Owner, Ticket};
 
 /// An entry of a shard's log. It holds results, so a follower only copies it into the table.
 #[derive(Serialize, Deserialize)]
@@ -18,6 +23,51 @@ pub struct State {
     pub progress: Progress,
     /// Snapshots before this may have lost versions. Each replica moves its own.
     pub horizon: Timestamp,
+    #[serde(skip)]
+    pub parkings: BTreeMap<GroupId, Parking>,
+}
+
+/// Any number of these follow an [`Entry`] or a checkpoint. Format 11 has none.
+#[derive(Serialize, Deserialize)]
+pub enum Tail {
+    /// `None` once the group has been taken back.
+    Parking(GroupId, Option<Parking>),
+}
+
+/// Until that closing is lifted, these are the only commits of the decision group that the table may lack.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Parking {
+    pub closing: Timestamp,
+    /// Of the leader that logged it.
+    pub term: Term,
+    pub intents: Vec<ParkedIntent>,
+}
+
+/// What it takes to hold an [`Intent`]'s keys and to finish it. It is never voted for again.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ParkedIntent {
+    pub attempt: AttemptId,
+    txn: TxnId,
+    above: Timestamp,
+    has_reads: bool,
+    work: Work,
+    #[serde(with = "serde_bytes")]
+    effects: Vec<u8>,
+}
+
+impl ParkedIntent {
+    pub fn new(attempt: AttemptId, intent: &Intent) -> Self {
+        let (above, has_reads) = (intent.owner.above, intent.grounds.has_reads);
+        let (txn, work, effects) = (intent.txn, intent.work, intent.effects.to_vec());
+        Self { attempt, txn, above, has_reads, work, effects }
+    }
+
+    pub fn revive(&self, ticket: Ticket) -> Intent {
+        let Self { txn, above, has_reads, work, .. } = *self;
+        let (owner, grounds) =
+            (Owner { above, ticket }, Grounds { has_reads, ..Grounds::default() });
+        Intent { txn, owner, observer: 0, grounds, work, effects: self.effects.clone() }
+    }
 }
 
 /// Which commits a table has.
@@ -36,8 +86,22 @@ impl State {
     pub fn new(topology: &Topology) -> Self {
         let groups = topology.coordinator_groups().iter();
         let places = groups.map(|group| (group.id, FeedOffset::default())).collect();
-        let (newest, horizon) = Default::default();
-        Self { progress: Progress { places, newest, work: 0 }, horizon }
+        let (newest, horizon, parkings) = Default::default();
+        Self { progress: Progress { places, newest, work: 0 }, horizon, parkings }
+    }
+
+    /// For a checkpoint.
+    pub fn tail(&self) -> impl Iterator<Item = Tail> {
+        self.parkings.iter().map(|(&group, it)| Tail::Parking(group, Some(it.clone())))
+    }
+
+    pub fn apply_tail(&mut self, tail: &[u8]) {
+        for part in codec::decode_each(tail) {
+            match part.expect("checksummed") {
+                Tail::Parking(group, Some(parking)) => drop(self.parkings.insert(group, parking)),
+                Tail::Parking(group, None) => drop(self.parkings.remove(&group)),
+            }
+        }
     }
 }
 

@@ -73,6 +73,8 @@ pub enum PageSize {
     Extent,
     /// The same, and no fence is logged. So the answer may be out of date.
     Glance,
+    /// The extent, from the group's leader, once it has been reopened after this [closing](crate::closing).
+    Reopened(Timestamp),
 }
 
 impl Fence {
@@ -126,4 +128,6 @@ pub struct Extent {
     pub end: FeedOffset,
     /// The shard has had a leader since the sender started. Otherwise both groups may be from one backup.
     pub has_known_a_leader: bool,
+    /// Zero unless it answers [`PageSize::Reopened`].
+    pub reopened: Timestamp,
 }

@@ -6,6 +6,7 @@ mod calendar;
 mod census;
 pub mod changes;
 mod check;
+pub mod closing;
 pub mod codec;
 mod feed;
 mod frame;

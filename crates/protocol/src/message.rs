@@ -91,6 +91,7 @@ pub enum ToShard {
     Probe(AttemptId),
     /// The answer to a [`Fence`] that asks for no commits.
     Extent(crate::Extent),
+    Closed(crate::closing::Closed),
 }
 
 /// Validate this branch, claim its keys and vote. Repeating it changes nothing.
@@ -236,6 +237,7 @@ pub enum ToCoordinator {
     },
     /// From a decision leader to every coordinator: its load needs so many groups to take new ids.
     WantsOpen(u16),
+    Closing(crate::closing::AboutClosing),
 }
 
 /// What a reminder says of its sender's links to the other coordinators.
@@ -269,6 +271,8 @@ pub struct Stamps {
     pub fences: Arc<ByGroup<Term>>,
     /// No node had a later layout when these were asked for.
     pub layout: Timestamp,
+    /// Each decision group's latest [closing](crate::closing). It is empty if there has been none.
+    pub closings: Arc<ByGroup<Timestamp>>,
 }
 
 /// A shard leader's word on one branch. It counts only until that leader is fenced.

@@ -76,6 +76,7 @@ fn forgeries(overheard: Message, to: NodeId, (traitor, own): (NodeId, &Group)) -
                 first: Timestamp(1),
                 fences: Default::default(),
                 layout: Timestamp(0),
+                closings: Default::default(),
             });
             let seen = vec![protocol::Seen::default(); 5];
             vec![

@@ -7,6 +7,7 @@ mod backups;
 mod bench;
 mod changes;
 mod client_commands;
+mod closing;
 mod commands;
 mod connections;
 mod content;

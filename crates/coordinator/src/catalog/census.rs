@@ -131,6 +131,11 @@ impl Census {
         answered.report.as_ref().filter(|_| self.round.number - answered.round <= FRESH_ROUNDS)
     }
 
+    /// Since the last question that the node has answered. Up to a second is usual.
+    pub fn silence(&self, node: NodeId) -> Duration {
+        ROUND.saturating_mul((self.round.number - self.nodes[node].round) as u32)
+    }
+
     pub fn replica(&self, group: &Group, node: NodeId) -> Option<&ReplicaReport> {
         let mut replicas = self.report(node)?.replicas.iter();
         replicas.find(|it| it.group == group.id && is_of_its_tenure(it, group, node))

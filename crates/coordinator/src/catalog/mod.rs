@@ -8,6 +8,7 @@
 
 pub mod calendar;
 pub mod census;
+mod closing;
 mod dating;
 mod planner;
 mod reshaping;
@@ -23,6 +24,7 @@ use ledgerline_model::{
     ByGroup, GroupId, Invalid, NodeId, Rejection, Term, Timestamp, Topology, layout::Layout,
     partition_hash,
 };
+use ledgerline_protocol::closing::AboutClosing;
 use ledgerline_protocol::{
     EncodedLayout, FeedOffset, Fence, Nonce, REMOVALS, Registry, Request, Response, Stamps,
     ToCoordinator, Unavailable, codec, removals,
@@ -34,6 +36,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::catalog::calendar::{Calendar, DateMark};
 use crate::catalog::census::Census;
+use crate::catalog::closing::{Closer, Closing, Closings};
 use crate::catalog::dating::Dating;
 use crate::catalog::planner::View;
 use crate::catalog::reshaping::Reshaping;
@@ -50,6 +53,7 @@ pub struct Catalog {
     /// The latest in the log. Its version is zero if there is none.
     layout: EncodedLayout,
     calendar: Calendar,
+    closings: Closings,
     reign: Option<Reign>,
     timestamps: u64,
 }
@@ -76,6 +80,7 @@ enum Tail {
     Date(DateMark),
     /// After a state.
     Calendar(Calendar),
+    Closings(ByGroup<Closing>),
 }
 
 /// As in [`Request::Register`].
@@ -105,9 +110,20 @@ struct Reign {
     /// The census or the log has moved on since the planner was last asked.
     is_plan_due: bool,
     dating: Dating,
+    closer: Closer,
     /// The version that it last proposed, which a follower may apply sooner.
     layout: Timestamp,
     recalled: ByGroup<Term>,
+}
+
+impl Reign {
+    /// `None` if the term has none left.
+    fn issue(&mut self) -> Option<Timestamp> {
+        (self.issued + 1 < Timestamp::PER_TERM).then(|| {
+            self.issued += 1;
+            Timestamp::new(self.term, self.issued - 1)
+        })
+    }
 }
 
 impl State {
@@ -145,6 +161,7 @@ impl Catalog {
             state: State { registry: Registry::new(), fences },
             layout: EncodedLayout::default(),
             calendar: Calendar::default(),
+            closings: Closings::default(),
             reign: None,
             timestamps: 0,
         }
@@ -163,7 +180,8 @@ impl Catalog {
             reign.issued += u64::from(count);
             self.timestamps += u64::from(count);
             let layout = reign.layout.max(self.layout.version).max(shared.topology.version());
-            Some(Stamps { first, fences: reign.fences.clone(), layout })
+            let closings = reign.closer.stamped.clone();
+            Some(Stamps { first, fences: reign.fences.clone(), layout, closings })
         });
         let seen = self.replica.seen();
         shared.send(from, ToCoordinator::Stamped { batch, term, stamps, seen });
@@ -181,6 +199,46 @@ impl Catalog {
             }
         } else if let Some(leader) = self.replica.leader().filter(|_| from == fence.asker) {
             shared.send(leader, ToCoordinator::Fence(fence));
+        }
+    }
+
+    pub fn handle_which_are_closed(
+        &mut self,
+        from: NodeId,
+        shard: GroupId,
+        nonce: Nonce,
+        shared: &mut Shared,
+    ) {
+        let is_first_hand = !shared.topology.is_coordinator(from);
+        if let Some(reign) = &mut self.reign {
+            reign.closer.takeovers.push(from, shard, nonce, &mut self.replica);
+        } else if let Some(leader) = self.replica.leader().filter(|_| is_first_hand) {
+            shared.send(leader, ToCoordinator::Closing(AboutClosing::WhichAreClosed(shard, nonce)));
+        }
+    }
+
+    /// A leader that has been deposed does no harm: its timestamps are below its successors' closings.
+    pub fn handle_reopen(&mut self, from: NodeId, group: GroupId, shared: &mut Shared) {
+        if let Some(reign) = self.reign.as_mut().filter(|_| self.replica.is_in_use())
+            && reign.closer.reopen(group, &self.closings, shared.clock.now)
+            && let Some(at) = reign.issue()
+        {
+            let fences = self.state.fences.clone();
+            shared.send(from, ToCoordinator::Closing(AboutClosing::Reopened { group, at, fences }));
+        }
+    }
+
+    fn tend_closings(&mut self, shared: &mut Shared) {
+        if !self.replica.is_in_use() {
+            return;
+        }
+        self.closings.tell_shards(&self.state.fences, shared);
+        let Some(reign) = &mut self.reign else { return };
+        reign.closer.answer_takeovers(&self.closings, &self.state.fences, &self.replica, shared);
+        if let Some(group) = reign.closer.find_silent(&reign.census, shared)
+            && let Some(at) = reign.issue()
+        {
+            reign.closer.close(group, at);
         }
     }
 
@@ -231,7 +289,7 @@ impl Catalog {
             reign.recalled = fences.clone();
         }
         self.hear_of(newest);
-        if is_logged && self.replica.is_serving() {
+        if is_logged && self.replica.is_serving() && !self.closings.is_any_in_force() {
             self.replica.note_in_use();
         }
     }
@@ -273,6 +331,7 @@ impl Catalog {
             *is_plan_due |= census.turn(&shared.topology, shared.clock.now, &mut shared.out);
         }
         self.mark_date(shared);
+        self.tend_closings(shared);
         let layout = self.next_layout(shared);
         let Some(reign) = &mut self.reign else { return Ok(()) };
         reign.dating.answer(&self.calendar, &mut self.replica, shared)?;
@@ -282,6 +341,7 @@ impl Catalog {
         }
         let has_news = layout.is_some()
             || reign.dating.has_news()
+            || reign.closer.has_news()
             || !reign.changes.is_empty()
             || !reign.new_fences.is_empty()
             || reign.recalled.values().len() > 0;
@@ -292,6 +352,7 @@ impl Catalog {
             reign.proposed = Some(callers);
             let dates = reign.dating.propose().into_iter().map(Tail::Date);
             let tail = layout.map(Tail::Layout).into_iter().chain(dates);
+            let tail = tail.chain(reign.closer.propose().map(Tail::Closings));
             self.replica.propose(with_tail(&Entry { changes, fences, recalled }, tail));
             self.follow_log(shared);
         }
@@ -353,6 +414,7 @@ impl Catalog {
             match part.expect("checksummed") {
                 Tail::Layout(layout) => self.layout = layout,
                 Tail::Date(mark) => self.calendar.apply(mark, self.replica.table_mut()),
+                Tail::Closings(latest) => self.closings = Closings::new(latest),
                 Tail::Calendar(calendar) => self.calendar = calendar,
             }
         }
@@ -368,7 +430,8 @@ impl Catalog {
     }
 
     pub fn digest(&self) -> u64 {
-        partition_hash(&format!("{:?} {:?} {:?}", self.state, self.layout, self.calendar))
+        let parts = (&self.state, &self.layout, &self.calendar, &self.closings.latest);
+        partition_hash(&format!("{parts:?}"))
     }
 
     fn apply(&mut self, entry: &[u8], shared: &mut Shared) {
@@ -397,7 +460,7 @@ impl Catalog {
         while let Some(event) = self.replica.poll() {
             match event {
                 Event::Restore(state) => {
-                    (self.layout, self.calendar) = Default::default();
+                    (self.layout, self.calendar, self.closings) = Default::default();
                     self.state = self.decode(&state);
                 }
                 Event::Apply(_, entry) => self.apply(&entry, shared),
@@ -406,9 +469,16 @@ impl Catalog {
                     let groups = shared.topology.decision_groups().iter().map(|it| it.id).collect();
                     let confirmation = (!self.replica.is_in_use())
                         .then(|| Confirmation::new(shared.nonce(term), groups));
+                    let closer = Closer::new(&self.closings, self.replica.is_in_use());
                     let census = Census::new(shared.nonce(term));
-                    self.reign =
-                        Some(Reign { term, fences, confirmation, census, ..Reign::default() });
+                    self.reign = Some(Reign {
+                        term,
+                        fences,
+                        confirmation,
+                        census,
+                        closer,
+                        ..Reign::default()
+                    });
                     shared.announce(Topology::CATALOG, term);
                 }
                 Event::Yield => self.reign = None,
@@ -419,6 +489,7 @@ impl Catalog {
                     let layout = Some(self.layout.clone()).filter(|it| !it.json.is_empty());
                     let calendar = Tail::Calendar(self.calendar.clone());
                     let tail = layout.map(Tail::Layout).into_iter().chain([calendar]);
+                    let tail = tail.chain([Tail::Closings(self.closings.latest.clone())]);
                     self.replica.checkpoint(with_tail(&self.state, tail), retention);
                 }
             }

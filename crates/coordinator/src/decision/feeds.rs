@@ -232,8 +232,8 @@ impl Feed {
         self.commits.front().map(|kept| kept.commit.place)
     }
 
-    pub fn extent(&self, fence: Fence, has_known_a_leader: bool) -> ToShard {
-        ToShard::Extent(Extent {
+    pub fn extent(&self, fence: Fence, has_known_a_leader: bool) -> Extent {
+        Extent {
             group: fence.group,
             nonce: fence.nonce,
             fence: self.fence,
@@ -241,7 +241,8 @@ impl Feed {
             dropped: self.start().map_or(self.end, FeedOffset::previous),
             end: self.end,
             has_known_a_leader,
-        })
+            reopened: Timestamp::default(),
+        }
     }
 
     /// With the commits after the fence's place, or as many as fit.

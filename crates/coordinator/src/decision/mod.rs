@@ -16,7 +16,7 @@ use ledgerline_model::loss::Cause;
 use ledgerline_model::status::{DecisionStats, Halt, ReplicaStatus, Work};
 use ledgerline_model::{GroupId, NodeId, Outcome, Term, Timestamp, Topology};
 use ledgerline_protocol::{
-    Every, FeedOffset, Fence, Finish, Inquiry, LayoutMark, Leader, Message, Moment, Nonce,
+    Every, Extent, FeedOffset, Fence, Finish, Inquiry, LayoutMark, Leader, Message, Moment, Nonce,
     PageSize, ShardMemory, ToCoordinator, ToShard, Tuning, codec, probe,
 };
 use ledgerline_replica::{Callers, Event, Replica};
@@ -286,6 +286,8 @@ impl DecisionReplica {
         let is_glance = fence.size == PageSize::Glance;
         if is_glance && self.replica.leader().is_none() {
             // The asker would go on to fence the other groups, though this one can log nothing.
+        } else if matches!(fence.size, PageSize::Reopened(_)) && self.decision_leader.is_none() {
+            // A leader that cannot reach this group's has no use for it.
         } else if is_glance || self.state.feeds.of(fence.shard).can_answer(fence.leader.term) {
             self.send_page(fence, shared);
         } else if let Some((decision_leader, _)) = self.decision_leader(shared) {
@@ -414,14 +416,21 @@ impl DecisionReplica {
         }
     }
 
-    fn send_page(&self, fence: Fence, shared: &mut Shared) {
+    fn send_page(&mut self, fence: Fence, shared: &mut Shared) {
         let (feed, as_of) = (self.state.feeds.of(fence.shard), self.replica.applied_term());
         let answer = match fence.size {
             PageSize::Small | PageSize::Full => {
                 feed.answer(fence, as_of, shared.tuning.chunk_bytes)
             }
-            PageSize::Extent | PageSize::Glance => {
-                feed.extent(fence, shared.directory.has_known_a_leader(fence.shard))
+            PageSize::Extent | PageSize::Glance => ToShard::Extent(
+                feed.extent(fence, shared.directory.has_known_a_leader(fence.shard)),
+            ),
+            PageSize::Reopened(closing) => {
+                let leader = self.decision_leader.as_mut();
+                let Some(reopened) = leader.and_then(|it| it.reopening_for(&fence, closing)) else {
+                    return;
+                };
+                ToShard::Extent(Extent { reopened, ..feed.extent(fence, true) })
             }
         };
         shared.send(fence.asker, answer);

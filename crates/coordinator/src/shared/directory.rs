@@ -7,6 +7,7 @@ use std::{collections::BTreeSet, mem, time::Duration};
 use ledgerline_model::{ByGroup, GroupId, NodeId, Topology};
 use ledgerline_protocol::{Every, Lag, Leader, Message, Moment, Outbox};
 
+const ROUND: Duration = Duration::from_millis(100);
 /// A decision leader announces itself every five rounds of asking. One that is overdue is asked, and
 /// if it stays silent, clients are told that its group has no leader.
 const OVERDUE_ROUNDS: u32 = 6;
@@ -43,12 +44,17 @@ impl Directory {
             leaders: ByGroup::default(),
             lags: ByGroup::default(),
             doubted: BTreeSet::new(),
-            asking: Every::new(Duration::from_millis(100)),
+            asking: Every::new(ROUND),
         }
     }
 
     pub fn leader_of(&self, group: GroupId) -> Option<Leader> {
         self.leaders[group]
+    }
+
+    /// Since a leader of the decision group last spoke.
+    pub fn silence_of(&self, group: GroupId) -> Duration {
+        ROUND * self.silences[group]
     }
 
     /// Since this node started.

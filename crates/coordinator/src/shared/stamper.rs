@@ -59,6 +59,7 @@ pub struct TimestampClient {
     /// The newest valid batch's number, and those of its spare timestamps that are still unused.
     newest_batch: u64,
     spares: Range<u64>,
+    closings: Arc<ByGroup<Timestamp>>,
     /// Under way, oldest first.
     batches: Vec<Batch>,
     last_batch: u64,
@@ -122,6 +123,7 @@ impl TimestampClient {
             ordered: Demand::None,
             newest_batch: first_batch,
             spares: 0..0,
+            closings: Arc::default(),
             batches: Vec::new(),
             last_batch: first_batch,
             issued,
@@ -173,6 +175,11 @@ impl TimestampClient {
             self.last_batch += 1;
             (batch.number, batch.answers) = (self.last_batch, Default::default());
         }
+    }
+
+    /// The decision group's latest closing, as of the timestamps that can be [taken](Self::take).
+    pub fn closing_of(&self, group: GroupId) -> Timestamp {
+        self.closings[group]
     }
 
     pub fn issued(&self) -> Timestamp {
@@ -253,7 +260,8 @@ impl TimestampClient {
         let agreeing = || credible().filter(|answer| answer.term == term);
         let stamps = agreeing().find_map(|answer| answer.stamps.clone());
         let is_confirmed = agreeing().count() >= members.majority();
-        let Some(Stamps { first, fences, layout }) = stamps.filter(|_| is_confirmed) else {
+        let Some(Stamps { first, fences, layout, closings }) = stamps.filter(|_| is_confirmed)
+        else {
             return Vec::new();
         };
         for (unasked, answer) in self.unasked.iter_mut().zip(&batch.answers[..members.len()]) {
@@ -262,7 +270,7 @@ impl TimestampClient {
         let Batch { purposes, count, .. } = self.batches.remove(at);
         let last = Timestamp(first.0 + u64::from(count) - 1);
         if number > self.newest_batch {
-            self.newest_batch = number;
+            (self.newest_batch, self.closings) = (number, closings);
             self.spares = first.0 + purposes.len() as u64..last.0 + 1;
         }
         if last >= self.issued {

@@ -7,7 +7,7 @@ use ledgerline_protocol::{FeedOffset, Moment, codec, work::Work};
 
 use super::{Context, Keys};
 use crate::branch::effect::Intent;
-use crate::state::{Entry, Progress};
+use crate::state::{Entry, Progress, Tail};
 
 /// A batch is closed when it is this old, or this large. The log compresses it within one turn.
 const BATCH_AGE: Duration = Duration::from_millis(80);
@@ -104,6 +104,12 @@ impl Batches {
             }
             cx.replica.propose(self.closed.pop_front().expect("there is one now"));
         }
+    }
+
+    /// Ends the batch here, so that the log has the tail right after all that has been committed so far.
+    pub fn close_with(&mut self, tail: &Tail, cx: &Context) {
+        self.close(cx);
+        codec::encode_into(tail, self.closed.back_mut().expect("there is one now"));
     }
 
     fn close(&mut self, cx: &Context) {

@@ -14,6 +14,9 @@ impl Leader {
         let Finish { attempt, floor, decision, timed, .. } = finish;
         work::charge(FINISH_WORK);
         cx.stats.messages += 1;
+        if self.parked.contains(attempt.group) {
+            return;
+        }
         self.track(attempt, floor);
         self.sessions.close(attempt);
         if timed {

@@ -5,6 +5,7 @@
 //! queue, as does a request that needs more than one *slice* of work. [`Leader::turn`] then gives
 //! each kind of pending work a slice in rotation, until the turn's allowance is spent.
 
+mod adoption;
 mod batch;
 mod branches;
 mod fairness;
@@ -13,6 +14,7 @@ mod holders;
 mod inquiry;
 mod long_branches;
 mod observe;
+mod parking;
 mod prepare;
 mod reads;
 mod replay_limit;
@@ -42,7 +44,7 @@ use crate::locks::{Locks, Ticket};
 use crate::mvcc::totals::RecentTotals;
 use crate::mvcc::view::View;
 use crate::read::{Progress, SnapshotRead};
-use crate::state::State;
+use crate::state::{State, Tail};
 
 /// The longest that a branch waits after a long one has given up its key. Not tuned.
 const DEFERRED_WAKES_EVERY: Duration = Duration::from_millis(10);
@@ -54,7 +56,11 @@ const WAKE_WORK: work::Work = 200;
 
 pub struct Leader {
     term: Term,
+    nonce: Nonce,
     phase: Phase,
+    /// Once the takeover has replayed the feeds.
+    adoption: Option<adoption::Adoption>,
+    parked: parking::ParkedGroups,
     keys: Keys,
     sessions: session::Sessions,
     branches: branches::Branches,
@@ -107,6 +113,9 @@ impl Leader {
     pub fn new(nonce: Nonce, state: &State, setup: &Setup, now: Moment) -> Self {
         Self {
             term: nonce.term,
+            nonce,
+            adoption: None,
+            parked: <_>::default(),
             phase: Phase::TakingOver(Box::new(Takeover::new(nonce, state, setup, now))),
             keys: Keys::default(),
             sessions: <_>::default(),
@@ -151,12 +160,16 @@ impl Leader {
             ToShard::Finish(finish) => self.handle_finish(from, finish, cx),
             ToShard::Read(read) => self.handle_read(from, read, cx)?,
             ToShard::Page(page) => self.handle_page(from, page, cx),
+            ToShard::Extent(extent) => self.handle_extent(extent, cx),
+            ToShard::Closed(closed) => match &mut self.phase {
+                Phase::TakingOver(it) => it.handle_closed(&closed, &self.batches.progress),
+                Phase::Serving { .. } => self.park_closed_groups(closed, cx),
+            },
             ToShard::Probe(_) if !self.is_serving() => {}
             ToShard::Probe(attempt) => reply(cx.out, from, attempt, Reply::Probed),
             // The shard itself deals with these.
             ToShard::Inquire(_)
             | ToShard::Fence(_)
-            | ToShard::Extent(_)
             | ToShard::Survey(_)
             | ToShard::RollCall(..)
             | ToShard::Superseded(_) => {}
@@ -203,6 +216,7 @@ impl Leader {
             }
         }
         self.fetches.advance(cx.replica);
+        self.ask_for_parked_groups(cx);
         self.batches.propose(cx);
         self.has_more |= self.batches.can_propose_more(cx);
         Ok(())
@@ -307,6 +321,25 @@ impl Leader {
         let Phase::TakingOver(takeover) = &mut self.phase else { return Ok(false) };
         let has_more = takeover.resume(&mut self.keys, &mut self.batches, &mut self.fetches, cx)?;
         if takeover.is_done() {
+            let adoption = self.adoption.get_or_insert_with(|| {
+                let mut adoption = adoption::Adoption::default();
+                for parked in
+                    takeover.skipped().keys().flat_map(|it| &cx.state.parkings[it].intents)
+                {
+                    self.next_ticket += 1;
+                    adoption.push(parked.attempt, parked.revive(self.next_ticket));
+                }
+                adoption
+            });
+            let has_more =
+                adoption.resume(&mut self.keys, &mut self.holders, &mut self.fetches, cx)?;
+            if !adoption.is_done() {
+                return Ok(has_more);
+            }
+            self.parked.closings = takeover.skipped().clone();
+            for &group in cx.state.parkings.keys().filter(|it| !self.parked.contains(**it)) {
+                self.batches.close_with(&Tail::Parking(group, None), cx);
+            }
             self.phase = Phase::Serving { since: cx.now };
             // A branch that depends on one of the predecessors' commits must commit above it.
             self.issued = self.issued.max(self.batches.progress.newest);

@@ -23,6 +23,7 @@ impl Leader {
             stats.awaited = takeover.awaited().collect();
             stats.halt = takeover.halt();
         }
+        stats.parked = self.parked.closings.keys().copied().collect();
         stats.waiters = self.keys.locks.queues.waiters() as u64;
         stats.unanswered = (self.branches.flows().count() + self.reads.flows().count()) as u64;
         stats.hottest = self.heat.hottest(now);

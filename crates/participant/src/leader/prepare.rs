@@ -26,7 +26,7 @@ impl Leader {
     ) -> Result<(), Fault> {
         work::charge(BRANCH_WORK);
         cx.stats.messages += 1;
-        if !self.is_new(from, &prepare, cx) {
+        if self.parked.contains(prepare.attempt.group) || !self.is_new(from, &prepare, cx) {
             return Ok(());
         }
         let Prepare { attempt, txn, feed_end, may_wait, holds_failure, body: encoded, .. } =

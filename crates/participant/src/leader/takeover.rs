@@ -5,6 +5,9 @@
 //! that did and are not in the log here are in the groups' feeds. It runs those branches again.
 //! The catalog logs a fence too, which keeps the predecessors from answering reads.
 //!
+//! It does without a group that its log has [parked](ledgerline_protocol::closing), if the catalog says that this is
+//! still closed. It does so even if the group answers, since its own successor would.
+//!
 //! It keeps asking every replica, but only for a small page. The rest of a long feed it has from one
 //! of those that answer, a full page at a time. If a page is late, it turns to the next replica that
 //! answers. That answer cannot have overtaken a full page from the same replica, so however slow a
@@ -22,7 +25,8 @@
 
 use std::{cmp::Ordering, collections::BTreeMap, collections::VecDeque, time::Duration};
 
-use ledgerline_model::{GroupId, Limits, NodeId, loss::Cause, status::Halt};
+use ledgerline_model::{GroupId, Limits, NodeId, Timestamp, Topology, loss::Cause, status::Halt};
+use ledgerline_protocol::closing::{AboutClosing, Closed};
 use ledgerline_protocol::timing::{ASK_FOR_HELP_AFTER, RESEND_AFTER};
 use ledgerline_protocol::work::{self, Allowance, Work};
 use ledgerline_protocol::{
@@ -49,6 +53,9 @@ const COMMIT_WORK: Work = 500;
 pub struct Takeover {
     nonce: Nonce,
     feeds: BTreeMap<GroupId, Feed>,
+    /// The closings that the log is parked for. Once the catalog has answered, only those that are in force.
+    skipped: BTreeMap<GroupId, Timestamp>,
+    awaits_closings: bool,
     stage: Stage,
     /// What has been fetched for the next commit.
     pins: Pins,
@@ -153,7 +160,19 @@ impl Takeover {
         let feeds =
             setup.topology.coordinator_groups().iter().map(|group| feed(group.id)).collect();
         let stage = Stage::Fencing { since: now, asking: Every::new(ASK_AGAIN_AFTER) };
-        Self { nonce, feeds, stage, pins: Pins::default(), is_vouched: false }
+        // A founder's log may have a parking that was never replicated, from a leader that had been deposed.
+        let parkings = state.parkings.iter().filter(|(_, it)| it.term.era() == nonce.term.era());
+        let skipped = BTreeMap::from_iter(parkings.map(|(&group, it)| (group, it.closing)));
+        let awaits_closings = !skipped.is_empty();
+        Self {
+            nonce,
+            feeds,
+            skipped,
+            awaits_closings,
+            stage,
+            pins: Pins::default(),
+            is_vouched: false,
+        }
     }
 
     pub fn is_done(&self) -> bool {
@@ -166,7 +185,36 @@ impl Takeover {
 
     /// The groups that have yet to answer its fence in full.
     pub fn awaited(&self) -> impl Iterator<Item = GroupId> {
-        self.feeds.iter().filter(|(_, feed)| !feed.is_complete).map(|(group, _)| *group)
+        let groups = self.feeds.iter().filter(|(_, feed)| !feed.is_complete).map(|it| *it.0);
+        let is_last = self.awaits_closings && groups.clone().next().is_none();
+        groups.chain(is_last.then_some(Topology::CATALOG))
+    }
+
+    pub fn skipped(&self) -> &BTreeMap<GroupId, Timestamp> {
+        &self.skipped
+    }
+
+    /// It counts only once the catalog has this leader's fence, which any reopening will then pass on.
+    pub fn handle_closed(&mut self, closed: &Closed, log: &Progress) {
+        if !self.awaits_closings
+            || closed.nonce != Some(self.nonce)
+            || closed.fence != self.nonce.term
+        {
+            return;
+        }
+        self.awaits_closings = false;
+        self.skipped.retain(|&group, &mut closing| closed.closings.contains(&(group, closing)));
+        for group in self.skipped.keys() {
+            probe!("a takeover does without a closed group");
+            self.feeds.remove(group);
+        }
+        self.replay_if_ready(log);
+    }
+
+    fn replay_if_ready(&mut self, log: &Progress) {
+        if self.awaited().next().is_none() {
+            self.stage = self.gap(log).map_or(Stage::Replaying(None), halted);
+        }
     }
 
     pub fn is_fetching(&self, now: Moment) -> bool {
@@ -222,9 +270,7 @@ impl Takeover {
             };
             cx.out.push((from, next));
         }
-        if self.awaited().next().is_none() {
-            self.stage = self.gap(log).map_or(Stage::Replaying(None), halted);
-        }
+        self.replay_if_ready(log);
         true
     }
 
@@ -269,6 +315,10 @@ impl Takeover {
         let Stage::Fencing { since, asking } = &mut self.stage else { return };
         if !asking.is_due(cx.now) {
             return;
+        }
+        if self.awaits_closings {
+            let question = AboutClosing::WhichAreClosed(cx.replica.group(), self.nonce);
+            cx.setup.ask_group(Topology::CATALOG, ToCoordinator::Closing(question), cx.out);
         }
         let needs_help = cx.now - *since >= ASK_FOR_HELP_AFTER;
         for (&group, feed) in self.feeds.iter().filter(|(_, feed)| !feed.is_complete) {

@@ -177,6 +177,7 @@ impl Cluster {
     pub fn heal(&mut self) {
         trace!(self.now, "everything is healed");
         self.network.heal();
+        self.silenced.clear();
         (self.restart_within, self.ambush_percent) = (PROMPT_RESTART, 0);
         for node in self.topology.nodes() {
             self.expose(node);

@@ -54,6 +54,8 @@ pub struct Cluster {
     /// Whether every turn must keep to [`growth::most_work`]. With tiny files it cannot, because
     /// one lookup may then have hundreds of them to search.
     pub checks_turns: bool,
+    /// Groups whose replicas' messages to each other are lost.
+    pub silenced: BTreeSet<GroupId>,
     /// Messages that it picks go to [`held`](Self::held) instead of the network.
     pub hold: Option<Sieve>,
     pub held: Vec<(Link, Vec<u8>)>,
@@ -111,6 +113,7 @@ impl Cluster {
             ambush_percent: 0,
             beheaded: BTreeMap::new(),
             harmed_groups: BTreeSet::new(),
+            silenced: BTreeSet::new(),
             eras: eras::Eras::default(),
             has_lost_data: false,
             urgent_checkpoints: 0,
@@ -344,6 +347,9 @@ impl Cluster {
     fn send(&mut self, link: Link, message: &Message, at: Time) {
         let (mut bytes, topology) = (codec::encode(message), self.topology_of(link.0));
         self.fingerprint = xxh3_64_with_seed(&bytes, self.fingerprint ^ self.now.as_nanos() as u64);
+        if matches!(message, Message::Replica(group, _) if self.silenced.contains(group)) {
+            return self.idleness.note_sent(&self.topology, link, message, (self.now, None));
+        }
         if self.hold.as_mut().is_some_and(|hold| hold(link, message)) {
             self.idleness.note_sent(&topology, link, message, (self.now, None));
             return self.held.push((link, bytes));

@@ -333,7 +333,15 @@ impl Demand {
         let (mut all, mut silence) = (Vec::new(), Ok(()));
         for (&shard, holdings) in self.holdings.iter_mut().filter(|it| !self.stuck.contains(it.0)) {
             match leader_and_locks_of(sim, shard) {
-                Ok((leader, locks)) => {
+                Ok((leader, mut locks)) => {
+                    // Only the catalog can reopen a group that the shard has parked.
+                    if self.stuck.contains(&Topology::CATALOG)
+                        && let Some(Work::Shard(stats)) =
+                            sim.cluster.replica(leader, shard).map(|it| it.work)
+                    {
+                        let group_of = |id| sim.setup.topology.decision_group_of(id);
+                        locks.retain(|lock| !stats.parked.contains(&group_of(lock.transaction)));
+                    }
                     self.returning.remove(&shard);
                     let ids = locks.iter().map(|lock| lock.transaction);
                     let since = ids.map(|id| (id, holdings.since(id))).collect();

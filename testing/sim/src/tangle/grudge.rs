@@ -52,7 +52,7 @@ impl Kind {
             Shard(ToShard::Prepare(_)) => Self::Prepare,
             Shard(ToShard::Finish(_)) => Self::Finish,
             Shard(ToShard::Read(_)) => Self::Read,
-            Shard(ToShard::Page(_) | ToShard::Extent(_)) => Self::Page,
+            Shard(ToShard::Page(_) | ToShard::Extent(_) | ToShard::Closed(_)) => Self::Page,
             Shard(ToShard::Superseded(_)) => Self::Superseded,
             Shard(ToShard::Survey(_) | ToShard::RollCall(..)) => Self::Survey,
             Coordinator(ToCoordinator::Reply(..)) => Self::Reply,

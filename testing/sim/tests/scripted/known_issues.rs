@@ -1,4 +1,4 @@
-//! Where the five seconds are still missed. Each test demands the promise, and is expected to fail.
+//! Where the five seconds are still missed. Each test demands the promise, and those that name an issue are expected to fail.
 //! `docs/known-issues.md` describes them.
 
 use std::time::Duration;
@@ -69,9 +69,7 @@ fn a_majority_gives_outcomes_though_one_of_it_has_rebooted() {
 }
 
 /// The stores and a majority of all the coordinators are connected, and the id's own group is whole.
-// Known issue: shard-waits-for-unrelated-group
 #[test]
-#[should_panic(expected = "expected a commit, not")]
 fn a_shard_serves_through_a_healthy_decision_group_after_losing_one_node() {
     each(false, &[true], |loses_its_leader| {
         let shape = Shape { coordinators: 7, decision_groups: 3, ..Shape::default() };

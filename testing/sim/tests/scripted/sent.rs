@@ -9,6 +9,7 @@ use std::{cell::OnceCell, ops::Deref};
 use ledgerline_model::{GroupId, Outcome};
 use ledgerline_node::Message::{self, Placement, Protocol, Replica};
 use ledgerline_protocol::Message::{Coordinator, Leads, Shard, WhoLeads};
+use ledgerline_protocol::closing::AboutClosing;
 use ledgerline_protocol::{
     self as protocol, Decision, FeedOffset, Fence, Finish, Page, PageSize, Reply, Request,
     Response, ToCoordinator, ToShard,
@@ -46,6 +47,8 @@ impl<'a> Sent<'a> {
         is_full_page: Shard(ToShard::Page(Page { size: PageSize::Full, .. })),
         is_extent: Shard(ToShard::Extent(_)),
         is_fence_of_an_era: Coordinator(ToCoordinator::Fence(Fence { size: PageSize::Extent, .. })),
+        is_word_of_closings: Shard(ToShard::Closed(_)),
+        is_reopen: Coordinator(ToCoordinator::Closing(AboutClosing::Reopen(_))),
         is_roll_call: Shard(ToShard::RollCall(..)),
         is_surveyed: Coordinator(ToCoordinator::Surveyed { .. }),
         is_surveyed_by_leader: Coordinator(ToCoordinator::SurveyedByLeader { .. }),

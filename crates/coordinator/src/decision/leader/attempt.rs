@@ -357,6 +357,10 @@ impl DecisionLeader {
     fn try_to_commit(&mut self, sequence: u64, cx: &mut Context) {
         let Some(attempt) = self.attempts.get_mut(sequence) else { return };
         let timestamp_client = &mut cx.shared.timestamp_client;
+        if self.reopening.precedes(timestamp_client.closing_of(self.group)) {
+            probe!("a commit waits for its group to be reopened");
+            attempt.bounds.batch = timestamp_client.order();
+        }
         let Some(at) = self.stamping.take_or_wait(sequence, attempt.bounds, timestamp_client)
         else {
             return;

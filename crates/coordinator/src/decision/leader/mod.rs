@@ -17,6 +17,7 @@ mod contention;
 mod following;
 mod load;
 mod proposals;
+mod reopening;
 mod stamping;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -83,6 +84,7 @@ pub struct DecisionLeader {
     admission: Admission,
     contention: Contention,
     stamping: Stamping,
+    reopening: reopening::Reopening,
     collector: collect::Collector,
     following: following::Following,
     chores: Every,
@@ -161,6 +163,7 @@ impl DecisionLeader {
             timed_undo: None,
             admission: Admission::new(group, kinds(&shared.topology), shared.tuning.attempts),
             contention: Contention::default(),
+            reopening: reopening::Reopening::default(),
             stamping: Stamping::new(state.newest),
             collector: collect::Collector::new(last_tick, shared),
             following: <_>::default(),
@@ -384,6 +387,7 @@ impl DecisionLeader {
             self.survey(cx);
             self.send_probes(cx);
         }
+        self.ask_to_reopen(cx);
         self.stamp_waiting(cx);
         self.oblige_readers(cx);
         self.reroute(cx);

@@ -1,0 +1,108 @@
+//! A shard leader's part in [closing](ledgerline_protocol::closing): it parks a decision group, and takes it back.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use ledgerline_model::{ByGroup, GroupId, Term, Timestamp};
+use ledgerline_protocol::closing::Closed;
+use ledgerline_protocol::{self as protocol, AttemptId, Every, Extent, Fence, PageSize, probe};
+
+use super::{Context, Leader, ask_for_page};
+use crate::state::{ParkedIntent, Parking, Tail};
+
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
+/// The intents go into one entry, and into every checkpoint. They may take this share of the backlog's bound.
+const BACKLOG_DIVISOR: usize = 8;
+
+pub struct ParkedGroups {
+    /// Each with the closing that it is parked for.
+    pub closings: BTreeMap<GroupId, Timestamp>,
+    /// News of an earlier closing is out of date.
+    reopened: ByGroup<Timestamp>,
+    asking: Every,
+}
+
+impl Default for ParkedGroups {
+    fn default() -> Self {
+        let (closings, reopened) = Default::default();
+        Self { closings, reopened, asking: Every::new(ASK_AGAIN_AFTER) }
+    }
+}
+
+impl ParkedGroups {
+    pub fn contains(&self, group: GroupId) -> bool {
+        self.closings.contains_key(&group)
+    }
+
+    fn is_news(&self, group: GroupId, closing: Timestamp) -> bool {
+        closing > self.reopened[group] && self.closings.get(&group).is_none_or(|it| closing > *it)
+    }
+}
+
+impl Leader {
+    /// A leader that the catalog has fenced knows nothing of its successor's votes.
+    pub(super) fn park_closed_groups(&mut self, closed: Closed, cx: &mut Context) {
+        for (group, closing) in closed.closings {
+            if closed.fence <= self.term && self.parked.is_news(group, closing) {
+                self.park(group, closing, cx);
+            }
+        }
+    }
+
+    fn park(&mut self, group: GroupId, closing: Timestamp, cx: &mut Context) {
+        while self.apply_decision(cx) {}
+        let first = AttemptId { group, term: Term::default(), sequence: 0 };
+        let holders = self.holders.iter_mut_from(first).take_while(|(it, _)| it.group == group);
+        let mut room = cx.setup.tuning.backlog_bytes / BACKLOG_DIVISOR;
+        let intents = holders.map(|(attempt, holder)| {
+            room = room.checked_sub(size_of::<ParkedIntent>() + holder.intent.effects.len())?;
+            Some(ParkedIntent::new(attempt, &holder.intent))
+        });
+        let Some(intents) = intents.collect() else { return };
+        probe!("a shard parks a decision group");
+        while let Some((_, ticket)) = self.branches.first_of(group) {
+            self.drop_branch(ticket, cx.now);
+        }
+        self.parked.closings.insert(group, closing);
+        let parking = Parking { closing, term: self.term, intents };
+        self.batches.close_with(&Tail::Parking(group, Some(parking)), cx);
+    }
+
+    pub(super) fn ask_for_parked_groups(&mut self, cx: &mut Context) {
+        if self.parked.closings.is_empty() || !self.parked.asking.is_due(cx.now) {
+            return;
+        }
+        let (shard, nonce, asker) = (cx.replica.group(), self.nonce, cx.setup.me);
+        let leader = protocol::Leader { node: asker, term: self.term };
+        for (&group, &closing) in &self.parked.closings {
+            let (after, size) = (self.batches.progress.place(group), PageSize::Reopened(closing));
+            ask_for_page(
+                Fence { group, shard, leader, nonce, asker, after, size },
+                cx.setup,
+                cx.out,
+            );
+        }
+    }
+
+    /// Takes the group back, if it has been reopened since the closing. Inquiries then settle its intents.
+    pub(super) fn handle_extent(&mut self, extent: Extent, cx: &mut Context) {
+        let Extent { group, nonce, is_askers, dropped, end, reopened, .. } = extent;
+        let is_later = self.parked.closings.get(&group).is_some_and(|it| *it < reopened);
+        if nonce != self.nonce || !is_later {
+            return;
+        }
+        let place = self.batches.progress.place(group);
+        let first = AttemptId { group, term: Term::default(), sequence: 0 };
+        let held =
+            self.holders.iter_mut_from(first).take_while(|(it, _)| it.group == group).count();
+        if !is_askers || place < dropped || end.0 > place.0 + held as u64 {
+            // Only old disks can cause this. The next takeover will read the feed, or halt.
+            tracing::error!(%group, ?place, ?end, "a parked group has commits that were not parked");
+            return cx.replica.hear_of_term(Term(self.term.0 + 1));
+        }
+        probe!("a shard takes a decision group back");
+        self.parked.closings.remove(&group);
+        self.parked.reopened[group] = reopened;
+        self.batches.close_with(&Tail::Parking(group, None), cx);
+        self.inquirer.note_new_leader(group, Term(u64::MAX));
+    }
+}

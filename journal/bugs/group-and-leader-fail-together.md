@@ -1,0 +1,10 @@
+# A shard waits for a decision group that failed together with its leader
+
+**Open with groups of three or five.** It costs time, and gives no wrong answer.
+
+**How it shows.** A decision group loses its majority, and a shard's leader fails before it has [parked](../closing-a-decision-group.md) that group, which takes about two seconds. The shard then serves nobody until the group is back.
+
+**Why it waits.** The leader may have voted for any seat just before it failed, and the group may have acknowledged that sale. The shard's other replicas hold the same bytes either way.
+Only votes that reach a follower before they are given would cure that, at the price of another round trip in every commit.
+
+**Expected to fail:** `closing::a_shard_serves_though_its_leader_fails_together_with_a_decision_group`, in the simulator.

@@ -1,0 +1,235 @@
+"""A model of closing a decision group (`crates/protocol/src/closing.rs`). Change it first.
+
+The catalog closes and reopens group 0 at any moment, though that may be running. Group 1 is always
+open. Meanwhile a shard with one seat changes leader, and its deposed leaders run on. News of a
+closing or a reopening may come at any later time. Each log takes an entry in one step, and feeds
+drop nothing.
+
+    python3 testing/models/closing.py
+"""
+
+import sys
+from collections.abc import Iterator
+from typing import NamedTuple, TypeVar
+
+from explore import explore
+
+Item = TypeVar("Item")
+REFUND = ""
+
+
+class Log(NamedTuple):
+    buyer: str = ""
+    places: tuple[int, ...] = (0, 0)
+    closing: int = 0
+    intents: frozenset[int] = frozenset()
+
+
+class Leader(NamedTuple):
+    term: int
+    log: Log
+    # During its takeover: the closing that the catalog named, and where each feed ends.
+    told: int | None = None
+    ends: tuple[int | None, ...] = (None, None)
+    serves: bool = False
+    held: frozenset[int] = frozenset()
+    parked_for: int = 0
+    reopened: int = 0
+
+
+class Attempt(NamedTuple):
+    phase: str = "unsent"
+    is_stamped: bool = False
+    voter: int = 0
+
+
+class World(NamedTuple):
+    attempts: tuple[Attempt, ...]
+    leaders: tuple[Leader, ...] = (Leader(1, Log(), serves=True),)
+    replicated: Log = Log()
+    commits: tuple[int, ...] = ()
+    # The catalog's latest closing, and its fence.
+    closing: int = 0
+    is_closed: bool = False
+    fence: int = 1
+    # Its word of a reopening, with the fence in that, and the last that group 0 has had.
+    reopening: tuple[int, int] | None = None
+    reopened: int = 0
+    fences: tuple[int, ...] = (1, 1)
+    has_erred: bool = False
+
+
+Steps = Iterator[tuple[str, World]]
+
+
+def put(items: tuple[Item, ...], at: int, item: Item) -> tuple[Item, ...]:
+    return (*items[:at], item, *items[at + 1 :])
+
+
+class Model(NamedTuple):
+    # Each transaction's group, and the buyer that it gives the seat to.
+    sales: tuple[tuple[int, str], ...]
+    closings: int = 1
+    terms: int = 2
+    fault: str = ""
+    mistake: str = ""
+
+    def run(self, buyer: str, sales: list[int]) -> str | None:
+        """Who has the seat afterwards, unless one of them is invalid."""
+        for sale in sales:
+            if bool(buyer) == bool(self.sales[sale][1]):
+                return None
+            buyer = self.sales[sale][1]
+        return buyer
+
+    def feed(self, world: World, group: int) -> list[int]:
+        return [sale for sale in world.commits if self.sales[sale][0] == group]
+
+    def is_broken(self, world: World) -> bool:
+        truth = self.run("", list(world.commits))
+        readers = (it for it in world.leaders if it.serves and it.term >= world.fence)
+        misreads = any(not it.held and it.log.buyer != truth for it in readers)
+        return world.has_erred or truth is None or misreads
+
+    def steps(self, world: World) -> Steps:
+        yield from self.catalog(world)
+        yield from self.decisions(world)
+        logs = [("election", world.replicated)]
+        if self.fault == "refounding":
+            for old in world.leaders:
+                kept = old.log.closing * (self.mistake == "founder-keeps-a-parking")
+                logs.append((f"refounding from {old.term}", old.log._replace(closing=kept)))
+        for name, log in logs if len(world.leaders) < self.terms else []:
+            leaders = (*world.leaders, Leader(len(world.leaders) + 1, log))
+            yield name, world._replace(leaders=leaders, replicated=log)
+        for me in world.leaders:
+            for name, after in self.serve(world, me) if me.serves else self.take_over(world, me):
+                yield f"{me.term} {name}", after
+
+    def catalog(self, world: World) -> Steps:
+        if world.is_closed:
+            fence = 0 if self.mistake == "reopened-without-fences" else world.fence
+            yield "reopening", world._replace(is_closed=False, reopening=(world.closing, fence))
+        elif world.closing < self.closings:
+            yield "closing", world._replace(is_closed=True, closing=world.closing + 1)
+        if world.reopening:
+            reopened, fence = world.reopening
+            fences = put(world.fences, 0, max(fence, world.fences[0]))
+            yield "group 0 hears", world._replace(reopening=None, reopened=reopened, fences=fences)
+
+    def decisions(self, world: World) -> Steps:
+        is_open = world.reopened == world.closing or self.mistake == "closed-group-gets-timestamps"
+        for sale, attempt in enumerate(world.attempts):
+            group, ways = self.sales[sale][0], []
+            if attempt.phase == "unsent":
+                ways.append(Attempt("sent", is_stamped=group > 0))
+            if attempt.phase in ("sent", "voted") and is_open:
+                ways.append(attempt._replace(is_stamped=True))
+            if attempt.phase == "voted":
+                ways.append(Attempt("aborted"))
+                if attempt.is_stamped and attempt.voter >= world.fences[group]:
+                    ways.append(Attempt("committed"))
+            for way in ways:
+                commits = world.commits + (sale,) * (way.phase == "committed")
+                after = world._replace(attempts=put(world.attempts, sale, way), commits=commits)
+                yield f"sale {sale} {'stamped' if way.phase == attempt.phase else way.phase}", after
+
+    def take_over(self, world: World, me: Leader) -> Steps:
+        if me.term >= world.fence and me.told is None:
+            told = me._replace(told=world.closing * world.is_closed)
+            yield "asks the catalog", with_leader(world, told)._replace(fence=me.term)
+        for group in (it for it in (0, 1) if me.term >= world.fences[it]):
+            read = me._replace(ends=put(me.ends, group, len(self.feed(world, group))))
+            fences = put(world.fences, group, me.term)
+            yield f"fences {group}", with_leader(world, read)._replace(fences=fences)
+        skips = me.log.closing > 0 and {
+            "any-parking-will-do": True,
+            "any-closing-will-do": bool(me.told),
+            "closed-feed-replayed": me.told == me.log.closing and me.ends[0] is None,
+        }.get(self.mistake, me.told == me.log.closing)
+        first, second = me.log.places[0] if skips else me.ends[0], me.ends[1]
+        if me.told is None or first is None or second is None:
+            return
+        ends = (first, second)
+        missed = [it for g in (0, 1) for it in self.feed(world, g)[me.log.places[g] : ends[g]]]
+        buyer = self.run(me.log.buyer, sorted(missed, key=world.commits.index))
+        log = (me.log if skips else Log())._replace(buyer=buyer or "", places=ends)
+        serving = Leader(me.term, log, serves=True, held=log.intents, parked_for=log.closing)
+        yield "serves", with_leader(world, serving)._replace(has_erred=buyer is None)
+
+    def serve(self, world: World, me: Leader) -> Steps:
+        for sale in range(len(self.sales)):
+            yield from self.handle(world, me, sale)
+        if me.term == len(world.leaders):
+            yield "logs", world._replace(replicated=me.log)
+        for closing in range(max(me.parked_for, me.reopened) + 1, world.closing + 1):
+            intents = frozenset(it for it in me.held if self.sales[it][0] == 0)
+            log = me.log._replace(closing=closing, intents=intents)
+            yield "parks", with_leader(world, me._replace(log=log, parked_for=closing))
+        is_later = world.reopened >= me.parked_for or self.mistake == "any-reopening-unparks"
+        is_in_force = me.term >= world.fences[0] or self.mistake == "fenced-leader-unparks"
+        if me.parked_for and is_later and is_in_force:
+            log = Log(me.log.buyer, me.log.places)
+            free = me._replace(log=log, parked_for=0, reopened=me.parked_for)
+            fences = put(world.fences, 0, max(me.term, world.fences[0]))
+            yield "unparks", with_leader(world, free)._replace(fences=fences)
+        is_early = world.attempts[0].is_stamped and self.mistake != "resumed-after-the-timestamp"
+        if self.fault == "resumed" and me.term == 1 and not (is_early or me.held or any(me.log.places)):
+            yield "is resumed", with_leader(world, me._replace(parked_for=0))
+
+    def handle(self, world: World, me: Leader, sale: int) -> Steps:
+        group, attempt = self.sales[sale][0], world.attempts[sale]
+        buyer = self.run(me.log.buyer, [sale])
+
+        def may(verb: str) -> bool:
+            return group > 0 or not me.parked_for or self.mistake == f"{verb}-while-parked"
+
+        if attempt.phase == "sent" and me.term >= world.fences[group] and not me.held:
+            if buyer is not None and may("votes"):
+                attempts = put(world.attempts, sale, attempt._replace(phase="voted", voter=me.term))
+                after = with_leader(world, me._replace(held=frozenset([sale])))
+                yield f"votes for {sale}", after._replace(attempts=attempts)
+            # A refusal takes no timestamp, so nothing stops a resumed leader's.
+            if buyer is None and may("refuses") and self.fault != "resumed":
+                is_false = self.run("", [*world.commits, sale]) is not None
+                yield f"refuses {sale}", world._replace(has_erred=is_false)
+        if sale in me.held and may("finishes"):
+            free, place = me._replace(held=frozenset()), me.log.places[group]
+            if attempt.phase == "aborted":
+                yield f"undoes {sale}", with_leader(world, free)
+            if self.feed(world, group)[place:][:1] == [sale]:
+                places = put(me.log.places, group, place + 1)
+                log = me.log._replace(buyer=self.sales[sale][1], places=places)
+                yield f"finishes {sale}", with_leader(world, free._replace(log=log))
+
+
+def with_leader(world: World, leader: Leader) -> World:
+    return world._replace(leaders=put(world.leaders, leader.term - 1, leader))
+
+
+RESALE = Model(((0, "ann"), (1, REFUND), (1, "bob")))
+RACE = Model(((0, "ann"), (1, "bob")))
+MISTAKES = {
+    RESALE: [
+        "any-parking-will-do",
+        "votes-while-parked",
+        "refuses-while-parked",
+        "finishes-while-parked",
+        "any-reopening-unparks",
+        "fenced-leader-unparks",
+        "reopened-without-fences",
+    ],
+    Model(((0, "ann"), (1, REFUND)), terms=3): ["closed-feed-replayed"],
+    RACE._replace(closings=2): ["any-closing-will-do"],
+    Model(((0, "ann"),), terms=3, fault="refounding"): ["founder-keeps-a-parking"],
+    # The second is no mistake in the rules, but a history that none of them prevents.
+    RACE._replace(fault="resumed"): ["closed-group-gets-timestamps", "resumed-after-the-timestamp"],
+}
+
+if __name__ == "__main__":
+    for sound, mistakes in MISTAKES.items():
+        for model in (sound._replace(mistake=it) for it in ["", *mistakes]):
+            verdict = explore(World((Attempt(),) * len(model.sales)), model.steps, model.is_broken)
+            print(f"{model.mistake or model}: {verdict}", flush=True)
+            if verdict.startswith("holds") == bool(model.mistake):
+                sys.exit("That is not the expected verdict.")
