@@ -38,6 +38,7 @@ The bounds are small: one feed, at most two eras, two sales and two elections. M
 - **Two restored groups confirmed each other.** Two existing scripts resume a whole cluster from a snapshot, but for one replica of a shard. The shard used to wait for that one. Refounded, it began another history, since the feeds were as old as the log.
   So a coordinator speaks for suspect disks only if it has known a leader of the shard since it started. The price is that a power cut of everything, with one replica missing, still needs `vouch`.
 - **That rule at first wedged a healthy shard.** In one of 540 random runs a founder died after its fence, and the coordinators restarted. Nobody could stand, and nobody could found. Replicas that are not suspect now do without that evidence.
+- **A laggard overruled a peer that was up.** In one of 404 later runs the furthest log was held up by that rule, and a shorter one founded beside an empty disk. Nothing was lost, but the shard was left with one table. A log that is not the furthest now needs the votes of an ordinary election.
 - **Founders duelled.** Three replicas that were deposed together used three eras in 25 ms. They now wait two ticks for each other's reports, and say at once when they fence.
 
 ## What is less safe than before

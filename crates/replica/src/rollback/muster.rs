@@ -27,6 +27,8 @@ const GRACE_TICKS: u64 = 80;
 pub struct Report {
     pub term: Term,
     pub end: Position,
+    /// What the answers of its peers have told it to catch up to.
+    pub floor: Position,
     pub is_sound: bool,
     pub is_suspect: bool,
     pub is_lost: bool,
@@ -62,6 +64,10 @@ impl Report {
         self.is_whole && !self.is_lost && self.end.index > 0
     }
 
+    pub fn would_vote_for(&self, end: Position) -> bool {
+        !self.is_suspect && self.floor <= end
+    }
+
     /// Whether to follow that log would cost its sender nothing that it can still rely on.
     pub fn is_within(&self, end: Position) -> bool {
         self.is_lost || self.end <= end
@@ -92,16 +98,22 @@ impl Muster {
         heard.filter_map(|(member, it)| it.map(|it| (Member(member), it.life, it.report)))
     }
 
-    /// Whether a majority is there to follow this replica's log.
+    /// Whether a majority is there to follow this replica's log. A peer that has more may have to give up
+    /// its files, so only those who could outvote it in an election may go on without it.
     pub fn has_a_following(&self, own: Report, size: usize) -> bool {
-        let followers = self.reports().filter(|(.., it)| it.is_within(own.end)).count();
-        own.can_found() && followers + 1 > size / 2
+        let all = self.reports().map(|(.., it)| it).chain([own]);
+        let is_furthest = all.clone().all(|it| it.is_within(own.end));
+        let followers =
+            all.filter(|it| it.is_within(own.end) && (is_furthest || it.would_vote_for(own.end)));
+        own.can_found() && followers.count() > size / 2
     }
 
     /// Just enough of those for a majority, each with its life. The likeliest to be quick are preferred.
     pub fn guests(&self, own: Report, size: usize) -> Vec<(Member, u64)> {
         let mut followers = Vec::from_iter(self.reports().filter(|(.., it)| it.is_within(own.end)));
-        followers.sort_by_key(|(.., it)| (it.is_stalled, !it.is_sound, it.is_suspect, it.is_lost));
+        followers.sort_by_key(|(.., it)| {
+            (it.is_stalled, !it.is_sound, !it.would_vote_for(own.end), it.is_lost)
+        });
         followers.into_iter().take(size / 2).map(|(member, life, _)| (member, life)).collect()
     }
 
@@ -148,11 +160,16 @@ mod tests {
     use super::*;
 
     fn sound(index: u64) -> Report {
-        Report { is_sound: true, ..rebooted(index) }
+        Report { is_sound: true, is_suspect: false, ..rebooted(index) }
     }
 
     fn rebooted(index: u64) -> Report {
-        Report { end: Position { term: 1, index }, is_whole: true, ..Report::default() }
+        Report {
+            end: Position { term: 1, index },
+            is_whole: true,
+            is_suspect: true,
+            ..Report::default()
+        }
     }
 
     /// How long the second of three members waits, given reports from the first and perhaps the third.
@@ -176,6 +193,7 @@ mod tests {
         assert_eq!(wait(rebooted(5), &[]), None);
         assert_eq!(wait(sound(5), &[sound(4)]), None);
         assert_eq!(wait(sound(4), &[rebooted(5)]), None);
+        assert_eq!(wait(sound(4), &[rebooted(5), Report { is_lost: true, ..rebooted(0) }]), None);
         assert_eq!(wait(Report { is_lost: true, ..rebooted(5) }, &[sound(4)]), None);
         assert_eq!(wait(Report { is_whole: false, ..sound(5) }, &[rebooted(4)]), None);
     }

@@ -27,6 +27,7 @@ use crate::consensus::election::LEASE_TICKS;
 use crate::consensus::leadership::STALL;
 use crate::message::Message;
 use crate::rollback::muster::{Muster, Report};
+use crate::rollback::rejoin::Standing;
 use crate::{Member, Position, Replica};
 
 /// A peer whose echo is older than this does not hear this replica, and is of no use to it.
@@ -78,14 +79,14 @@ impl Refounder<'_> {
         self.0.refounding.bid.as_ref().map(|it| it.number)
     }
 
-    /// Whether this replica or a guest has yet to hear from anybody that its disk will do.
+    /// Whether this replica or a guest could not vote for its log in an ordinary election.
     pub fn has_suspects(&self) -> bool {
         let (own, muster) = (self.report(), &self.0.refounding.muster);
         let guests = muster.guests(own, self.0.links.len());
-        own.is_suspect
-            || muster
-                .reports()
-                .any(|(member, life, it)| it.is_suspect && guests.contains(&(member, life)))
+        !own.would_vote_for(own.end)
+            || muster.reports().any(|(member, life, it)| {
+                !it.would_vote_for(own.end) && guests.contains(&(member, life))
+            })
     }
 
     /// The log seems to meet the feeds. Returns the era that they are to log, which is later than `fence`.
@@ -177,6 +178,11 @@ impl Refounder<'_> {
         Report {
             term: Term(replica.raft.raft.term),
             end: replica.raft.store().end(),
+            floor: match replica.standing {
+                // A founder's invitation has replaced it, and the feeds were asked about that.
+                Standing::CatchingUp { floor, .. } if !replica.awaits_a_founders_log() => floor,
+                _ => Position::default(),
+            },
             is_sound: replica.standing.is_sound(),
             is_suspect: replica.standing.is_suspect(),
             is_lost: replica.standing.is_lost(),

@@ -5,28 +5,29 @@
 use std::collections::BTreeMap;
 
 use ledgerline_model::status::{ReplicaStatus, Standing};
-use ledgerline_model::{GroupId, NodeId, Term};
+use ledgerline_model::{Group, GroupId, NodeId, Term};
 
 #[derive(Default)]
 pub(super) struct Eras {
     latest: BTreeMap<GroupId, Term>,
-    /// The replicas that may have more than the founder had. Each with what it had applied when it was first seen
-    /// to follow a leader of the new era.
-    at_risk: BTreeMap<(NodeId, GroupId), Option<u64>>,
+    /// The replicas that may have more than the founder of that era had. Each with what it had applied when it was
+    /// first seen to follow a leader in it.
+    at_risk: BTreeMap<(NodeId, GroupId), (Term, Option<u64>)>,
 }
 
 impl Eras {
-    pub fn review(&mut self, node: NodeId, replica: &ReplicaStatus, harmed_group: &[NodeId]) {
+    /// A replica of a shard with a harmed disk has set out to found this era.
+    pub fn note_risk(&mut self, shard: &Group, era: Term) {
+        self.at_risk.extend(shard.members.iter().map(|&member| ((member, shard.id), (era, None))));
+    }
+
+    pub fn review(&mut self, node: NodeId, replica: &ReplicaStatus) {
         let (group, era) = (replica.group, replica.term.era());
-        let latest = self.latest.entry(group).or_default();
-        if era > *latest {
-            *latest = era;
-            self.at_risk.extend(harmed_group.iter().map(|&member| ((member, group), None)));
-        }
+        self.latest.insert(group, era.max(self.latest(group)));
         let follows = replica.standing == Standing::Sound && replica.leader.is_some();
-        if let Some(applied) = self.at_risk.get_mut(&(node, group))
+        if let Some((risky, applied)) = self.at_risk.get_mut(&(node, group))
             && follows
-            && era == *latest
+            && era >= *risky
             && *applied.get_or_insert(replica.applied_index) < replica.applied_index
         {
             self.at_risk.remove(&(node, group));

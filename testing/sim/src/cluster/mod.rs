@@ -25,7 +25,10 @@ use std::time::Duration;
 
 use ledgerline_model::{GroupId, Invalid, NodeId, Topology};
 use ledgerline_node::{Message, Output};
-use ledgerline_protocol::{Request, RequestId, Response, Tuning, Unavailable, codec, probe, work};
+use ledgerline_protocol::Message::Coordinator;
+use ledgerline_protocol::{
+    PageSize, Request, RequestId, Response, ToCoordinator, Tuning, Unavailable, codec, probe, work,
+};
 use ledgerline_storage::Lane;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -349,6 +352,12 @@ impl Cluster {
         self.fingerprint = xxh3_64_with_seed(&bytes, self.fingerprint ^ self.now.as_nanos() as u64);
         if matches!(message, Message::Replica(group, _) if self.silenced.contains(group)) {
             return self.idleness.note_sent(&self.topology, link, message, (self.now, None));
+        }
+        if let Some(Coordinator(ToCoordinator::Fence(fence))) = message.protocol()
+            && fence.size == PageSize::Extent
+            && self.harmed_groups.contains(&fence.shard)
+        {
+            self.eras.note_risk(self.topology.group(fence.shard), fence.leader.term);
         }
         if self.hold.as_mut().is_some_and(|hold| hold(link, message)) {
             self.idleness.note_sent(&topology, link, message, (self.now, None));

@@ -8,7 +8,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_model::status::{Standing, Work};
 use ledgerline_model::{Group, NodeId};
-use ledgerline_node::Message::Protocol;
 use ledgerline_protocol::{Admin, Message::Shard, Response, ToShard};
 use ledgerline_storage::Lane;
 
@@ -90,7 +89,7 @@ pub fn waits_with_two_disks_lost(
     let survivor = *group.members.last().expect("a group has members");
     if sim.cluster.doubt(survivor, group.id) == Some(Doubt::Harmed) {
         sim.cluster.hold = Some(Box::new(move |(_, to), message| {
-            to == survivor && matches!(message, Protocol(Shard(ToShard::Extent(_))))
+            to == survivor && matches!(message.protocol(), Some(Shard(ToShard::Extent(_))))
         }));
     }
     clients.run_until(sim, end);
