@@ -33,5 +33,5 @@ Rolling upgrades will need the raise to wait for an operator's word. This upgrad
 ## Changing what is stored
 
 Postcard encodes by position. Append variants to an enum, and never reorder or remove a field or a variant. Never add a field to a stored struct: add a variant that has it.
-A struct that ends its buffer, such as a shard's entry, can instead be followed by further records of a tagged enum, which old data simply lacks. Nothing needs such a tail yet, so none is built.
+A struct that ends its buffer, such as a shard's entry, can instead be followed by further records of a tagged enum, which old data simply lacks. The catalog's entries and checkpoints have such a tail, and so do those of a shard that is copying its parents.
 An operation's meaning never changes, because feeds hold branches that a later build replays.

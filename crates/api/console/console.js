@@ -208,6 +208,7 @@ function drawFindings({ nodes, silent, groups, shed, layout }) {
     [layout.forming, "Stores being added"],
     [layout.moves.map(({ group, to }) => `${group} to ${to}`), "Replicas being moved"],
     [layout.leaving, "Nodes being removed"],
+    [layout.successions.map((it) => it.detail), "Changing shards"],
     [those((group) => group.in_doubt), "Holding keys for transactions with no known decision"],
     [those((group) => group.sync.p99_ms >= SLOW_SYNC_MS), `Disk syncs over ${SLOW_SYNC_MS} ms`],
     [shed ? [`${count(shed)} requests turned away`] : [], "Overloaded"],

@@ -79,6 +79,14 @@ impl<'a, S: Source, P: Place> BaseTaker<'a, S, P> {
             |id: &GroupId| shards.iter().any(|it| it.id == *id) || layout.has_retired(*id);
         ensure!(dropped.keys().all(is_known), "the layout has just changed");
         let groups = || layout.groups.iter().filter(|it| it.kind == GroupKind::Decision);
+        // Only its feeds can show that a checkpoint of an heir has all of its parents' rows.
+        let mut heirs =
+            layout.successions.iter().filter(|it| it.stage.is_committed()).flat_map(|it| &it.heirs);
+        let has_feeds = |feeds: &ByGroup<FeedOffset>| groups().all(|it| feeds[it.id].0 > 0);
+        ensure!(
+            heirs.all(|it| dropped.get(it).is_some_and(has_feeds)),
+            "a shard has just been replaced"
+        );
         let places_in = |image: &Image| saved_places(&image.state, groups().map(|it| it.id));
         let copy = async |shard: &Group| {
             let meets_the_feeds = |image: &Image| {

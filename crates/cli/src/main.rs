@@ -18,6 +18,7 @@ mod read;
 mod rekey;
 mod restore;
 mod send;
+mod shard;
 mod status;
 mod store;
 mod table;
@@ -61,6 +62,7 @@ enum Command {
     Backup(archive::BackupArgs),
     Archive(archive::Args),
     Restore(restore::Args),
+    Shard(shard::Args),
     Vouch(vouch::Args),
     Losses(losses::Args),
     /// Have a node hand over what it leads, and not ask to lead until it restarts
@@ -106,6 +108,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Backup(args) => archive::backup(args),
         Command::Archive(args) => archive::run(args),
         Command::Restore(args) => restore::run(args),
+        Command::Shard(args) => shard::run(args),
         Command::Vouch(args) => vouch::run(args),
         Command::Losses(args) => losses::run(args),
         Command::Drain(args) => upkeep::drain(args),

@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Duration};
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use http::Method;
 use ledgerline_model::Topology;
-use ledgerline_model::layout::{Layout, NewHost, NewStore, OldHost};
+use ledgerline_model::layout::{Layout, NewHost, NewStore, OldHost, OldShards};
 use ledgerline_proto::pb::{self, ledgerline_client::LedgerlineClient};
 use serde::{Serialize, de::IgnoredAny};
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -81,6 +81,12 @@ impl Client {
     /// [forming](ledgerline_model::Store::is_forming). To repeat the call changes nothing.
     pub async fn add_store(&self, store: &NewStore) -> Result<(), Error> {
         self.reshape("/v1/layout/stores", store).await
+    }
+
+    /// Returns once the layout has the split or the merge, which the cluster then carries out by itself. To
+    /// repeat the call changes nothing.
+    pub async fn replace_shards(&self, shards: &OldShards) -> Result<(), Error> {
+        self.reshape("/v1/layout/successions", shards).await
     }
 
     /// It needs the root token. To repeat the call changes nothing.

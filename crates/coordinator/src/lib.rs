@@ -25,8 +25,8 @@ use ledgerline_model::status::{Histogram, ReplicaStatus};
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology};
 use ledgerline_protocol::closing::AboutClosing;
 use ledgerline_protocol::{
-    AttemptId, CensusRound, Clock, EncodedLayout, Every, Inquiry, LayoutMark, Leader, Message,
-    Moment, NodeReport, Nonce, Outbox, Reply, Request, RequestId, Response, ShardRead,
+    AttemptId, CensusRound, Clock, EncodedLayout, Every, HeirReport, Inquiry, LayoutMark, Leader,
+    Message, Moment, NodeReport, Nonce, Outbox, Reply, Request, RequestId, Response, ShardRead,
     ToCoordinator, ToShard, Tuning, work,
 };
 use ledgerline_replica::Replica;
@@ -189,6 +189,9 @@ impl Coordinator {
         directory.forget_former_holders(&topology);
         dates.set_topology(&topology);
         self.decision_replicas.iter_mut().for_each(|it| it.handle_topology(&topology));
+        let owners = self.shared.topology.stores().iter().flat_map(|store| &store.shards);
+        let replaced = owners.filter(|&&shard| topology.lineage().is_replaced(shard));
+        replaced.for_each(|&shard| self.gateway.handle_new_leader(shard));
         self.shared.topology = topology;
     }
 
@@ -225,7 +228,7 @@ impl Coordinator {
         let (caller, shared) = (Caller(from, id), &mut self.shared);
         // The gateway has a later layout. It sends the request again, and this node will have caught up.
         if let Request::Commit(plan) = &request
-            && plan.branches.iter().any(|it| shared.topology.find_group(it.shard).is_none())
+            && plan.branches.iter().any(|it| shared.topology.recall_group(it.shard).is_none())
         {
             return Ok(());
         }
@@ -271,6 +274,12 @@ impl Coordinator {
         self.shared.forgotten = self.shared.forgotten.max(its_layout);
     }
 
+    pub fn handle_heir_report(&mut self, heir: GroupId, report: HeirReport) {
+        if let Some(successions) = self.catalog.as_mut().and_then(Catalog::successions) {
+            successions.note(heir, report, self.shared.clock.now);
+        }
+    }
+
     pub fn handle_leads(&mut self, group: GroupId, leader: Leader) {
         if let Some(decision_replica) = find(&mut self.decision_replicas, group) {
             decision_replica.handle_leads(leader);
@@ -314,6 +323,9 @@ impl Coordinator {
                     decision_replica.ask(from, Question::Inquiry(inquiry));
                 }
             }
+            // Its feed has yet to begin.
+            (ToCoordinator::Fence(it), _)
+                if self.shared.topology.lineage().is_waiting(it.shard) => {}
             (ToCoordinator::Fence(fence), _) if self.speaks_for(from, fence.asker, fence.shard) => {
                 if let Some(decision_replica) = find(&mut self.decision_replicas, fence.group) {
                     decision_replica.ask(from, Question::Fence(fence));
@@ -332,7 +344,13 @@ impl Coordinator {
             }
             (ToCoordinator::SurveyedByLeader { group, nonce, reached, memory }, Some(shard)) => {
                 if let Some(decision_replica) = find(&mut self.decision_replicas, group) {
-                    decision_replica.handle_surveyed_by_leader(shard, nonce, reached, memory);
+                    decision_replica.handle_surveyed_by_leader(
+                        shard,
+                        nonce,
+                        reached,
+                        memory,
+                        &self.shared.topology,
+                    );
                 }
             }
             (ToCoordinator::SurveyedAlone { group, nonce, logged, term, layout }, Some(shard)) => {

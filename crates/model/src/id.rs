@@ -45,6 +45,9 @@ impl Term {
     /// A round number keeps terms easy to read, and a small one keeps them short on the wire.
     const PER_ERA: u64 = 1_000_000;
 
+    /// The fence of a shard that its heirs have replaced. Nobody ever leads in it.
+    pub const RETIRED: Self = Self(u64::MAX);
+
     /// The first term of this one's era.
     pub fn era(self) -> Self {
         Self(self.0 - self.0 % Self::PER_ERA)

@@ -142,7 +142,7 @@ impl ReplicaStatus {
         }
         groups.extend(self.storage.losses.iter().filter_map(|loss| loss.cause.other_group()));
         nodes.iter().all(|node| topology.group(self.group).members.contains(node))
-            && groups.iter().all(|&group| topology.find_group(group).is_some())
+            && groups.iter().all(|&group| topology.recall_group(group).is_some())
     }
 
     /// Those that the leader of a group of coordinators waits to hear from, in case its disks are old.
@@ -330,6 +330,8 @@ pub struct ShardStats {
     pub waited: Histogram,
     /// Recently busiest partitions and their approximate branches a second, busiest first.
     pub hottest: Vec<(String, u64)>,
+    /// On the leader of a shard that is to replace others: about how much of them it has copied.
+    pub copied_percent: Option<u8>,
 }
 
 /// A sign that commits are lost. A shard's new leader finds all but `Forgotten` in the feeds.

@@ -10,7 +10,7 @@ use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::{ClusterFile, Members, NodeEntry};
-use crate::layout::{Layout, NodeRecord, Pool, SLOTS};
+use crate::layout::{Layout, Lineage, NodeRecord, Pool, SLOTS};
 use crate::{
     ByGroup, ByNode, Group, GroupId, Invalid, Limits, NodeId, StoreKind, Timestamp, TxnId,
 };
@@ -25,6 +25,7 @@ pub struct Topology {
     coordinator_groups: Vec<Group>,
     shards: Vec<Group>,
     stores: Vec<Store>,
+    lineage: Lineage,
     nodes: ByNode<(NodeEntry, Pool)>,
     coordinators: Vec<NodeId>,
     states: ByNode<NodeState>,
@@ -58,7 +59,7 @@ pub struct Store {
     pub kind: StoreKind,
     /// It gets no requests yet.
     pub is_forming: bool,
-    /// In the order of their slots.
+    /// Those that own its slots, in the order of those.
     pub shards: Vec<GroupId>,
     /// Where each one's slots end.
     ends: Vec<u16>,
@@ -111,8 +112,10 @@ impl Topology {
             layout.groups.iter().cloned().partition(|group| group.store().is_some());
         let pool = layout.nodes.iter().filter(|node| node.pool == Pool::Coordinators);
         let coordinators = pool.map(|it| it.id).filter(|it| !origin.unused.contains(it)).collect();
+        let lineage = Lineage::of(&layout);
         let stores = layout.stores.iter().enumerate().map(|(store, record)| {
             let own = shards.iter().filter(|shard| shard.store() == Some(store));
+            let own = own.filter(|shard| lineage.owns_its_slots(shard.id));
             let mut own = Vec::from_iter(own.map(|shard| (shard.slots.end, shard.id)));
             own.sort_unstable();
             let (ends, shards) = own.into_iter().unzip();
@@ -129,6 +132,7 @@ impl Topology {
             nodes: layout.nodes.iter().map(|it| (it.id, (it.entry(), it.pool))).collect(),
             stores: stores.collect(),
             states: states_of(&layout),
+            lineage,
             origin,
             layout,
             coordinator_groups,
@@ -159,7 +163,7 @@ impl Topology {
         self.layout.version
     }
 
-    /// Whether it can have come from the earlier one: every number means the same, and no tenure has been undone.
+    /// Whether it can have come from the earlier one: every number means the same, and no tenure or succession has been undone.
     pub fn extends(&self, earlier: &Self) -> bool {
         let continues = |old: &Group, new: &Group| {
             (&old.name, old.kind, &old.slots) == (&new.name, new.kind, &new.slots)
@@ -174,7 +178,12 @@ impl Topology {
             && earlier
                 .groups()
                 .iter()
-                .all(|old| self.find_group(old.id).is_some_and(|new| continues(old, new)))
+                .all(|old| self.recall_group(old.id).is_some_and(|new| continues(old, new)))
+            && earlier.layout.retired.iter().all(|old| self.find_group(old.id).is_none())
+            && earlier
+                .shards
+                .iter()
+                .all(|old| !earlier.lineage.is_replaced(old.id) || self.lineage.is_replaced(old.id))
     }
 
     /// In a secure cluster, the certificates of all who may have issued a node's, in PEM.
@@ -279,8 +288,17 @@ impl Topology {
         self.positions[id].map(|at| &self.layout.groups[usize::from(at)])
     }
 
+    /// The same, but it also finds a retired shard, whose nodes may hold others by now.
+    pub fn recall_group(&self, id: GroupId) -> Option<&Group> {
+        self.find_group(id).or_else(|| self.layout.retired.iter().find(|it| it.id == id))
+    }
+
     pub fn group(&self, id: GroupId) -> &Group {
-        self.find_group(id).expect("the group is in the layout")
+        self.recall_group(id).expect("the group is in the layout")
+    }
+
+    pub fn lineage(&self) -> &Lineage {
+        &self.lineage
     }
 
     pub fn groups_of(&self, node: NodeId) -> impl Iterator<Item = &Group> {
@@ -302,13 +320,15 @@ impl Topology {
         &self.coordinator_groups[1..]
     }
 
+    /// With the parents and the heirs of the successions that are under way.
     pub fn shards(&self) -> &[Group] {
         &self.shards
     }
 
-    /// Whether the group is a shard whose store gets no requests yet.
+    /// Whether the group is a shard that gets no requests yet.
     pub fn is_forming(&self, group: &Group) -> bool {
         group.store().is_some_and(|store| self.stores[store].is_forming)
+            || self.lineage.is_waiting(group.id)
     }
 
     /// The store nodes that hold no shard. Some may be for one store only.

@@ -89,7 +89,7 @@ impl Holdings {
         if !mem::take(&mut self.may_have_chores) {
             return Vec::new();
         }
-        let left = topology.groups().iter().filter(|group| {
+        let left = topology.groups().iter().chain(&topology.layout().retired).filter(|group| {
             self.jobs[group.id] == 0 && group.has_released(self.me, Timestamp::default())
         });
         // First, because it makes room.

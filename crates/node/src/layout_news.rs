@@ -40,6 +40,8 @@ pub struct LayoutNews {
     /// Its own, so that nobody can keep it busy encoding that.
     encoded: EncodedLayout,
     later: Option<Arc<Topology>>,
+    /// The latest version that has been offered, whether or not it was valid.
+    offered: Timestamp,
     /// When this node is to call on the coordinators, unless one has told it a version by then.
     calls_at: Moment,
     /// On a coordinator, the latest layout of any node that it has forgotten.
@@ -48,9 +50,20 @@ pub struct LayoutNews {
 
 impl LayoutNews {
     pub fn new(me: NodeId, now: Moment) -> Self {
-        let (round, announced, asked, encoded, later, forgotten) = Default::default();
+        let (round, announced, asked, encoded, later, offered, forgotten) = Default::default();
         let rounds = Every::new(ROUND);
-        Self { me, rounds, round, announced, asked, encoded, later, calls_at: now, forgotten }
+        Self {
+            me,
+            rounds,
+            round,
+            announced,
+            asked,
+            encoded,
+            later,
+            offered,
+            calls_at: now,
+            forgotten,
+        }
     }
 
     pub fn note_forgotten(&mut self, layout: LayoutMark) {
@@ -102,6 +115,7 @@ impl LayoutNews {
 
     /// The layout must be one that the catalog has replicated.
     pub fn offer(&mut self, layout: &EncodedLayout, topology: &Topology) {
+        self.offered = self.offered.max(layout.version);
         if layout.version > self.later.as_deref().unwrap_or(topology).version() {
             match Layout::from_json(&layout.json).and_then(|it| topology.with_layout(it)) {
                 Ok(later) => self.later = Some(later.into()),
@@ -116,6 +130,10 @@ impl LayoutNews {
             earlier.nodes().filter(|&it| !later.has_node(it) && later.is_coordinator(self.me));
         let layout = LazyCell::new(|| EncodedLayout::from(later.layout()));
         out.extend(removed.map(|node| (node, Message::Layout(AboutLayout::Here(layout.clone())))));
+    }
+
+    pub fn is_unseen(&self, layout: Option<&EncodedLayout>) -> bool {
+        layout.is_some_and(|it| it.version > self.offered)
     }
 
     pub fn take_later(&mut self) -> Option<Arc<Topology>> {

@@ -20,8 +20,8 @@ use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 use ledgerline_coordinator::Coordinator;
 use ledgerline_model::{Group, GroupId, Invalid, NodeId, Topology, layout::Pool};
 use ledgerline_protocol::{
-    self as protocol, AboutCensus, AboutLayout, Clock, LayoutMark, Leader, Moment, NodeReport,
-    Outbox, Request, RequestId, Response, ToShard, Tuning,
+    self as protocol, AboutCensus, AboutLayout, AboutSuccession, Clock, LayoutMark, Leader, Moment,
+    NodeReport, Outbox, Request, RequestId, Response, ToShard, Tuning,
 };
 pub use ledgerline_replica::{Done, Replica};
 use ledgerline_storage::{Disk, Fault, Job};
@@ -317,6 +317,10 @@ impl Node {
         output.responses.append(&mut self.responses);
         output.wants_new_connections = mem::take(&mut self.wants_new_connections);
         let due = match &self.role {
+            // Buyers wait while a shard is sealed, so a layout that has just been applied is taken up at once.
+            Role::Coordinator(it) if self.layout_news.is_unseen(it.logged_layout()) => {
+                Some(self.now)
+            }
             Role::Coordinator(it) => it.due().or(Some(self.now + GATEWAY_TICK)),
             Role::Store(shard) => shard.has_more().then_some(self.now),
             Role::Spare => None,
@@ -478,6 +482,18 @@ impl Node {
                     self.placement.note_vote(shard, from);
                 }
                 coordinator.handle(from, sender_shard, message);
+            }
+            (Succession([theirs, own], message), Role::Store(shard))
+                if sender_shard == Some(theirs) && shard.replica.group() == own =>
+            {
+                shard.handle_succession(from, theirs, *message);
+            }
+            (Succession([heir, _], message), Role::Coordinator(it))
+                if sender_shard == Some(heir) =>
+            {
+                if let AboutSuccession::Report(report) = *message {
+                    it.handle_heir_report(heir, report);
+                }
             }
             (WhoLeads(group, asked), role) => {
                 if let Some(term) = role.leader(group).and_then(|it| it.term()) {

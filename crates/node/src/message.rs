@@ -63,8 +63,9 @@ fn shard_to_name(
     ends: [NodeId; 2],
     message: &protocol::Message,
 ) -> Option<GroupId> {
-    use protocol::Message::{Census, Layout, Request, Response};
+    use protocol::Message::{Census, Layout, Request, Response, Succession};
     let node = ends.into_iter().find(|&node| topology.has_served(node))?;
     let is_about_the_node = matches!(message, Census(_) | Layout(_) | Request(..) | Response(..));
-    (!is_about_the_node).then(|| topology.shard_of(node).unwrap_or(GroupId::NONE))
+    (!is_about_the_node && !matches!(message, Succession(..)))
+        .then(|| topology.shard_of(node).unwrap_or(GroupId::NONE))
 }

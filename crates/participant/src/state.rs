@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::branch::effect::{Grounds, Intent};
 use crate::locks::{Owner, Ticket};
+use crate::succession::Inheritance;
 
 /// An entry of a shard's log. It holds results, so a follower only copies it into the table.
 #[derive(Serialize, Deserialize)]
@@ -25,6 +26,8 @@ pub struct State {
     pub horizon: Timestamp,
     #[serde(skip)]
     pub parkings: BTreeMap<GroupId, Parking>,
+    #[serde(skip)]
+    pub inheritance: Option<Inheritance>,
 }
 
 /// Any number of these follow an [`Entry`] or a checkpoint. Format 11 has none.
@@ -32,6 +35,7 @@ pub struct State {
 pub enum Tail {
     /// `None` once the group has been taken back.
     Parking(GroupId, Option<Parking>),
+    Inheritance(Inheritance),
 }
 
 /// Until that closing is lifted, these are the only commits of the decision group that the table may lack.
@@ -86,20 +90,27 @@ impl State {
     pub fn new(topology: &Topology) -> Self {
         let groups = topology.coordinator_groups().iter();
         let places = groups.map(|group| (group.id, FeedOffset::default())).collect();
-        let (newest, horizon, parkings) = Default::default();
-        Self { progress: Progress { places, newest, work: 0 }, horizon, parkings }
+        let (newest, horizon, parkings, inheritance) = Default::default();
+        Self { progress: Progress { places, newest, work: 0 }, horizon, parkings, inheritance }
     }
 
     /// For a checkpoint.
     pub fn tail(&self) -> impl Iterator<Item = Tail> {
-        self.parkings.iter().map(|(&group, it)| Tail::Parking(group, Some(it.clone())))
+        let parkings =
+            self.parkings.iter().map(|(&group, it)| Tail::Parking(group, Some(it.clone())));
+        parkings.chain(self.inheritance.clone().map(Tail::Inheritance))
     }
 
     pub fn apply_tail(&mut self, tail: &[u8]) {
+        self.inheritance = None;
         for part in codec::decode_each(tail) {
             match part.expect("checksummed") {
                 Tail::Parking(group, Some(parking)) => drop(self.parkings.insert(group, parking)),
                 Tail::Parking(group, None) => drop(self.parkings.remove(&group)),
+                Tail::Inheritance(inheritance) => {
+                    self.horizon = self.horizon.max(inheritance.horizon);
+                    self.inheritance = Some(inheritance);
+                }
             }
         }
     }

@@ -6,7 +6,7 @@
 //! It fences them in the catalog too, whose feed is always empty, so that they answer no more reads.
 
 use bytes::Bytes;
-use ledgerline_model::{GroupId, NodeId, Term, Timestamp, TxnId};
+use ledgerline_model::{GroupId, NodeId, Term, Timestamp, TxnId, layout::Lineage};
 use serde::{Deserialize, Serialize};
 
 use crate::{Leader, Nonce, ToShard};
@@ -21,6 +21,21 @@ impl FeedOffset {
 
     pub fn next(self) -> Self {
         Self(self.0 + 1)
+    }
+
+    /// Where an heir's feed begins, if its parents' end here. Even for empty parents, that is beyond an empty log.
+    pub fn after(ends: impl Iterator<Item = Self>) -> Self {
+        Self(ends.fold(1, |sum, end| sum.saturating_add(end.0)))
+    }
+
+    /// Where the shard's feed ends, or will once its log has the succession that the shard comes from.
+    pub fn end_of(shard: GroupId, lineage: &Lineage, logged: &impl Fn(GroupId) -> Self) -> Self {
+        match (logged(shard), lineage.origin_of(shard)) {
+            (Self(0), Some(it)) => {
+                Self::after(it.parents.iter().map(|&it| Self::end_of(it, lineage, logged)))
+            }
+            (end, _) => end,
+        }
     }
 
     pub fn previous(self) -> Self {

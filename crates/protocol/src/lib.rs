@@ -18,8 +18,10 @@ pub mod lending;
 mod message;
 mod plan;
 pub mod probe;
+mod replan;
 mod request;
 mod seen;
+mod succession;
 mod time;
 pub mod timing;
 mod tuning;
@@ -45,6 +47,7 @@ pub use request::{
     removals,
 };
 pub use seen::Seen;
+pub use succession::{AboutSuccession, CopyCursor, HeirReport, Parcel, Scanned, Seal, Supply};
 pub use time::{Clock, Every, Moment};
 pub use tuning::Tuning;
 pub use window::{ClientWindow, ClientWindows};

@@ -30,6 +30,8 @@ pub enum Message {
     /// Each of these two stands for its [parts](Self::parts).
     Frame(crate::Frame),
     Replies(Vec<(AttemptId, Reply)>),
+    /// From a replica of the first group to one of the second.
+    Succession([GroupId; 2], Box<crate::AboutSuccession>),
 }
 
 /// A message between two coordinators whose own link is cut or poor, by way of a third.

@@ -112,7 +112,7 @@ impl CommitPlan {
 }
 
 /// The bodies share one allocation. It is freed on another thread, which is dear.
-fn encode_together(bodies: &[(GroupId, (impl Serialize, Riskiest))]) -> Arc<[Branch]> {
+pub(crate) fn encode_together(bodies: &[(GroupId, (impl Serialize, Riskiest))]) -> Arc<[Branch]> {
     let lengths: SmallVec<[_; 8]> =
         bodies.iter().map(|(_, (body, _))| codec::encoded_len(body)).collect();
     let mut all = Vec::with_capacity(lengths.iter().sum());
@@ -129,10 +129,10 @@ fn encode_together(bodies: &[(GroupId, (impl Serialize, Riskiest))]) -> Arc<[Bra
 
 /// The partition of a branch's riskiest operation. Ties go to the earlier one.
 #[derive(Default)]
-struct Riskiest<'a>(Risk, &'a str);
+pub(crate) struct Riskiest<'a>(Risk, &'a str);
 
 impl<'a> Riskiest<'a> {
-    fn consider(&mut self, risk: Risk, partition: &'a str) {
+    pub fn consider(&mut self, risk: Risk, partition: &'a str) {
         if risk > self.0 {
             *self = Self(risk, partition);
         }
@@ -160,6 +160,14 @@ pub struct ReadPart {
     pub queries: Bytes,
 }
 
+impl ReadPart {
+    pub(crate) fn encode(
+        (shard, (indexes, queries)): (GroupId, (Vec<u16>, Vec<impl Serialize>)),
+    ) -> Self {
+        Self { shard, indexes, queries: codec::encode(&queries).into() }
+    }
+}
+
 impl ReadPlan {
     /// A request without reads is allowed: it just takes a snapshot.
     pub fn new(topology: &Topology, request: &ReadRequest) -> Result<Self, Invalid> {
@@ -172,12 +180,7 @@ impl ReadPlan {
             indexes.push(index as u16);
             queries.push(&read.query);
         }
-        let parts = parts.0.into_iter().map(|(shard, (indexes, queries))| ReadPart {
-            shard,
-            indexes,
-            queries: codec::encode(&queries).into(),
-        });
-        let parts: Vec<_> = parts.collect();
+        let parts = Vec::from_iter(parts.0.into_iter().map(ReadPart::encode));
         check::size(topology.limits(), "reads", parts.iter().map(|part| part.queries.len()).sum())?;
         Ok(Self { snapshot: request.snapshot, parts })
     }
@@ -189,14 +192,14 @@ fn shard_of(topology: &Topology, read: &Read, index: usize) -> Result<GroupId, I
 }
 
 /// A sorted map, for the handful of shards that a request touches.
-struct ByShard<T>(SmallVec<[(GroupId, T); 4]>);
+pub(crate) struct ByShard<T>(pub SmallVec<[(GroupId, T); 4]>);
 
 impl<T> ByShard<T> {
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self(SmallVec::new())
     }
 
-    fn entry(&mut self, shard: GroupId, empty: impl FnOnce() -> T) -> &mut T {
+    pub fn entry(&mut self, shard: GroupId, empty: impl FnOnce() -> T) -> &mut T {
         let at = self.0.binary_search_by_key(&shard, |(shard, _)| *shard).unwrap_or_else(|at| {
             self.0.insert(at, (shard, empty()));
             at

@@ -212,7 +212,7 @@ fn outlast_two_losses(sim: &mut Sim, clients: &mut Clients, dice: &mut Dice) -> 
 }
 
 /// A vouch may have left some, and former holders are kept until they are cleared.
-fn clear_losses(sim: &mut Sim) {
+pub(crate) fn clear_losses(sim: &mut Sim) {
     for node in sim.cluster.topology.nodes() {
         for replica in sim.cluster.status(node).into_iter().flat_map(|it| it.replicas) {
             for loss in replica.storage.losses {

@@ -68,3 +68,8 @@ fn ordinary_seeds_pass_while_hosts_and_stores_are_added() {
 fn ordinary_seeds_are_followed_archived_and_restored() {
     assert_all_pass(&seeds_of_all_sizes(1_000_000..1_000_040), &[Story::Archive]);
 }
+
+#[test]
+fn ordinary_seeds_pass_while_shards_are_split_and_merged() {
+    assert_all_pass(&seeds_of_all_sizes(1_000_000..1_000_020), &[Story::Split]);
+}

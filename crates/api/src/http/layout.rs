@@ -3,7 +3,7 @@
 use axum::Json;
 use futures_util::future::join_all;
 use ledgerline_model::layout::{Change, Layout, NewHost};
-use ledgerline_model::{Invalid, limits};
+use ledgerline_model::{Invalid, NodeId, limits};
 use ledgerline_protocol::Request;
 use ledgerline_security::tls;
 
@@ -36,9 +36,26 @@ pub async fn layout(api: Api) -> Json<Layout> {
 pub async fn add_store(api: Api, body: Body) -> Result<Json<Done>, Problem> {
     let store = decode::object(&body.0)?;
     drop(body);
+    reshape(&api, Change::AddStore(store, answering_spares(&api).await)).await
+}
+
+/// Split a shard, or merge two
+///
+/// New shards are placed on the spares that answer. The layout's `successions` say how far they have come. With
+/// `"cancel": true`, a change that is not committed yet is given up. To repeat the request changes nothing.
+#[utoipa::path(post, path = "/v1/layout/successions",
+    request_body(content = Object, example = json!({"shards": ["seats-0"]})),
+    responses((status = 200, description = "The layout has it.", body = Done)),
+)]
+pub async fn replace_shards(api: Api, body: Body) -> Result<Json<Done>, Problem> {
+    let shards = decode::object(&body.0)?;
+    drop(body);
+    reshape(&api, Change::Replace(shards, answering_spares(&api).await)).await
+}
+
+async fn answering_spares(api: &Api) -> Vec<NodeId> {
     let statuses = join_all(api.topology().spares().map(|spare| api.status_of(spare))).await;
-    let answering = statuses.into_iter().flatten().map(|status| status.node);
-    reshape(&api, Change::AddStore(store, answering.collect())).await
+    statuses.into_iter().flatten().map(|status| status.node).collect()
 }
 
 /// Add a host's spares

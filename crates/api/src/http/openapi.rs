@@ -33,6 +33,7 @@ use super::{batch, metrics, operate, portable, problem, tokens};
         operate::digest,
         super::layout::layout,
         super::layout::add_store,
+        super::layout::replace_shards,
         super::layout::add_host,
         super::layout::add_coordinators,
         super::layout::remove_host,

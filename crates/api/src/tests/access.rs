@@ -29,7 +29,7 @@ const KINDS: &str = "rwsSmaR0?";
 const ANYONE: &str = KINDS;
 
 /// Who may call what. It is written out, and not derived from the code, so that it can disagree.
-const RULES: [(&str, &str); 47] = [
+const RULES: [(&str, &str); 48] = [
     ("GET /", ANYONE),
     ("GET /console.css", ANYONE),
     ("GET /console.js", ANYONE),
@@ -71,6 +71,7 @@ const RULES: [(&str, &str); 47] = [
     ("GET /v1/node/groups/{group}/digest", "aR"),
     ("GET /v1/layout", "rwmaR"),
     ("POST /v1/layout/stores", "aR"),
+    ("POST /v1/layout/successions", "aR"),
     ("POST /v1/layout/hosts", "R"),
     ("POST /v1/layout/coordinators", "R"),
     ("POST /v1/layout/removals", "R"),

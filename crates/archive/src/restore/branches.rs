@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use ledgerline_coordinator::history::{self, Branches, SavedFeed};
-use ledgerline_model::{ByGroup, GroupId, GroupKind, Timestamp, TxnId, layout::Layout};
+use ledgerline_model::layout::{Layout, Lineage};
+use ledgerline_model::{ByGroup, GroupId, GroupKind, Timestamp, TxnId};
 use ledgerline_participant::restore::saved_places;
 use ledgerline_protocol::{Commit, FeedOffset};
 
@@ -21,6 +22,7 @@ pub struct MissingBranches {
     places: BTreeMap<GroupId, ByGroup<FeedOffset>>,
     /// The version of the base's layout.
     layout: Timestamp,
+    lineage: Lineage,
     /// Not yet resolved, each with its shard.
     pending: Vec<(GroupId, Commit)>,
 }
@@ -30,7 +32,8 @@ impl MissingBranches {
     pub fn new(base: &Base, layout: &Layout) -> Result<Self> {
         let groups = layout.groups.iter().filter(|it| it.kind == GroupKind::Decision);
         let groups = Vec::from_iter(groups.map(|it| it.id));
-        let mut missing = Self { layout: layout.version, ..Self::default() };
+        let mut missing =
+            Self { layout: layout.version, lineage: Lineage::of(layout), ..Self::default() };
         for part in base.parts.iter().filter(|it| layout.slots_of(it.group).is_some()) {
             let (_, places) = saved_places(&part.image.state, groups.iter().copied())?;
             missing.places.insert(part.group, places);
@@ -52,9 +55,9 @@ impl MissingBranches {
     /// The group's next commit.
     pub fn add(&mut self, group: GroupId, txn: TxnId, at: Timestamp, branches: Branches) {
         for (shard, body, writes) in branches {
-            let end = &mut self.groups[group].1[shard];
-            let place = end.next();
-            *end = place;
+            let ends = &mut self.groups[group].1;
+            let place = FeedOffset::end_of(shard, &self.lineage, &|it| ends[it]).next();
+            ends[shard] = place;
             self.offer(group, shard, Commit { place, txn, at, body, writes });
         }
     }

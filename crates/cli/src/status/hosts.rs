@@ -30,5 +30,6 @@ pub fn summary(layout: &LayoutStatus) -> String {
         let groups = layout.lacking_spares.join(" ");
         lines.push(format!("No spare could replace a missing replica of: {groups}. `ledgerline host add` adds some."));
     }
+    lines.extend(layout.successions.iter().map(|it| format!("{}.", it.detail)));
     lines.join("\n")
 }

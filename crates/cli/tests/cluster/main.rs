@@ -30,6 +30,7 @@ mod rekey;
 mod removed_files;
 mod safe_defaults;
 mod sales;
+mod splitting;
 mod stuck;
 mod taken_over;
 mod told;

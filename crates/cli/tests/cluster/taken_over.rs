@@ -8,8 +8,8 @@ use ledgerline_model::{AppId, NodeId, ReadRequest, Transaction};
 use ledgerline_node::Message;
 use ledgerline_protocol::Message::{Coordinator, Request as Ask, Response, Shard};
 use ledgerline_protocol::{
-    self as protocol, Admin, CommitPlan, ReadPlan, Request, RequestId, ShardRead, ToCoordinator,
-    ToShard, codec,
+    self as protocol, Admin, CommitPlan, LayoutMark, ReadPlan, Request, RequestId, ShardRead,
+    ToCoordinator, ToShard, codec,
 };
 use ledgerline_security::tls::{self, NodeTls};
 use rustls::{ClientConnection, StreamOwned};
@@ -35,11 +35,19 @@ impl Link {
         let name = tls::identity(&topology.file().id, cluster.name(to)).try_into().unwrap();
         let session = ClientConnection::new(keys_of(cluster, owner).dial, name).unwrap();
         let mut link = Self(StreamOwned::new(session, connect(&topology.node(to).peer)));
-        // A hello: the version, the cluster, from whom, to whom, an address, and nobody's moves.
+        // A hello: the version, the cluster, from whom, to whom, an address, nobody's moves, a layout, and no ticket.
         let version: u32 = codec::decode(&link.receive().unwrap()).unwrap();
         let ours = (version, &topology.file().id, topology.fingerprint());
         let address = &topology.node(claimed).peer;
-        link.send(&codec::encode(&(ours, cluster.name(claimed), None::<()>, address, 0_u8)));
+        link.send(&codec::encode(&(
+            ours,
+            cluster.name(claimed),
+            None::<()>,
+            address,
+            0_u8,
+            LayoutMark::default(),
+            None::<()>,
+        )));
         // An empty receipt, without which it would be told nothing.
         let _ = link.0.write_all(&NOTE);
         link.send(&[0, 0]);

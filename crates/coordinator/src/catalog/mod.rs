@@ -14,6 +14,7 @@ mod planner;
 mod reshaping;
 pub mod restored;
 pub mod roll_call;
+pub mod successions;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::{cmp::Ordering, mem, sync::Arc};
@@ -41,6 +42,7 @@ use crate::catalog::dating::Dating;
 use crate::catalog::planner::View;
 use crate::catalog::reshaping::Reshaping;
 use crate::catalog::roll_call::Confirmation;
+use crate::catalog::successions::Successions;
 use crate::{Caller, Shared};
 
 const REGISTRY_ENTRIES: usize = 2_048;
@@ -106,6 +108,7 @@ struct Reign {
     /// Until the catalog is in use.
     confirmation: Option<Confirmation>,
     reshaping: Reshaping,
+    successions: Successions,
     census: Census,
     /// The census or the log has moved on since the planner was last asked.
     is_plan_due: bool,
@@ -123,6 +126,14 @@ impl Reign {
             self.issued += 1;
             Timestamp::new(self.term, self.issued - 1)
         })
+    }
+
+    /// For a layout that goes into the next entry.
+    fn prepare(&mut self, layout: &Layout) -> EncodedLayout {
+        let retirements = successions::retirements(layout);
+        roll_call::raise(Arc::make_mut(&mut self.fences), &retirements);
+        roll_call::raise(&mut self.recalled, &retirements);
+        layout.into()
     }
 }
 
@@ -374,6 +385,11 @@ impl Catalog {
         self.reign.as_mut().map(|reign| &mut reign.census)
     }
 
+    /// Likewise.
+    pub fn successions(&mut self) -> Option<&mut Successions> {
+        self.reign.as_mut().map(|reign| &mut reign.successions)
+    }
+
     pub fn layout(&self) -> &EncodedLayout {
         &self.layout
     }
@@ -387,7 +403,7 @@ impl Catalog {
         match shared.topology.version().cmp(&self.layout.version) {
             Ordering::Less => None,
             // The log has forgotten it.
-            Ordering::Greater => Some(shared.topology.layout().into()),
+            Ordering::Greater => Some(reign.prepare(shared.topology.layout())),
             Ordering::Equal => {
                 reign.reshaping.bootstrap(&self.state.fences, shared);
                 let version = Timestamp::new(reign.term, reign.issued);
@@ -398,11 +414,15 @@ impl Catalog {
                 let (topology, census) = (&*shared.topology.clone(), &reign.census);
                 let (fences, replace_after) = (&self.state.fences, shared.tuning.replace_after);
                 let view = View { topology, census, fences, version, replace_after };
-                let layout = (reign.reshaping.next(view, shared)).or_else(|| {
-                    mem::take(&mut reign.is_plan_due).then(|| planner::plan(view))?
-                })?;
+                let layout = reign
+                    .successions
+                    .next(view, shared.clock.now)
+                    .or_else(|| reign.reshaping.next(view, shared))
+                    .or_else(|| {
+                        mem::take(&mut reign.is_plan_due).then(|| planner::plan(view))?
+                    })?;
                 (reign.issued, reign.layout) = (reign.issued + 1, version);
-                Some((&Layout { version, ..layout }).into())
+                Some(reign.prepare(&Layout { version, ..layout }))
             }
         }
     }

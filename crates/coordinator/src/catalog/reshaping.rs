@@ -8,7 +8,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use ledgerline_model::layout::{Change, Layout};
+use ledgerline_model::layout::{Change, Layout, Stage};
 use ledgerline_model::{ByGroup, Group, GroupId, Term, Timestamp};
 use ledgerline_protocol::{Admin, Every, Message, Request, RequestId, Response, Unavailable};
 
@@ -36,7 +36,10 @@ impl Reshaping {
             return;
         }
         let Shared { topology, out, .. } = shared;
-        let is_unformed = |it: &&Group| topology.is_forming(it) && fences[it.id] == Term::default();
+        let is_unformed = |it: &&Group| match topology.lineage().origin_of(it.id) {
+            Some(succession) => succession.stage == Stage::Forming,
+            None => topology.is_forming(it) && fences[it.id] == Term::default(),
+        };
         for shard in topology.shards().iter().filter(is_unformed) {
             // No call of the gateway has this number, so the answers are dropped.
             let order = |node| Request::Admin(node, Admin::Bootstrap(shard.id));

@@ -141,6 +141,17 @@ impl Feeds {
         &mut self.0[shard]
     }
 
+    /// Retires the parents, and has the heirs' feeds go on from theirs.
+    pub fn succeed(&mut self, parents: &[GroupId], heirs: &[GroupId]) {
+        let start = FeedOffset::after(parents.iter().map(|&parent| self.0[parent].end));
+        parents.iter().for_each(|&parent| self.0[parent].fence = Term::RETIRED);
+        heirs.iter().for_each(|&heir| self.0[heir].end = self.0[heir].end.max(start));
+    }
+
+    pub fn end_of(&self, shard: GroupId, topology: &Topology) -> FeedOffset {
+        FeedOffset::end_of(shard, topology.lineage(), &|it| self.0[it].end)
+    }
+
     /// Where each feed ends now, without its commits.
     pub fn outline(&self) -> Self {
         let outline = |&Feed { fence, fenced_by, end, .. }: &Feed| Feed {

@@ -157,11 +157,17 @@ impl DecisionReplica {
         nonce: Nonce,
         reached: FeedOffset,
         memory: ShardMemory,
+        topology: &Topology,
     ) {
         let Some(roll_call) = self.roll_call.as_mut().filter(|it| it.nonce == nonce) else {
             return;
         };
-        if !roll_call.note(shard, reached, &self.state.feeds, &mut self.replica) {
+        if !roll_call.note(
+            shard,
+            reached,
+            self.state.feeds.end_of(shard, topology),
+            &mut self.replica,
+        ) {
             return;
         }
         roll_call.await_layout(shard, memory.layout);
@@ -304,6 +310,10 @@ impl DecisionReplica {
             self.replica.hear_of_term(term);
         }
         self.follow_log(shared);
+        // First, so that no heir's fence gets ahead of its feed.
+        if let Some((decision_leader, cx)) = self.decision_leader(shared) {
+            decision_leader.follow_successions(&cx);
+        }
         self.answer_questions(shared);
         let is_held_up = self.is_held_up(shared.clock.now);
         if let Some((decision_leader, mut cx)) = self.decision_leader(shared) {

@@ -52,6 +52,11 @@ pub enum Record<'a> {
     /// No later record commits at or below this.
     Watermark(Timestamp),
     Hold(Hold),
+    /// The heirs have replaced the parents, whose votes count no more.
+    Succeed {
+        parents: Vec<GroupId>,
+        heirs: Vec<GroupId>,
+    },
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -186,6 +191,10 @@ impl State {
             Record::Recall(shard, term) => {
                 let feed = self.feeds.of_mut(shard);
                 (feed.fence, feed.fenced_by) = (term, None);
+                return Applied::Recalled;
+            }
+            Record::Succeed { parents, heirs } => {
+                self.feeds.succeed(&parents, &heirs);
                 return Applied::Recalled;
             }
             Record::Logged(shard, place) => {

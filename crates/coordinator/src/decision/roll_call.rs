@@ -157,6 +157,8 @@ impl RollCall {
         // Those nodes have no shard to be named by, so the wait for their layout is put down to the catalog.
         self.await_layout(Topology::CATALOG, self.named_by_others);
         self.later_layouts.retain(|_, named| named.version > self.layout);
+        // A retired shard's heirs answer for it.
+        self.silent.retain(|&shard, _| topology.find_group(shard).is_some());
         let last_open = self.later_layouts.values().map(|named| named.last_open).max();
         for shard in topology.shards() {
             let may_be_open = !topology.is_forming(shard) || Some(shard.id) <= last_open;
@@ -276,10 +278,10 @@ impl RollCall {
         &mut self,
         shard: GroupId,
         logged: FeedOffset,
-        feeds: &Feeds,
+        feed_end: FeedOffset,
         replica: &mut Replica,
     ) -> bool {
-        if logged <= feeds.of(shard).end {
+        if logged <= feed_end {
             self.silent.remove(&shard);
         } else if self.finding.is_none() && !self.is_vouched && self.silent.contains_key(&shard) {
             let (round, index) = (replica.confirm(), replica.last_index());
@@ -301,13 +303,14 @@ impl RollCall {
         for (&shard, tally) in &mut self.silent {
             let members = shared.topology.group(shard).members;
             let answers = members.iter().filter_map(|&it| self.by_replica.get(&(shard, it)));
-            *tally = if answers.clone().any(|&logged| logged > feeds.of(shard).end) {
-                Tally::OneIsAhead
-            } else if answers.count() >= members.majority() {
-                Tally::MajorityAgrees
-            } else {
-                Tally::TooFew
-            };
+            *tally =
+                if answers.clone().any(|&logged| logged > feeds.end_of(shard, &shared.topology)) {
+                    Tally::OneIsAhead
+                } else if answers.count() >= members.majority() {
+                    Tally::MajorityAgrees
+                } else {
+                    Tally::TooFew
+                };
         }
         // Even when it has halted, so that it has every fence by the time of a vouch.
         let is_due = self.asking.is_due(shared.clock.now);
@@ -326,7 +329,7 @@ impl RollCall {
             Some(Finding::Suspicion { shard, logged, round, index })
                 if replica.confirmed() >= round && replica.applied_index() >= index =>
             {
-                let commits = logged.0.saturating_sub(feeds.of(shard).end.0);
+                let commits = logged.0.saturating_sub(feeds.end_of(shard, &shared.topology).0);
                 let loss = Finding::Loss(Halt::Forgotten { shard, commits });
                 self.finding = (commits > 0).then_some(loss);
                 self.asking = Every::new(ASK_AGAIN_AFTER);

@@ -248,6 +248,7 @@ impl Gateway {
         } else if plan.parts.is_empty() {
             self.end(number, Response::Gathered(Gathered::new(snapshot)), shared);
         } else {
+            plan.replan(&shared.topology);
             self.occupancy.stop_awaiting(Topology::CATALOG, call.places);
             plan.parts.iter().for_each(|it| self.occupancy.start_awaiting(it.shard, call.places));
             let plan = ReadPlan { parts: mem::take(&mut plan.parts), ..*plan };
@@ -370,7 +371,12 @@ impl Gateway {
             let is_wanted = |call: &&mut Box<Call>| call.resend_at.is_none() && now < call.deadline;
             if let Some(call) = self.calls.get_mut(number).filter(is_wanted) {
                 self.resends_left -= 1;
-                if call.may_go(number, &mut self.forwarding, &shared.topology) {
+                if let Work::Read { plan, awaited, .. } = &call.work
+                    && awaited.iter().any(|it| shared.topology.lineage().is_replaced(it.shard))
+                {
+                    let work = Work::Stamp(plan.clone());
+                    self.begin_again(number, work, shared);
+                } else if call.may_go(number, &mut self.forwarding, &shared.topology) {
                     call.send(number, self.elections, shared);
                 }
             }

@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Authority, Layout, NodeRecord, Pool, SLOTS, StoreRecord, spares::Spares};
+use super::{Authority, Layout, NodeRecord, OldShards, Pool, SLOTS, StoreRecord, spares::Spares};
 use crate::cluster::{NodeEntry, check_addresses};
 use crate::{GroupId, Invalid, NodeId, StoreKind, Topology};
 
@@ -23,6 +23,8 @@ pub enum Change {
     RemoveHost(OldHost),
     /// The same as [`Self::AddHost`], but the new nodes are coordinators.
     AddCoordinators(NewHost),
+    /// A split or a merge. The heirs are placed like a new store's shards.
+    Replace(OldShards, Vec<NodeId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,9 +86,12 @@ impl Change {
                 host.add_to(&mut layout, topology, Pool::Coordinators)?
             }
             Self::RemoveHost(host) => host.remove_from(&mut layout, topology)?,
+            Self::Replace(shards, spares) => {
+                shards.replace_in(&mut layout, topology, spares, unused)?
+            }
             Self::AddStore(store, _) if store.is_in(topology)? => {}
             Self::AddStore(NewStore { name, kind, shards }, spares) => {
-                let holders = Spares::place(topology, spares, *shards)?;
+                let holders = Spares::place(topology, spares, *shards, None)?;
                 let record = StoreRecord { name: name.clone(), kind: *kind, is_forming: true };
                 layout.next_group = layout.next_group.max(unused);
                 layout.push_store(record, &holders)?;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{GroupKind, Layout, Pool, SLOTS, invalid_group};
+use super::{GroupKind, Layout, Lineage, Pool, SLOTS, invalid_group};
 use crate::{ByNode, Invalid, Topology};
 
 const NAME_RULE: &str = "must be unique, and made of letters, digits, `-` and `_`";
@@ -22,7 +22,9 @@ impl Layout {
             return Err(Invalid::new("decision_groups", "must list at least one group"));
         }
         self.check_groups()?;
-        (0..self.stores.len()).try_for_each(|store| self.check_slots(store))
+        self.check_successions()?;
+        let lineage = Lineage::of(self);
+        (0..self.stores.len()).try_for_each(|store| self.check_slots(store, &lineage))
     }
 
     pub(super) fn check_nodes(&self) -> Result<(), Invalid> {
@@ -63,8 +65,9 @@ impl Layout {
         Ok(())
     }
 
-    fn check_slots(&self, store: usize) -> Result<(), Invalid> {
+    fn check_slots(&self, store: usize, lineage: &Lineage) -> Result<(), Invalid> {
         let shards = self.groups.iter().filter(|group| group.store() == Some(store));
+        let shards = shards.filter(|shard| lineage.owns_its_slots(shard.id));
         let mut ranges = Vec::from_iter(shards.map(|it| (it.slots.start, it.slots.end)));
         ranges.sort_unstable();
         let end = ranges.iter().try_fold(0, |at, &(start, end)| (start == at).then_some(end));

@@ -9,6 +9,7 @@ mod change;
 mod check;
 mod homes;
 mod spares;
+mod succession;
 mod tenure;
 
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::change::{Change, NODES_PER_HOST, NewHost, NewStore, OldHost};
 pub use self::homes::{Homes, Zones};
+pub use self::succession::{Lineage, OldShards, Stage, Succession};
 pub use self::tenure::Tenure;
 use crate::cluster::{ClusterFile, Members, NodeEntry};
 use crate::{GroupId, Invalid, Membership, NodeId, StoreKind, Timestamp};
@@ -38,6 +40,12 @@ pub struct Layout {
     pub next_node: NodeId,
     pub next_group: GroupId,
     pub authorities: Vec<Authority>,
+    /// Oldest first. They stay for good, because a request or a restored log may name any earlier shard.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub successions: Vec<Succession>,
+    /// The shards that have been replaced or cancelled, as they last were. Nobody needs their files.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub retired: Vec<Group>,
 }
 
 /// Whoever issued the certificates of a host that was added.
@@ -106,6 +114,9 @@ pub struct Group {
     /// By member. It is empty until one of them changes hands.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub tenures: Vec<Tenure>,
+    /// It is one of [`Layout::retired`].
+    #[serde(default, skip_serializing_if = "<&bool>::not")]
+    pub is_retired: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -144,18 +155,24 @@ impl Layout {
 
     /// The store and the slots of any shard that there is or has been.
     pub fn slots_of(&self, shard: GroupId) -> Option<(&StoreRecord, &Range<u16>)> {
-        let group = &self.groups[self.groups.binary_search_by_key(&shard, |it| it.id).ok()?];
+        let group = match self.groups.binary_search_by_key(&shard, |it| it.id) {
+            Ok(at) => &self.groups[at],
+            Err(_) => self.retired.iter().find(|it| it.id == shard)?,
+        };
         Some((&self.stores[group.store()?], &group.slots))
     }
 
     /// Together they have each slot of each open store once.
     pub fn serving_shards(&self) -> impl Iterator<Item = &Group> {
-        self.groups.iter().filter(|it| it.store().is_some_and(|it| !self.stores[it].is_forming))
+        let lineage = Lineage::of(self);
+        let owners = self.groups.iter().filter(move |it| lineage.owns_its_slots(it.id));
+        owners.filter(|it| it.store().is_some_and(|it| !self.stores[it].is_forming))
     }
 
     /// Whether that was a shard, whose rows others have taken over.
     pub fn has_retired(&self, shard: GroupId) -> bool {
-        shard < self.next_group && self.groups.iter().all(|it| it.id != shard)
+        self.successions.iter().any(|it| it.stage.is_committed() && it.parents.contains(&shard))
+            || shard < self.next_group && self.groups.iter().all(|it| it.id != shard)
     }
 
     /// Nodes are numbered in the file's order, spares last. The catalog is the first group, then come the decision
@@ -253,7 +270,15 @@ impl Layout {
             return Err(invalid_group(&name, "is one too many".into()));
         }
         self.next_group.0 += 1;
-        self.groups.push(Group { id, name, kind, members, slots, tenures: Vec::new() });
+        self.groups.push(Group {
+            id,
+            name,
+            kind,
+            members,
+            slots,
+            tenures: Vec::new(),
+            is_retired: false,
+        });
         Ok(())
     }
 }

@@ -1,4 +1,4 @@
-//! Chooses the spares that hold a new store's shards, by the rules that `init` keeps.
+//! Chooses the spares that hold new shards, by the rules that `init` keeps.
 //!
 //! No host gets two replicas of a shard, unless the cluster was made on one machine. Of three zones or more,
 //! none gets two. Of two zones, the one with the catalog's majority gets the shard's, if its spares allow.
@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Pool;
-use crate::{Invalid, NodeId, Topology};
+use crate::{Group, Invalid, NodeId, Topology};
 
 type Zone<'a> = Option<&'a str>;
 
@@ -27,13 +27,14 @@ enum Zoning<'a> {
 }
 
 impl<'a> Spares<'a> {
-    /// Three of `offered` for each shard, the preferred leader first.
+    /// Three of `offered` for each shard, the preferred leader first. A `store` that exists may have spares of its own.
     pub fn place(
         topology: &'a Topology,
         offered: &[NodeId],
         shards: usize,
+        store: Option<usize>,
     ) -> Result<Vec<Vec<NodeId>>, Invalid> {
-        let spares = Self::new(topology, offered);
+        let spares = Self::new(topology, offered, store);
         let (count, zoning) = (spares.free.values().flatten().count(), spares.zoning);
         let unzoned = Self { zoning: Zoning::None, ..spares.clone() };
         let mut ways = [spares].into_iter().chain((zoning != Zoning::Apart).then_some(unzoned));
@@ -48,13 +49,19 @@ impl<'a> Spares<'a> {
         })
     }
 
-    fn new(topology: &'a Topology, offered: &[NodeId]) -> Self {
+    fn new(topology: &'a Topology, offered: &[NodeId], store: Option<usize>) -> Self {
+        let keepers = BTreeSet::from_iter(topology.groups().iter().flat_map(Group::predecessors));
+        let is_its_own = |node| {
+            store.map(Pool::Store) == Some(topology.pool_of(node))
+                && topology.is_idle(node)
+                && !keepers.contains(&node)
+        };
         let zone_of = |node| topology.node(node).zone.as_deref();
         let catalog = topology.group(Topology::CATALOG).members;
         let mut free = BTreeMap::<_, Vec<_>>::new();
         for &node in BTreeSet::from_iter(offered).into_iter().rev() {
             if topology.has_node(node)
-                && topology.pool_of(node) == Pool::Spare
+                && (topology.pool_of(node) == Pool::Spare || is_its_own(node))
                 && !topology.is_leaving(node)
             {
                 free.entry((zone_of(node), topology.host_of(node))).or_default().push(node);

@@ -45,9 +45,10 @@ impl Group {
     /// Whether the node may delete the files of its tenure from that time. To be missing from the group is not
     /// enough, because this layout may be from before that tenure.
     pub fn has_released(&self, node: NodeId, since: Timestamp) -> bool {
-        self.tenures.iter().any(|tenure| tenure.since > since)
-            && !self.has_newcomer()
-            && self.members.into_iter().chain(self.predecessors()).all(|it| it != node)
+        self.is_retired
+            || self.tenures.iter().any(|tenure| tenure.since > since)
+                && !self.has_newcomer()
+                && self.members.into_iter().chain(self.predecessors()).all(|it| it != node)
     }
 }
 

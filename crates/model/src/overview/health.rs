@@ -95,7 +95,7 @@ impl<'a> Health<'a> {
         names
     }
 
-    fn replica(&self, group: &Group, node: NodeId) -> Option<&'a ReplicaStatus> {
+    pub(super) fn replica(&self, group: &Group, node: NodeId) -> Option<&'a ReplicaStatus> {
         self.statuses[node]?.replicas.iter().find(|replica| replica.group == group.id)
     }
 

@@ -1,15 +1,18 @@
 //! What operators are told about the whole cluster, put together from each node's own status.
 
 mod health;
+mod succession;
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::health::{Health, Move};
+pub use self::succession::SuccessionStatus;
+use crate::layout::Pool;
 use crate::loss::Loss;
 use crate::status::{LockHolder, NodeStatus, ReplicaStatus, Work};
-use crate::{ByNode, Group, GroupKind, NodeId, Term, Timestamp, Topology, layout::Pool};
+use crate::{ByNode, Group, GroupKind, NodeId, Term, Timestamp, Topology};
 
 /// The exit code of `ledgerline status` when it has a report to give, but some group cannot serve.
 pub const SOME_GROUP_WAITS: u8 = 3;
@@ -40,6 +43,8 @@ pub struct LayoutStatus {
     pub leaving: Vec<String>,
     /// As in [`Health::lacking_spares`].
     pub lacking_spares: Vec<String>,
+    /// The splits and merges that are under way.
+    pub successions: Vec<SuccessionStatus>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -169,6 +174,7 @@ impl LayoutStatus {
         });
         let forming = topology.stores().iter().filter(|store| store.is_forming);
         let forming = forming.map(|store| store.name.clone()).collect();
+        let successions = topology.layout().successions.iter();
         let leaving = topology.nodes().filter(|&node| topology.is_leaving(node));
         Self {
             version: topology.version(),
@@ -177,6 +183,9 @@ impl LayoutStatus {
             moves: health.moves(),
             leaving: leaving.map(|node| topology.node(node).name.clone()).collect(),
             lacking_spares: health.lacking_spares(),
+            successions: successions
+                .filter_map(|it| SuccessionStatus::new(it, topology, health))
+                .collect(),
         }
     }
 }

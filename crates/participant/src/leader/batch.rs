@@ -97,7 +97,8 @@ impl Batches {
     }
 
     pub fn propose(&mut self, cx: &mut Context) {
-        let is_old = self.open_since.is_some_and(|since| cx.now - since >= BATCH_AGE);
+        let is_old =
+            self.open_since.is_some_and(|since| cx.now - since >= BATCH_AGE || cx.is_sealed());
         if (is_old || !self.closed.is_empty()) && cx.replica.can_propose() {
             if self.closed.is_empty() {
                 self.close(cx);

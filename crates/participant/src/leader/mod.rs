@@ -140,6 +140,15 @@ impl Leader {
         matches!(self.phase, Phase::Serving { .. })
     }
 
+    /// Whether the log has every commit that the shard's votes so far can lead to.
+    pub fn is_drained(&self, state: &State) -> bool {
+        self.is_serving()
+            && self.holders.iter().next().is_none()
+            && state.parkings.values().all(|it| it.intents.is_empty())
+            && self.long_branches.slot().is_none()
+            && self.batches.progress.commits() == state.progress.commits()
+    }
+
     pub fn is_fetching(&self, now: Moment) -> bool {
         matches!(&self.phase, Phase::TakingOver(takeover) if takeover.is_fetching(now))
     }
@@ -383,6 +392,10 @@ impl Keys {
 }
 
 impl Context<'_> {
+    fn is_sealed(&self) -> bool {
+        self.setup.topology.lineage().is_sealed(self.replica.group())
+    }
+
     fn tell_followers(&mut self, message: ToShard) {
         let members = self.setup.topology.group(self.replica.group()).members;
         let followers = members.into_iter().filter(|&member| member != self.setup.me);

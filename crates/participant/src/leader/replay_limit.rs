@@ -4,6 +4,7 @@
 //! A branch that finds no room queues for it as if for a key. Each decision group has its own share
 //! for undecided branches, so that one whose attempts are in doubt leaves room for the others. And
 //! heavy branches may fill only a part of the room, so that an import leaves room for checkouts.
+//! A shard that is sealed for its heirs has no room at all.
 
 use ledgerline_model::GroupId;
 use ledgerline_protocol::work::Work;
@@ -60,6 +61,7 @@ impl Leader {
         self.holders.work_of(group) * work_parts <= tuning.replay_work / groups as Work
             && work * work_parts <= tuning.replay_work
             && bytes * byte_parts <= tuning.backlog_bytes
+            && !cx.is_sealed()
     }
 }
 

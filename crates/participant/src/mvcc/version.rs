@@ -117,6 +117,11 @@ impl<'a> Version<'a> {
         Some(Found { value: self.value?, version: self.latest })
     }
 
+    /// It rises with each of a key's versions, in order of arrival.
+    pub fn rank(&self) -> (Timestamp, u64) {
+        (self.latest, self.addition.map_or(0, |it| it.number))
+    }
+
     fn floor(&self) -> Timestamp {
         Timestamp(self.latest.0 - self.addition.map_or(0, |it| it.floor_below))
     }
@@ -236,12 +241,16 @@ impl AsOf {
 
 /// Keeps what a read at or after `horizon` could need.
 pub fn retention(horizon: Timestamp) -> Retention {
-    let sieve = move |_: &[u8], row: &[u8]| match Version::decode(row) {
-        Version { latest, .. } if latest > horizon => Verdict::Keep,
+    let sieve = move |_: &[u8], row: &[u8]| verdict(&Version::decode(row), horizon);
+    Retention { sieve: Arc::new(sieve), lowest_family: 0 }
+}
+
+pub fn verdict(version: &Version, horizon: Timestamp) -> Verdict {
+    match version {
+        Version { latest, .. } if *latest > horizon => Verdict::Keep,
         Version { value: Some(_), .. } => Verdict::KeepLast,
         Version { value: None, .. } => Verdict::Tombstone,
-    };
-    Retention { sieve: Arc::new(sieve), lowest_family: 0 }
+    }
 }
 
 /// What replicas must agree on, though they collect versions at different times.

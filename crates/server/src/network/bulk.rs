@@ -31,6 +31,7 @@ pub fn is_bulk(message: &Message) -> bool {
                 )
                 | protocol::Message::Request(_, Request::Commit(_), _)
                 | protocol::Message::Response(_, protocol::Response::Lent(_))
+                | protocol::Message::Succession(..)
                 | protocol::Message::Detour(Detour { is_bulk: true, .. })
         )
     )

@@ -20,6 +20,7 @@ mod miss;
 mod pins;
 mod rewrite;
 mod run;
+mod still;
 #[cfg(test)]
 mod tests;
 
@@ -38,6 +39,7 @@ use self::layer::Layer;
 pub use self::layer::LayerInfo;
 use self::layers::Layers;
 use self::memtable::{Frozen, Indexed, Memtable};
+pub use self::memtable::{push_row, rows_in};
 use self::merging::Policy;
 pub use self::miss::Miss;
 pub use self::pins::Pins;
@@ -45,6 +47,7 @@ use self::rewrite::{NoRoom, Rewrite};
 pub use self::rewrite::{Retention, Sieve, Verdict};
 pub use self::run::{FileHash, Run, RunInfo, Verification};
 use self::run::{Packing, Reader};
+pub use self::still::Still;
 use crate::{Disk, Fault, Job, Lane, directory};
 
 /// Lookups are few if there is less than one for this much that is written. A table of large values
@@ -316,20 +319,24 @@ impl Table {
         Ok(Some(Cursor::new(in_memory.map(Source::Indexed).chain(on_disk).collect())))
     }
 
+    pub fn still(&self) -> Still {
+        let frozen = self.frozen.as_ref().map(Frozen::logged).unwrap_or_default();
+        let active = self.active.logged().to_vec();
+        cost::copy(active.len());
+        Still { frozen, active, layers: self.layers.iter().map(Layer::uncached).collect() }
+    }
+
     /// A job that hashes every key with its newest value, as `essence` reduces it. It reads all that
     /// is logged now, whatever happens to the table meanwhile.
     pub fn digest(
         &self,
         essence: impl Fn(&[u8], &[u8]) -> Option<Vec<u8>> + Send + 'static,
     ) -> Job<Result<u64, Fault>> {
-        let frozen = self.frozen.as_ref().map(Frozen::logged).unwrap_or_default();
-        let active = self.active.logged().to_vec();
-        cost::copy(active.len());
-        let layers: Vec<_> = self.layers.iter().map(Layer::uncached).collect();
+        let mut still = self.still();
         Job::new(Lane::Digest, move || {
             // The cursor passes over blocks that hold only older values, and so over their damage.
-            layers.iter().flat_map(|layer| &layer.runs).try_for_each(|it| it.run.verify())?;
-            let mut cursor = Cursor::over(&[&frozen, &active], &layers)?;
+            still.layers.iter().flat_map(|layer| &layer.runs).try_for_each(|it| it.run.verify())?;
+            let mut cursor = still.rows(None)?;
             let mut digest = Xxh3::new();
             while let Some((key, value)) = cursor.row() {
                 let key = key.to_vec();

@@ -39,6 +39,8 @@ pub struct Sighting {
     pub node: NodeId,
     pub replica: ReplicaStatus,
     pub has_work_left: bool,
+    /// By the node's own layout. Its branches then wait for the catalog's decision.
+    pub is_sealed: bool,
 }
 
 /// Each has a measure of progress, so that any progress makes it a new one.
@@ -104,7 +106,7 @@ impl Idleness {
     fn suspicions(
         &self,
         topology: &Topology,
-        Sighting { node, replica, has_work_left }: &Sighting,
+        Sighting { node, replica, has_work_left, is_sealed }: &Sighting,
         seen: &[Sighting],
         now: Time,
     ) -> Vec<Suspicion> {
@@ -127,7 +129,11 @@ impl Idleness {
                     }
                 }
             }
-            Work::Shard(stats) if stats.unanswered > 0 && stats.holders == 0 => {
+            Work::Shard(stats)
+                if stats.unanswered > 0
+                    && stats.holders == 0
+                    && !(*is_sealed && stats.unanswered == stats.waiters) =>
+            {
                 if !has_work_left && replica.applied_index == replica.last_index && is_ready(group)
                 {
                     // Writes wait for merges that are far behind, so each of their steps is progress.

@@ -330,6 +330,15 @@ impl Demand {
 
     /// Every lock in a shard that is not stuck. It fails if one of those has no leader.
     fn watch_keys(&mut self, sim: &mut Sim) -> Result<Vec<(GroupId, LockHolder)>> {
+        // Only a shard that owns slots owes anything.
+        let owners = BTreeSet::from_iter(
+            sim.setup.topology.stores().iter().flat_map(|it| it.shards.clone()),
+        );
+        self.holdings.retain(|shard, _| owners.contains(shard));
+        for heir in owners {
+            let unseen = Holdings { seen_at: sim.now(), leader: None, since: BTreeMap::new() };
+            self.holdings.entry(heir).or_insert(unseen);
+        }
         let (mut all, mut silence) = (Vec::new(), Ok(()));
         for (&shard, holdings) in self.holdings.iter_mut().filter(|it| !self.stuck.contains(it.0)) {
             match leader_and_locks_of(sim, shard) {

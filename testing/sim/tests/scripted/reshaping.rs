@@ -47,7 +47,7 @@ impl Script {
     }
 
     /// The group's machines come back on a backup from before the first change.
-    fn restore_with_layout(&mut self, group: GroupId, backup: [Directory; 3]) {
+    pub fn restore_with_layout(&mut self, group: GroupId, backup: [Directory; 3]) {
         let members = self.setup.topology.group(group).members;
         self.cluster.has_lost_data = true;
         for (node, files) in members.into_iter().zip(backup) {
@@ -57,7 +57,7 @@ impl Script {
         }
     }
 
-    fn start_all_for(&mut self, millis: u64) {
+    pub fn start_all_for(&mut self, millis: u64) {
         self.cluster.topology.nodes().for_each(|node| self.cluster.start(node));
         self.run_for(ms(millis));
     }

@@ -230,7 +230,7 @@ impl Attempt {
                 floor,
                 txn: self.plan.key,
                 shard_term,
-                feed_end: cx.state.feeds.of(branch.shard).end,
+                feed_end: cx.state.feeds.end_of(branch.shard, &cx.shared.topology),
                 may_wait: front == Some(at),
                 holds_failure: self.blame.holds_failures(),
                 body: (),
@@ -245,6 +245,9 @@ impl Attempt {
 impl DecisionLeader {
     pub(super) fn begin(&mut self, mut attempt: Box<Attempt>, cx: &mut Context) {
         let sequence = self.attempts.next_number();
+        if attempt.plan.replan(&cx.shared.topology) {
+            attempt.order = Order::Together;
+        }
         attempt.progress = smallvec![Progress::Idle; attempt.plan.branches.len()];
         (attempt.blame, attempt.bounds) = (attempt.blame.next_attempt(), Bounds::default());
         (attempt.phase, attempt.phase_began) = (Phase::Validating, cx.now);
@@ -399,7 +402,9 @@ impl DecisionLeader {
             let term_of = |shard| directory.leader_of(shard).map_or(Term::default(), |it| it.term);
             if attempt.phase == Phase::Committing {
                 continue;
-            } else if attempt.shard_behind(term_of).is_some() {
+            } else if attempt.shard_behind(term_of).is_some()
+                || attempt.plan.is_outdated(&cx.shared.topology)
+            {
                 probe!("an attempt loses a claim with a shard's leader");
                 self.restart(sequence, cx);
             } else {

@@ -22,7 +22,7 @@ impl DecisionLeader {
         while cx.shared.budget.allows(slice)
             && let Some(verdict) = self.admission.poll(self.is_crowded(cx), cx.now)
         {
-            let (Applicant { plan, deadline, .. }, refusal) = match verdict {
+            let (Applicant { mut plan, deadline, .. }, refusal) = match verdict {
                 Verdict::Admitted(applicant) => (applicant, None),
                 Verdict::TurnedAway(applicant, cause) => (applicant, Some(cause)),
                 Verdict::Moved => continue,
@@ -37,6 +37,7 @@ impl DecisionLeader {
                 self.turn_away(plan.key, cause, cx);
             } else {
                 pending.first_sequence = self.attempts.next_number();
+                plan.replan(&cx.shared.topology);
                 self.note_admitted(&plan, cx);
                 let contended = self.contention.predict(&plan.branches, cx.now);
                 // While it waits for a shard that is away, it should hold no keys in the others.

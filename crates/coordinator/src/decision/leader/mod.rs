@@ -25,12 +25,12 @@ use std::time::Duration;
 
 use ledgerline_model::status::DecisionStats;
 use ledgerline_model::{
-    AppId, ByGroup, GroupId, Invalid, Outcome, Reason, Rejection, Term, Topology,
+    AppId, ByGroup, GroupId, Invalid, Outcome, Reason, Rejection, Term, Timestamp, Topology,
 };
 use ledgerline_protocol::timing::RESEND_AFTER;
 use ledgerline_protocol::{
-    AttemptId, Branch, CommitPlan, ContentDigest, Decision, Every, Fence, Finish, HashMap, Inquiry,
-    Moment, Request, Response, TxnKey, Unavailable, probe, work,
+    AttemptId, Branch, CommitPlan, ContentDigest, Decision, Every, FeedOffset, Fence, Finish,
+    HashMap, Inquiry, Moment, Request, Response, TxnKey, Unavailable, probe, work,
 };
 use ledgerline_replica::{Replica, Round};
 use ledgerline_storage::{Fault, Miss};
@@ -73,6 +73,8 @@ pub struct DecisionLeader {
     fences: ByGroup<Term>,
     /// The shards for which that is not a takeover's.
     recalled: BTreeSet<GroupId>,
+    /// The version whose successions are in the log, or on their way there.
+    layout: Timestamp,
     pub room: FeedBudget,
     proposals: Proposals,
     last_entry: TickNumber,
@@ -151,6 +153,7 @@ impl DecisionLeader {
             rerouting: Walk::default(),
             fences: feeds.clone().map(|(shard, feed)| (shard, feed.fence)).collect(),
             recalled: feeds.filter(|(_, feed)| feed.fenced_by.is_none()).map(|it| it.0).collect(),
+            layout: Timestamp::default(),
             room: FeedBudget::new(
                 &state.feeds,
                 shared.tuning.feed_bytes,
@@ -174,6 +177,27 @@ impl DecisionLeader {
     pub fn handle_topology(&mut self, topology: &Topology) {
         self.admission.add_groups(kinds(topology));
         self.room.share_among(topology.shards().len());
+    }
+
+    /// Logs the splits and merges that the catalog has committed, and sends what waits for their parents to the heirs.
+    pub fn follow_successions(&mut self, cx: &Context) {
+        let (topology, feeds) = (&cx.shared.topology, &cx.state.feeds);
+        if std::mem::replace(&mut self.layout, topology.version()) == topology.version() {
+            return;
+        }
+        for it in topology.layout().successions.iter().filter(|it| it.stage.is_committed()) {
+            if feeds.of(it.heirs[0]).end == FeedOffset::default() {
+                let (parents, heirs) = (it.parents.clone(), it.heirs.clone());
+                self.proposals.push(&Record::Succeed { parents, heirs }, cost::VISIT);
+            }
+            it.parents.iter().for_each(|&parent| self.fences[parent] = Term::RETIRED);
+            it.parents.iter().for_each(|&parent| self.admission.retire(parent));
+            self.rerouting.request();
+        }
+        for shard in topology.layout().retired.iter().filter(|it| feeds.of(it.id).start().is_some())
+        {
+            self.proposals.push(&Record::Logged(shard.id, feeds.of(shard.id).end), cost::VISIT);
+        }
     }
 
     pub fn in_flight(&self) -> usize {
@@ -442,7 +466,7 @@ impl DecisionLeader {
     fn commit(
         &mut self,
         caller: Caller,
-        plan: CommitPlan,
+        mut plan: CommitPlan,
         timeout: Duration,
         cx: &mut Context,
     ) -> Result<(), Response> {
@@ -460,6 +484,7 @@ impl DecisionLeader {
         {
             return Err(shed(Unavailable::Overloaded, cx));
         }
+        plan.replan(&cx.shared.topology);
         let (txn, bytes, is_crowded) = (plan.key, plan.bytes(), self.is_crowded(cx));
         // Leave time to log an abort, which is a better answer than "unknown".
         let applicant = Applicant { plan, arrived: cx.now, deadline: cx.now + timeout * 4 / 5 };

@@ -40,6 +40,12 @@ pub fn step(buffer: &[u8], at: usize) -> Option<(Offset, usize)> {
     Some((offset, at + HEADER_BYTES + key.len() + value.len()))
 }
 
+/// In the order in which they were pushed.
+pub fn rows_in(buffer: &[u8]) -> impl Iterator<Item = Row<'_>> {
+    let rows = std::iter::successors(step(buffer, 0), |&(_, next)| step(buffer, next));
+    rows.map(|(at, _)| row(buffer, at))
+}
+
 /// Starts to load the first two cache lines of each row.
 pub fn touch(buffer: &[u8], rows: impl Iterator<Item = Offset>) {
     let lines = rows.flat_map(|at| [at, at + 64].map(|at| buffer.get(at as usize)));

@@ -21,7 +21,7 @@ use std::mem;
 use bytes::Bytes;
 use ledgerline_protocol::work::{self, Allowance};
 
-pub use self::buffer::{Row, Sorted};
+pub use self::buffer::{Row, Sorted, push as push_row, rows_in};
 use self::index::Index;
 pub use self::index::{Indexed, Rows};
 use super::cost;

@@ -219,6 +219,13 @@ impl Admission {
         self.window(group).reopen();
     }
 
+    /// Nothing more will be sent to the shard, so those who wait for it may pass.
+    pub fn retire(&mut self, shard: GroupId) {
+        if self.lanes[shard].is_some() {
+            self.reopen(shard);
+        }
+    }
+
     pub fn is_overdue(&self, group: GroupId, now: Moment) -> bool {
         self.lane(group).window.is_overdue(now)
     }

@@ -1,0 +1,74 @@
+//! Splits a plan again, once shards that it names have been replaced by their heirs.
+//!
+//! The id, the digest and the operations' numbers stay, so a client cannot tell which plan was carried out.
+
+use ledgerline_model::{GroupId, Operation, Query, Topology};
+
+use crate::plan::{ByShard, Riskiest, encode_together};
+use crate::{BranchBody, CommitPlan, ReadPart, ReadPlan, Risk, Step, codec, probe, work};
+
+fn owner(topology: &Topology, former: GroupId, partition: &str) -> GroupId {
+    topology.stores()[topology.group(former).store().expect("a shard")].shard_of(partition)
+}
+
+impl CommitPlan {
+    pub fn is_outdated(&self, topology: &Topology) -> bool {
+        self.branches.iter().any(|it| topology.lineage().is_replaced(it.shard))
+    }
+
+    /// Returns whether it has changed. The topology must know each of its shards.
+    pub fn replan(&mut self, topology: &Topology) -> bool {
+        if !self.is_outdated(topology) {
+            return false;
+        }
+        probe!("a commit is planned again for its shards' heirs");
+        work::charge(4 * self.bytes() as u64);
+        let (mut steps, mut reads) = (Vec::new(), Vec::new());
+        for branch in &*self.branches {
+            let body: BranchBody = codec::decode(&branch.body).expect("a coordinator encoded it");
+            steps.extend(body.steps.into_iter().map(|step| (branch.shard, step)));
+            reads.extend(body.reads.into_iter().map(|query| (branch.shard, query)));
+        }
+        steps.sort_by_key(|(_, step)| (step.op, step.leg));
+
+        let (mut bodies, Self { snapshot, conditions_first, .. }) = (ByShard::new(), &*self);
+        let (snapshot, conditions_first) = (*snapshot, *conditions_first);
+        let empty = || {
+            let (reads, steps) = (Vec::new(), Vec::new());
+            (BranchBody { snapshot, conditions_first, reads, steps }, Riskiest::default())
+        };
+        for (former, step @ Step { leg, action, .. }) in &steps {
+            let partition = action.partitions().nth((*leg).into()).expect("it has that leg");
+            let (body, riskiest) = bodies.entry(owner(topology, *former, partition), empty);
+            body.steps.push(step);
+            riskiest.consider(action.risk((*leg).into()), partition);
+        }
+        for (former, query) in &reads {
+            let (body, riskiest) = bodies.entry(owner(topology, *former, query.partition()), empty);
+            body.reads.push(query);
+            riskiest.consider(Risk::Stale, query.partition());
+        }
+        self.branches = encode_together(&bodies.0);
+        true
+    }
+}
+
+impl ReadPlan {
+    pub fn replan(&mut self, topology: &Topology) {
+        let is_outdated = |part: &mut ReadPart| topology.lineage().is_replaced(part.shard);
+        let mut parts = ByShard::<(Vec<u16>, Vec<Query>)>::new();
+        // An heir has only its parents' slots, so none of the other parts is for one.
+        for ReadPart { shard, indexes, queries } in self.parts.extract_if(.., is_outdated) {
+            probe!("a read is planned again for a shard's heirs");
+            work::charge(4 * queries.len() as u64);
+            let queries: Vec<Query> = codec::decode(&queries).expect("this node encoded it");
+            for (index, query) in indexes.into_iter().zip(queries) {
+                let heir = owner(topology, shard, query.partition());
+                let (indexes, queries) = parts.entry(heir, Default::default);
+                indexes.push(index);
+                queries.push(query);
+            }
+        }
+        self.parts.extend(parts.0.into_iter().map(ReadPart::encode));
+    }
+}
