@@ -186,7 +186,7 @@ impl Coordinator {
         let Shared { topology: earlier, waves, directory, dates, .. } = &mut self.shared;
         let has_moved = |&node: &NodeId| earlier.shard_of(node) != topology.shard_of(node);
         earlier.nodes().filter(has_moved).for_each(|node| waves.forget(node));
-        directory.forget_former_holders(&topology);
+        directory.forget_former_holders(earlier, &topology);
         dates.set_topology(&topology);
         self.decision_replicas.iter_mut().for_each(|it| it.handle_topology(&topology));
         let owners = self.shared.topology.stores().iter().flat_map(|store| &store.shards);

@@ -69,11 +69,17 @@ impl Directory {
         (0..=last.0).map(|number| Some(live(GroupId(number))?.node)).collect()
     }
 
-    /// Such a node may hold another shard by now, and must get nothing that is meant for this one.
-    pub fn forget_former_holders(&mut self, topology: &Topology) {
-        for (group, leader) in self.leaders.iter_mut() {
-            let members = topology.find_group(group).map(|it| it.members);
-            leader.take_if(|it| members.is_none_or(|members| !members.contains(&it.node)));
+    /// Such a node may hold another shard by now, and must get nothing that is meant for this one. Its successor
+    /// stands in until the leader is known, since a follower passes finishes on.
+    pub fn forget_former_holders(&mut self, earlier: &Topology, later: &Topology) {
+        for (id, known) in self.leaders.iter_mut() {
+            let successor = known.and_then(|leader| {
+                let member = earlier.find_group(id)?.member_of(leader.node)?;
+                Some(Leader { node: later.find_group(id)?.members[member], ..leader })
+            });
+            if mem::replace(known, successor) != successor {
+                self.doubted.insert(id);
+            }
         }
     }
 

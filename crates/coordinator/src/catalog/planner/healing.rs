@@ -152,6 +152,7 @@ fn reason(view: View, group: &Group, member: usize) -> Option<Reason> {
     } else {
         return None;
     };
+    let leader = census.leader(group)?;
     let others = (0..group.members.len()).filter(|&other| other != member);
     let sound = others.clone().filter(|&other| is_sound(view, group, other));
     let sound = sound.filter(|&other| census.has_just_answered(group.members[other])).count();
@@ -159,9 +160,16 @@ fn reason(view: View, group: &Group, member: usize) -> Option<Reason> {
         Reason::Silent => {
             sound >= group.members.majority() && !{ others }.any(|it| group.tenure(it).is_new)
         }
+        // A leaving node hands over first, which is quicker than an election.
+        Reason::Leaving
+            if leader.leader == Some(holder)
+                && group.members.iter().any(|&it| !topology.is_leaving(it)) =>
+        {
+            false
+        }
         _ => sound == others.count() && !group.has_newcomer(),
     };
-    (is_ready && census.leader(group).is_some_and(|it| it.serves)).then_some(reason)
+    (is_ready && leader.serves).then_some(reason)
 }
 
 fn homes(View { topology, census, .. }: View) -> Homes {
