@@ -25,7 +25,7 @@ impl From<&Replica> for ReplicaReport {
                 Standing::Copying => Condition::Copying,
                 Standing::Sound => Condition::Sound,
             },
-            term: Term(replica.raft.raft.term),
+            term: Term(replica.raft.term()),
             leader: replica.leader(),
             hears: heard.map(|peer| replica.group.members[peer.0]).collect(),
         }

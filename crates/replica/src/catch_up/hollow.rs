@@ -21,7 +21,6 @@ use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
 use crate::catch_up::gap::Gap;
-use crate::consensus::entries;
 use crate::durable::persist::Record;
 use crate::{Finished, Member, Position, Replica, reached_by};
 
@@ -106,16 +105,7 @@ impl Replica {
         } else if matched < secured {
             probe!("a follower that is stuck on a full disk skips");
             let position = self.raft.store().position_of(secured);
-            let snapshot = Some(entries::snapshot_at(position, self.links.len())).into();
-            let (msg_type, to, term) =
-                (MessageType::MsgSnapshot, peer.raft_id(), self.raft.raft.term);
-            self.raft.raft.msgs.push(eraftpb::Message {
-                msg_type,
-                to,
-                term,
-                snapshot,
-                ..Default::default()
-            });
+            self.raft.send_skip(peer, position);
         }
     }
 
@@ -125,10 +115,8 @@ impl Replica {
         if message.msg_type != MessageType::MsgSnapshot || !self.is_raft_leader() {
             return;
         }
-        let progress = self.raft.raft.mut_prs().get_mut(message.to).expect("membership is fixed");
-        progress.become_replicate();
-        progress.next_idx = message.get_snapshot().get_metadata().index + 1;
-        self.raft.raft.send_append(message.to);
+        let peer = Member::from_raft(message.to).expect("it is addressed");
+        self.raft.replicate_after(peer, message.get_snapshot().get_metadata().index);
     }
 
     /// Gives up the log. The table stays until there is a better one, or its room is needed.
@@ -137,14 +125,12 @@ impl Replica {
         if self.is_hollow() {
             probe!("a hollow replica skips again");
         } else {
-            let leader = Member::from_raft(self.raft.raft.leader_id);
+            let leader = self.raft.leader();
             self.transfers.source = leader.unwrap_or(self.transfers.source);
             self.gap = Gap::after(&self.table);
         }
         self.raft.mut_store().reset(position);
-        // Raft would learn this only with the next entry. If it stood first, it would look for the
-        // old ones.
-        self.raft.raft.raft_log.applied = position.index;
+        self.raft.note_applied(position.index);
         self.log.append(&Record::Reset);
         self.record_latest_again();
         self.continue_download();
@@ -167,11 +153,11 @@ impl Replica {
         tracing::warn!(group = self.group.name, self.applied.index, "going on from the old table");
         self.void_marks();
         self.set_copies_aside();
-        let end = Position { term: self.raft.raft.term + 1, index: self.last_index() + 1 };
-        self.raft.raft.become_follower(end.term, raft::INVALID_ID);
-        self.raft.raft.vote = self.me.raft_id();
-        self.raft.raft.msgs.clear();
-        assert!(self.raft.raft.restore(entries::snapshot_at(end, self.links.len())));
+        let end = Position { term: self.raft.term() + 1, index: self.last_index() + 1 };
+        self.raft.follow_in(end.term);
+        self.raft.spend_vote();
+        self.raft.drop_messages();
+        self.raft.replace_log(end);
         self.history.replace_after(self.applied.index, end);
         self.take_ready();
         self.applied = end;

@@ -72,13 +72,13 @@ impl Replica {
     pub(crate) fn handle_announcement(&mut self, from: Member, announcement: Announcement) {
         let mut append = announcement.append.clone().into_raft(from, self.me, self.links.len());
         let entry = announcement.entry.position;
-        if self.raft.raft.raft_log.match_term(entry.index, entry.term) {
+        if self.raft.log().match_term(entry.index, entry.term) {
             // The leader has missed the acknowledgment, and gets another.
             (append.index, append.log_term) = (entry.index, entry.term);
             return self.step(from, append);
         }
-        let is_next = self.raft.raft.raft_log.match_term(append.index, append.log_term);
-        let is_wanted = is_next && append.term >= self.raft.raft.term;
+        let is_next = self.raft.log().match_term(append.index, append.log_term);
+        let is_wanted = is_next && append.term >= self.raft.term();
         self.step(from, append);
         if !is_wanted {
             return;

@@ -11,16 +11,13 @@ use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
 use crate::consensus::election::{
-    ElectionTimer, HEARTBEAT_TICKS, LEASE_TICKS, PROMPT_TICKS, TIMELY_TICKS, would_be_quicker,
+    ElectionTimer, LEASE_TICKS, PROMPT_TICKS, TIMELY_TICKS, would_be_quicker,
 };
 use crate::message::Message;
 use crate::rollback::content::{Author, Tag};
 use crate::rollback::rejoin::Standing;
 use crate::{Event, Member, Replica, TICK, WINDOW, reached_by};
 
-/// A leader that hears from no majority for this long steps down, and a handover is given this long.
-/// Followers do not wait for it, so nothing is gained by making it as short as their own timer.
-const QUORUM_CHECK_TICKS: usize = 20;
 /// A peer that has been silent for this long is no heir.
 const SILENCE_TICKS: u32 = 9;
 /// Nor is one whose disk has held up its log for this long: its own vote would come too late.
@@ -122,23 +119,6 @@ pub enum Fitness {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Round(u64);
 
-pub fn raft_config(me: Member, applied: u64) -> raft::Config {
-    raft::Config {
-        id: me.raft_id(),
-        applied,
-        election_tick: QUORUM_CHECK_TICKS,
-        heartbeat_tick: HEARTBEAT_TICKS,
-        check_quorum: true,
-        pre_vote: true,
-        // Followers learn what is replicated from the next append or heartbeat.
-        skip_bcast_commit: true,
-        max_size_per_msg: 64 << 10,
-        max_inflight_msgs: 128,
-        // `batch_append` must stay off: it corrupts appends when messages are lost.
-        ..raft::Config::default()
-    }
-}
-
 impl Replica {
     /// Once [`confirmed`](Self::confirmed) reaches the round returned, this replica is known to
     /// have still been the leader at some instant after this call.
@@ -157,7 +137,7 @@ impl Replica {
 
     /// Between an [`Event::Lead`] and the first sign that the term is over.
     pub fn is_serving(&self) -> bool {
-        self.is_raft_leader() && self.leadership.reign == Some(self.raft.raft.term)
+        self.is_raft_leader() && self.leadership.reign == Some(self.raft.term())
     }
 
     /// It has been elected, though it may not serve yet.
@@ -177,7 +157,7 @@ impl Replica {
 
     /// Makes this replica unfit to lead in this term, so that it ends as soon as there is an heir.
     pub fn hand_over(&mut self) {
-        self.leadership.unwanted_term = Some(self.raft.raft.term);
+        self.leadership.unwanted_term = Some(self.raft.term());
     }
 
     /// A hint, which may be wrong. Unless a majority has it too, nothing comes of it.
@@ -193,7 +173,7 @@ impl Replica {
     /// together with the others. It stands early, and the preferred leader first.
     pub(crate) fn expect_no_leader(&mut self) {
         if self.leader().is_none() {
-            self.leadership.timer.expect_no_leader(self.raft.raft.term, self.me.0);
+            self.leadership.timer.expect_no_leader(self.raft.term(), self.me.0);
         }
     }
 
@@ -201,15 +181,15 @@ impl Replica {
     pub fn hear_of_term(&mut self, Term(term): Term) {
         if let Standing::Suspect { rejoin_round, .. } = &mut self.standing {
             rejoin_round.hear_of_term(term);
-        } else if term > self.raft.raft.term {
-            self.raft.raft.become_follower(term, raft::INVALID_ID);
+        } else if term > self.raft.term() {
+            self.raft.follow_in(term);
         }
     }
 
     /// The followers that could take over at once, the furthest along first. `None` unless this
     /// replica leads, and no handover is under way.
     pub fn heirs(&self) -> Option<Vec<(NodeId, Fitness)>> {
-        if !self.is_raft_leader() || self.raft.raft.lead_transferee.is_some() {
+        if !self.is_raft_leader() || self.raft.is_handing_over() {
             return None;
         }
         // Nothing is proposed during a handover, which ends only when the heir has caught up.
@@ -222,28 +202,15 @@ impl Replica {
     /// Has one of the [`heirs`](Self::heirs) stand for election.
     pub fn transfer_leadership(&mut self, heir: NodeId) {
         let heir = self.member_of(heir).expect("an heir is a member");
-        self.raft.transfer_leader(heir.raft_id());
-        // Raft gives the order only once the heir has acknowledged the last entry, and a sick leader may
-        // never hear that in time. This one follows the entries, and counts only if they have arrived.
-        let (term, index) = (self.raft.raft.term, self.last_index());
-        if self.progress(heir).matched < index {
-            let (msg_type, to) = (MessageType::MsgTimeoutNow, heir.raft_id());
-            self.raft.raft.msgs.push(eraftpb::Message {
-                msg_type,
-                to,
-                term,
-                index,
-                ..Default::default()
-            });
-        }
+        self.raft.hand_over(heir);
     }
 
     /// Logs an empty entry, so that every replica finds out how quick its disk is.
     pub fn try_disks(&mut self) {
         // Raft would refuse it during a handover, and the next entry would name one that no log has.
-        if self.is_raft_leader() && self.raft.raft.lead_transferee.is_none() {
+        if self.is_raft_leader() && !self.raft.is_handing_over() {
             let entry = self.leadership.author.bare_entry();
-            self.raft.propose(Vec::new(), entry).expect("a leader takes proposals");
+            self.raft.propose(entry);
         }
     }
 
@@ -273,12 +240,12 @@ impl Replica {
         let progress = self.progress(peer);
         progress.state == raft::ProgressState::Replicate
             && progress.recent_active
-            && progress.matched + 64 >= self.raft.raft.raft_log.committed
+            && progress.matched + 64 >= self.raft.log().committed
     }
 
     pub fn fitness(&self) -> Fitness {
         let is_unfit = match self.is_raft_leader() {
-            true => self.leadership.unwanted_term == Some(self.raft.raft.term),
+            true => self.leadership.unwanted_term == Some(self.raft.term()),
             false => self.disk_wait() >= STALL,
         } || self.leadership.is_leaving
             || self.is_stopped_by_a_hung_job()
@@ -322,17 +289,13 @@ impl Replica {
         let lateness = self.links[from.0].lateness;
         let is_rival = self.is_rival(from) || self.is_in_courtesy();
         let heard_late = &mut self.leadership.heard_late;
-        let raft = &mut self.raft.raft;
-        let follows = matches!(raft.state, StateRole::Follower | StateRole::PreCandidate);
-        let is_late_leader = lateness > TIMELY_TICKS && follows && message.term == raft.term;
+        let raft = &mut self.raft;
+        let follows = matches!(raft.role(), StateRole::Follower | StateRole::PreCandidate);
+        let is_late_leader = lateness > TIMELY_TICKS && follows && message.term == raft.term();
         match message.msg_type {
-            MessageType::MsgAppend if is_late_leader => {
+            MessageType::MsgAppend | MessageType::MsgHeartbeat if is_late_leader => {
                 *heard_late = Some((self.ticks, lateness));
-                raft.handle_append_entries(&message);
-            }
-            MessageType::MsgHeartbeat if is_late_leader => {
-                *heard_late = Some((self.ticks, lateness));
-                raft.handle_heartbeat(message);
+                raft.obey_only(message);
             }
             MessageType::MsgRequestPreVoteResponse
                 if heard_late.is_some_and(|(at, of_leader)| {
@@ -344,24 +307,23 @@ impl Replica {
             MessageType::MsgRequestPreVoteResponse if is_rival && !message.reject => {
                 probe!("a follower gives way to one that stood at the same moment");
             }
-            MessageType::MsgTimeoutNow if raft.raft_log.last_index() < message.index => {}
-            MessageType::MsgRequestVoteResponse if raft.state == StateRole::Candidate => {
-                drop(self.raft.step(message));
+            MessageType::MsgTimeoutNow if raft.log().last_index() < message.index => {}
+            MessageType::MsgRequestVoteResponse if raft.role() == StateRole::Candidate => {
+                self.raft.step(message);
                 if self.is_raft_leader() {
                     self.note_victory();
                 }
             }
-            // An error means only that Raft had no use for the message.
-            _ => drop(self.raft.step(message)),
+            _ => self.raft.step(message),
         }
     }
 
     /// Two that stand at once grant each other's pre-votes, and then split the vote. So the one with the
     /// shorter log, or else the later member, makes no use of the other's grant.
     fn note_rival(&mut self, from: Member, request: &eraftpb::Message) {
-        let raft = &self.raft.raft;
-        let mine = (raft.raft_log.last_term(), raft.raft_log.last_index(), Reverse(self.me.0));
-        if request.term == raft.term + 1
+        let raft = &self.raft;
+        let mine = (raft.log().last_term(), raft.log().last_index(), Reverse(self.me.0));
+        if request.term == raft.term() + 1
             && (request.log_term, request.index, Reverse(from.0)) > mine
         {
             self.links[from.0].outbid_at = Some(self.ticks);
@@ -372,13 +334,13 @@ impl Replica {
     /// for themselves. So each waits for a sync of its own, which unlike an estimate ends when the disks
     /// recover. It does so once in a term, since the candidate may be one that can never win.
     fn let_go_first(&mut self, from: Member, request: &eraftpb::Message) {
-        let raft = &self.raft.raft;
-        let is_first = match raft.state {
-            StateRole::Follower => raft.raft_log.is_up_to_date(request.index, request.log_term),
+        let raft = &self.raft;
+        let is_first = match raft.role() {
+            StateRole::Follower => raft.log().is_up_to_date(request.index, request.log_term),
             _ => self.links[from.0].outbid_at == Some(self.ticks),
         };
         if is_first
-            && request.term == raft.term + 1
+            && request.term == raft.term() + 1
             && self.leadership.ceded_term < request.term
             && self.leader().is_none()
             && self.recent_write() >= SLOW_SYNC
@@ -392,7 +354,7 @@ impl Replica {
 
     /// The first election after a leader is not drawn out, since it seldom fails.
     fn extra_syncs(&self, term: u64) -> u64 {
-        if term > self.raft.raft.raft_log.last_term() + 1 { PATIENT_SYNCS } else { 0 }
+        if term > self.raft.log().last_term() + 1 { PATIENT_SYNCS } else { 0 }
     }
 
     /// Whether its request has crossed this replica's. Far apart, any during the round trip has.
@@ -409,29 +371,26 @@ impl Replica {
     fn reopen_election(&mut self, from: Member, vote: &eraftpb::Message) {
         let is_slow = self.links[from.0].is_distant || self.recent_write() >= SLOW_SYNC;
         let (raft, Leadership { timer, vote_request, won_term, .. }) =
-            (&mut self.raft.raft, &self.leadership);
-        if raft.state == StateRole::PreCandidate
+            (&mut self.raft, &self.leadership);
+        if raft.role() == StateRole::PreCandidate
             && (timer.is_at_its_limit() || is_slow)
             && !vote.reject
-            && vote.term == raft.term
-            && *won_term < raft.term
-            && vote_request.as_ref().is_some_and(|it| it.term == raft.term)
+            && vote.term == raft.term()
+            && *won_term < raft.term()
+            && vote_request.as_ref().is_some_and(|it| it.term == raft.term())
         {
-            raft.state = StateRole::Candidate;
-            raft.mut_prs().reset_votes();
-            raft.mut_prs().record_vote(self.me.raft_id(), true);
+            raft.resume_candidacy();
         }
     }
 
     pub(crate) fn note_victory(&mut self) {
-        let term = self.raft.raft.term;
+        let term = self.raft.term();
         assert!(std::mem::replace(&mut self.leadership.won_term, term) < term, "won twice");
         let tag = Tag::new(self.me, self.links[self.me.0].my_incarnation(), self.unix_ms);
         self.leadership.author = Author::new(tag);
         // Its first check for a majority may come before their first answers can.
         for peer in self.peers().filter(|peer| self.links[peer.0].is_distant) {
-            let progress = self.raft.raft.mut_prs().get_mut(peer.raft_id());
-            progress.expect("membership is fixed").recent_active = true;
+            self.raft.presume_active(peer);
         }
     }
 
@@ -439,12 +398,12 @@ impl Replica {
     pub(crate) fn is_about_to_lead(&self) -> bool {
         self.leadership.reign.is_none()
             && self.is_raft_leader()
-            && self.applied.term == self.raft.raft.term
+            && self.applied.term == self.raft.term()
             && !self.is_hollow()
     }
 
     pub(crate) fn poll_leadership(&mut self) -> Option<Event> {
-        let term = self.raft.raft.term;
+        let term = self.raft.term();
         match self.leadership.reign {
             Some(_) if !self.is_serving() => {
                 tracing::info!(group = self.group.name, term, "no longer leading");
@@ -487,29 +446,28 @@ impl Replica {
         if self.leader().is_some() {
             self.set_courtesy(0);
         } else if self.is_syncing_vote() && self.recent_write() >= SLOW_SYNC {
-            self.set_courtesy(self.extra_syncs(self.raft.raft.term));
+            self.set_courtesy(self.extra_syncs(self.raft.term()));
         }
         let (is_syncing_vote, is_in_courtesy) = (self.is_syncing_vote(), self.is_in_courtesy());
-        let (raft, timer) = (&mut self.raft.raft, &mut self.leadership.timer);
-        // Raft sets this back whenever the leader speaks.
-        raft.election_elapsed += 1;
-        if raft.vote == raft::INVALID_ID {
-            timer.note_abstention(raft.term);
+        let (raft, timer) = (&mut self.raft, &mut self.leadership.timer);
+        let silent_ticks = raft.count_silence();
+        if !raft.has_voted() {
+            timer.note_abstention(raft.term());
         }
-        if let Some(leader) = Member::from_raft(raft.leader_id) {
-            if timer.tick_with_leader(raft.term, raft.election_elapsed) {
+        if let Some(leader) = raft.leader() {
+            if timer.tick_with_leader(raft.term(), silent_ticks) {
                 self.lose_leader(leader);
             }
         } else if is_syncing_vote {
             // No vote leaves before it is synced, so the election has yet to begin.
         } else if !is_in_courtesy
-            && timer.tick(raft.term)
+            && timer.tick(raft.term())
             && self.standing.is_sound()
             && !self.lacks_a_marked_entry()
             && !self.may_have_a_second_life()
         {
             self.leadership.stood = self.ticks;
-            self.raft.campaign().expect("a member may stand");
+            self.raft.campaign();
         } else if self.may_go_unasked() {
             self.ask_again_for_votes();
         }
@@ -525,29 +483,24 @@ impl Replica {
     /// that renews links (see `hearsay`), and followers say so little to each other that it is often an
     /// election which brings it. The requests and votes that are dropped then would fail a handover.
     fn ask_again_for_votes(&mut self) {
-        let (voters, raft) = (self.peers().map(Member::raft_id), &mut self.raft.raft);
+        let (voters, raft) = (self.peers(), &mut self.raft);
         let request = self.leadership.vote_request.as_ref();
         let Some(request) =
-            request.filter(|it| raft.state == StateRole::Candidate && it.term == raft.term)
+            request.filter(|it| raft.role() == StateRole::Candidate && it.term == raft.term())
         else {
             return;
         };
-        for to in voters {
-            if !raft.prs().votes().contains_key(&to) {
-                raft.msgs.push(eraftpb::Message { to, ..request.clone() });
-            }
-        }
+        voters.for_each(|voter| raft.ask_again(voter, request));
     }
 
-    /// Raft lets a follower vote for another as soon as it knows of no leader.
     fn lose_leader(&mut self, leader: Member) {
-        self.raft.raft.leader_id = raft::INVALID_ID;
+        self.raft.forget_leader();
         let rank = self.me.0 - usize::from(leader.0 < self.me.0);
-        self.leadership.timer.lose_leader(self.raft.raft.term, rank);
+        self.leadership.timer.lose_leader(self.raft.term(), rank);
     }
 
     fn tick_as_leader(&mut self, is_late: bool) {
-        self.leadership.timer.tick_as_leader(self.raft.raft.term);
+        self.leadership.timer.tick_as_leader(self.raft.term());
         self.set_courtesy(0);
         self.raft.tick();
         if !self.is_raft_leader() {
@@ -586,12 +539,12 @@ impl Replica {
     }
 
     pub(crate) fn answer_confirm(&mut self, to: Member, round: Round) {
-        self.send(to, Message::Confirmed { round, term: self.raft.raft.term });
+        self.send(to, Message::Confirmed { round, term: self.raft.term() });
     }
 
     /// Once a majority has answered, it had not moved past this term, so no later leader had been elected.
     pub(crate) fn handle_confirmed(&mut self, from: Member, round: Round, term: u64) {
-        if self.is_raft_leader() && term == self.raft.raft.term {
+        if self.is_raft_leader() && term == self.raft.term() {
             self.links[from.0].confirmed = self.links[from.0].confirmed.max(round);
             let followers = self.peers().map(|peer| self.links[peer.0].confirmed);
             let by_majority = reached_by(self.group.members.majority() - 1, followers);

@@ -9,7 +9,6 @@
 //! Each new life costs the whole group a round trip or two (see `hearsay`). So a member whose lives keep
 //! being brief is ignored until one has lasted, or it could keep the others from replicating anything.
 
-use ledgerline_protocol::probe;
 use serde::{Deserialize, Serialize};
 
 use crate::catch_up::large_entry::Assembly;
@@ -247,17 +246,13 @@ impl Replica {
     }
 
     fn awaits_acknowledgments(&self) -> bool {
-        self.is_raft_leader() && self.raft.raft.raft_log.committed < self.last_index()
+        self.is_raft_leader() && self.raft.log().committed < self.last_index()
     }
 
     /// A `Hello` says that the peer has dropped a message. If that was the leader's probe, Raft would
     /// send nothing more until the next heartbeat.
     pub(crate) fn probe_again(&mut self, peer: Member) {
-        if self.is_raft_leader() && self.progress(peer).state == raft::ProgressState::Probe {
-            let raft = &mut self.raft.raft;
-            raft.mut_prs().get_mut(peer.raft_id()).expect("membership is fixed").resume();
-            raft.send_append(peer.raft_id());
-        }
+        self.raft.probe_again(peer);
     }
 
     /// The peer has restarted, or may have. It may no longer have what it said it had, or remember
@@ -267,22 +262,6 @@ impl Replica {
         link.mine.epoch += 1;
         link.applied_index = None;
         (link.assembly, link.answers) = Default::default();
-        let raft = &mut self.raft.raft;
-        let votes = raft.prs().votes().clone();
-        raft.mut_prs().reset_votes();
-        for (voter, vote) in votes.into_iter().filter(|&(voter, _)| voter != peer.raft_id()) {
-            raft.mut_prs().record_vote(voter, vote);
-        }
-        raft.msgs.retain(|message| message.to != peer.raft_id());
-        if raft.lead_transferee == Some(peer.raft_id()) {
-            probe!("an heir restarts during a handover");
-            raft.abort_leader_transfer();
-        }
-        let next_index = raft.raft_log.last_index() + 1;
-        let progress = raft.mut_prs().get_mut(peer.raft_id()).expect("membership is fixed");
-        progress.matched = 0;
-        progress.committed_index = 0;
-        progress.become_probe();
-        progress.next_idx = next_index;
+        self.raft.forget_peer(peer);
     }
 }

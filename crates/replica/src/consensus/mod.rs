@@ -1,5 +1,6 @@
 //! Agreeing on the log: what Raft leaves open about leaders and messages.
 //!
+//! - `raft`: the library, and all that is done to its insides;
 //! - `entries`: the part of the log that is in memory, as `raft-rs` reads it;
 //! - `election`, `effort` and `leadership`: standing, handing over, and confirming that a leader still leads;
 //! - `link`: what a replica knows of each peer, and the envelopes that pass between them;
@@ -15,3 +16,4 @@ pub mod entries;
 pub mod leadership;
 pub mod link;
 pub mod own_sync;
+pub mod raft;

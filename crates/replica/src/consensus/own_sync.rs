@@ -21,7 +21,7 @@ pub struct OwnSyncs(VecDeque<(u64, Round)>);
 impl Replica {
     /// Must come before Raft hears of the sync, or it would count that at once.
     pub(crate) fn note_own_sync(&mut self, end: Position) {
-        if self.is_raft_leader() && self.raft.raft.raft_log.maybe_persist(end.index, end.term) {
+        if self.is_raft_leader() && self.raft.note_synced(end) {
             let round = self.next_round();
             self.own_syncs.0.pop_back_if(|last| last.1 == round);
             self.own_syncs.0.push_back((end.index, round));
@@ -36,16 +36,12 @@ impl Replica {
             let seconds =
                 self.holders_of(index).filter(|peer| self.links[peer.0].confirmed >= round);
             if seconds.count() + 1 < self.group.members.majority()
-                && self.raft.raft.raft_log.committed < index
+                && self.raft.log().committed < index
             {
                 return;
             }
             self.own_syncs.0.pop_front();
-            let raft = &mut self.raft.raft;
-            let own = raft.mut_prs().get_mut(self.me.raft_id()).expect("membership is fixed");
-            if own.maybe_update(index) && raft.maybe_commit() && raft.should_bcast_commit() {
-                raft.bcast_append();
-            }
+            self.raft.count_own_sync(self.me, index);
         }
     }
 

@@ -219,10 +219,10 @@ impl Replica {
         if self.tenures != Tenures::default() {
             self.log.append(&Record::Tenures(self.tenures));
         }
-        let raft = &self.raft.raft;
+        let raft = &self.raft;
         self.log.append(&Record::DurableState(Box::new(DurableState {
-            term: raft.term,
-            vote: raft.vote,
+            term: raft.term(),
+            vote: raft.vote(),
             replicated_index: self.applied.index,
             lost: self.standing.is_lost(),
             is_exposed: self.is_exposed,

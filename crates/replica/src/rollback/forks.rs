@@ -91,7 +91,7 @@ impl Replica {
         let is_overruled = (is_of_a_later_era || self.marks.has_accepted_a_loss())
             && self.has_replicated_another(other.position);
         let is_false = is_later_leader && self.has_a_false_entry_at(other);
-        if raft.term() >= self.raft.raft.term && (is_overruled || is_false) {
+        if raft.term() >= self.raft.term() && (is_overruled || is_false) {
             self.discard_log();
         }
         true
@@ -99,7 +99,7 @@ impl Replica {
 
     /// Another replica's log ends in this entry. A leader has every entry of its own term.
     pub(crate) fn note_last_entry(&mut self, last: EntryId) {
-        let is_of_its_reign = self.is_raft_leader() && last.position.term == self.raft.raft.term;
+        let is_of_its_reign = self.is_raft_leader() && last.position.term == self.raft.term();
         if self.has_an_entry_of_a_second_life() {
             // The other may have been replicated before this leader went back. Its own may make the
             // longer log, which would reach its floor and win the next election.
@@ -149,7 +149,7 @@ impl Replica {
     /// It does not wait until entries are applied, since a commit may be acknowledged before then.
     pub(crate) fn extend_outline(&mut self) {
         let first = self.outlined_index.max(self.raft.store().base().index) + 1;
-        self.outlined_index = self.raft.raft.raft_log.committed;
+        self.outlined_index = self.raft.log().committed;
         for index in first..=self.outlined_index {
             let entry = self.raft.store().entry(index).expect("it is within the log");
             let entry_id = self.raft.store().entry_id(index).expect("it is within the log");
@@ -171,7 +171,7 @@ impl Replica {
         if tag.is_some() {
             self.history.samples.note(position.index, checksum);
         }
-        if position.term == self.raft.raft.term && self.leader().is_some() {
+        if position.term == self.raft.term() && self.leader().is_some() {
             self.history.era = self.marks.era();
         }
     }
@@ -230,7 +230,7 @@ impl Replica {
 
     /// Whether an entry of an earlier term is replicated here, at that index.
     fn has_replicated_another(&self, entry: Position) -> bool {
-        let log = &self.raft.raft.raft_log;
+        let log = self.raft.log();
         entry.index <= log.committed && log.term(log.committed).is_ok_and(|term| term < entry.term)
     }
 
@@ -242,7 +242,7 @@ impl Replica {
 
     /// Given an entry that is in the group's history.
     pub(crate) fn has_a_false_entry_at(&self, entry: EntryId) -> bool {
-        entry.position.index > self.raft.raft.raft_log.committed && self.differs_from(entry)
+        entry.position.index > self.raft.log().committed && self.differs_from(entry)
     }
 
     /// Raft cannot be made to replace the entry. So the files are set aside, as if they were damaged.

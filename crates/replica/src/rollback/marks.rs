@@ -101,7 +101,7 @@ impl Replica {
             return;
         }
         for member in self.peers().chain([self.me]) {
-            let log = &self.raft.raft.raft_log;
+            let log = self.raft.log();
             let held =
                 if member == self.me { log.persisted } else { self.progress(member).matched };
             let index = held.min(log.committed);
@@ -128,13 +128,13 @@ impl Replica {
 
     /// The first term of the era in which it would stand.
     fn present_era(&self) -> u64 {
-        self.group.store().map_or(0, |_| Term(self.raft.raft.term.saturating_add(1)).era().0)
+        self.group.store().map_or(0, |_| Term(self.raft.term().saturating_add(1)).era().0)
     }
 
     /// Whether it lacks the entry of a founder, and has no operator's leave to do without. See `refounding`.
     pub(crate) fn is_of_a_past_era(&self) -> bool {
         let era = self.present_era();
-        self.raft.raft.raft_log.last_term() < era && self.history.era <= era
+        self.raft.log().last_term() < era && self.history.era <= era
     }
 
     /// They count even if the link has been renewed since, and their message is dropped.
@@ -169,8 +169,8 @@ impl Replica {
         } else if self.is_below_mark() {
             probe!("a disk is behind its mark");
             self.doubt_disk("the others have seen this replica go further than its disk does");
-        } else if self.raft.raft.state != StateRole::Follower && self.lacks_a_marked_entry() {
-            self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);
+        } else if self.raft.role() != StateRole::Follower && self.lacks_a_marked_entry() {
+            self.raft.step_down();
         }
     }
 
@@ -256,7 +256,7 @@ impl Replica {
 
     /// An entry that has been cut from the log is taken to be the right one.
     fn lacks(&self, mark: EntryId) -> bool {
-        let found = self.raft.raft.raft_log.term(mark.position.index);
+        let found = self.raft.log().term(mark.position.index);
         self.last_index() < mark.position.index
             || found.is_ok_and(|term| term != 0 && term != mark.position.term)
             || self.differs_from(mark)

@@ -106,7 +106,7 @@ impl Replica {
         if !self.is_witnessed() || !self.is_whole() || !self.is_in_use {
             return;
         }
-        let follows_history = self.leader().is_some() && self.applied.term == self.raft.raft.term;
+        let follows_history = self.leader().is_some() && self.applied.term == self.raft.term();
         if self.set_aside.is_settled() {
             self.remove_set_aside();
         } else if follows_history && self.checkpoints.has_cleaned_up() {

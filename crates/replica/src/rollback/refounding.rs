@@ -176,7 +176,7 @@ impl Refounder<'_> {
         let replica = &self.0;
         let is_synced = !replica.is_logging_generations() && !replica.standing.is_suspect();
         Report {
-            term: Term(replica.raft.raft.term),
+            term: Term(replica.raft.term()),
             end: replica.raft.store().end(),
             floor: match replica.standing {
                 // A founder's invitation has replaced it, and the feeds were asked about that.
@@ -246,7 +246,7 @@ impl Refounder<'_> {
         let Some(Bid { stage: Stage::Inviting(era), end, .. }) = &self.0.refounding.bid else {
             return;
         };
-        let (own, log) = (self.report(), &self.0.raft.raft.raft_log);
+        let (own, log) = (self.report(), self.0.raft.log());
         let has_accepted = |it: &Report| it.accepted == era.first && it.term == era.first;
         let (first, end) = (era.first.0, *end);
         let is_unchanged =
@@ -262,10 +262,9 @@ impl Refounder<'_> {
             self.give_up();
             self.0.overrule_earlier_histories(first);
             self.0.become_sound();
-            self.0.raft.raft.become_candidate();
-            self.0.raft.raft.become_leader();
+            self.0.raft.seize_next_term();
             self.0.note_victory();
-            self.0.raft.raft.bcast_append();
+            self.0.raft.send_appends();
         }
     }
 }

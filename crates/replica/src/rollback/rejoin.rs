@@ -295,9 +295,8 @@ impl Replica {
         self.is_exposed |= !self.standing.is_lost();
         self.standing = Standing::Suspect { lost: true, unused: false, rejoin_round };
         (self.is_in_use, self.is_excused) = (false, false);
-        let raft = &mut self.raft.raft;
-        raft.become_follower(raft.term, raft::INVALID_ID);
-        raft.msgs.clear();
+        self.raft.step_down();
+        self.raft.drop_messages();
         self.output.messages.clear();
         self.persistence.forget_promises();
         self.begin_new_life();
@@ -322,9 +321,9 @@ impl Replica {
     /// has promised as leader. And it lets those who can prove that speak before it takes part again.
     pub fn stand_back(&mut self) {
         self.stands_back_until = self.ticks + LEASE_TICKS as u64;
-        if self.raft.raft.state != StateRole::Follower {
-            self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);
-            self.raft.raft.msgs.clear();
+        if self.raft.role() != StateRole::Follower {
+            self.raft.step_down();
+            self.raft.drop_messages();
         }
     }
 
@@ -390,7 +389,7 @@ impl Replica {
             (true, _) => return,
         };
         let answer =
-            Answer { term: self.raft.raft.term, end, floor, worth, is_whole: self.is_whole() };
+            Answer { term: self.raft.term(), end, floor, worth, is_whole: self.is_whole() };
         self.hearsay.note_answer(from, self.links[from.0].their_incarnation());
         self.send(from, Message::Answer { nonce, answer });
     }
@@ -456,7 +455,7 @@ impl Replica {
     pub(crate) fn resume_inquiry(&mut self) {
         let (lost, rejoin_round) = (self.standing.is_lost(), RejoinRound::new(&mut self.rng));
         self.standing = Standing::Suspect { lost, unused: false, rejoin_round };
-        self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);
+        self.raft.step_down();
     }
 
     pub(crate) fn awaits_a_founders_log(&self) -> bool {
@@ -476,11 +475,8 @@ impl Replica {
             self.take_generation();
         }
         let Standing::Suspect { lost, ref rejoin_round, .. } = self.standing else { return };
-        let raft = &mut self.raft.raft;
-        raft.become_follower(raft.term.max(rejoin_round.term), raft::INVALID_ID);
-        if raft.vote == raft::INVALID_ID {
-            raft.vote = raft.id;
-        }
+        self.raft.follow_in(self.raft.term().max(rejoin_round.term));
+        self.raft.spend_vote();
         let (floor, rejoin_round) = (rejoin_round.floor, RejoinRound::new(&mut self.rng));
         self.standing = Standing::CatchingUp { lost, floor, is_informed, rejoin_round };
         self.check_floor();

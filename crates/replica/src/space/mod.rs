@@ -235,7 +235,7 @@ impl Replica {
 
     /// Whether the group logs only what finishes the work that has begun, for which any room may be used.
     pub(crate) fn is_group_refusing(&self) -> bool {
-        match Member::from_raft(self.raft.raft.leader_id) {
+        match self.raft.leader() {
             Some(leader) if leader == self.me => self.lacks_majority_with_room(),
             Some(leader) => self.room.is_peer_refusing[leader.0],
             None => false,
@@ -269,7 +269,7 @@ impl Replica {
         let lacks_disk = match message.msg_type {
             // Its answer takes no room, and tells the leader how far behind it is.
             MessageType::MsgAppend
-                if !self.raft.raft.raft_log.match_term(message.index, message.log_term) =>
+                if !self.raft.log().match_term(message.index, message.log_term) =>
             {
                 false
             }
@@ -317,7 +317,7 @@ impl Replica {
         if bytes <= FEW_BYTES || self.has_plenty_of_room() {
             return true;
         }
-        let stepped = bytes_of(self.raft.raft.raft_log.unstable_entries());
+        let stepped = bytes_of(self.raft.log().unstable_entries());
         // A shard's commits can wait in their feeds. An undecided transaction holds locks, and adds few rows.
         let is_shard = matches!(self.group.kind, GroupKind::Shard { .. });
         if !is_shard && self.log.unsynced_bytes() + stepped + bytes <= self.log.reusable_bytes() {
@@ -332,7 +332,7 @@ impl Replica {
     /// A burst goes into one file of the log, which can be freed only whole, and so only with as much room again.
     /// The wait ends with the next frame, or when the next file is ready.
     fn would_overgrow_log(&self, bytes: u64) -> bool {
-        let stepped = bytes_of(self.raft.raft.raft_log.unstable_entries());
+        let stepped = bytes_of(self.raft.log().unstable_entries());
         let before = stepped + self.log.open_bytes() as u64 + self.log.outgrown_bytes();
         let most = (self.room.reserve_bytes() / 4).max(self.tuning.segment_bytes);
         bytes > FEW_BYTES && before > 0 && before + bytes > most
@@ -367,7 +367,7 @@ impl Replica {
         if self.has_plenty_of_room() {
             return true;
         }
-        let stepped = bytes_of(self.raft.raft.raft_log.unstable_entries());
+        let stepped = bytes_of(self.raft.log().unstable_entries());
         let (sent, unapplied) = (bytes_of(&message.entries), self.unapplied_bytes());
         let is_under_way = stepped > 0 || self.log.is_writing() || self.is_freeing_room();
         let more = if is_under_way { unapplied + 2 * (stepped + sent) } else { 0 };
@@ -392,7 +392,7 @@ impl Replica {
             && self.has_merge_left()
             && self.table.disk_bytes() > self.room.space.total_bytes / 4;
         self.room.stuck_readings = if is_stuck { self.room.stuck_readings + 1 } else { 0 };
-        let leader = Member::from_raft(self.raft.raft.leader_id).filter(|&it| it != self.me);
+        let leader = self.raft.leader().filter(|&it| it != self.me);
         if let Some(leader) = leader.filter(|_| self.room.is_stuck() && !self.is_hollow()) {
             self.send(leader, Message::WantSkip);
         }
