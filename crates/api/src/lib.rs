@@ -22,6 +22,7 @@ mod inputs;
 mod latest;
 mod limits;
 mod process;
+mod reads;
 mod routes;
 #[cfg(test)]
 mod tests;
@@ -30,7 +31,7 @@ use std::{io, sync::Arc, time::Duration};
 
 use axum::http::Extensions;
 use bytes::Bytes;
-use ledgerline_model::{NodeId, ReadResponse, Topology, status::NodeStatus};
+use ledgerline_model::{NodeId, Topology, status::NodeStatus};
 use ledgerline_protocol::{Admin, Request, Response};
 use tokio::time::Instant;
 use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
@@ -144,25 +145,6 @@ impl Api {
             Ok(request) => self.node.call(request, timeout).await,
             Err(denial) => denial.into(),
         }
-    }
-
-    /// A read's answer in the form that `encode` gives it, or else the response that says why not.
-    async fn answer_read<T: Send + 'static>(
-        &self,
-        planned: Result<Request, Denial>,
-        timeout: Duration,
-        encode: fn(ReadResponse) -> T,
-    ) -> Result<T, Response> {
-        let delivery = self.node.exchange(planned?, timeout).await;
-        let bytes = delivery.bytes();
-        let encode = move || {
-            let _charge = delivery.charge;
-            match delivery.response.decoded() {
-                Response::Read(response) => Ok(encode(response)),
-                other => Err(other),
-            }
-        };
-        self.costly.encode(bytes, encode).await
     }
 
     fn is_coordinator(&self) -> bool {

@@ -47,6 +47,7 @@ enum Command {
     Id,
     Send(send::Args),
     Read(read::Args),
+    Timestamp(read::DateArgs),
     /// Show an id's outcome, changing nothing
     Lookup(send::IdArgs),
     /// Give an id's final outcome, cancelling it if it has none
@@ -95,6 +96,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Status(args) => return status::run(args),
         Command::Id => send::print_new_id(),
         Command::Read(args) => read::run(args),
+        Command::Timestamp(args) => read::timestamp(args),
         Command::Locks(args) => locks::run(args),
         Command::Demo(args) => demo::run(args),
         Command::Bench(args) => bench::run(args),

@@ -6,8 +6,8 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail};
 use ledgerline_api::json;
 use ledgerline_model::{
-    Answer, Page, Query, Read, ReadRequest, StoreKind, Text, Timestamp, Topology, Versioned, doc,
-    kv, ledger, limits,
+    Answer, Date, Page, Query, Read, ReadRequest, Scan, StoreKind, Text, Timestamp, Topology,
+    Versioned, doc, kv, ledger, limits, timer,
 };
 
 use crate::table::{printable, table};
@@ -17,6 +17,8 @@ const EXAMPLES: &str = "Examples:
   ledgerline read seats gala/A 12           one key
   ledgerline read orders buyer-7            a page of a partition
   ledgerline read payments buyer-7          a balance, and a page of its entries
+  ledgerline read payments gala --reverse   the newest entries first
+  ledgerline read seats ann cart-1 --timer  how a timer stands
   ledgerline read --file reads.json --json  anything, as of one instant";
 
 /// Read a key, a partition or an account
@@ -44,11 +46,20 @@ struct Target {
     #[arg(required = false)]
     partition: Text,
     /// Without one, a page of the partition is read
-    #[arg(conflicts_with_all = ["after", "limit"])]
+    #[arg(conflicts_with_all = ["after", "before", "reverse", "limit"])]
     key: Option<Text>,
-    /// Go on from where an earlier page ended
+    /// Read the timer that has the key
+    #[arg(long, requires = "key")]
+    timer: bool,
+    /// Begin after this key, or where an earlier page ended. For entries, also a timestamp
     #[arg(long, value_name = "CURSOR")]
     after: Option<Text>,
+    /// End before this key. For entries, a timestamp: see `ledgerline timestamp`
+    #[arg(long, value_name = "CURSOR")]
+    before: Option<Text>,
+    /// Read from the last to the first
+    #[arg(long)]
+    reverse: bool,
     /// The most items in the page [default: 100]
     #[arg(long)]
     limit: Option<u32>,
@@ -57,11 +68,26 @@ struct Target {
     snapshot: Option<Timestamp>,
 }
 
+/// Print the timestamp that lies between the commits before a date and all later ones
+#[derive(clap::Args)]
+pub struct DateArgs {
+    /// Such as 2027-01-31T18:00:00Z. It must have passed
+    date: Date,
+    #[command(flatten)]
+    cluster: ClusterArg,
+}
+
+pub fn timestamp(DateArgs { date, cluster }: DateArgs) -> Result<()> {
+    let timestamp = crate::block_on(async { Ok(cluster.client()?.timestamp_at(date).await?) })?;
+    Ok(writeln!(io::stdout(), "{timestamp}")?)
+}
+
 pub fn run(args: Args) -> Result<()> {
     if args.file.is_none() {
         // The store may be one that was added, and its type decides what is read.
         args.cluster.load_current()?;
     }
+    let mut flags = Vec::new();
     let response = crate::block_on(async {
         let client = args.cluster.client()?;
         let (ReadRequest { snapshot, reads }, timeout) = match (args.file, args.target) {
@@ -69,6 +95,8 @@ pub fn run(args: Args) -> Result<()> {
             (None, Some(target)) => (target.request(client.topology())?, limits::TIMEOUT_DEFAULT),
             (None, None) => unreachable!("one of the two is required"),
         };
+        let is_reversed = |read: &Read| read.query.as_scan().is_some_and(|it| it.reverse);
+        flags.extend(reads.iter().map(|it| if is_reversed(it) { "--before" } else { "--after" }));
         let client = client.with_timeout(timeout);
         Ok(match snapshot {
             Some(snapshot) => client.read_at(snapshot, reads).await?,
@@ -78,41 +106,41 @@ pub fn run(args: Args) -> Result<()> {
     let text = if args.json {
         serde_json::to_string(&json::ReadResults::from(response))?
     } else {
-        response.results.into_iter().map(show).collect::<Vec<_>>().join("\n\n")
+        response.results.into_iter().zip(flags).map(show).collect::<Vec<_>>().join("\n\n")
     };
     Ok(writeln!(io::stdout(), "{text}")?)
 }
 
 impl Target {
     fn request(self, topology: &Topology) -> Result<ReadRequest> {
-        let Self { store, partition, key, after, limit, snapshot } = self;
+        let Self { store, partition, key, timer, after, before, reverse, limit, snapshot } = self;
         let stores = topology.stores();
         let found = stores.iter().find(|it| store == *it.name).with_context(|| {
             let names: Vec<_> = stores.iter().map(|it| it.name.as_str()).collect();
             format!("there is no store `{store}`, only {}", names.join(", "))
         })?;
         let limit = limit.unwrap_or(limits::PAGE_ITEMS_DEFAULT);
+        let page =
+            Scan { before, reverse, ..Scan::new(found.kind, partition.clone(), after, limit) };
         let queries = match (found.kind, key) {
+            (_, Some(key)) if timer => vec![Query::Timer(timer::Get { partition, key })],
             (StoreKind::Kv, Some(key)) => vec![Query::Kv(kv::Query::Get { partition, key })],
-            (StoreKind::Kv, None) => vec![Query::Kv(kv::Query::Scan { partition, after, limit })],
             (StoreKind::Documents, Some(key)) => {
                 vec![Query::Doc(doc::Query::Get { partition, key })]
             }
-            (StoreKind::Documents, None) => {
-                vec![Query::Doc(doc::Query::Scan { partition, after, limit, filter: None })]
-            }
+            (StoreKind::Kv | StoreKind::Documents, None) => vec![page.into()],
             (StoreKind::Ledger, Some(_)) => bail!("{store} is a ledger: name an account alone"),
-            (StoreKind::Ledger, None) => vec![
-                Query::Ledger(ledger::Query::Balance { account: partition.clone() }),
-                Query::Ledger(ledger::Query::Entries { account: partition, after, limit }),
-            ],
+            (StoreKind::Ledger, None) => {
+                vec![Query::Ledger(ledger::Query::Balance { account: partition }), page.into()]
+            }
         };
         let reads = queries.into_iter().map(|query| Read { store: store.clone(), query });
         Ok(ReadRequest { snapshot, reads: reads.collect() })
     }
 }
 
-fn show(answer: Answer) -> String {
+/// `flag` is the one with which a page goes on.
+fn show((answer, flag): (Answer, &str)) -> String {
     let plain = |value| match value {
         kv::Value::Text(text) => text.into(),
         kv::Value::Counter(count) => count.to_string(),
@@ -121,32 +149,57 @@ fn show(answer: Answer) -> String {
         table(["VERSION", name], [[version.to_string(), value]].into_iter())
     };
     match answer {
-        Answer::Value(None) | Answer::Document(None) => "absent".into(),
+        Answer::Value(None) | Answer::Document(None) | Answer::Timer(None) => "absent".into(),
         Answer::Value(Some(Versioned { value, version })) => one("VALUE", plain(value), version),
         Answer::Document(Some(Versioned { value, version })) => one("BODY", value.0, version),
+        Answer::Timer(Some(Versioned { value: timer::State { due, failure }, version })) => {
+            let state = failure.map_or("pending".into(), |timer::Failure { reason, op }| {
+                format!(
+                    "failed: {reason}{}",
+                    op.map(|it| format!(" in operation {it}")).unwrap_or_default()
+                )
+            });
+            table(
+                ["VERSION", "DUE", "STATE"],
+                [[version.to_string(), due.to_string(), state]].into_iter(),
+            )
+        }
         Answer::Balance(None) => "no such account".into(),
         Answer::Balance(Some(balance)) => format!("balance {balance}"),
-        Answer::Values(values) => page(["KEY", "VERSION", "VALUE"], values, |item| {
+        Answer::Values(values) => page(["KEY", "VERSION", "VALUE"], values, flag, |item| {
             [item.key.into(), item.version.to_string(), plain(item.value)]
         }),
-        Answer::Documents(documents) => page(["KEY", "VERSION", "BODY"], documents, |item| {
+        Answer::Documents(documents) => page(["KEY", "VERSION", "BODY"], documents, flag, |item| {
             [item.key.into(), item.version.to_string(), item.body.0]
         }),
-        Answer::Entries(entries) => {
-            page(["TRANSACTION", "AMOUNT", "COUNTERPARTY", "MEMO"], entries, |entry| {
-                let ledger::Entry { transaction, amount, counterparty, memo, .. } = entry;
-                let memo = memo.unwrap_or_default();
-                [transaction.to_string(), format!("{amount:+}"), counterparty.into(), memo.into()]
-            })
-        }
+        Answer::Entries(entries) => page(
+            ["TRANSACTION", "AMOUNT", "COUNTERPARTY", "MEMO", "TIME", "APP"],
+            entries,
+            flag,
+            |entry| {
+                let ledger::Entry { transaction, amount, counterparty, memo, time, app, .. } =
+                    entry;
+                let [memo, app] = [memo, app].map(|it| it.unwrap_or_default().into());
+                let time = time.map(|it| it.to_string()).unwrap_or_default();
+                [
+                    transaction.to_string(),
+                    format!("{amount:+}"),
+                    counterparty.into(),
+                    memo,
+                    time,
+                    app,
+                ]
+            },
+        ),
     }
 }
 
 fn page<T, const N: usize>(
     head: [&str; N],
     Page { items, next }: Page<T>,
+    flag: &str,
     row: impl Fn(T) -> [String; N],
 ) -> String {
-    let more = next.map(|next| format!("\nThere may be more: --after {}", printable(&next)));
+    let more = next.map(|next| format!("\nThere may be more: {flag} {}", printable(&next)));
     table(head, items.into_iter().map(row)) + &more.unwrap_or_default()
 }

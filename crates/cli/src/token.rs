@@ -24,7 +24,8 @@ enum Action {
         /// Whose it is. An application's tokens share its transaction ids
         #[arg(long)]
         app: String,
-        /// Any of read:STORE, write:STORE, overdraft:STORE, metrics, monitor and admin
+        /// RIGHT:STORE or RIGHT:STORE:PREFIX, where RIGHT is read, write, open, debit, credit or overdraft.
+        /// Or metrics, monitor or admin
         #[arg(value_name = "PERMISSION")]
         permissions: Vec<Permission>,
     },

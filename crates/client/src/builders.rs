@@ -3,8 +3,11 @@
 //! A store's type decides which methods it has, so an operation for the wrong type, or a bound
 //! on anything but a counter, does not compile.
 
+use std::time::Duration;
+
 use ledgerline_model::{
-    Action, Condition, Json, Op, Query, Read, Text, Timestamp, doc, kv, ledger, limits,
+    self as model, Action, Condition, Json, Op, Query, Read, StoreKind, Text, Timestamp, doc, kv,
+    ledger, limits, timer,
 };
 
 /// A key-value store, by name.
@@ -45,7 +48,34 @@ impl Kv {
     }
 
     pub fn scan(&self, partition: impl Into<Text>) -> Scan<Self> {
-        Scan::new(self.clone(), partition.into())
+        Scan::new(self.clone(), StoreKind::Kv, partition.into())
+    }
+
+    /// Commits `ops` so long after the date in the transaction's id, all or nothing, unless it is cancelled.
+    /// It fails if the key has a timer already.
+    pub fn set_timer(
+        &self,
+        partition: impl Into<Text>,
+        key: impl Into<Text>,
+        after: Duration,
+        ops: Vec<Op>,
+    ) -> Op {
+        let after_ms = after.as_nanos().div_ceil(1_000_000).try_into().unwrap_or(u64::MAX);
+        self.timer_op(partition.into(), key.into(), timer::Change::set(after_ms, ops))
+    }
+
+    /// It fails if the timer has fired, or there is none.
+    pub fn cancel_timer(&self, partition: impl Into<Text>, key: impl Into<Text>) -> Op {
+        self.timer_op(partition.into(), key.into(), timer::Change::Cancel)
+    }
+
+    pub fn timer(&self, partition: impl Into<Text>, key: impl Into<Text>) -> Read {
+        let get = timer::Get { partition: partition.into(), key: key.into() };
+        Read { store: self.0.clone(), query: Query::Timer(get) }
+    }
+
+    fn timer_op(&self, partition: Text, key: Text, change: timer::Change) -> Op {
+        Op { store: self.0.clone(), action: Action::Timer(timer::Op { partition, key, change }) }
     }
 
     fn change(&self, partition: Text, key: Text, change: kv::Change) -> Change<kv::Op> {
@@ -96,7 +126,7 @@ impl Documents {
     }
 
     pub fn scan(&self, partition: impl Into<Text>) -> Scan<Self> {
-        Scan::new(self.clone(), partition.into())
+        Scan::new(self.clone(), StoreKind::Documents, partition.into())
     }
 
     fn change(&self, partition: Text, key: Text, change: doc::Change) -> Change<doc::Op> {
@@ -114,7 +144,10 @@ impl Ledger {
     }
 
     pub fn open(&self, account: impl Into<Text>) -> Open {
-        Open { store: self.0.clone(), account: account.into(), overdraft: false }
+        let account = account.into();
+        let opening =
+            ledger::Opening { account, overdraft: false, currency: None, exist_ok: false };
+        Open { store: self.0.clone(), opening }
     }
 
     pub fn transfer(&self, from: impl Into<Text>, to: impl Into<Text>, amount: i64) -> Transfer {
@@ -128,7 +161,7 @@ impl Ledger {
 
     /// The account's history, oldest first.
     pub fn entries(&self, account: impl Into<Text>) -> Scan<Self> {
-        Scan::new(self.clone(), account.into())
+        Scan::new(self.clone(), StoreKind::Ledger, account.into())
     }
 }
 
@@ -204,20 +237,32 @@ impl From<Add> for Op {
 #[derive(Clone, Debug)]
 pub struct Open {
     store: Text,
-    account: Text,
-    overdraft: bool,
+    opening: ledger::Opening,
 }
 
 impl Open {
     /// Lets the balance go below zero, which is how money enters the ledger.
-    pub fn overdraft(self) -> Self {
-        Self { overdraft: true, ..self }
+    pub fn overdraft(mut self) -> Self {
+        self.opening.overdraft = true;
+        self
+    }
+
+    /// Both accounts of a transfer must have the same one, or none.
+    pub fn currency(mut self, currency: impl Into<Text>) -> Self {
+        self.opening.currency = Some(currency.into());
+        self
+    }
+
+    /// An account that exists is no failure, if it has this overdraft and this currency.
+    pub fn exist_ok(mut self) -> Self {
+        self.opening.exist_ok = true;
+        self
     }
 }
 
 impl From<Open> for Op {
-    fn from(Open { store, account, overdraft }: Open) -> Self {
-        Self { store, action: Action::Ledger(ledger::Op::Open { account, overdraft }) }
+    fn from(Open { store, opening }: Open) -> Self {
+        Self { store, action: Action::Ledger(ledger::Op::open(opening)) }
     }
 }
 
@@ -246,50 +291,54 @@ impl From<Transfer> for Op {
 #[derive(Clone, Debug)]
 pub struct Scan<S> {
     store: S,
-    partition: Text,
-    after: Option<Text>,
-    limit: u32,
-    filter: Option<Json>,
+    scan: model::Scan,
 }
 
 impl<S> Scan<S> {
-    fn new(store: S, partition: Text) -> Self {
-        Self { store, partition, after: None, limit: limits::PAGE_ITEMS_DEFAULT, filter: None }
+    fn new(store: S, kind: StoreKind, partition: Text) -> Self {
+        Self { store, scan: model::Scan::new(kind, partition, None, limits::PAGE_ITEMS_DEFAULT) }
     }
 
-    /// Goes on from the `next` of an earlier page.
-    pub fn after(self, next: impl Into<Text>) -> Self {
-        Self { after: Some(next.into()), ..self }
+    /// Leaves out this key and those below it. To go on, give it the `next` of an earlier page.
+    pub fn after(mut self, next: impl Into<Text>) -> Self {
+        self.scan.after = Some(next.into());
+        self
     }
 
-    pub fn limit(self, limit: u32) -> Self {
-        Self { limit, ..self }
+    /// Leaves out this key and those above it. For entries, either bound may be a timestamp's text.
+    pub fn before(mut self, key: impl Into<Text>) -> Self {
+        self.scan.before = Some(key.into());
+        self
+    }
+
+    /// Begins at the end. To go on, give a page's `next` to [`before`](Self::before).
+    pub fn reverse(mut self) -> Self {
+        self.scan.reverse = true;
+        self
+    }
+
+    pub fn limit(mut self, limit: u32) -> Self {
+        self.scan.limit = limit;
+        self
     }
 }
 
 impl Scan<Documents> {
     /// Keeps the documents in which each top-level field of this object is equal.
-    pub fn matching(self, fields: impl Into<Json>) -> Self {
-        Self { filter: Some(fields.into()), ..self }
+    pub fn matching(mut self, fields: impl Into<Json>) -> Self {
+        self.scan.filter = Some(fields.into());
+        self
     }
 }
 
-impl From<Scan<Kv>> for Read {
-    fn from(Scan { store, partition, after, limit, .. }: Scan<Kv>) -> Self {
-        Self { store: store.0, query: Query::Kv(kv::Query::Scan { partition, after, limit }) }
-    }
+macro_rules! scans {
+    ($($store:ty),*) => {$(
+        impl From<Scan<$store>> for Read {
+            fn from(Scan { store, scan }: Scan<$store>) -> Self {
+                Self { store: store.0, query: scan.into() }
+            }
+        }
+    )*};
 }
 
-impl From<Scan<Documents>> for Read {
-    fn from(Scan { store, partition, after, limit, filter }: Scan<Documents>) -> Self {
-        let query = doc::Query::Scan { partition, after, limit, filter };
-        Self { store: store.0, query: Query::Doc(query) }
-    }
-}
-
-impl From<Scan<Ledger>> for Read {
-    fn from(Scan { store, partition: account, after, limit, .. }: Scan<Ledger>) -> Self {
-        let query = ledger::Query::Entries { account, after, limit };
-        Self { store: store.0, query: Query::Ledger(query) }
-    }
-}
+scans!(Kv, Documents, Ledger);

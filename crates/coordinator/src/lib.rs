@@ -1,6 +1,7 @@
 //! A coordinator node. It knows nothing of what the stores hold.
 //!
 //! - The `gateway` takes any request: it carries out reads, and passes the rest to their leader.
+//! - `firing` turns the timers that shards offer into requests for the gateway.
 //! - Each `decision` group has a replica here. Its log of `outcomes` is the commit point, and
 //!   its `feeds` keep each commit until the shards have logged it. While it leads, its `leader` runs
 //!   two-phase commit for the ids that hash to the group. A `roll_call` shows if its log is old.
@@ -14,6 +15,7 @@
 
 mod catalog;
 mod decision;
+mod firing;
 mod gateway;
 pub mod history;
 mod shared;
@@ -22,7 +24,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::{sync::Arc, time::Duration};
 
 use ledgerline_model::status::{Histogram, ReplicaStatus};
-use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology};
+use ledgerline_model::{Date, GroupId, NodeId, Term, Timestamp, Topology};
 use ledgerline_protocol::closing::AboutClosing;
 use ledgerline_protocol::{
     AttemptId, CensusRound, Clock, EncodedLayout, Every, HeirReport, Inquiry, LayoutMark, Leader,
@@ -36,6 +38,7 @@ use self::catalog::Catalog;
 use self::decision::DecisionReplica;
 use self::decision::leader::{Context, DecisionLeader};
 use self::decision::questions::Question;
+use self::firing::Firing;
 use self::gateway::Gateway;
 use self::shared::budget::{self, Budget};
 use self::shared::dates::Dates;
@@ -52,6 +55,7 @@ const REMINDER_PERIOD: Duration = Duration::from_millis(250);
 pub struct Coordinator {
     shared: Shared,
     gateway: Gateway,
+    firing: Firing,
     decision_replicas: Vec<DecisionReplica>,
     catalog: Option<Catalog>,
     /// Timestamps that have come, and have yet to be handed to whoever asked for them.
@@ -132,6 +136,7 @@ impl Coordinator {
                 .collect(),
             catalog: catalog.into_iter().next().map(|it| Catalog::new(it, &topology)),
             gateway: Gateway::new(first_number, &topology, &tuning),
+            firing: Firing::new(),
             shared: Shared {
                 budget: Budget::new(&tuning),
                 dates: Dates::new(&topology),
@@ -433,6 +438,13 @@ impl Coordinator {
             {
                 self.shared.open_groups.handle_wanted(count, self.shared.clock.now);
             }
+            (ToCoordinator::WhatDate, Some(_)) if self.firing.has_room() => {
+                let date = self.shared.dates.reached_ms().map(Date);
+                self.shared.out.extend(date.map(|it| (from, ToShard::DateReached(it).into())));
+            }
+            (ToCoordinator::Timers(offers), Some(shard)) => {
+                self.firing.handle_offers(shard, offers)
+            }
             // The sender has no business sending that.
             _ => {}
         }
@@ -457,6 +469,7 @@ impl Coordinator {
         for decision_replica in &mut self.decision_replicas {
             decision_replica.turn(shared)?;
         }
+        self.firing.turn(&mut self.gateway, shared);
         self.gateway.turn(shared);
         if shared.waves.grant_batch(shared.timestamp_client.demand(now), now)
             || shared.timestamp_client.has_readers(now) && shared.waves.grant_batch_to_readers(now)
@@ -500,6 +513,7 @@ impl Coordinator {
 
     /// Responses to accepted requests, to be drained.
     pub fn responses(&mut self) -> &mut Vec<(RequestId, Response)> {
+        self.firing.take_responses(&mut self.gateway.responses);
         &mut self.gateway.responses
     }
 

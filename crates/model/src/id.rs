@@ -63,6 +63,13 @@ impl Term {
     }
 }
 
+impl AppId {
+    /// What stands for the application where its name is not known. No name has a space.
+    pub fn alias(self) -> crate::Text {
+        compact_str::format_compact!("app {:016x}", self.0).as_str().into()
+    }
+}
+
 impl GroupId {
     /// No group ever has this number.
     pub const NONE: Self = Self(u16::MAX);

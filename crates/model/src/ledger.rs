@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::access::Right;
 use crate::digest::Content;
 use crate::form::{self, Checked};
-use crate::{Action, Limits, Operation, Question, Risk, Text, Timestamp, TxnId};
+use crate::{Action, Date, Limits, Operation, Question, Risk, Text, Timestamp, TxnId, limits};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Op {
@@ -20,6 +20,36 @@ pub enum Op {
         amount: i64,
         memo: Option<Text>,
     },
+    /// An opening that format 11 could not express. See [`Op::open`].
+    OpenWith(Opening),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Opening {
+    pub account: Text,
+    pub overdraft: bool,
+    /// It never changes, and both accounts of a transfer must have the same, or none.
+    pub currency: Option<Text>,
+    /// An account that exists is no failure, if it has this overdraft and this currency.
+    pub exist_ok: bool,
+}
+
+impl Op {
+    pub fn open(opening: Opening) -> Self {
+        match opening {
+            Opening { account, overdraft, currency: None, exist_ok: false } => {
+                Self::Open { account, overdraft }
+            }
+            opening => Self::OpenWith(opening),
+        }
+    }
+
+    pub(crate) fn accounts(&self) -> (&Text, Option<&Text>) {
+        match self {
+            Self::Open { account, .. } | Self::OpenWith(Opening { account, .. }) => (account, None),
+            Self::Transfer { from, to, .. } => (from, Some(to)),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,12 +73,23 @@ pub struct Entry {
     pub amount: i64,
     pub counterparty: Text,
     pub memo: Option<Text>,
+    /// The second in which it was committed. A shard leaves that to the coordinator's API.
+    pub time: Option<Date>,
+    /// The application that sent the transfer. A shard knows only its [alias](crate::AppId::alias).
+    pub app: Option<Text>,
 }
 
 impl Operation for Op {
     fn check(&self, limits: &Limits) -> Checked {
         match self {
             Self::Open { account, overdraft: _ } => form::name(limits, "account", account),
+            Self::OpenWith(Opening { account, overdraft: _, currency, exist_ok: _ }) => {
+                form::name(limits, "account", account)?;
+                currency.iter().try_for_each(|it| {
+                    form::require(!it.is_empty(), "currency", "must not be empty")?;
+                    form::length("currency", it.len(), limits::CURRENCY_BYTES)
+                })
+            }
             Self::Transfer { from, to, amount, memo } => {
                 form::name(limits, "from", from)?;
                 form::name(limits, "to", to)?;
@@ -68,6 +109,10 @@ impl Operation for Op {
             Self::Open { account, overdraft } => {
                 content.add("ledger.open").add(account).add(&i64::from(*overdraft))
             }
+            Self::OpenWith(Opening { account, overdraft, currency, exist_ok }) => {
+                content.add("ledger.open, with options").add(account).add(&i64::from(*overdraft));
+                content.add(currency).add(&i64::from(*exist_ok))
+            }
             Self::Transfer { from, to, amount, memo } => {
                 content.add("ledger.transfer").add(from).add(to).add(amount).add(memo)
             }
@@ -76,14 +121,15 @@ impl Operation for Op {
 
     fn risk(&self, leg: usize) -> Risk {
         match self {
-            Self::Open { .. } => Risk::Write,
+            Self::Open { .. } | Self::OpenWith(_) => Risk::Write,
             Self::Transfer { .. } => [Risk::Funds, Risk::None][leg],
         }
     }
 
     fn needs(&self, allow: impl Fn(Right, &str) -> Checked) -> Checked {
         match self {
-            Self::Open { account, overdraft } => {
+            Self::Open { account, overdraft }
+            | Self::OpenWith(Opening { account, overdraft, .. }) => {
                 allow(Right::Open, account)?;
                 if *overdraft { allow(Right::Overdraft, account) } else { Ok(()) }
             }

@@ -22,8 +22,10 @@ mod operation;
 mod outcome;
 pub mod overview;
 mod read;
+mod scan;
 pub mod status;
 mod text;
+pub mod timer;
 mod topology;
 mod transaction;
 
@@ -39,6 +41,7 @@ pub use membership::Membership;
 pub use operation::{Operation, Question, Risk};
 pub use outcome::{Invalid, Outcome, Reason, Rejection};
 pub use read::{Answer, Page, Query, Read, ReadRequest, ReadResponse, Versioned};
+pub use scan::Scan;
 pub use text::Text;
 pub use topology::{Store, Topology, partition_hash};
 pub use transaction::{Action, Basis, Condition, Op, StoreKind, Transaction};

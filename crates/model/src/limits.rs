@@ -86,3 +86,6 @@ pub const TIMEOUT_DEFAULT: Duration = Duration::from_secs(5);
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 /// How far ahead of the coordinator's clock an id may be dated.
 pub const ID_AHEAD: Duration = Duration::from_secs(3 * 3600);
+/// How far ahead a timer may be set.
+pub const TIMER_MS: u64 = 3_653 * 24 * 3_600_000;
+pub const CURRENCY_BYTES: usize = 16;

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::digest::Content;
 use crate::form::Checked;
-use crate::{Json, Limits, Question, StoreKind, Text, Timestamp, doc, kv, ledger};
+use crate::{Json, Limits, Question, Scan, StoreKind, Text, Timestamp, doc, kv, ledger, timer};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadRequest {
@@ -24,12 +24,16 @@ pub enum Query {
     Kv(kv::Query),
     Ledger(ledger::Query),
     Doc(doc::Query),
+    Timer(timer::Get),
+    /// A scan with `before` or `reverse`.
+    Range(Box<Scan>),
 }
 
 impl Query {
     pub fn kind(&self) -> StoreKind {
         match self {
-            Self::Kv(_) => StoreKind::Kv,
+            Self::Kv(_) | Self::Timer(_) => StoreKind::Kv,
+            Self::Range(scan) => scan.kind,
             Self::Ledger(_) => StoreKind::Ledger,
             Self::Doc(_) => StoreKind::Documents,
         }
@@ -44,6 +48,8 @@ impl Query {
             Self::Ledger(
                 ledger::Query::Balance { account } | ledger::Query::Entries { account, .. },
             ) => account,
+            Self::Timer(get) => &get.partition,
+            Self::Range(scan) => &scan.partition,
         }
     }
 }
@@ -55,6 +61,8 @@ macro_rules! with_question {
             Query::Kv($it) => $result,
             Query::Ledger($it) => $result,
             Query::Doc($it) => $result,
+            Query::Timer($it) => $result,
+            Query::Range($it) => $result,
         }
     };
 }
@@ -92,6 +100,7 @@ pub enum Answer {
     /// `None` for an account that was never opened.
     Balance(Option<i64>),
     Entries(Page<ledger::Entry>),
+    Timer(Option<Versioned<timer::State>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,6 +113,6 @@ pub struct Versioned<T> {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page<T> {
     pub items: Vec<T>,
-    /// Pass it as `after` to go on. A short page may still have one; the last page has none.
+    /// Pass it as `after` to go on, or in reverse as `before`. A short page may still have one; the last page has none.
     pub next: Option<Text>,
 }

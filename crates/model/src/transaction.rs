@@ -1,13 +1,15 @@
 //! What an application asks to have done, all or nothing.
 
-use std::fmt;
+use std::{borrow::Cow, fmt};
 
 use serde::{Deserialize, Serialize};
 
 use crate::access::Right;
 use crate::digest::Content;
 use crate::form::Checked;
-use crate::{Invalid, Limits, Operation, Read, Risk, Text, Timestamp, TxnId, doc, kv, ledger};
+use crate::{
+    AppId, Invalid, Limits, Operation, Read, Risk, Text, Timestamp, TxnId, doc, kv, ledger, timer,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transaction {
@@ -63,13 +65,16 @@ pub enum Action {
     Kv(kv::Op),
     Ledger(ledger::Op),
     Doc(doc::Op),
+    /// A transfer as it is planned for an application, which its entries then name.
+    Signed(AppId, ledger::Op),
+    Timer(timer::Op),
 }
 
 impl Action {
     pub fn kind(&self) -> StoreKind {
         match self {
-            Self::Kv(_) => StoreKind::Kv,
-            Self::Ledger(_) => StoreKind::Ledger,
+            Self::Kv(_) | Self::Timer(_) => StoreKind::Kv,
+            Self::Ledger(_) | Self::Signed(..) => StoreKind::Ledger,
             Self::Doc(_) => StoreKind::Documents,
         }
     }
@@ -78,13 +83,37 @@ impl Action {
     /// different shards.
     pub fn partitions(&self) -> impl Iterator<Item = &str> {
         let (first, second) = match self {
-            Self::Kv(kv::Op { partition, .. }) | Self::Doc(doc::Op { partition, .. }) => {
-                (partition, None)
-            }
-            Self::Ledger(ledger::Op::Open { account, .. }) => (account, None),
-            Self::Ledger(ledger::Op::Transfer { from, to, .. }) => (from, Some(to)),
+            Self::Kv(kv::Op { partition, .. })
+            | Self::Doc(doc::Op { partition, .. })
+            | Self::Timer(timer::Op { partition, .. }) => (partition, None),
+            Self::Ledger(op) | Self::Signed(_, op) => op.accounts(),
         };
         std::iter::once(first).chain(second).map(Text::as_str)
+    }
+
+    /// The operations of the timer that it sets, if it sets one.
+    pub fn later(&self) -> &[Op] {
+        let Self::Timer(timer::Op { change: timer::Change::Set { ops, .. }, .. }) = self else {
+            return &[];
+        };
+        ops
+    }
+
+    /// Whether it is only the bookkeeping of timers, which clients neither send nor see.
+    pub fn is_internal(&self) -> bool {
+        use timer::Change::{Cancel, Fire, Set};
+        matches!(self, Self::Timer(op) if !matches!(op.change, Set { .. } | Cancel | Fire(_)))
+    }
+
+    /// As its shards get it. Without authentication there is no application to name.
+    #[inline]
+    pub fn signed(&self, app: AppId) -> Cow<'_, Self> {
+        match self {
+            Self::Ledger(op @ ledger::Op::Transfer { .. }) if app != AppId::default() => {
+                Cow::Owned(Self::Signed(app, op.clone()))
+            }
+            _ => Cow::Borrowed(self),
+        }
     }
 }
 
@@ -93,7 +122,8 @@ macro_rules! with_operation {
     ($action:expr, $op:ident => $result:expr) => {
         match $action {
             Action::Kv($op) => $result,
-            Action::Ledger($op) => $result,
+            Action::Ledger($op) | Action::Signed(_, $op) => $result,
+            Action::Timer($op) => $result,
             Action::Doc($op) => $result,
         }
     };

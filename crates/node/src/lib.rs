@@ -568,7 +568,9 @@ fn may_tell_shard(topology: &Topology, from: NodeId, shard: GroupId, message: &T
         ToShard::Prepare(prepare) => is_decision_group(prepare.attempt.group),
         ToShard::Finish(finish) => is_decision_group(finish.attempt.group) || is_peer(),
         ToShard::Inquire(_) | ToShard::Fence(_) => is_peer(),
-        ToShard::Read(_) | ToShard::Superseded(_) => topology.is_coordinator(from),
+        ToShard::Read(_) | ToShard::Superseded(_) | ToShard::DateReached(_) => {
+            topology.is_coordinator(from)
+        }
         ToShard::Survey(group) | ToShard::RollCall(group, _) => is_decision_group(*group),
         ToShard::Closed(closed) => closed.shard == shard && topology.is_coordinator(from),
         ToShard::Extent(extent) => is_decision_group(extent.group),

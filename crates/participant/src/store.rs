@@ -36,14 +36,17 @@ pub enum Selection {
     Page(PageSelection),
 }
 
-/// The first `limit` rows that pass the filter, from `start` to the end of its partition.
+/// The first `limit` rows that pass the filter, from `start` up to `end`. Or else the last, descending.
 pub struct PageSelection {
     pub start: Key,
+    /// In the same partition, and not in the page.
+    pub end: Key,
+    pub is_reversed: bool,
     pub limit: u32,
     pub filter: Option<RowFilter>,
-    /// The rows were [appended](Draft::append), so they are in the order of their timestamps, and
-    /// the first that is too new for a snapshot ends the page.
-    pub is_appended: bool,
+    /// If the rows were [appended](Draft::append), the length of their prefix. They are then in the order
+    /// of their timestamps, so those that are too new for a snapshot need not be read.
+    pub appended_at: Option<usize>,
 }
 
 pub type RowFilter = Box<dyn Fn(&Value) -> bool + Send>;

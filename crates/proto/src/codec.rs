@@ -15,7 +15,7 @@ use tonic_prost::ProstEncoder;
 
 use crate::{Call, pb, unknown};
 
-/// More than any valid message has. In a request, only the outermost message has lists.
+/// More than any valid message has. In a request, only the outermost message has lists that are decoded at once.
 const FIELDS: usize = 128 << 10;
 
 /// `bytes` must be in one piece.

@@ -9,6 +9,7 @@ mod inline;
 mod outcome;
 pub mod page;
 mod read;
+pub mod timer;
 mod transaction;
 mod unknown;
 

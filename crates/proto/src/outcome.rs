@@ -1,5 +1,6 @@
 //! How requests end, and who leads.
 
+use ledgerline_model::timer::Failure;
 use ledgerline_model::{Invalid, NodeId, Outcome, Reason, Rejection, Text, Timestamp};
 
 use crate::pb::{self, outcome, rejection};
@@ -24,14 +25,31 @@ impl From<Reason> for pb::Reason {
     }
 }
 
+impl From<Failure> for pb::Aborted {
+    fn from(Failure { reason, op }: Failure) -> Self {
+        Self { reason: pb::Reason::from(reason).into(), op: op.map(u32::from) }
+    }
+}
+
+impl TryFrom<pb::Aborted> for Failure {
+    type Error = Invalid;
+
+    fn try_from(aborted: pb::Aborted) -> Result<Self, Invalid> {
+        let reason = Reason::ALL.into_iter().find(|&it| aborted.reason() == it.into());
+        Ok(Self {
+            reason: required("reason", reason)?,
+            op: aborted.op.and_then(|op| op.try_into().ok()),
+        })
+    }
+}
+
 impl From<Outcome> for pb::Outcome {
     fn from(outcome: Outcome) -> Self {
         let kind = match outcome {
             Outcome::Committed(timestamp) => outcome::Kind::Committed(timestamp.0),
-            Outcome::Aborted { reason, op } => outcome::Kind::Aborted(pb::Aborted {
-                reason: pb::Reason::from(reason).into(),
-                op: op.map(u32::from),
-            }),
+            Outcome::Aborted { reason, op } => {
+                outcome::Kind::Aborted(Failure { reason, op }.into())
+            }
         };
         Self { id: Vec::new(), kind: Some(kind) }
     }
@@ -47,9 +65,8 @@ impl pb::Outcome {
         Ok(match required("outcome", self.kind)? {
             outcome::Kind::Committed(timestamp) => Some(Outcome::Committed(Timestamp(timestamp))),
             outcome::Kind::Aborted(aborted) => {
-                let reason = Reason::ALL.into_iter().find(|&r| aborted.reason() == r.into());
-                let op = aborted.op.and_then(|op| op.try_into().ok());
-                Some(Outcome::Aborted { reason: required("reason", reason)?, op })
+                let Failure { reason, op } = aborted.try_into()?;
+                Some(Outcome::Aborted { reason, op })
             }
             outcome::Kind::Unknown(_) => None,
         })

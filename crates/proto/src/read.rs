@@ -1,8 +1,8 @@
 //! Reads and their answers.
 
 use ledgerline_model::{
-    Answer, Invalid, Page, Query, Read, ReadRequest, ReadResponse, Text, Timestamp, TxnId,
-    Versioned, doc, kv, ledger, limits,
+    Answer, Date, Invalid, Page, Query, Read, ReadRequest, ReadResponse, Scan, StoreKind, Text,
+    Timestamp, TxnId, Versioned, doc, kv, ledger, limits, timer,
 };
 
 use crate::pb::{self, answer, read};
@@ -10,7 +10,7 @@ use crate::{convert_all, json, required, try_all};
 
 impl From<ReadRequest> for pb::ReadRequest {
     fn from(ReadRequest { snapshot, reads }: ReadRequest) -> Self {
-        Self { snapshot: snapshot.map(|at| at.0), reads: convert_all(reads), timeout_ms: 0 }
+        Self { snapshot: snapshot.map(|at| at.0), reads: convert_all(reads), ..Self::default() }
     }
 }
 
@@ -28,22 +28,34 @@ impl From<Read> for pb::Read {
             Query::Kv(kv::Query::Get { partition, key }) => {
                 read::Query::KvGet(pb::Get { partition, key })
             }
-            Query::Kv(kv::Query::Scan { partition, after, limit }) => {
-                read::Query::KvScan(pb::Scan { partition, after, limit: Some(limit) })
-            }
             Query::Doc(doc::Query::Get { partition, key }) => {
                 read::Query::DocGet(pb::Get { partition, key })
             }
-            Query::Doc(doc::Query::Scan { partition, after, limit, filter }) => {
-                let r#where = filter.map(|filter| filter.0.into());
-                read::Query::DocScan(pb::DocScan { partition, after, limit: Some(limit), r#where })
+            Query::Timer(timer::Get { partition, key }) => {
+                read::Query::TimerGet(pb::Get { partition, key })
             }
             Query::Ledger(ledger::Query::Balance { account }) => read::Query::Balance(account),
-            Query::Ledger(ledger::Query::Entries { account, after, limit }) => {
-                read::Query::Entries(pb::Entries { account, after, limit: Some(limit) })
-            }
+            Query::Kv(kv::Query::Scan { .. })
+            | Query::Doc(doc::Query::Scan { .. })
+            | Query::Ledger(ledger::Query::Entries { .. })
+            | Query::Range(_) => query.as_scan().expect("it is one").cloned().into(),
         };
         Self { store, query: Some(query) }
+    }
+}
+
+impl From<Scan> for read::Query {
+    fn from(Scan { kind, partition, after, before, reverse, limit, filter }: Scan) -> Self {
+        let (limit, r#where) = (Some(limit), filter.map(|filter| filter.0.into()));
+        match kind {
+            StoreKind::Kv => Self::KvScan(pb::Scan { partition, after, limit, before, reverse }),
+            StoreKind::Documents => {
+                Self::DocScan(pb::DocScan { partition, after, limit, r#where, before, reverse })
+            }
+            StoreKind::Ledger => {
+                Self::Entries(pb::Entries { account: partition, after, limit, before, reverse })
+            }
+        }
     }
 }
 
@@ -51,24 +63,37 @@ impl TryFrom<pb::Read> for Read {
     type Error = Invalid;
 
     fn try_from(pb::Read { store, query }: pb::Read) -> Result<Self, Invalid> {
-        let or_default = |limit: Option<u32>| limit.unwrap_or(limits::PAGE_ITEMS_DEFAULT);
+        let scan = |kind, partition, after, limit: Option<u32>| {
+            Scan::new(kind, partition, after, limit.unwrap_or(limits::PAGE_ITEMS_DEFAULT))
+        };
         let query = match required("op", query)? {
             read::Query::KvGet(pb::Get { partition, key }) => {
                 Query::Kv(kv::Query::Get { partition, key })
             }
-            read::Query::KvScan(pb::Scan { partition, after, limit }) => {
-                Query::Kv(kv::Query::Scan { partition, after, limit: or_default(limit) })
-            }
             read::Query::DocGet(pb::Get { partition, key }) => {
                 Query::Doc(doc::Query::Get { partition, key })
             }
-            read::Query::DocScan(pb::DocScan { partition, after, limit, r#where }) => {
-                let (limit, filter) = (or_default(limit), r#where.map(json));
-                Query::Doc(doc::Query::Scan { partition, after, limit, filter })
+            read::Query::TimerGet(pb::Get { partition, key }) => {
+                Query::Timer(timer::Get { partition, key })
             }
             read::Query::Balance(account) => Query::Ledger(ledger::Query::Balance { account }),
-            read::Query::Entries(pb::Entries { account, after, limit }) => {
-                Query::Ledger(ledger::Query::Entries { account, after, limit: or_default(limit) })
+            read::Query::KvScan(pb::Scan { partition, after, limit, before, reverse }) => {
+                Scan { before, reverse, ..scan(StoreKind::Kv, partition, after, limit) }.into()
+            }
+            read::Query::DocScan(pb::DocScan {
+                partition,
+                after,
+                limit,
+                r#where,
+                before,
+                reverse,
+            }) => {
+                let (filter, onwards) =
+                    (r#where.map(json), scan(StoreKind::Documents, partition, after, limit));
+                Scan { before, reverse, filter, ..onwards }.into()
+            }
+            read::Query::Entries(pb::Entries { account, after, limit, before, reverse }) => {
+                Scan { before, reverse, ..scan(StoreKind::Ledger, account, after, limit) }.into()
             }
         };
         Ok(Self { store, query })
@@ -100,6 +125,7 @@ impl From<Answer> for pb::Answer {
                 let items = items.into_iter().map(as_text).collect();
                 answer::Kind::DocScan(Page { items, next }.into())
             }
+            Answer::Timer(found) => answer::Kind::Timer(found.map(Into::into).unwrap_or_default()),
             Answer::Balance(balance) => answer::Kind::Balance(pb::Balance { balance }),
             Answer::Entries(Page { items, next }) => {
                 answer::Kind::Entries(pb::EntryPage { items: convert_all(items), next })
@@ -121,6 +147,11 @@ impl TryFrom<pb::Answer> for Answer {
                 let Page { items, next } = required("value", page.into_page())?;
                 let items = items.into_iter().map(as_document).collect::<Result<_, _>>()?;
                 Self::Documents(Page { items, next })
+            }
+            answer::Kind::Timer(pb::Timer { due_ms, version, failure }) => {
+                let failure = failure.map(TryInto::try_into).transpose()?;
+                let state = due_ms.map(|due_ms| timer::State { due: Date(due_ms), failure });
+                Self::Timer(state.map(|value| Versioned { value, version: Timestamp(version) }))
             }
             answer::Kind::Balance(pb::Balance { balance }) => Self::Balance(balance),
             answer::Kind::Entries(pb::EntryPage { items, next }) => {
@@ -145,11 +176,22 @@ impl TryFrom<pb::Item> for kv::Item {
     }
 }
 
+impl From<Versioned<timer::State>> for pb::Timer {
+    fn from(Versioned { value, version }: Versioned<timer::State>) -> Self {
+        Self {
+            due_ms: Some(value.due.0),
+            version: version.0,
+            failure: value.failure.map(Into::into),
+        }
+    }
+}
+
 impl From<ledger::Entry> for pb::Entry {
     fn from(entry: ledger::Entry) -> Self {
-        let ledger::Entry { transaction, timestamp, amount, counterparty, memo } = entry;
+        let ledger::Entry { transaction, timestamp, amount, counterparty, memo, time, app } = entry;
+        let time_ms = time.map(|it| it.0);
         let transaction = transaction.to_bytes().into();
-        Self { transaction, timestamp: timestamp.0, amount, counterparty, memo }
+        Self { transaction, timestamp: timestamp.0, amount, counterparty, memo, time_ms, app }
     }
 }
 
@@ -157,9 +199,10 @@ impl TryFrom<pb::Entry> for ledger::Entry {
     type Error = Invalid;
 
     fn try_from(entry: pb::Entry) -> Result<Self, Invalid> {
-        let pb::Entry { transaction, timestamp, amount, counterparty, memo } = entry;
+        let pb::Entry { transaction, timestamp, amount, counterparty, memo, time_ms, app } = entry;
+        let (timestamp, time) = (Timestamp(timestamp), time_ms.map(Date));
         let transaction = TxnId::from_bytes(&transaction)?;
-        Ok(Self { transaction, timestamp: Timestamp(timestamp), amount, counterparty, memo })
+        Ok(Self { transaction, timestamp, amount, counterparty, memo, time, app })
     }
 }
 

@@ -2,9 +2,11 @@
 
 use ledgerline_model::{
     Action, Basis, Condition, Invalid, Json, Op, Timestamp, Transaction, TxnId, doc, kv, ledger,
+    limits, timer,
 };
 
 use crate::pb::{self, Empty, condition, doc_op, kv_op, op, value};
+use crate::timer::TimerSet;
 use crate::{convert_all, json, required, try_all};
 
 impl From<Transaction> for pb::CommitRequest {
@@ -27,25 +29,60 @@ impl TryFrom<pb::CommitRequest> for Transaction {
         let reads = try_all("reads", request.reads)?;
         Ok(Self {
             id: TxnId::from_bytes(&request.id)?,
-            ops: try_all("ops", request.ops)?,
+            ops: try_ops(request.ops)?,
             basis: Basis::of(request.snapshot.map(Timestamp), reads, request.conditions_first)?,
         })
     }
 }
 
+/// Timers' operations count towards the limit, so no more of them are decoded than it allows.
+fn try_ops(given: Vec<pb::Op>) -> Result<Vec<Op>, Invalid> {
+    let (mut ops, mut later) = (Vec::with_capacity(given.len()), 0);
+    for op in given {
+        let op = Op::try_from(op).map_err(|bad| bad.within("ops", ops.len()))?;
+        later += op.action.later().len();
+        if later > limits::OPS {
+            return Err(Invalid::too_large("ops", limits::OPS, "elements"));
+        }
+        ops.push(op);
+    }
+    Ok(ops)
+}
+
 impl From<Op> for pb::Op {
     fn from(Op { store, action }: Op) -> Self {
+        use timer::Change::{Cancel, Fail, Fire, Forget, Pledge, Redeem, Release, Set};
         let action = match action {
             Action::Kv(op) => op::Action::Kv(op.into()),
             Action::Doc(op) => op::Action::Doc(op.into()),
-            Action::Ledger(ledger::Op::Open { account, overdraft }) => {
-                op::Action::Open(pb::LedgerOpen { account, overdraft })
-            }
-            Action::Ledger(ledger::Op::Transfer { from, to, amount, memo }) => {
-                op::Action::Transfer(pb::LedgerTransfer { from, to, amount, memo })
-            }
+            Action::Ledger(op) | Action::Signed(_, op) => op.into(),
+            Action::Timer(timer::Op { partition, key, change }) => match change {
+                Set { after_ms, ops, seal: _ } => {
+                    op::Action::TimerSet(TimerSet::new(partition, key, after_ms, ops))
+                }
+                Cancel | Fire(_) => op::Action::TimerCancel(pb::Get { partition, key }),
+                Fail(..) | Forget(_) | Pledge(_) | Redeem(_) | Release(_) => {
+                    return Self { store, action: None };
+                }
+            },
         };
         Self { store, action: Some(action) }
+    }
+}
+
+impl From<ledger::Op> for op::Action {
+    fn from(op: ledger::Op) -> Self {
+        match op {
+            ledger::Op::Open { account, overdraft } => {
+                Self::Open(pb::LedgerOpen { account, overdraft, currency: None, exist_ok: false })
+            }
+            ledger::Op::OpenWith(ledger::Opening { account, overdraft, currency, exist_ok }) => {
+                Self::Open(pb::LedgerOpen { account, overdraft, currency, exist_ok })
+            }
+            ledger::Op::Transfer { from, to, amount, memo } => {
+                Self::Transfer(pb::LedgerTransfer { from, to, amount, memo })
+            }
+        }
     }
 }
 
@@ -56,8 +93,13 @@ impl TryFrom<pb::Op> for Op {
         let action = match required("op", action)? {
             op::Action::Kv(op) => Action::Kv(op.try_into()?),
             op::Action::Doc(op) => Action::Doc(op.try_into()?),
-            op::Action::Open(pb::LedgerOpen { account, overdraft }) => {
-                Action::Ledger(ledger::Op::Open { account, overdraft })
+            op::Action::TimerSet(set) => Action::Timer(set.try_into()?),
+            op::Action::TimerCancel(pb::Get { partition, key }) => {
+                Action::Timer(timer::Op { partition, key, change: timer::Change::Cancel })
+            }
+            op::Action::Open(pb::LedgerOpen { account, overdraft, currency, exist_ok }) => {
+                let opening = ledger::Opening { account, overdraft, currency, exist_ok };
+                Action::Ledger(ledger::Op::open(opening))
             }
             op::Action::Transfer(pb::LedgerTransfer { from, to, amount, memo }) => {
                 Action::Ledger(ledger::Op::Transfer { from, to, amount, memo })

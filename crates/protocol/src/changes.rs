@@ -1,6 +1,8 @@
 //! The change feed: the decision groups' commits in one order, each put together again from its branches.
 
-use ledgerline_model::{Changes, Committed, GroupId, Op, Timestamp, TxnId, layout::Layout};
+use ledgerline_model::{
+    Action, Changes, Committed, GroupId, Op, Timestamp, TxnId, layout::Layout, timer,
+};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -27,13 +29,38 @@ impl LoggedCommit<'_> {
                     codec::decode(body).expect("its shard has voted for it");
                 // Every leg of an operation has the whole of it.
                 let whole = steps.into_iter().filter(|step| step.leg == 0);
-                ops.extend(whole.map(|it| (it.op, Op { store: store.into(), action: it.action })));
+                let sent = whole.filter_map(|it| Some((it.op, as_sent(it.action, &wanted)?)));
+                ops.extend(
+                    sent.map(|(number, action)| (number, Op { store: store.into(), action })),
+                );
             }
         }
         ops.sort_by_key(|(number, _)| *number);
         let ops = ops.into_iter().map(|(_, op)| op).collect();
         Some(Committed { id: self.id, timestamp: self.at, ops })
     }
+}
+
+/// Without what planning and firing have added. A timer that fires is removed as if it were cancelled.
+/// One that is set shows only its operations on the stores that are `wanted`.
+fn as_sent(action: Action, wanted: &dyn Fn(&str) -> bool) -> Option<Action> {
+    Some(match action {
+        _ if action.is_internal() => return None,
+        Action::Kv(_) | Action::Ledger(_) | Action::Doc(_) => action,
+        Action::Signed(_, op) => Action::Ledger(op),
+        Action::Timer(mut op) => {
+            op.change = match op.change {
+                timer::Change::Set { after_ms, ops, .. } => {
+                    let shown = ops.into_iter().filter(|it| wanted(&it.store));
+                    let sent = shown
+                        .filter_map(|it| Some(Op { action: as_sent(it.action, wanted)?, ..it }));
+                    timer::Change::set(after_ms, sent.collect())
+                }
+                _ => timer::Change::Cancel,
+            };
+            Action::Timer(op)
+        }
+    })
 }
 
 /// Takes consecutive pages of each decision group, all from the same timestamp on. Gives at `most` so many

@@ -8,12 +8,13 @@ use ledgerline_model::{
 };
 
 pub fn op<'a>(topology: &'a Topology, op: &Op) -> Checked<&'a Store> {
-    let store = store(topology, &op.store, op.action.kind())?;
+    // A store of any type holds pledges.
+    let store = store(topology, &op.store, (!op.action.is_internal()).then(|| op.action.kind()))?;
     op.action.check(topology.limits()).map(|()| store)
 }
 
 pub fn read<'a>(topology: &'a Topology, read: &Read) -> Checked<&'a Store> {
-    let store = store(topology, &read.store, read.query.kind())?;
+    let store = store(topology, &read.store, Some(read.query.kind()))?;
     read.query.check(topology.limits()).map(|()| store)
 }
 
@@ -50,11 +51,13 @@ pub fn size(limits: &Limits, field: &str, bytes: usize) -> Checked {
     length(field, bytes, limits.request_bytes)
 }
 
-fn store<'a>(topology: &'a Topology, name: &str, kind: StoreKind) -> Checked<&'a Store> {
+fn store<'a>(topology: &'a Topology, name: &str, kind: Option<StoreKind>) -> Checked<&'a Store> {
     let problem = match topology.store_named(name) {
         Some(store) if store.is_forming => format!("`{name}` is still being added"),
-        Some(store) if store.kind == kind => return Ok(store),
-        Some(store) => format!("`{name}` is a {} store, not a {kind} store", store.kind),
+        Some(store) => match kind.filter(|&kind| kind != store.kind) {
+            Some(kind) => format!("`{name}` is a {} store, not a {kind} store", store.kind),
+            None => return Ok(store),
+        },
         None => format!("there is no store `{name:.64}`"),
     };
     Err(Invalid::new("store", problem))

@@ -16,6 +16,7 @@ const PART_BYTES: usize = 2 * Limits::DEFAULT.answer_bytes;
 pub struct Gathered {
     snapshot: Timestamp,
     stale: bool,
+    has_entries: bool,
     /// For each shard: where its answers belong among the results, and the encoded answers.
     parts: Vec<(Vec<u16>, Bytes)>,
     bytes: usize,
@@ -23,18 +24,23 @@ pub struct Gathered {
 
 impl Gathered {
     pub fn new(snapshot: Timestamp) -> Self {
-        Self { snapshot, stale: false, parts: Vec::new(), bytes: 0 }
+        Self { snapshot, stale: false, has_entries: false, parts: Vec::new(), bytes: 0 }
     }
 
     /// Adds one shard's answers. `indexes` are those of its [`ReadPart`](crate::ReadPart).
     pub fn add(&mut self, indexes: Vec<u16>, readings: crate::Readings) {
         self.stale |= readings.stale;
+        self.has_entries |= readings.has_entries;
         self.bytes += readings.answers.len();
         self.parts.push((indexes, readings.answers));
     }
 
     pub fn snapshot(&self) -> Timestamp {
         self.snapshot
+    }
+
+    pub fn has_entries(&self) -> bool {
+        self.has_entries
     }
 
     pub fn bytes(&self) -> usize {
@@ -68,7 +74,11 @@ mod tests {
     use crate::Readings;
 
     fn readings(answers: &[Answer], stale: bool) -> Readings {
-        Readings { answers: answers.iter().flat_map(codec::encode).collect(), stale }
+        Readings {
+            answers: answers.iter().flat_map(codec::encode).collect(),
+            stale,
+            has_entries: false,
+        }
     }
 
     #[test]

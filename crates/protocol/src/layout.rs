@@ -66,7 +66,8 @@ impl MissingStore {
         invalid: Invalid,
     ) -> Result<Request, Invalid> {
         let read = txn.basis.iter().flat_map(|basis| &basis.reads).map(|read| &*read.store);
-        Self::check(topology, txn.ops.iter().map(|op| &*op.store).chain(read), invalid)
+        let later = txn.ops.iter().flat_map(|op| op.action.later());
+        Self::check(topology, txn.ops.iter().chain(later).map(|op| &*op.store).chain(read), invalid)
     }
 
     /// Likewise.

@@ -23,6 +23,7 @@ mod request;
 mod seen;
 mod succession;
 mod time;
+mod timer;
 pub mod timing;
 mod tuning;
 mod window;
@@ -49,5 +50,6 @@ pub use request::{
 pub use seen::Seen;
 pub use succession::{AboutSuccession, CopyCursor, HeirReport, Parcel, Scanned, Seal, Supply};
 pub use time::{Clock, Every, Moment};
+pub use timer::{Timer, TimerOffer};
 pub use tuning::Tuning;
 pub use window::{ClientWindow, ClientWindows};

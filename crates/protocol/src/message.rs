@@ -3,7 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use ledgerline_model::{ByGroup, GroupId, NodeId, Reason, Term, Text, Timestamp, status::Halt};
+use ledgerline_model::{
+    ByGroup, Date, GroupId, NodeId, Reason, Term, Text, Timestamp, status::Halt,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -94,6 +96,8 @@ pub enum ToShard {
     /// The answer to a [`Fence`] that asks for no commits.
     Extent(crate::Extent),
     Closed(crate::closing::Closed),
+    /// A majority of the coordinators' clocks have reached this, and the sender has room for timers.
+    DateReached(Date),
 }
 
 /// Validate this branch, claim its keys and vote. Repeating it changes nothing.
@@ -240,6 +244,9 @@ pub enum ToCoordinator {
     /// From a decision leader to every coordinator: its load needs so many groups to take new ids.
     WantsOpen(u16),
     Closing(crate::closing::AboutClosing),
+    /// From a shard's leader that has timers. Answered with [`ToShard::DateReached`].
+    WhatDate,
+    Timers(Vec<crate::TimerOffer>),
 }
 
 /// What a reminder says of its sender's links to the other coordinators.
@@ -362,6 +369,8 @@ pub struct Readings {
     /// One encoded [`Answer`](ledgerline_model::Answer) for each query, end to end.
     pub answers: Bytes,
     pub stale: bool,
+    /// Some answer is a page of a ledger's entries, which have yet to be given their dates.
+    pub has_entries: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -13,7 +13,7 @@ use ledgerline_model::{
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{ContentDigest, EntryTag, check, codec};
+use crate::{ContentDigest, EntryTag, check, codec, timer};
 
 /// An id within its application's own space, so that none can see or cancel another's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -71,10 +71,13 @@ impl CommitPlan {
         let conditions_first = txn.basis.as_ref().is_some_and(|basis| basis.conditions_first);
         let reads = txn.basis.as_ref().map_or(&[][..], |basis| &basis.reads);
         let limits = topology.limits();
-        check::count("ops", txn.ops.len(), usize::from(reads.is_empty()), limits.ops)?;
+        let internal = txn.ops.iter().filter(|op| op.action.is_internal()).count();
+        check::count("ops", txn.ops.len(), usize::from(reads.is_empty()), limits.ops + internal)?;
         check::count("reads", reads.len(), 0, limits.reads)?;
-        let (ops, reads) =
+        let (mut ops, reads) =
             (check::canonical_ops(limits, &txn.ops)?, check::canonical_reads(limits, reads)?);
+        let key = TxnKey { id: txn.id, app };
+        timer::seal_all(topology, key, &mut ops)?;
 
         let mut bodies = ByShard::new();
         let empty = || {
@@ -85,7 +88,7 @@ impl CommitPlan {
             let store = check::op(topology, op).map_err(|bad| bad.within("ops", index))?;
             for (leg, partition) in op.action.partitions().enumerate() {
                 let shard = store.shard_of(partition);
-                let step = Step { op: index as u16, leg: leg as u8, action: &op.action };
+                let step = Step { op: index as u16, leg: leg as u8, action: op.action.signed(app) };
                 let (body, riskiest) = bodies.entry(shard, empty);
                 body.steps.push(step);
                 riskiest.consider(op.action.risk(leg), partition);
@@ -99,8 +102,8 @@ impl CommitPlan {
         }
 
         let branches = encode_together(&bodies.0);
-        let digest = ContentDigest::of(txn.id, &ops, snapshot, &reads, conditions_first);
-        let key = TxnKey { id: txn.id, app };
+        let digest =
+            ContentDigest::of(txn.id, &ops[..txn.ops.len()], snapshot, &reads, conditions_first);
         let plan = Self { key, digest, token: None, snapshot, conditions_first, branches };
         check::size(topology.limits(), "ops", plan.bytes())?;
         Ok(plan)

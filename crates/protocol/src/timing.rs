@@ -83,3 +83,6 @@ const _: () = {
     assert!(ADMISSION_WAIT.as_millis() < LEAST_PATIENCE.as_millis());
     assert!(RESENT_PATIENCE.as_millis() + OVERTIME.as_millis() <= PROMISE.as_millis());
 };
+
+/// How long a coordinator tries to fire a timer, and so after how long its shard offers it again.
+pub const FIRING_TIMEOUT: Duration = Duration::from_secs(2);

@@ -7,7 +7,7 @@ use ledgerline_participant::{Draft, Found, Key, RowFilter, Selection, Span, Stop
 use ledgerline_protocol::Step;
 use ledgerline_protocol::work::{self, Work};
 
-use crate::{OWN_ANSWER, ROUTED, blob, empty_page, page_after, require, text};
+use crate::{OWN_ANSWER, ROUTED, blob, empty_page, page_of, require, text};
 
 /// What it costs to walk a byte of a document, to patch or to filter it. An order takes 0.3 ns, and
 /// the worst text that we know takes 4.2: see `journal/canonical-json.md`.
@@ -37,23 +37,18 @@ impl Store for Documents {
     }
 
     fn span(&self, query: &Query) -> Span {
-        match own(query) {
-            doc::Query::Get { partition, key } => Span::Only(Key::new(partition, key)),
-            doc::Query::Scan { partition, after, .. } => {
-                Span::From(Key::after(partition, after.as_ref()))
-            }
+        match query.as_scan() {
+            Some(scan) => Span::From(Key::after(scan.partition, scan.after)),
+            None => Span::Only(key_of(query)),
         }
     }
 
     fn select(&self, query: &Query) -> (Selection, Answer) {
-        match own(query) {
-            doc::Query::Get { partition, key } => {
-                (Selection::Key(Key::new(partition, key)), Answer::Document(None))
+        match query.as_scan() {
+            Some(scan) => {
+                (page_of(&scan, scan.filter.map(row_filter)), Answer::Documents(empty_page()))
             }
-            doc::Query::Scan { partition, after, limit, filter } => {
-                let filter = filter.as_ref().map(row_filter);
-                (page_after(partition, after, *limit, filter), Answer::Documents(empty_page()))
-            }
+            None => (Selection::Key(key_of(query)), Answer::Document(None)),
         }
     }
 
@@ -76,9 +71,9 @@ impl Store for Documents {
     }
 }
 
-fn own(query: &Query) -> &doc::Query {
-    let Query::Doc(query) = query else { unreachable!("{ROUTED}") };
-    query
+fn key_of(query: &Query) -> Key {
+    let Query::Doc(doc::Query::Get { partition, key }) = query else { unreachable!("{ROUTED}") };
+    Key::new(partition, key)
 }
 
 fn decode(value: Value) -> Json {

@@ -5,7 +5,7 @@ use ledgerline_model::{Action, Answer, Query, Reason, TxnId, Versioned};
 use ledgerline_participant::{Bounds, Draft, Found, Key, Selection, Span, Stop, Store, Value};
 use ledgerline_protocol::Step;
 
-use crate::{OWN_ANSWER, ROUTED, blob, empty_page, page_after, require, text};
+use crate::{OWN_ANSWER, ROUTED, blob, empty_page, page_of, require, text};
 
 pub struct Kv;
 
@@ -30,22 +30,16 @@ impl Store for Kv {
     }
 
     fn span(&self, query: &Query) -> Span {
-        match own(query) {
-            kv::Query::Get { partition, key } => Span::Only(Key::new(partition, key)),
-            kv::Query::Scan { partition, after, .. } => {
-                Span::From(Key::after(partition, after.as_ref()))
-            }
+        match query.as_scan() {
+            Some(scan) => Span::From(Key::after(scan.partition, scan.after)),
+            None => Span::Only(key_of(query)),
         }
     }
 
     fn select(&self, query: &Query) -> (Selection, Answer) {
-        match own(query) {
-            kv::Query::Get { partition, key } => {
-                (Selection::Key(Key::new(partition, key)), Answer::Value(None))
-            }
-            kv::Query::Scan { partition, after, limit } => {
-                (page_after(partition, after, *limit, None), Answer::Values(empty_page()))
-            }
+        match query.as_scan() {
+            Some(scan) => (page_of(&scan, None), Answer::Values(empty_page())),
+            None => (Selection::Key(key_of(query)), Answer::Value(None)),
         }
     }
 
@@ -68,9 +62,9 @@ impl Store for Kv {
     }
 }
 
-fn own(query: &Query) -> &kv::Query {
-    let Query::Kv(query) = query else { unreachable!("{ROUTED}") };
-    query
+fn key_of(query: &Query) -> Key {
+    let Query::Kv(kv::Query::Get { partition, key }) = query else { unreachable!("{ROUTED}") };
+    Key::new(partition, key)
 }
 
 fn decode(value: Value) -> kv::Value {

@@ -4,24 +4,27 @@
 //! thousands at once. Entries are keyed by commit timestamp, so a history reads the same for
 //! everyone, whatever order the commits reached the shard in.
 
-use ledgerline_model::ledger::{self, Entry, Op};
-use ledgerline_model::{Action, Answer, Query, Reason, Text, Timestamp, TxnId};
+use ledgerline_model::ledger::{Entry, Op, Opening};
+use ledgerline_model::{Action, Answer, AppId, Query, Reason, Text, Timestamp, TxnId};
 use ledgerline_participant::{
     Bounds, Draft, Found, Key, PageSelection, Selection, Span, Stop, Store, Value,
 };
 use ledgerline_protocol::{Step, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::{OWN_ANSWER, ROUTED, empty_page};
+use crate::{OWN_ANSWER, ROUTED, blob, empty_page, text};
 
 pub struct Ledger;
 
 /// Names within an account. An entry's goes on with its timestamp and its operation's index.
 const BALANCE: &str = "";
+const CURRENCY: &str = "c";
 const ENTRIES: &str = "e";
-/// The balance's tag.
+/// The bits of the balance's tag.
 const MAY_OVERDRAW: u8 = 1;
+const HAS_CURRENCY: u8 = 2;
 
+/// The eight bytes of an application's id may follow it.
 #[derive(Serialize, Deserialize)]
 struct Record<'a> {
     transaction: TxnId,
@@ -32,22 +35,32 @@ struct Record<'a> {
 
 impl Store for Ledger {
     fn prepare(&self, step: &Step, transaction: TxnId, draft: &mut Draft) -> Result<(), Stop> {
-        let Action::Ledger(op) = &step.action else { unreachable!("{ROUTED}") };
+        let (Action::Ledger(op) | Action::Signed(_, op)) = &step.action else {
+            unreachable!("{ROUTED}")
+        };
         match op {
-            Op::Open { account, overdraft } => {
-                let key = Key::new(account, BALANCE);
-                if draft.get(&key)?.is_some() {
-                    return Err(Reason::ConditionFailed.into());
-                }
-                let tag = if *overdraft { MAY_OVERDRAW } else { 0 };
-                draft.write(&key, Some(Value::Counter { total: 0, tag }))
-            }
+            &Op::Open { ref account, overdraft } => open(
+                &Opening { account: account.clone(), overdraft, currency: None, exist_ok: false },
+                draft,
+            ),
+            Op::OpenWith(opening) => open(opening, draft),
             Op::Transfer { from, to, amount, memo } => {
                 let (account, counterparty, amount) =
                     if step.leg == 0 { (from, to, -amount) } else { (to, from, *amount) };
-                draft.add(&Key::new(account, BALANCE), amount, |it| bounds(it, amount))?;
+                let mut tag = 0;
+                draft.add(&Key::new(account, BALANCE), amount, |balance| {
+                    tag = tag_of(balance.ok_or(Reason::UnknownAccount)?);
+                    Ok(bounds(tag, amount))
+                })?;
+                if let Some(currency) = currency_of(account, tag, draft)? {
+                    draft.name_currency(step.op, currency);
+                }
                 let record = Record { transaction, amount, counterparty, memo: memo.as_deref() };
-                draft.append(&Key::new(account, ENTRIES), step.op, &codec::encode(&record));
+                let mut row = codec::encode(&record);
+                if let Action::Signed(app, _) = step.action {
+                    row.extend(app.0.to_be_bytes());
+                }
+                draft.append(&Key::new(account, ENTRIES), step.op, &row);
                 Ok(())
             }
         }
@@ -59,19 +72,24 @@ impl Store for Ledger {
     }
 
     fn select(&self, query: &Query) -> (Selection, Answer) {
-        let Query::Ledger(query) = query else { unreachable!("{ROUTED}") };
-        match query {
-            ledger::Query::Balance { account } => {
-                (Selection::Key(Key::new(account, BALANCE)), Answer::Balance(None))
-            }
-            ledger::Query::Entries { account, after, limit } => {
-                let (timestamp, op) = after.as_deref().and_then(parse_cursor).unwrap_or_default();
-                let last = Key::new(account, ENTRIES).then(&timestamp.0.to_be_bytes());
-                let start = last.then(&op.to_be_bytes()).then(&[0]);
-                let page = PageSelection { start, limit: *limit, filter: None, is_appended: true };
-                (Selection::Page(page), Answer::Entries(empty_page()))
-            }
-        }
+        let Some(scan) = query.as_scan() else {
+            return (Selection::Key(Key::new(query.partition(), BALANCE)), Answer::Balance(None));
+        };
+        let prefix = Key::new(scan.partition, ENTRIES);
+        let key = |(at, op): (Timestamp, u16)| {
+            prefix.clone().then(&at.0.to_be_bytes()).then(&op.to_be_bytes())
+        };
+        let after = scan.after.and_then(|it| parse_cursor(it, u16::MAX)).unwrap_or_default();
+        let before = scan.before.and_then(|it| parse_cursor(it, 0)).unwrap_or((Timestamp::MAX, 0));
+        let page = PageSelection {
+            start: key(after).then(&[0]),
+            end: key(before),
+            is_reversed: scan.reverse,
+            limit: scan.limit,
+            filter: None,
+            appended_at: Some(prefix.len()),
+        };
+        (Selection::Page(page), Answer::Entries(empty_page()))
     }
 
     fn collect(&self, answer: &mut Answer, _: &[u8], Found { value, version }: Found) {
@@ -94,34 +112,63 @@ impl Store for Ledger {
     }
 }
 
-fn bounds(balance: Option<&Value>, amount: i64) -> Result<Bounds, Reason> {
-    let (min, below) = match balance {
-        Some(Value::Counter { tag: MAY_OVERDRAW, .. }) => (i64::MIN, Reason::OutOfBounds),
-        // A credit cannot overdraw. Without a bound that depends on its amount, all credits share one.
-        Some(_) if amount > 0 => (i64::MIN, Reason::OutOfBounds),
-        Some(_) => (0, Reason::InsufficientFunds),
-        None => return Err(Reason::UnknownAccount),
+fn open(opening: &Opening, draft: &mut Draft) -> Result<(), Stop> {
+    let Opening { account, overdraft, currency, exist_ok } = opening;
+    let key = Key::new(account, BALANCE);
+    let tag = u8::from(*overdraft) * MAY_OVERDRAW + u8::from(currency.is_some()) * HAS_CURRENCY;
+    // An account is never closed, so to find it open holds up none of its transfers.
+    if let Some(balance) = draft.get_lasting(&key)? {
+        let is_ok =
+            *exist_ok && tag_of(&balance) == tag && currency_of(account, tag, draft)? == *currency;
+        return if is_ok { Ok(()) } else { Err(Reason::ConditionFailed.into()) };
+    }
+    draft.write(&key, Some(Value::Counter { total: 0, tag }))?;
+    currency.iter().try_for_each(|it| draft.write(&Key::new(account, CURRENCY), blob(it)))
+}
+
+fn tag_of(balance: &Value) -> u8 {
+    let Value::Counter { tag, .. } = balance else { unreachable!("a balance is a counter") };
+    *tag
+}
+
+fn currency_of(account: &str, tag: u8, draft: &mut Draft) -> Result<Option<Text>, Stop> {
+    if tag & HAS_CURRENCY == 0 {
+        return Ok(None);
+    }
+    let Some(Value::Blob(currency)) = draft.get_lasting(&Key::new(account, CURRENCY))? else {
+        unreachable!("the currency is written with the balance")
     };
-    Ok(Bounds { min, max: i64::MAX, below })
+    Ok(Some(text(currency)))
+}
+
+fn bounds(tag: u8, amount: i64) -> Bounds {
+    // A credit cannot overdraw. Without a bound that depends on its amount, all credits share one.
+    let (min, below) = match tag & MAY_OVERDRAW != 0 || amount > 0 {
+        true => (i64::MIN, Reason::OutOfBounds),
+        false => (0, Reason::InsufficientFunds),
+    };
+    Bounds { min, max: i64::MAX, below }
 }
 
 fn cursor(name: &[u8]) -> Text {
     name[ENTRIES.len()..].iter().map(|byte| format!("{byte:02x}")).collect::<String>().into()
 }
 
-/// A timestamp, alone or followed by an operation's index.
-fn parse_cursor(cursor: &str) -> Option<(Timestamp, u16)> {
+/// A timestamp, followed by an operation's index or else taken to have this one.
+fn parse_cursor(cursor: &str, if_alone: u16) -> Option<(Timestamp, u16)> {
     let (timestamp, op) = cursor.split_at_checked(16)?;
-    Some((timestamp.parse().ok()?, u16::from_str_radix(op, 16).unwrap_or(u16::MAX)))
+    Some((timestamp.parse().ok()?, u16::from_str_radix(op, 16).unwrap_or(if_alone)))
 }
 
 fn entry(record: &[u8], timestamp: Timestamp) -> Entry {
-    let record: Record = codec::decode(record).expect("rows are checksummed");
+    let (record, app): (Record, _) = codec::decode_first(record).expect("rows are checksummed");
     Entry {
         transaction: record.transaction,
         timestamp,
         amount: record.amount,
         counterparty: record.counterparty.into(),
         memo: record.memo.map(Text::from),
+        time: None,
+        app: app.first_chunk().map(|id| AppId(u64::from_be_bytes(*id)).alias()),
     }
 }

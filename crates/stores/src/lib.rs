@@ -5,17 +5,20 @@
 mod documents;
 mod kv;
 mod ledger;
+mod timers;
 
-use ledgerline_model::{Condition, Page, Reason, StoreKind, Text};
+use ledgerline_model::{Condition, Json, Page, Reason, Scan, StoreKind, Text};
 use ledgerline_participant::{
     Current, Draft, Key, PageSelection, RowFilter, Selection, Stop, Store, Value,
 };
 
+use self::timers::WithTimers;
+
 pub fn store_of(kind: StoreKind) -> &'static dyn Store {
     match kind {
-        StoreKind::Kv => &kv::Kv,
-        StoreKind::Ledger => &ledger::Ledger,
-        StoreKind::Documents => &documents::Documents,
+        StoreKind::Kv => &WithTimers(kv::Kv),
+        StoreKind::Ledger => &WithTimers(ledger::Ledger),
+        StoreKind::Documents => &WithTimers(documents::Documents),
     }
 }
 
@@ -49,14 +52,11 @@ fn text(bytes: impl AsRef<[u8]>) -> Text {
 }
 
 /// A page whose cursor is a key's name.
-fn page_after(
-    partition: &str,
-    after: &Option<Text>,
-    limit: u32,
-    filter: Option<RowFilter>,
-) -> Selection {
-    let start = Key::after(partition, after.as_ref());
-    Selection::Page(PageSelection { start, limit, filter, is_appended: false })
+fn page_of(scan: &Scan<&Text, &Json>, filter: Option<RowFilter>) -> Selection {
+    let Scan { partition, after, before, reverse: is_reversed, limit, .. } = *scan;
+    let start = Key::after(partition, after);
+    let end = Key::new(partition, before.map_or(&[0xff][..], |it| it.as_bytes()));
+    Selection::Page(PageSelection { start, end, is_reversed, limit, filter, appended_at: None })
 }
 
 fn empty_page<T>() -> Page<T> {

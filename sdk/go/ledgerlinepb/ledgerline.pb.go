@@ -212,7 +212,7 @@ func (x Leaders_Place) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Leaders_Place.Descriptor instead.
 func (Leaders_Place) EnumDescriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{33, 0}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{35, 0}
 }
 
 type Rejection_Kind int32
@@ -274,7 +274,7 @@ func (x Rejection_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Rejection_Kind.Descriptor instead.
 func (Rejection_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{34, 0}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{36, 0}
 }
 
 type ChangesRequest struct {
@@ -599,6 +599,8 @@ type Op struct {
 	//	*Op_Open
 	//	*Op_Transfer
 	//	*Op_Doc
+	//	*Op_TimerSet
+	//	*Op_TimerCancel
 	Action        isOp_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -684,6 +686,24 @@ func (x *Op) GetDoc() *DocOp {
 	return nil
 }
 
+func (x *Op) GetTimerSet() *TimerSet {
+	if x != nil {
+		if x, ok := x.Action.(*Op_TimerSet); ok {
+			return x.TimerSet
+		}
+	}
+	return nil
+}
+
+func (x *Op) GetTimerCancel() *Get {
+	if x != nil {
+		if x, ok := x.Action.(*Op_TimerCancel); ok {
+			return x.TimerCancel
+		}
+	}
+	return nil
+}
+
 type isOp_Action interface {
 	isOp_Action()
 }
@@ -704,6 +724,14 @@ type Op_Doc struct {
 	Doc *DocOp `protobuf:"bytes,5,opt,name=doc,proto3,oneof"`
 }
 
+type Op_TimerSet struct {
+	TimerSet *TimerSet `protobuf:"bytes,6,opt,name=timer_set,json=timerSet,proto3,oneof"`
+}
+
+type Op_TimerCancel struct {
+	TimerCancel *Get `protobuf:"bytes,7,opt,name=timer_cancel,json=timerCancel,proto3,oneof"`
+}
+
 func (*Op_Kv) isOp_Action() {}
 
 func (*Op_Open) isOp_Action() {}
@@ -711,6 +739,10 @@ func (*Op_Open) isOp_Action() {}
 func (*Op_Transfer) isOp_Action() {}
 
 func (*Op_Doc) isOp_Action() {}
+
+func (*Op_TimerSet) isOp_Action() {}
+
+func (*Op_TimerCancel) isOp_Action() {}
 
 type KvOp struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -912,9 +944,13 @@ func (x *KvAdd) GetMax() int64 {
 }
 
 type LedgerOpen struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
-	Overdraft     bool                   `protobuf:"varint,2,opt,name=overdraft,proto3" json:"overdraft,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Account   string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Overdraft bool                   `protobuf:"varint,2,opt,name=overdraft,proto3" json:"overdraft,omitempty"`
+	// Both accounts of a transfer must have the same one, or none.
+	Currency *string `protobuf:"bytes,3,opt,name=currency,proto3,oneof" json:"currency,omitempty"`
+	// An account that exists is no failure, if it has this overdraft and this currency.
+	ExistOk       bool `protobuf:"varint,4,opt,name=exist_ok,json=existOk,proto3" json:"exist_ok,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -959,6 +995,20 @@ func (x *LedgerOpen) GetAccount() string {
 func (x *LedgerOpen) GetOverdraft() bool {
 	if x != nil {
 		return x.Overdraft
+	}
+	return false
+}
+
+func (x *LedgerOpen) GetCurrency() string {
+	if x != nil && x.Currency != nil {
+		return *x.Currency
+	}
+	return ""
+}
+
+func (x *LedgerOpen) GetExistOk() bool {
+	if x != nil {
+		return x.ExistOk
 	}
 	return false
 }
@@ -1170,6 +1220,76 @@ func (*DocOp_Delete) isDocOp_Change() {}
 
 func (*DocOp_Check) isDocOp_Change() {}
 
+// Commits `ops` later, all or nothing, unless it is cancelled. It is kept in a key-value store.
+type TimerSet struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Key       string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// From the date in the transaction's id.
+	AfterMs       uint64 `protobuf:"varint,3,opt,name=after_ms,json=afterMs,proto3" json:"after_ms,omitempty"`
+	Ops           []*Op  `protobuf:"bytes,4,rep,name=ops,proto3" json:"ops,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimerSet) Reset() {
+	*x = TimerSet{}
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimerSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimerSet) ProtoMessage() {}
+
+func (x *TimerSet) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimerSet.ProtoReflect.Descriptor instead.
+func (*TimerSet) Descriptor() ([]byte, []int) {
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *TimerSet) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
+func (x *TimerSet) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *TimerSet) GetAfterMs() uint64 {
+	if x != nil {
+		return x.AfterMs
+	}
+	return 0
+}
+
+func (x *TimerSet) GetOps() []*Op {
+	if x != nil {
+		return x.Ops
+	}
+	return nil
+}
+
 type Condition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -1185,7 +1305,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[11]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1317,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[11]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1330,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{11}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Condition) GetKind() isCondition_Kind {
@@ -1298,7 +1418,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[12]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1430,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[12]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1443,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{12}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Value) GetKind() isValue_Kind {
@@ -1377,7 +1497,7 @@ type IdRequest struct {
 
 func (x *IdRequest) Reset() {
 	*x = IdRequest{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[13]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1509,7 @@ func (x *IdRequest) String() string {
 func (*IdRequest) ProtoMessage() {}
 
 func (x *IdRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[13]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1522,7 @@ func (x *IdRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdRequest.ProtoReflect.Descriptor instead.
 func (*IdRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{13}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *IdRequest) GetId() []byte {
@@ -1435,7 +1555,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[14]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1567,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[14]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1580,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{14}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Outcome) GetId() []byte {
@@ -1540,7 +1660,7 @@ type Aborted struct {
 
 func (x *Aborted) Reset() {
 	*x = Aborted{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[15]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1672,7 @@ func (x *Aborted) String() string {
 func (*Aborted) ProtoMessage() {}
 
 func (x *Aborted) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[15]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1685,7 @@ func (x *Aborted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aborted.ProtoReflect.Descriptor instead.
 func (*Aborted) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{15}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Aborted) GetReason() Reason {
@@ -1585,16 +1705,19 @@ func (x *Aborted) GetOp() uint32 {
 type ReadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without one, the snapshot includes every commit acknowledged before the request.
-	Snapshot      *uint64 `protobuf:"fixed64,1,opt,name=snapshot,proto3,oneof" json:"snapshot,omitempty"`
-	Reads         []*Read `protobuf:"bytes,2,rep,name=reads,proto3" json:"reads,omitempty"`
-	TimeoutMs     uint32  `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	Snapshot  *uint64 `protobuf:"fixed64,1,opt,name=snapshot,proto3,oneof" json:"snapshot,omitempty"`
+	Reads     []*Read `protobuf:"bytes,2,rep,name=reads,proto3" json:"reads,omitempty"`
+	TimeoutMs uint32  `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// A date in Unix milliseconds, in place of a snapshot and reads. The response's `snapshot` is then
+	// above every commit before that second, and below every other.
+	TimestampAtMs *uint64 `protobuf:"varint,4,opt,name=timestamp_at_ms,json=timestampAtMs,proto3,oneof" json:"timestamp_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[16]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1729,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[16]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1742,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{16}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadRequest) GetSnapshot() uint64 {
@@ -1643,6 +1766,13 @@ func (x *ReadRequest) GetTimeoutMs() uint32 {
 	return 0
 }
 
+func (x *ReadRequest) GetTimestampAtMs() uint64 {
+	if x != nil && x.TimestampAtMs != nil {
+		return *x.TimestampAtMs
+	}
+	return 0
+}
+
 type Read struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Store string                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
@@ -1654,6 +1784,7 @@ type Read struct {
 	//	*Read_DocScan
 	//	*Read_Balance
 	//	*Read_Entries
+	//	*Read_TimerGet
 	Query         isRead_Query `protobuf_oneof:"query"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1661,7 +1792,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[17]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1804,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[17]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1817,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{17}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Read) GetStore() string {
@@ -1757,6 +1888,15 @@ func (x *Read) GetEntries() *Entries {
 	return nil
 }
 
+func (x *Read) GetTimerGet() *Get {
+	if x != nil {
+		if x, ok := x.Query.(*Read_TimerGet); ok {
+			return x.TimerGet
+		}
+	}
+	return nil
+}
+
 type isRead_Query interface {
 	isRead_Query()
 }
@@ -1786,6 +1926,10 @@ type Read_Entries struct {
 	Entries *Entries `protobuf:"bytes,7,opt,name=entries,proto3,oneof"`
 }
 
+type Read_TimerGet struct {
+	TimerGet *Get `protobuf:"bytes,8,opt,name=timer_get,json=timerGet,proto3,oneof"`
+}
+
 func (*Read_KvGet) isRead_Query() {}
 
 func (*Read_KvScan) isRead_Query() {}
@@ -1798,6 +1942,8 @@ func (*Read_Balance) isRead_Query() {}
 
 func (*Read_Entries) isRead_Query() {}
 
+func (*Read_TimerGet) isRead_Query() {}
+
 type Get struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Partition     string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
@@ -1808,7 +1954,7 @@ type Get struct {
 
 func (x *Get) Reset() {
 	*x = Get{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[18]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1966,7 @@ func (x *Get) String() string {
 func (*Get) ProtoMessage() {}
 
 func (x *Get) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[18]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1979,7 @@ func (x *Get) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Get.ProtoReflect.Descriptor instead.
 func (*Get) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{18}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Get) GetPartition() string {
@@ -1856,14 +2002,17 @@ type Scan struct {
 	// The `next` of an earlier page.
 	After *string `protobuf:"bytes,2,opt,name=after,proto3,oneof" json:"after,omitempty"`
 	// 100 if it is not given.
-	Limit         *uint32 `protobuf:"varint,3,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	Limit  *uint32 `protobuf:"varint,3,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	Before *string `protobuf:"bytes,4,opt,name=before,proto3,oneof" json:"before,omitempty"`
+	// The page begins at `before` and descends. Its `next` is the next page's `before`.
+	Reverse       bool `protobuf:"varint,5,opt,name=reverse,proto3" json:"reverse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[19]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +2024,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[19]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +2037,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{19}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Scan) GetPartition() string {
@@ -1912,6 +2061,20 @@ func (x *Scan) GetLimit() uint32 {
 	return 0
 }
 
+func (x *Scan) GetBefore() string {
+	if x != nil && x.Before != nil {
+		return *x.Before
+	}
+	return ""
+}
+
+func (x *Scan) GetReverse() bool {
+	if x != nil {
+		return x.Reverse
+	}
+	return false
+}
+
 type DocScan struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
@@ -1919,13 +2082,15 @@ type DocScan struct {
 	Limit     *uint32                `protobuf:"varint,3,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
 	// A JSON object. A document matches if each of these top-level fields is equal in it.
 	Where         *string `protobuf:"bytes,4,opt,name=where,proto3,oneof" json:"where,omitempty"`
+	Before        *string `protobuf:"bytes,5,opt,name=before,proto3,oneof" json:"before,omitempty"`
+	Reverse       bool    `protobuf:"varint,6,opt,name=reverse,proto3" json:"reverse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DocScan) Reset() {
 	*x = DocScan{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[20]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +2102,7 @@ func (x *DocScan) String() string {
 func (*DocScan) ProtoMessage() {}
 
 func (x *DocScan) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[20]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2115,7 @@ func (x *DocScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocScan.ProtoReflect.Descriptor instead.
 func (*DocScan) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{20}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DocScan) GetPartition() string {
@@ -1981,18 +2146,34 @@ func (x *DocScan) GetWhere() string {
 	return ""
 }
 
+func (x *DocScan) GetBefore() string {
+	if x != nil && x.Before != nil {
+		return *x.Before
+	}
+	return ""
+}
+
+func (x *DocScan) GetReverse() bool {
+	if x != nil {
+		return x.Reverse
+	}
+	return false
+}
+
 type Entries struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
 	After         *string                `protobuf:"bytes,2,opt,name=after,proto3,oneof" json:"after,omitempty"`
 	Limit         *uint32                `protobuf:"varint,3,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	Before        *string                `protobuf:"bytes,4,opt,name=before,proto3,oneof" json:"before,omitempty"`
+	Reverse       bool                   `protobuf:"varint,5,opt,name=reverse,proto3" json:"reverse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entries) Reset() {
 	*x = Entries{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[21]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2185,7 @@ func (x *Entries) String() string {
 func (*Entries) ProtoMessage() {}
 
 func (x *Entries) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[21]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2198,7 @@ func (x *Entries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entries.ProtoReflect.Descriptor instead.
 func (*Entries) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{21}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Entries) GetAccount() string {
@@ -2041,6 +2222,20 @@ func (x *Entries) GetLimit() uint32 {
 	return 0
 }
 
+func (x *Entries) GetBefore() string {
+	if x != nil && x.Before != nil {
+		return *x.Before
+	}
+	return ""
+}
+
+func (x *Entries) GetReverse() bool {
+	if x != nil {
+		return x.Reverse
+	}
+	return false
+}
+
 type ReadResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot uint64                 `protobuf:"fixed64,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
@@ -2054,7 +2249,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[22]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2261,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[22]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2274,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{22}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReadResponse) GetSnapshot() uint64 {
@@ -2113,6 +2308,7 @@ type Answer struct {
 	//	*Answer_DocScan
 	//	*Answer_Balance
 	//	*Answer_Entries
+	//	*Answer_Timer
 	Kind          isAnswer_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2120,7 +2316,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[23]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +2328,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[23]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,7 +2341,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{23}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Answer) GetKind() isAnswer_Kind {
@@ -2209,6 +2405,15 @@ func (x *Answer) GetEntries() *EntryPage {
 	return nil
 }
 
+func (x *Answer) GetTimer() *Timer {
+	if x != nil {
+		if x, ok := x.Kind.(*Answer_Timer); ok {
+			return x.Timer
+		}
+	}
+	return nil
+}
+
 type isAnswer_Kind interface {
 	isAnswer_Kind()
 }
@@ -2237,6 +2442,10 @@ type Answer_Entries struct {
 	Entries *EntryPage `protobuf:"bytes,6,opt,name=entries,proto3,oneof"`
 }
 
+type Answer_Timer struct {
+	Timer *Timer `protobuf:"bytes,7,opt,name=timer,proto3,oneof"`
+}
+
 func (*Answer_KvGet) isAnswer_Kind() {}
 
 func (*Answer_KvScan) isAnswer_Kind() {}
@@ -2248,6 +2457,8 @@ func (*Answer_DocScan) isAnswer_Kind() {}
 func (*Answer_Balance) isAnswer_Kind() {}
 
 func (*Answer_Entries) isAnswer_Kind() {}
+
+func (*Answer_Timer) isAnswer_Kind() {}
 
 type Item struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2263,7 +2474,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[24]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2275,7 +2486,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[24]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2288,7 +2499,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{24}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Item) GetKey() string {
@@ -2323,7 +2534,7 @@ type ItemPage struct {
 
 func (x *ItemPage) Reset() {
 	*x = ItemPage{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[25]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2546,7 @@ func (x *ItemPage) String() string {
 func (*ItemPage) ProtoMessage() {}
 
 func (x *ItemPage) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[25]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2559,7 @@ func (x *ItemPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemPage.ProtoReflect.Descriptor instead.
 func (*ItemPage) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{25}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ItemPage) GetItems() []*Item {
@@ -2375,7 +2586,7 @@ type Balance struct {
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[26]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2598,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[26]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2611,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{26}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Balance) GetBalance() int64 {
@@ -2415,16 +2626,20 @@ type Entry struct {
 	Transaction []byte                 `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	Timestamp   uint64                 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// Negative for a debit.
-	Amount        int64   `protobuf:"zigzag64,3,opt,name=amount,proto3" json:"amount,omitempty"`
-	Counterparty  string  `protobuf:"bytes,4,opt,name=counterparty,proto3" json:"counterparty,omitempty"`
-	Memo          *string `protobuf:"bytes,5,opt,name=memo,proto3,oneof" json:"memo,omitempty"`
+	Amount       int64   `protobuf:"zigzag64,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	Counterparty string  `protobuf:"bytes,4,opt,name=counterparty,proto3" json:"counterparty,omitempty"`
+	Memo         *string `protobuf:"bytes,5,opt,name=memo,proto3,oneof" json:"memo,omitempty"`
+	// The second of the commit, in Unix milliseconds. Entries from before the cluster kept dates have none.
+	TimeMs *uint64 `protobuf:"varint,6,opt,name=time_ms,json=timeMs,proto3,oneof" json:"time_ms,omitempty"`
+	// The application that sent the transfer, if the cluster has tokens.
+	App           *string `protobuf:"bytes,7,opt,name=app,proto3,oneof" json:"app,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[27]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2436,7 +2651,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[27]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2449,7 +2664,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{27}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Entry) GetTransaction() []byte {
@@ -2487,6 +2702,20 @@ func (x *Entry) GetMemo() string {
 	return ""
 }
 
+func (x *Entry) GetTimeMs() uint64 {
+	if x != nil && x.TimeMs != nil {
+		return *x.TimeMs
+	}
+	return 0
+}
+
+func (x *Entry) GetApp() string {
+	if x != nil && x.App != nil {
+		return *x.App
+	}
+	return ""
+}
+
 type EntryPage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Items         []*Entry               `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
@@ -2497,7 +2726,7 @@ type EntryPage struct {
 
 func (x *EntryPage) Reset() {
 	*x = EntryPage{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[28]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2509,7 +2738,7 @@ func (x *EntryPage) String() string {
 func (*EntryPage) ProtoMessage() {}
 
 func (x *EntryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[28]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2522,7 +2751,7 @@ func (x *EntryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryPage.ProtoReflect.Descriptor instead.
 func (*EntryPage) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{28}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *EntryPage) GetItems() []*Entry {
@@ -2539,6 +2768,68 @@ func (x *EntryPage) GetNext() string {
 	return ""
 }
 
+type Timer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In Unix milliseconds. Not set if the timer has fired, was cancelled, or was never set.
+	DueMs   *uint64 `protobuf:"varint,1,opt,name=due_ms,json=dueMs,proto3,oneof" json:"due_ms,omitempty"`
+	Version uint64  `protobuf:"fixed64,2,opt,name=version,proto3" json:"version,omitempty"`
+	// Set if its transaction was refused. `op` is among the timer's own operations.
+	Failure       *Aborted `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Timer) Reset() {
+	*x = Timer{}
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Timer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Timer) ProtoMessage() {}
+
+func (x *Timer) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Timer.ProtoReflect.Descriptor instead.
+func (*Timer) Descriptor() ([]byte, []int) {
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Timer) GetDueMs() uint64 {
+	if x != nil && x.DueMs != nil {
+		return *x.DueMs
+	}
+	return 0
+}
+
+func (x *Timer) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Timer) GetFailure() *Aborted {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
+}
+
 type Calls struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 4,096, and 4.5 MiB in all.
@@ -2549,7 +2840,7 @@ type Calls struct {
 
 func (x *Calls) Reset() {
 	*x = Calls{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[29]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2561,7 +2852,7 @@ func (x *Calls) String() string {
 func (*Calls) ProtoMessage() {}
 
 func (x *Calls) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[29]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2574,7 +2865,7 @@ func (x *Calls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Calls.ProtoReflect.Descriptor instead.
 func (*Calls) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{29}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Calls) GetCalls() []*Call {
@@ -2605,7 +2896,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[30]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2617,7 +2908,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[30]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2630,7 +2921,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{30}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Call) GetTag() uint64 {
@@ -2747,7 +3038,7 @@ type Replies struct {
 
 func (x *Replies) Reset() {
 	*x = Replies{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[31]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2759,7 +3050,7 @@ func (x *Replies) String() string {
 func (*Replies) ProtoMessage() {}
 
 func (x *Replies) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[31]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2772,7 +3063,7 @@ func (x *Replies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replies.ProtoReflect.Descriptor instead.
 func (*Replies) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{31}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Replies) GetReplies() []*Reply {
@@ -2806,7 +3097,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[32]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2818,7 +3109,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[32]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2831,7 +3122,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{32}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Reply) GetTag() uint64 {
@@ -2948,7 +3239,7 @@ type Leaders struct {
 
 func (x *Leaders) Reset() {
 	*x = Leaders{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[33]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2960,7 +3251,7 @@ func (x *Leaders) String() string {
 func (*Leaders) ProtoMessage() {}
 
 func (x *Leaders) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[33]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2973,7 +3264,7 @@ func (x *Leaders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leaders.ProtoReflect.Descriptor instead.
 func (*Leaders) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{33}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Leaders) GetNodes() []int32 {
@@ -3009,7 +3300,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[34]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3021,7 +3312,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[34]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3034,7 +3325,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{34}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Rejection) GetKind() Rejection_Kind {
@@ -3072,7 +3363,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[35]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3084,7 +3375,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[35]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3097,7 +3388,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{35}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Cluster) GetFile() string {
@@ -3141,13 +3432,15 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\x05 \x01(\rR\ttimeoutMs\x12)\n" +
 	"\x10conditions_first\x18\x06 \x01(\bR\x0fconditionsFirstB\v\n" +
-	"\t_snapshot\"\xe3\x01\n" +
+	"\t_snapshot\"\xd4\x02\n" +
 	"\x02Op\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12%\n" +
 	"\x02kv\x18\x02 \x01(\v2\x13.ledgerline.v1.KvOpH\x00R\x02kv\x12/\n" +
 	"\x04open\x18\x03 \x01(\v2\x19.ledgerline.v1.LedgerOpenH\x00R\x04open\x12;\n" +
 	"\btransfer\x18\x04 \x01(\v2\x1d.ledgerline.v1.LedgerTransferH\x00R\btransfer\x12(\n" +
-	"\x03doc\x18\x05 \x01(\v2\x14.ledgerline.v1.DocOpH\x00R\x03docB\b\n" +
+	"\x03doc\x18\x05 \x01(\v2\x14.ledgerline.v1.DocOpH\x00R\x03doc\x126\n" +
+	"\ttimer_set\x18\x06 \x01(\v2\x17.ledgerline.v1.TimerSetH\x00R\btimerSet\x127\n" +
+	"\ftimer_cancel\x18\a \x01(\v2\x12.ledgerline.v1.GetH\x00R\vtimerCancelB\b\n" +
 	"\x06action\"\x94\x02\n" +
 	"\x04KvOp\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x10\n" +
@@ -3163,11 +3456,14 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\x03min\x18\x02 \x01(\x12H\x00R\x03min\x88\x01\x01\x12\x15\n" +
 	"\x03max\x18\x03 \x01(\x12H\x01R\x03max\x88\x01\x01B\x06\n" +
 	"\x04_minB\x06\n" +
-	"\x04_max\"D\n" +
+	"\x04_max\"\x8d\x01\n" +
 	"\n" +
 	"LedgerOpen\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1c\n" +
-	"\toverdraft\x18\x02 \x01(\bR\toverdraft\"n\n" +
+	"\toverdraft\x18\x02 \x01(\bR\toverdraft\x12\x1f\n" +
+	"\bcurrency\x18\x03 \x01(\tH\x00R\bcurrency\x88\x01\x01\x12\x19\n" +
+	"\bexist_ok\x18\x04 \x01(\bR\aexistOkB\v\n" +
+	"\t_currency\"n\n" +
 	"\x0eLedgerTransfer\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x16\n" +
@@ -3182,7 +3478,12 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\x05patch\x18\x05 \x01(\tH\x00R\x05patch\x12.\n" +
 	"\x06delete\x18\x06 \x01(\v2\x14.ledgerline.v1.EmptyH\x00R\x06delete\x12,\n" +
 	"\x05check\x18\a \x01(\v2\x14.ledgerline.v1.EmptyH\x00R\x05checkB\b\n" +
-	"\x06change\"\xc1\x01\n" +
+	"\x06change\"z\n" +
+	"\bTimerSet\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x19\n" +
+	"\bafter_ms\x18\x03 \x01(\x04R\aafterMs\x12#\n" +
+	"\x03ops\x18\x04 \x03(\v2\x11.ledgerline.v1.OpR\x03ops\"\xc1\x01\n" +
 	"\tCondition\x12.\n" +
 	"\x06absent\x18\x01 \x01(\v2\x14.ledgerline.v1.EmptyH\x00R\x06absent\x120\n" +
 	"\apresent\x18\x02 \x01(\v2\x14.ledgerline.v1.EmptyH\x00R\apresent\x12.\n" +
@@ -3206,13 +3507,15 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\aAborted\x12-\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x15.ledgerline.v1.ReasonR\x06reason\x12\x13\n" +
 	"\x02op\x18\x02 \x01(\rH\x00R\x02op\x88\x01\x01B\x05\n" +
-	"\x03_op\"\x85\x01\n" +
+	"\x03_op\"\xc6\x01\n" +
 	"\vReadRequest\x12\x1f\n" +
 	"\bsnapshot\x18\x01 \x01(\x06H\x00R\bsnapshot\x88\x01\x01\x12)\n" +
 	"\x05reads\x18\x02 \x03(\v2\x13.ledgerline.v1.ReadR\x05reads\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMsB\v\n" +
-	"\t_snapshot\"\xb6\x02\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12+\n" +
+	"\x0ftimestamp_at_ms\x18\x04 \x01(\x04H\x01R\rtimestampAtMs\x88\x01\x01B\v\n" +
+	"\t_snapshotB\x12\n" +
+	"\x10_timestamp_at_ms\"\xe9\x02\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12+\n" +
 	"\x06kv_get\x18\x02 \x01(\v2\x12.ledgerline.v1.GetH\x00R\x05kvGet\x12.\n" +
@@ -3220,42 +3523,53 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\adoc_get\x18\x04 \x01(\v2\x12.ledgerline.v1.GetH\x00R\x06docGet\x123\n" +
 	"\bdoc_scan\x18\x05 \x01(\v2\x16.ledgerline.v1.DocScanH\x00R\adocScan\x12\x1a\n" +
 	"\abalance\x18\x06 \x01(\tH\x00R\abalance\x122\n" +
-	"\aentries\x18\a \x01(\v2\x16.ledgerline.v1.EntriesH\x00R\aentriesB\a\n" +
+	"\aentries\x18\a \x01(\v2\x16.ledgerline.v1.EntriesH\x00R\aentries\x121\n" +
+	"\ttimer_get\x18\b \x01(\v2\x12.ledgerline.v1.GetH\x00R\btimerGetB\a\n" +
 	"\x05query\"5\n" +
 	"\x03Get\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"n\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\xb0\x01\n" +
 	"\x04Scan\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x19\n" +
 	"\x05after\x18\x02 \x01(\tH\x00R\x05after\x88\x01\x01\x12\x19\n" +
-	"\x05limit\x18\x03 \x01(\rH\x01R\x05limit\x88\x01\x01B\b\n" +
+	"\x05limit\x18\x03 \x01(\rH\x01R\x05limit\x88\x01\x01\x12\x1b\n" +
+	"\x06before\x18\x04 \x01(\tH\x02R\x06before\x88\x01\x01\x12\x18\n" +
+	"\areverse\x18\x05 \x01(\bR\areverseB\b\n" +
 	"\x06_afterB\b\n" +
-	"\x06_limit\"\x96\x01\n" +
+	"\x06_limitB\t\n" +
+	"\a_before\"\xd8\x01\n" +
 	"\aDocScan\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x19\n" +
 	"\x05after\x18\x02 \x01(\tH\x00R\x05after\x88\x01\x01\x12\x19\n" +
 	"\x05limit\x18\x03 \x01(\rH\x01R\x05limit\x88\x01\x01\x12\x19\n" +
-	"\x05where\x18\x04 \x01(\tH\x02R\x05where\x88\x01\x01B\b\n" +
+	"\x05where\x18\x04 \x01(\tH\x02R\x05where\x88\x01\x01\x12\x1b\n" +
+	"\x06before\x18\x05 \x01(\tH\x03R\x06before\x88\x01\x01\x12\x18\n" +
+	"\areverse\x18\x06 \x01(\bR\areverseB\b\n" +
 	"\x06_afterB\b\n" +
 	"\x06_limitB\b\n" +
-	"\x06_where\"m\n" +
+	"\x06_whereB\t\n" +
+	"\a_before\"\xaf\x01\n" +
 	"\aEntries\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x19\n" +
 	"\x05after\x18\x02 \x01(\tH\x00R\x05after\x88\x01\x01\x12\x19\n" +
-	"\x05limit\x18\x03 \x01(\rH\x01R\x05limit\x88\x01\x01B\b\n" +
+	"\x05limit\x18\x03 \x01(\rH\x01R\x05limit\x88\x01\x01\x12\x1b\n" +
+	"\x06before\x18\x04 \x01(\tH\x02R\x06before\x88\x01\x01\x12\x18\n" +
+	"\areverse\x18\x05 \x01(\bR\areverseB\b\n" +
 	"\x06_afterB\b\n" +
-	"\x06_limit\"q\n" +
+	"\x06_limitB\t\n" +
+	"\a_before\"q\n" +
 	"\fReadResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x06R\bsnapshot\x12/\n" +
 	"\aresults\x18\x02 \x03(\v2\x15.ledgerline.v1.AnswerR\aresults\x12\x14\n" +
-	"\x05stale\x18\x03 \x01(\bR\x05stale\"\xc2\x02\n" +
+	"\x05stale\x18\x03 \x01(\bR\x05stale\"\xf0\x02\n" +
 	"\x06Answer\x12,\n" +
 	"\x06kv_get\x18\x01 \x01(\v2\x13.ledgerline.v1.ItemH\x00R\x05kvGet\x122\n" +
 	"\akv_scan\x18\x02 \x01(\v2\x17.ledgerline.v1.ItemPageH\x00R\x06kvScan\x12.\n" +
 	"\adoc_get\x18\x03 \x01(\v2\x13.ledgerline.v1.ItemH\x00R\x06docGet\x124\n" +
 	"\bdoc_scan\x18\x04 \x01(\v2\x17.ledgerline.v1.ItemPageH\x00R\adocScan\x122\n" +
 	"\abalance\x18\x05 \x01(\v2\x16.ledgerline.v1.BalanceH\x00R\abalance\x124\n" +
-	"\aentries\x18\x06 \x01(\v2\x18.ledgerline.v1.EntryPageH\x00R\aentriesB\x06\n" +
+	"\aentries\x18\x06 \x01(\v2\x18.ledgerline.v1.EntryPageH\x00R\aentries\x12,\n" +
+	"\x05timer\x18\a \x01(\v2\x14.ledgerline.v1.TimerH\x00R\x05timerB\x06\n" +
 	"\x04kind\"^\n" +
 	"\x04Item\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
@@ -3268,18 +3582,28 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\aBalance\x12\x1d\n" +
 	"\abalance\x18\x01 \x01(\x12H\x00R\abalance\x88\x01\x01B\n" +
 	"\n" +
-	"\b_balance\"\xa5\x01\n" +
+	"\b_balance\"\xee\x01\n" +
 	"\x05Entry\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\fR\vtransaction\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x12R\x06amount\x12\"\n" +
 	"\fcounterparty\x18\x04 \x01(\tR\fcounterparty\x12\x17\n" +
-	"\x04memo\x18\x05 \x01(\tH\x00R\x04memo\x88\x01\x01B\a\n" +
-	"\x05_memo\"Y\n" +
+	"\x04memo\x18\x05 \x01(\tH\x00R\x04memo\x88\x01\x01\x12\x1c\n" +
+	"\atime_ms\x18\x06 \x01(\x04H\x01R\x06timeMs\x88\x01\x01\x12\x15\n" +
+	"\x03app\x18\a \x01(\tH\x02R\x03app\x88\x01\x01B\a\n" +
+	"\x05_memoB\n" +
+	"\n" +
+	"\b_time_msB\x06\n" +
+	"\x04_app\"Y\n" +
 	"\tEntryPage\x12*\n" +
 	"\x05items\x18\x01 \x03(\v2\x14.ledgerline.v1.EntryR\x05items\x12\x17\n" +
 	"\x04next\x18\x02 \x01(\tH\x00R\x04next\x88\x01\x01B\a\n" +
-	"\x05_next\"2\n" +
+	"\x05_next\"z\n" +
+	"\x05Timer\x12\x1a\n" +
+	"\x06due_ms\x18\x01 \x01(\x04H\x00R\x05dueMs\x88\x01\x01\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x06R\aversion\x120\n" +
+	"\afailure\x18\x03 \x01(\v2\x16.ledgerline.v1.AbortedR\afailureB\t\n" +
+	"\a_due_ms\"2\n" +
 	"\x05Calls\x12)\n" +
 	"\x05calls\x18\x01 \x03(\v2\x13.ledgerline.v1.CallR\x05calls\"\xc8\x02\n" +
 	"\x04Call\x12\x10\n" +
@@ -3372,7 +3696,7 @@ func file_ledgerline_v1_ledgerline_proto_rawDescGZIP() []byte {
 }
 
 var file_ledgerline_v1_ledgerline_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ledgerline_v1_ledgerline_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_ledgerline_v1_ledgerline_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_ledgerline_v1_ledgerline_proto_goTypes = []any{
 	(Reason)(0),            // 0: ledgerline.v1.Reason
 	(Unavailable)(0),       // 1: ledgerline.v1.Unavailable
@@ -3389,102 +3713,110 @@ var file_ledgerline_v1_ledgerline_proto_goTypes = []any{
 	(*LedgerOpen)(nil),     // 12: ledgerline.v1.LedgerOpen
 	(*LedgerTransfer)(nil), // 13: ledgerline.v1.LedgerTransfer
 	(*DocOp)(nil),          // 14: ledgerline.v1.DocOp
-	(*Condition)(nil),      // 15: ledgerline.v1.Condition
-	(*Value)(nil),          // 16: ledgerline.v1.Value
-	(*IdRequest)(nil),      // 17: ledgerline.v1.IdRequest
-	(*Outcome)(nil),        // 18: ledgerline.v1.Outcome
-	(*Aborted)(nil),        // 19: ledgerline.v1.Aborted
-	(*ReadRequest)(nil),    // 20: ledgerline.v1.ReadRequest
-	(*Read)(nil),           // 21: ledgerline.v1.Read
-	(*Get)(nil),            // 22: ledgerline.v1.Get
-	(*Scan)(nil),           // 23: ledgerline.v1.Scan
-	(*DocScan)(nil),        // 24: ledgerline.v1.DocScan
-	(*Entries)(nil),        // 25: ledgerline.v1.Entries
-	(*ReadResponse)(nil),   // 26: ledgerline.v1.ReadResponse
-	(*Answer)(nil),         // 27: ledgerline.v1.Answer
-	(*Item)(nil),           // 28: ledgerline.v1.Item
-	(*ItemPage)(nil),       // 29: ledgerline.v1.ItemPage
-	(*Balance)(nil),        // 30: ledgerline.v1.Balance
-	(*Entry)(nil),          // 31: ledgerline.v1.Entry
-	(*EntryPage)(nil),      // 32: ledgerline.v1.EntryPage
-	(*Calls)(nil),          // 33: ledgerline.v1.Calls
-	(*Call)(nil),           // 34: ledgerline.v1.Call
-	(*Replies)(nil),        // 35: ledgerline.v1.Replies
-	(*Reply)(nil),          // 36: ledgerline.v1.Reply
-	(*Leaders)(nil),        // 37: ledgerline.v1.Leaders
-	(*Rejection)(nil),      // 38: ledgerline.v1.Rejection
-	(*Cluster)(nil),        // 39: ledgerline.v1.Cluster
+	(*TimerSet)(nil),       // 15: ledgerline.v1.TimerSet
+	(*Condition)(nil),      // 16: ledgerline.v1.Condition
+	(*Value)(nil),          // 17: ledgerline.v1.Value
+	(*IdRequest)(nil),      // 18: ledgerline.v1.IdRequest
+	(*Outcome)(nil),        // 19: ledgerline.v1.Outcome
+	(*Aborted)(nil),        // 20: ledgerline.v1.Aborted
+	(*ReadRequest)(nil),    // 21: ledgerline.v1.ReadRequest
+	(*Read)(nil),           // 22: ledgerline.v1.Read
+	(*Get)(nil),            // 23: ledgerline.v1.Get
+	(*Scan)(nil),           // 24: ledgerline.v1.Scan
+	(*DocScan)(nil),        // 25: ledgerline.v1.DocScan
+	(*Entries)(nil),        // 26: ledgerline.v1.Entries
+	(*ReadResponse)(nil),   // 27: ledgerline.v1.ReadResponse
+	(*Answer)(nil),         // 28: ledgerline.v1.Answer
+	(*Item)(nil),           // 29: ledgerline.v1.Item
+	(*ItemPage)(nil),       // 30: ledgerline.v1.ItemPage
+	(*Balance)(nil),        // 31: ledgerline.v1.Balance
+	(*Entry)(nil),          // 32: ledgerline.v1.Entry
+	(*EntryPage)(nil),      // 33: ledgerline.v1.EntryPage
+	(*Timer)(nil),          // 34: ledgerline.v1.Timer
+	(*Calls)(nil),          // 35: ledgerline.v1.Calls
+	(*Call)(nil),           // 36: ledgerline.v1.Call
+	(*Replies)(nil),        // 37: ledgerline.v1.Replies
+	(*Reply)(nil),          // 38: ledgerline.v1.Reply
+	(*Leaders)(nil),        // 39: ledgerline.v1.Leaders
+	(*Rejection)(nil),      // 40: ledgerline.v1.Rejection
+	(*Cluster)(nil),        // 41: ledgerline.v1.Cluster
 }
 var file_ledgerline_v1_ledgerline_proto_depIdxs = []int32{
 	6,  // 0: ledgerline.v1.ChangePage.transactions:type_name -> ledgerline.v1.Change
 	9,  // 1: ledgerline.v1.Change.ops:type_name -> ledgerline.v1.Op
 	9,  // 2: ledgerline.v1.CommitRequest.ops:type_name -> ledgerline.v1.Op
-	21, // 3: ledgerline.v1.CommitRequest.reads:type_name -> ledgerline.v1.Read
+	22, // 3: ledgerline.v1.CommitRequest.reads:type_name -> ledgerline.v1.Read
 	10, // 4: ledgerline.v1.Op.kv:type_name -> ledgerline.v1.KvOp
 	12, // 5: ledgerline.v1.Op.open:type_name -> ledgerline.v1.LedgerOpen
 	13, // 6: ledgerline.v1.Op.transfer:type_name -> ledgerline.v1.LedgerTransfer
 	14, // 7: ledgerline.v1.Op.doc:type_name -> ledgerline.v1.DocOp
-	15, // 8: ledgerline.v1.KvOp.condition:type_name -> ledgerline.v1.Condition
-	7,  // 9: ledgerline.v1.KvOp.delete:type_name -> ledgerline.v1.Empty
-	7,  // 10: ledgerline.v1.KvOp.check:type_name -> ledgerline.v1.Empty
-	11, // 11: ledgerline.v1.KvOp.add:type_name -> ledgerline.v1.KvAdd
-	15, // 12: ledgerline.v1.DocOp.condition:type_name -> ledgerline.v1.Condition
-	7,  // 13: ledgerline.v1.DocOp.delete:type_name -> ledgerline.v1.Empty
-	7,  // 14: ledgerline.v1.DocOp.check:type_name -> ledgerline.v1.Empty
-	7,  // 15: ledgerline.v1.Condition.absent:type_name -> ledgerline.v1.Empty
-	7,  // 16: ledgerline.v1.Condition.present:type_name -> ledgerline.v1.Empty
-	16, // 17: ledgerline.v1.Condition.equals:type_name -> ledgerline.v1.Value
-	19, // 18: ledgerline.v1.Outcome.aborted:type_name -> ledgerline.v1.Aborted
-	0,  // 19: ledgerline.v1.Aborted.reason:type_name -> ledgerline.v1.Reason
-	21, // 20: ledgerline.v1.ReadRequest.reads:type_name -> ledgerline.v1.Read
-	22, // 21: ledgerline.v1.Read.kv_get:type_name -> ledgerline.v1.Get
-	23, // 22: ledgerline.v1.Read.kv_scan:type_name -> ledgerline.v1.Scan
-	22, // 23: ledgerline.v1.Read.doc_get:type_name -> ledgerline.v1.Get
-	24, // 24: ledgerline.v1.Read.doc_scan:type_name -> ledgerline.v1.DocScan
-	25, // 25: ledgerline.v1.Read.entries:type_name -> ledgerline.v1.Entries
-	27, // 26: ledgerline.v1.ReadResponse.results:type_name -> ledgerline.v1.Answer
-	28, // 27: ledgerline.v1.Answer.kv_get:type_name -> ledgerline.v1.Item
-	29, // 28: ledgerline.v1.Answer.kv_scan:type_name -> ledgerline.v1.ItemPage
-	28, // 29: ledgerline.v1.Answer.doc_get:type_name -> ledgerline.v1.Item
-	29, // 30: ledgerline.v1.Answer.doc_scan:type_name -> ledgerline.v1.ItemPage
-	30, // 31: ledgerline.v1.Answer.balance:type_name -> ledgerline.v1.Balance
-	32, // 32: ledgerline.v1.Answer.entries:type_name -> ledgerline.v1.EntryPage
-	16, // 33: ledgerline.v1.Item.value:type_name -> ledgerline.v1.Value
-	28, // 34: ledgerline.v1.ItemPage.items:type_name -> ledgerline.v1.Item
-	31, // 35: ledgerline.v1.EntryPage.items:type_name -> ledgerline.v1.Entry
-	34, // 36: ledgerline.v1.Calls.calls:type_name -> ledgerline.v1.Call
-	8,  // 37: ledgerline.v1.Call.commit:type_name -> ledgerline.v1.CommitRequest
-	20, // 38: ledgerline.v1.Call.read:type_name -> ledgerline.v1.ReadRequest
-	17, // 39: ledgerline.v1.Call.lookup:type_name -> ledgerline.v1.IdRequest
-	17, // 40: ledgerline.v1.Call.resolve:type_name -> ledgerline.v1.IdRequest
-	7,  // 41: ledgerline.v1.Call.leaders:type_name -> ledgerline.v1.Empty
-	36, // 42: ledgerline.v1.Replies.replies:type_name -> ledgerline.v1.Reply
-	18, // 43: ledgerline.v1.Reply.outcome:type_name -> ledgerline.v1.Outcome
-	26, // 44: ledgerline.v1.Reply.read:type_name -> ledgerline.v1.ReadResponse
-	37, // 45: ledgerline.v1.Reply.leaders:type_name -> ledgerline.v1.Leaders
-	38, // 46: ledgerline.v1.Reply.rejected:type_name -> ledgerline.v1.Rejection
-	1,  // 47: ledgerline.v1.Reply.unavailable:type_name -> ledgerline.v1.Unavailable
-	2,  // 48: ledgerline.v1.Leaders.decision_groups:type_name -> ledgerline.v1.Leaders.Place
-	3,  // 49: ledgerline.v1.Rejection.kind:type_name -> ledgerline.v1.Rejection.Kind
-	8,  // 50: ledgerline.v1.Ledgerline.Commit:input_type -> ledgerline.v1.CommitRequest
-	20, // 51: ledgerline.v1.Ledgerline.Read:input_type -> ledgerline.v1.ReadRequest
-	17, // 52: ledgerline.v1.Ledgerline.Lookup:input_type -> ledgerline.v1.IdRequest
-	17, // 53: ledgerline.v1.Ledgerline.Resolve:input_type -> ledgerline.v1.IdRequest
-	33, // 54: ledgerline.v1.Ledgerline.Stream:input_type -> ledgerline.v1.Calls
-	7,  // 55: ledgerline.v1.Ledgerline.Describe:input_type -> ledgerline.v1.Empty
-	4,  // 56: ledgerline.v1.Ledgerline.Changes:input_type -> ledgerline.v1.ChangesRequest
-	18, // 57: ledgerline.v1.Ledgerline.Commit:output_type -> ledgerline.v1.Outcome
-	26, // 58: ledgerline.v1.Ledgerline.Read:output_type -> ledgerline.v1.ReadResponse
-	18, // 59: ledgerline.v1.Ledgerline.Lookup:output_type -> ledgerline.v1.Outcome
-	18, // 60: ledgerline.v1.Ledgerline.Resolve:output_type -> ledgerline.v1.Outcome
-	35, // 61: ledgerline.v1.Ledgerline.Stream:output_type -> ledgerline.v1.Replies
-	39, // 62: ledgerline.v1.Ledgerline.Describe:output_type -> ledgerline.v1.Cluster
-	5,  // 63: ledgerline.v1.Ledgerline.Changes:output_type -> ledgerline.v1.ChangePage
-	57, // [57:64] is the sub-list for method output_type
-	50, // [50:57] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	15, // 8: ledgerline.v1.Op.timer_set:type_name -> ledgerline.v1.TimerSet
+	23, // 9: ledgerline.v1.Op.timer_cancel:type_name -> ledgerline.v1.Get
+	16, // 10: ledgerline.v1.KvOp.condition:type_name -> ledgerline.v1.Condition
+	7,  // 11: ledgerline.v1.KvOp.delete:type_name -> ledgerline.v1.Empty
+	7,  // 12: ledgerline.v1.KvOp.check:type_name -> ledgerline.v1.Empty
+	11, // 13: ledgerline.v1.KvOp.add:type_name -> ledgerline.v1.KvAdd
+	16, // 14: ledgerline.v1.DocOp.condition:type_name -> ledgerline.v1.Condition
+	7,  // 15: ledgerline.v1.DocOp.delete:type_name -> ledgerline.v1.Empty
+	7,  // 16: ledgerline.v1.DocOp.check:type_name -> ledgerline.v1.Empty
+	9,  // 17: ledgerline.v1.TimerSet.ops:type_name -> ledgerline.v1.Op
+	7,  // 18: ledgerline.v1.Condition.absent:type_name -> ledgerline.v1.Empty
+	7,  // 19: ledgerline.v1.Condition.present:type_name -> ledgerline.v1.Empty
+	17, // 20: ledgerline.v1.Condition.equals:type_name -> ledgerline.v1.Value
+	20, // 21: ledgerline.v1.Outcome.aborted:type_name -> ledgerline.v1.Aborted
+	0,  // 22: ledgerline.v1.Aborted.reason:type_name -> ledgerline.v1.Reason
+	22, // 23: ledgerline.v1.ReadRequest.reads:type_name -> ledgerline.v1.Read
+	23, // 24: ledgerline.v1.Read.kv_get:type_name -> ledgerline.v1.Get
+	24, // 25: ledgerline.v1.Read.kv_scan:type_name -> ledgerline.v1.Scan
+	23, // 26: ledgerline.v1.Read.doc_get:type_name -> ledgerline.v1.Get
+	25, // 27: ledgerline.v1.Read.doc_scan:type_name -> ledgerline.v1.DocScan
+	26, // 28: ledgerline.v1.Read.entries:type_name -> ledgerline.v1.Entries
+	23, // 29: ledgerline.v1.Read.timer_get:type_name -> ledgerline.v1.Get
+	28, // 30: ledgerline.v1.ReadResponse.results:type_name -> ledgerline.v1.Answer
+	29, // 31: ledgerline.v1.Answer.kv_get:type_name -> ledgerline.v1.Item
+	30, // 32: ledgerline.v1.Answer.kv_scan:type_name -> ledgerline.v1.ItemPage
+	29, // 33: ledgerline.v1.Answer.doc_get:type_name -> ledgerline.v1.Item
+	30, // 34: ledgerline.v1.Answer.doc_scan:type_name -> ledgerline.v1.ItemPage
+	31, // 35: ledgerline.v1.Answer.balance:type_name -> ledgerline.v1.Balance
+	33, // 36: ledgerline.v1.Answer.entries:type_name -> ledgerline.v1.EntryPage
+	34, // 37: ledgerline.v1.Answer.timer:type_name -> ledgerline.v1.Timer
+	17, // 38: ledgerline.v1.Item.value:type_name -> ledgerline.v1.Value
+	29, // 39: ledgerline.v1.ItemPage.items:type_name -> ledgerline.v1.Item
+	32, // 40: ledgerline.v1.EntryPage.items:type_name -> ledgerline.v1.Entry
+	20, // 41: ledgerline.v1.Timer.failure:type_name -> ledgerline.v1.Aborted
+	36, // 42: ledgerline.v1.Calls.calls:type_name -> ledgerline.v1.Call
+	8,  // 43: ledgerline.v1.Call.commit:type_name -> ledgerline.v1.CommitRequest
+	21, // 44: ledgerline.v1.Call.read:type_name -> ledgerline.v1.ReadRequest
+	18, // 45: ledgerline.v1.Call.lookup:type_name -> ledgerline.v1.IdRequest
+	18, // 46: ledgerline.v1.Call.resolve:type_name -> ledgerline.v1.IdRequest
+	7,  // 47: ledgerline.v1.Call.leaders:type_name -> ledgerline.v1.Empty
+	38, // 48: ledgerline.v1.Replies.replies:type_name -> ledgerline.v1.Reply
+	19, // 49: ledgerline.v1.Reply.outcome:type_name -> ledgerline.v1.Outcome
+	27, // 50: ledgerline.v1.Reply.read:type_name -> ledgerline.v1.ReadResponse
+	39, // 51: ledgerline.v1.Reply.leaders:type_name -> ledgerline.v1.Leaders
+	40, // 52: ledgerline.v1.Reply.rejected:type_name -> ledgerline.v1.Rejection
+	1,  // 53: ledgerline.v1.Reply.unavailable:type_name -> ledgerline.v1.Unavailable
+	2,  // 54: ledgerline.v1.Leaders.decision_groups:type_name -> ledgerline.v1.Leaders.Place
+	3,  // 55: ledgerline.v1.Rejection.kind:type_name -> ledgerline.v1.Rejection.Kind
+	8,  // 56: ledgerline.v1.Ledgerline.Commit:input_type -> ledgerline.v1.CommitRequest
+	21, // 57: ledgerline.v1.Ledgerline.Read:input_type -> ledgerline.v1.ReadRequest
+	18, // 58: ledgerline.v1.Ledgerline.Lookup:input_type -> ledgerline.v1.IdRequest
+	18, // 59: ledgerline.v1.Ledgerline.Resolve:input_type -> ledgerline.v1.IdRequest
+	35, // 60: ledgerline.v1.Ledgerline.Stream:input_type -> ledgerline.v1.Calls
+	7,  // 61: ledgerline.v1.Ledgerline.Describe:input_type -> ledgerline.v1.Empty
+	4,  // 62: ledgerline.v1.Ledgerline.Changes:input_type -> ledgerline.v1.ChangesRequest
+	19, // 63: ledgerline.v1.Ledgerline.Commit:output_type -> ledgerline.v1.Outcome
+	27, // 64: ledgerline.v1.Ledgerline.Read:output_type -> ledgerline.v1.ReadResponse
+	19, // 65: ledgerline.v1.Ledgerline.Lookup:output_type -> ledgerline.v1.Outcome
+	19, // 66: ledgerline.v1.Ledgerline.Resolve:output_type -> ledgerline.v1.Outcome
+	37, // 67: ledgerline.v1.Ledgerline.Stream:output_type -> ledgerline.v1.Replies
+	41, // 68: ledgerline.v1.Ledgerline.Describe:output_type -> ledgerline.v1.Cluster
+	5,  // 69: ledgerline.v1.Ledgerline.Changes:output_type -> ledgerline.v1.ChangePage
+	63, // [63:70] is the sub-list for method output_type
+	56, // [56:63] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_ledgerline_v1_ledgerline_proto_init() }
@@ -3498,6 +3830,8 @@ func file_ledgerline_v1_ledgerline_proto_init() {
 		(*Op_Open)(nil),
 		(*Op_Transfer)(nil),
 		(*Op_Doc)(nil),
+		(*Op_TimerSet)(nil),
+		(*Op_TimerCancel)(nil),
 	}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[6].OneofWrappers = []any{
 		(*KvOp_Put)(nil),
@@ -3506,6 +3840,7 @@ func file_ledgerline_v1_ledgerline_proto_init() {
 		(*KvOp_Add)(nil),
 	}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[7].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[8].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[9].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[10].OneofWrappers = []any{
 		(*DocOp_Put)(nil),
@@ -3513,54 +3848,57 @@ func file_ledgerline_v1_ledgerline_proto_init() {
 		(*DocOp_Delete)(nil),
 		(*DocOp_Check)(nil),
 	}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[11].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[12].OneofWrappers = []any{
 		(*Condition_Absent)(nil),
 		(*Condition_Present)(nil),
 		(*Condition_Equals)(nil),
 		(*Condition_Version)(nil),
 	}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[12].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[13].OneofWrappers = []any{
 		(*Value_Text)(nil),
 		(*Value_Counter)(nil),
 	}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[14].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[15].OneofWrappers = []any{
 		(*Outcome_Committed)(nil),
 		(*Outcome_Aborted)(nil),
 		(*Outcome_Unknown)(nil),
 	}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[15].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[16].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[17].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[17].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[18].OneofWrappers = []any{
 		(*Read_KvGet)(nil),
 		(*Read_KvScan)(nil),
 		(*Read_DocGet)(nil),
 		(*Read_DocScan)(nil),
 		(*Read_Balance)(nil),
 		(*Read_Entries)(nil),
+		(*Read_TimerGet)(nil),
 	}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[19].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[20].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[21].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[23].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[22].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[24].OneofWrappers = []any{
 		(*Answer_KvGet)(nil),
 		(*Answer_KvScan)(nil),
 		(*Answer_DocGet)(nil),
 		(*Answer_DocScan)(nil),
 		(*Answer_Balance)(nil),
 		(*Answer_Entries)(nil),
+		(*Answer_Timer)(nil),
 	}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[25].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[26].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[27].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[28].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[30].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[29].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[30].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[32].OneofWrappers = []any{
 		(*Call_Commit)(nil),
 		(*Call_Read)(nil),
 		(*Call_Lookup)(nil),
 		(*Call_Resolve)(nil),
 		(*Call_Leaders)(nil),
 	}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[32].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[34].OneofWrappers = []any{
 		(*Reply_Outcome)(nil),
 		(*Reply_Read)(nil),
 		(*Reply_Leaders)(nil),
@@ -3573,7 +3911,7 @@ func file_ledgerline_v1_ledgerline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerline_v1_ledgerline_proto_rawDesc), len(file_ledgerline_v1_ledgerline_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

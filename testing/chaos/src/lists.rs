@@ -180,6 +180,8 @@ mod tests {
                 amount: 7,
                 counterparty: "mint".into(),
                 memo: None,
+                time: None,
+                app: None,
             };
             script.send(payment, Outcome::Aborted { reason: Reason::Unavailable, op: None });
             let page = ledgerline_model::Page { items: vec![entry], next: None };

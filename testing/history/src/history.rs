@@ -12,6 +12,10 @@ use crate::Time;
 /// value. The last read of the run then shows whether, when and as what it committed.
 pub const RECEIPTS: &str = "receipts-";
 
+/// Nobody hears the outcome of a timer, so its last operation is a receipt too: it puts a key that no
+/// other timer does, in a partition whose name starts like this.
+pub const FIRINGS: &str = "firings-";
+
 #[derive(Clone, Default)]
 pub struct History {
     /// Everything that was sent under each id: more than one content if the id was reused.

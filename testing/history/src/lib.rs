@@ -10,7 +10,7 @@ mod script;
 use ledgerline_model::Limits;
 use ledgerline_model::cluster::Retention;
 
-pub use history::{Ask, Call, History, RECEIPTS, Stamp};
+pub use history::{Ask, Call, FIRINGS, History, RECEIPTS, Stamp};
 pub use script::Script;
 
 /// How long the history has lasted.

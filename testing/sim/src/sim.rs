@@ -189,7 +189,7 @@ impl Sim {
         check::history(&self.terms(), &self.history)
     }
 
-    pub(crate) fn terms(&self) -> Terms {
+    pub fn terms(&self) -> Terms {
         let retention = self.setup.topology.file().retention;
         let fastest_start_unix_ms = unix_ms(self.setup.pace.skew);
         Terms { limits: *self.setup.topology.limits(), retention, fastest_start_unix_ms }
@@ -239,6 +239,7 @@ impl Sim {
     /// A read of every partition that any transaction named, if it is a name that the API takes.
     fn everything(&self) -> Vec<Read> {
         let ops = self.history.contents.values().flatten().flat_map(|it| &it.ops);
+        let ops = ops.flat_map(|op| op.action.later().iter().chain([op]));
         let places = ops.flat_map(|op| op.action.partitions().map(|name| (&op.store, name)));
         let limits = self.setup.topology.limits();
         let places = places.filter(|(_, name)| (1..=limits.name_bytes).contains(&name.len()));

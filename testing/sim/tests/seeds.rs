@@ -45,6 +45,11 @@ fn ordinary_seeds_pass_on_slow_machines() {
 }
 
 #[test]
+fn ordinary_seeds_pass_with_timers_currencies_and_scans_in_reverse() {
+    assert_all_pass(&seeds_of_all_sizes(1_000_000..1_000_060), &[Story::Carts]);
+}
+
+#[test]
 fn ordinary_seeds_pass_on_cold_caches() {
     assert_all_pass(&seeds_of_all_sizes(1_000_000..1_000_060), &[Story::Cold]);
 }

@@ -144,7 +144,9 @@ impl Caller {
     }
 
     fn may_apply(&self, Op { store, action }: &Op) -> Result<(), Invalid> {
-        action.needs(|right, name| self.on(right, store, name))
+        action.needs(|right, name| self.on(right, store, name))?;
+        let mut later = action.later().iter().enumerate();
+        later.try_for_each(|(index, op)| self.may_apply(op).map_err(|it| it.within("ops", index)))
     }
 
     /// `name` is a partition or an account. The empty one stands for the whole store.

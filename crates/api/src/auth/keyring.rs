@@ -4,12 +4,12 @@
 //! are in the catalog's registry, of which each coordinator keeps a copy. A request never waits
 //! for that copy and never causes it to be fetched, so guessing tokens makes no work for the node.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::time::Duration;
 
 use axum::http::{HeaderMap, header::AUTHORIZATION};
 use ledgerline_model::access::{Grant, Permission};
-use ledgerline_model::{AppId, Invalid, NodeId, Rejection, Topology};
+use ledgerline_model::{AppId, Invalid, NodeId, Rejection, Text, Topology};
 use ledgerline_protocol::{
     Credential, EntryTag, Registry, Request, Response, removals, timing::TOKEN_LEASE,
 };
@@ -44,8 +44,8 @@ struct Copy {
     /// Every change made before this instant is in it.
     asked: Option<Instant>,
     callers: HashMap<String, Caller>,
-    /// Those that have a token, or have had one.
-    apps: HashSet<AppId>,
+    /// Those that have a token, or have had one: their names, by their aliases.
+    apps: HashMap<Text, Text>,
 }
 
 /// Who a request says that it is from.
@@ -103,7 +103,7 @@ impl Keyring {
     /// Under a mistyped name no id has an outcome, so `resolve` would call a paid order cancelled.
     fn check_known(&self, app: AppId) -> Result<(), Denial> {
         let Some(copy) = self.copy.as_ref().map(watch::Sender::borrow) else { return Ok(()) };
-        if copy.apps.contains(&app) || app == app_id(ROOT_APP) {
+        if copy.apps.contains_key(&app.alias()) || app == app_id(ROOT_APP) {
             Ok(())
         } else if copy.asked.is_some_and(|asked| asked.elapsed() < SETTLING) {
             let problem = "no application of this name is known: see `ledgerline token list`";
@@ -128,6 +128,11 @@ impl Keyring {
         }
     }
 
+    /// The name of the application that has this [alias](AppId::alias), unless that has been forgotten.
+    pub fn name_of(&self, alias: &Text) -> Option<Text> {
+        self.copy.as_ref()?.borrow().apps.get(alias).cloned()
+    }
+
     pub fn is_loaded(&self) -> bool {
         self.copy.as_ref().is_none_or(|copy| copy.borrow().asked.is_some())
     }
@@ -140,7 +145,9 @@ impl Keyring {
             if let Response::Registry(registry) = node.call(Request::Registry, FETCH_TIMEOUT).await
             {
                 let (mut callers, end) = (HashMap::new(), asked + TOKEN_LEASE);
+                let mut names = vec![Text::from(ROOT_APP)];
                 for (hash, Grant { app, permissions }) in grants(&registry) {
+                    names.push(app.as_str().into());
                     let known = copy.borrow().callers.get(hash).map(|it| it.lease.clone());
                     let lease = known.inspect(|it| it.renew(end)).unwrap_or(Lease::until(end));
                     let (app, permissions) = (app_id(&app), Some(permissions.into()));
@@ -150,8 +157,8 @@ impl Keyring {
                         Caller { app, permissions, credential, lease, ..Caller::default() };
                     callers.insert(hash.into(), Caller { hash: Some(hash.into()), ..caller });
                 }
-                let present = callers.values().map(|caller| caller.app);
-                let apps = present.chain(former_apps(&registry).map(app_id)).collect();
+                names.extend(former_apps(&registry).map(Text::from));
+                let apps = names.into_iter().map(|name| (app_id(&name).alias(), name)).collect();
                 let before = copy.send_replace(Copy { asked: Some(asked), callers, apps });
                 let mut revoked = before.callers;
                 revoked.retain(|hash, _| !copy.borrow().callers.contains_key(hash));

@@ -601,7 +601,7 @@ mod tests {
     fn reads_that_nobody_takes_are_not_kept_without_bound() {
         let mut gathered = Gathered::new(Timestamp(1));
         let answers = vec![0; answers::STREAM_BYTES / 2].into();
-        gathered.add(vec![0], Readings { answers, stale: false });
+        gathered.add(vec![0], Readings { answers, stale: false, has_entries: false });
         let ((handle, mut inbox), mailbox) = (channel(|| ()), Mailbox::default());
         for _ in 0..2 {
             handle.submit(&mailbox, letters(3, work()));

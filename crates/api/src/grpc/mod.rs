@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Duration};
 use axum::routing::{post, post_service};
 use axum::{middleware::map_response, response};
 use futures_util::stream::{BoxStream, Empty, try_unfold};
-use ledgerline_model::{Invalid, Rejection, Timestamp, TxnId};
+use ledgerline_model::{Date, Invalid, Rejection, Timestamp, Topology, TxnId};
 use ledgerline_proto::pb::ledgerline_server::{self, Ledgerline, LedgerlineServer};
 use ledgerline_proto::{DESCRIPTORS, MESSAGE_BYTES, pb};
 use ledgerline_protocol::{Request, Response, Unavailable};
@@ -98,7 +98,7 @@ impl Ledgerline for Api {
         let timeout = timeout(request.timeout_ms).map_err(rejected)?;
         let bytes = request.encoded_len() + bytes_of(&request.reads);
         let topology = self.topology();
-        let decode = move || caller.read(&topology, &request.try_into()?);
+        let decode = move || plan_read(&topology, &caller, request);
         let plan = self.costly.decode(bytes, decode).await.unwrap_or_else(|it| Err(it.into()));
         let answer = api.answer_read(plan, timeout, pb::ReadResponse::from).await;
         answer.map(tonic::Response::new).map_err(failure)
@@ -185,6 +185,22 @@ async fn reject_unreadable(response: response::Response) -> response::Response {
     let status = Status::from_header_map(response.headers());
     let Some(status) = status.filter(is_tonics) else { return response };
     rejected(Invalid::new("request", status.message().trim_start_matches("request: "))).into_http()
+}
+
+fn plan_read(
+    topology: &Topology,
+    caller: &Caller,
+    read: pb::ReadRequest,
+) -> Result<Request, Denial> {
+    match read.timestamp_at_ms {
+        None => caller.read(topology, &read.try_into()?),
+        Some(unix_ms) if read.reads.is_empty() && read.snapshot.is_none() => {
+            caller.timestamp_at(Date(unix_ms))
+        }
+        Some(_) => {
+            Err(Invalid::new("timestamp_at_ms", "goes with no snapshot and no reads").into())
+        }
+    }
 }
 
 /// A decoded list's own memory. An empty element has two bytes on the wire, and hundreds here.

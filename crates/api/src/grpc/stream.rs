@@ -19,7 +19,7 @@ use axum::http::{HeaderMap, header::CONTENT_TYPE};
 use axum::{Extension, response, response::IntoResponse};
 use bytes::Bytes;
 use hyper::body::Frame;
-use ledgerline_model::{Invalid, Topology, TxnId};
+use ledgerline_model::{Invalid, Topology, TxnId, limits};
 use ledgerline_proto::codec::{decode_calls, decode_request};
 use ledgerline_proto::pb::{self, reply};
 use ledgerline_proto::{BATCH_BYTES, BATCH_CALLS, Call, Encoded};
@@ -34,7 +34,7 @@ use crate::channel::window::{Counted, Kind};
 use crate::channel::{Delivery, Intake, Letter, Mailbox};
 use crate::limits::answers::Charge;
 use crate::limits::batched::Excess;
-use crate::limits::costly::{Costly, is_costly};
+use crate::limits::costly::is_costly;
 use crate::limits::uploads::PREFIX_BYTES;
 use crate::{Api, UNDECIDED};
 
@@ -133,8 +133,10 @@ impl Session {
                 Poll::Ready(Some(Ok(SetAside::Reply { reply, .. }))) => reply,
                 Poll::Ready(Some(_)) => continue,
                 Poll::Ready(None) | Poll::Pending => match ready.pop_front() {
-                    Some(delivery) if is_costly(delivery.bytes()) => {
-                        self.aside.spawn(encode_costly(self.api.costly.clone(), delivery));
+                    Some(delivery)
+                        if is_costly(delivery.bytes()) || has_entries(&delivery.response) =>
+                    {
+                        self.aside.spawn(encode_costly(self.api.clone(), delivery));
                         continue;
                     }
                     Some(delivery) => super::places::fill_in(&self.api, reply(delivery)),
@@ -168,9 +170,17 @@ async fn submit_costly(
     }
 }
 
-async fn encode_costly(costly: Costly, mut delivery: Delivery) -> SetAside {
+fn has_entries(response: &Response) -> bool {
+    matches!(response, Response::Gathered(it) if it.has_entries())
+}
+
+async fn encode_costly(api: Api, mut delivery: Delivery) -> SetAside {
     let (bytes, charge) = (delivery.bytes(), delivery.charge.take());
-    costly.encode(bytes, move || SetAside::Reply { reply: reply(delivery), _charge: charge }).await
+    let deadline = tokio::time::Instant::now() + limits::TIMEOUT_DEFAULT;
+    delivery.response = api.complete_entries(delivery.response, deadline).await;
+    api.costly
+        .encode(bytes, move || SetAside::Reply { reply: reply(delivery), _charge: charge })
+        .await
 }
 
 impl HttpBody for Session {
@@ -231,7 +241,7 @@ pub(crate) fn plan(topology: &Topology, caller: &Caller, call: Call) -> Result<L
         }
         Some(Encoded::Read(bytes)) => {
             let read: pb::ReadRequest = decode_request(&bytes[..])?;
-            (read.timeout_ms, caller.read(topology, &read.try_into()?)?)
+            (read.timeout_ms, super::plan_read(topology, caller, read)?)
         }
         Some(Encoded::Lookup(bytes)) => ask(bytes, Caller::lookup)?,
         Some(Encoded::Resolve(bytes)) => ask(bytes, Caller::resolve)?,

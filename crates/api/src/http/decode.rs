@@ -159,7 +159,7 @@ pub fn object<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, Invalid> {
 pub fn list<'a, T: Deserialize<'a>, U>(
     (name, most): (&str, usize),
     elements: &[&'a RawValue],
-    convert: fn(T) -> Result<U, Invalid>,
+    mut convert: impl FnMut(T) -> Result<U, Invalid>,
 ) -> Result<Vec<U>, Invalid> {
     if elements.len() > most {
         return Err(Invalid::too_large(name, most, "elements"));
@@ -167,7 +167,7 @@ pub fn list<'a, T: Deserialize<'a>, U>(
     let read = |(index, element): (usize, &&'a RawValue)| {
         let fields = serde_json::from_str(element.get())
             .map_err(|error| Invalid::new(format!("{name}[{index}]"), without_position(&error)))?;
-        variant(fields).and_then(convert).map_err(|invalid| invalid.within(name, index))
+        variant(fields).and_then(&mut convert).map_err(|invalid| invalid.within(name, index))
     };
     elements.iter().enumerate().map(read).collect()
 }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use ledgerline_model as model;
 use ledgerline_model::{
-    Action, Basis, Invalid, Json, Query, ReadRequest, Text, Timestamp, Transaction, TxnId, doc, kv,
-    ledger, limits,
+    Action, Basis, Invalid, Json, Query, ReadRequest, Scan, StoreKind, Text, Timestamp,
+    Transaction, TxnId, doc, kv, ledger, limits, timer,
 };
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -36,7 +36,8 @@ impl Draft {
     pub fn read(body: &[u8]) -> Result<Self, Invalid> {
         let Commit { id, timeout_ms, ops, snapshot, reads, conditions_first } =
             decode::object(body)?;
-        let ops = decode::list(OPS, &ops, Op::into_model)?;
+        let mut room = limits::OPS.saturating_sub(ops.len());
+        let ops = decode::list(OPS, &ops, |op: Op| op.into_model(Some(&mut room)))?;
         let reads = decode::list(READS, &reads.unwrap_or_default(), Read::into_model)?;
         let basis = Basis::of(snapshot, reads, conditions_first.unwrap_or(false))?;
         let timeout = timeout_ms.map(|ms| caller::timeout(Some(ms))).transpose()?;
@@ -113,7 +114,16 @@ pub enum Op {
     },
     /// Money enters the ledger from accounts that may overdraw.
     #[serde(rename = "ledger.open")]
-    LedgerOpen { store: String, account: Name, overdraft: Option<bool> },
+    LedgerOpen {
+        store: String,
+        account: Name,
+        overdraft: Option<bool>,
+        /// Both accounts of a transfer must have the same one, or none.
+        #[schema(min_length = 1, max_length = 16)]
+        currency: Option<String>,
+        /// An account that exists is no failure, if it has this overdraft and this currency.
+        exist_ok: Option<bool>,
+    },
     /// Appends one entry to each account. The amount is positive.
     #[serde(rename = "ledger.transfer")]
     LedgerTransfer { store: String, from: Name, to: Name, amount: Integer, memo: Option<String> },
@@ -127,6 +137,22 @@ pub enum Op {
     /// Changes nothing: the operation is its condition.
     #[serde(rename = "doc.check")]
     DocCheck { store: String, partition: Name, key: Name, r#if: Option<Condition> },
+    /// Commits `ops` later, all or nothing, unless it is cancelled. It fails if the key has a timer.
+    #[serde(rename = "timer.set")]
+    TimerSet {
+        /// A key-value store.
+        store: String,
+        partition: Name,
+        key: Name,
+        /// From the date in the transaction's id.
+        after_ms: u64,
+        /// Any but those of timers.
+        #[schema(value_type = Vec<Op>, no_recursion)]
+        ops: Box<RawValue>,
+    },
+    /// It fails if the timer has fired, or there is none.
+    #[serde(rename = "timer.cancel")]
+    TimerCancel { store: String, partition: Name, key: Name },
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -136,7 +162,14 @@ pub enum Read {
     KvGet { store: String, partition: Name, key: Name },
     /// A page of a partition, in order of key.
     #[serde(rename = "kv.scan")]
-    KvScan { store: String, partition: Name, after: Option<String>, limit: Option<Limit> },
+    KvScan {
+        store: String,
+        partition: Name,
+        after: Option<String>,
+        before: Option<String>,
+        reverse: Option<Reverse>,
+        limit: Option<Limit>,
+    },
     #[serde(rename = "doc.get")]
     DocGet { store: String, partition: Name, key: Name },
     /// A page of a partition, in order of key.
@@ -145,16 +178,27 @@ pub enum Read {
         store: String,
         partition: Name,
         after: Option<String>,
+        before: Option<String>,
+        reverse: Option<Reverse>,
         limit: Option<Limit>,
         /// A document matches if each of these top-level fields is equal in it.
         #[schema(value_type = Option<Object>)]
         r#where: Option<Document>,
     },
+    #[serde(rename = "timer.get")]
+    TimerGet { store: String, partition: Name, key: Name },
     #[serde(rename = "ledger.balance")]
     LedgerBalance { store: String, account: Name },
     /// A page of an account's history, oldest first.
     #[serde(rename = "ledger.entries")]
-    LedgerEntries { store: String, account: Name, after: Option<String>, limit: Option<Limit> },
+    LedgerEntries {
+        store: String,
+        account: Name,
+        after: Option<String>,
+        before: Option<String>,
+        reverse: Option<Reverse>,
+        limit: Option<Limit>,
+    },
 }
 
 /// What must be true of a key for its operation to go ahead.
@@ -176,6 +220,10 @@ pub enum Condition {
 #[schema(value_type = String, min_length = 1, max_length = 512)]
 pub struct Name(Text);
 
+/// The page begins at `before` and descends. Its `next` is the next page's `before`.
+#[derive(Deserialize, ToSchema)]
+pub struct Reverse(bool);
+
 /// The most items in a page. 100 if it is not given.
 #[derive(Deserialize, ToSchema)]
 #[schema(minimum = 1, maximum = 10000)]
@@ -187,8 +235,28 @@ pub struct Limit(u32);
 pub struct Document(pub Box<RawValue>);
 
 impl Op {
-    fn into_model(self) -> Result<model::Op, Invalid> {
+    /// `room` is for the operations of timers. Within one there is none.
+    fn into_model(self, room: Option<&mut usize>) -> Result<model::Op, Invalid> {
         let (store, action) = match self {
+            Self::TimerSet { store, partition: Name(partition), key: Name(key), after_ms, ops } => {
+                let room = room.ok_or_else(timer::nested)?;
+                let ops =
+                    Vec::deserialize(&*ops).map_err(|_| Invalid::new("ops", "must be a list"))?;
+                let too_many = || {
+                    Invalid::too_large(
+                        "ops",
+                        limits::OPS,
+                        "elements, with all the transaction's others",
+                    )
+                };
+                *room = room.checked_sub(ops.len()).ok_or_else(too_many)?;
+                let ops = decode::list(OPS, &ops, |op: Self| op.into_model(None))?;
+                let change = timer::Change::set(after_ms, ops);
+                (store, Action::Timer(timer::Op { partition, key, change }))
+            }
+            Self::TimerCancel { store, partition: Name(partition), key: Name(key) } => {
+                (store, Action::Timer(timer::Op { partition, key, change: timer::Change::Cancel }))
+            }
             Self::KvPut { store, partition, key, value, r#if } => {
                 (store, kv_op(partition, key, kv::Change::Put(value.into()), r#if)?)
             }
@@ -202,9 +270,11 @@ impl Op {
                 let [min, max] = [min, max].map(|bound| bound.map(|it| it.0));
                 (store, kv_op(partition, key, kv::Change::Add { delta, min, max }, r#if)?)
             }
-            Self::LedgerOpen { store, account: Name(account), overdraft } => {
-                let overdraft = overdraft.unwrap_or(false);
-                (store, Action::Ledger(ledger::Op::Open { account, overdraft }))
+            Self::LedgerOpen { store, account: Name(account), overdraft, currency, exist_ok } => {
+                let [overdraft, exist_ok] = [overdraft, exist_ok].map(|it| it.unwrap_or(false));
+                let currency = currency.map(Text::from);
+                let opening = ledger::Opening { account, overdraft, currency, exist_ok };
+                (store, Action::Ledger(ledger::Op::open(opening)))
             }
             Self::LedgerTransfer {
                 store,
@@ -257,31 +327,38 @@ fn doc_op(
 
 impl Read {
     fn into_model(self) -> Result<model::Read, Invalid> {
-        let page = |after: Option<String>, limit: Option<Limit>| {
-            (after.map(Text::from), limit.map_or(limits::PAGE_ITEMS_DEFAULT, |limit| limit.0))
+        let scan = |kind,
+                    Name(partition),
+                    bounds: [Option<String>; 2],
+                    reverse: Option<Reverse>,
+                    limit: Option<Limit>| {
+            let [after, before] = bounds.map(|it| it.map(Text::from));
+            let limit = limit.map_or(limits::PAGE_ITEMS_DEFAULT, |limit| limit.0);
+            let reverse = reverse.is_some_and(|it| it.0);
+            Scan { kind, partition, after, before, reverse, limit, filter: None }
         };
         let (store, query) = match self {
             Self::KvGet { store, partition: Name(partition), key: Name(key) } => {
                 (store, Query::Kv(kv::Query::Get { partition, key }))
             }
-            Self::KvScan { store, partition: Name(partition), after, limit } => {
-                let (after, limit) = page(after, limit);
-                (store, Query::Kv(kv::Query::Scan { partition, after, limit }))
+            Self::KvScan { store, partition, after, before, reverse, limit } => {
+                (store, scan(StoreKind::Kv, partition, [after, before], reverse, limit).into())
             }
             Self::DocGet { store, partition: Name(partition), key: Name(key) } => {
                 (store, Query::Doc(doc::Query::Get { partition, key }))
             }
-            Self::DocScan { store, partition: Name(partition), after, limit, r#where } => {
-                let filter = r#where.map(Json::from);
-                let (after, limit) = page(after, limit);
-                (store, Query::Doc(doc::Query::Scan { partition, after, limit, filter }))
+            Self::DocScan { store, partition, after, before, reverse, limit, r#where } => {
+                let all = scan(StoreKind::Documents, partition, [after, before], reverse, limit);
+                (store, Scan { filter: r#where.map(Json::from), ..all }.into())
+            }
+            Self::TimerGet { store, partition: Name(partition), key: Name(key) } => {
+                (store, Query::Timer(timer::Get { partition, key }))
             }
             Self::LedgerBalance { store, account: Name(account) } => {
                 (store, Query::Ledger(ledger::Query::Balance { account }))
             }
-            Self::LedgerEntries { store, account: Name(account), after, limit } => {
-                let (after, limit) = page(after, limit);
-                (store, Query::Ledger(ledger::Query::Entries { account, after, limit }))
+            Self::LedgerEntries { store, account, after, before, reverse, limit } => {
+                (store, scan(StoreKind::Ledger, account, [after, before], reverse, limit).into())
             }
         };
         Ok(model::Read { store: store.into(), query })

@@ -73,10 +73,26 @@ enum ReadResult {
         #[serde(skip_serializing_if = "Option::is_none")]
         balance_text: Option<Digits>,
     },
+    /// Of `timer.get`. All are null if the timer has fired, was cancelled, or was never set.
+    Timer {
+        /// `pending`, or `failed` if its transaction was refused.
+        #[schema(required)]
+        state: Option<&'static str>,
+        /// An RFC 3339 date.
+        #[schema(required)]
+        due: Option<String>,
+        #[schema(value_type = Option<schemas::Timestamp>, required)]
+        version: Option<Timestamp>,
+        /// Why it failed, as for an abort.
+        #[schema(value_type = Option<String>)]
+        reason: Option<Reason>,
+        /// The index of the operation to blame, among the timer's own.
+        op: Option<u16>,
+    },
     /// Of `kv.scan`, `doc.scan` and `ledger.entries`.
     Page {
         items: Vec<Item>,
-        /// Pass it as `after` to go on. A short page may still have one; the last page has none.
+        /// Pass it as `after` to go on, or in reverse as `before`. A short page may still have one; the last page has none.
         #[schema(required)]
         next: Option<String>,
     },
@@ -110,6 +126,10 @@ enum Item {
         amount_text: Digits,
         counterparty: String,
         memo: Option<String>,
+        /// The second of the commit, as an RFC 3339 date. Null if that was before the cluster kept dates.
+        time: Option<String>,
+        /// The application that sent the transfer, if the cluster has tokens.
+        app: Option<String>,
     },
 }
 
@@ -141,6 +161,17 @@ impl From<Answer> for ReadResult {
             Answer::Balance(balance) => {
                 Self::Balance { balance, balance_text: balance.map(Digits) }
             }
+            Answer::Timer(found) => {
+                let (timer, version) = found.map(|it| (it.value, it.version)).unzip();
+                let failure = timer.and_then(|it| it.failure);
+                Self::Timer {
+                    state: timer.map(|_| if failure.is_some() { "failed" } else { "pending" }),
+                    due: timer.map(|it| it.due.to_string()),
+                    version,
+                    reason: failure.map(|it| it.reason),
+                    op: failure.and_then(|it| it.op),
+                }
+            }
             Answer::Values(page) => page.into(),
             Answer::Documents(page) => page.into(),
             Answer::Entries(page) => page.into(),
@@ -169,7 +200,7 @@ impl From<doc::Item> for Item {
 
 impl From<ledger::Entry> for Item {
     fn from(entry: ledger::Entry) -> Self {
-        let ledger::Entry { transaction, timestamp, amount, counterparty, memo } = entry;
+        let ledger::Entry { transaction, timestamp, amount, counterparty, memo, time, app } = entry;
         let (counterparty, memo) = (counterparty.into(), memo.map(Into::into));
         Self::Entry {
             transaction,
@@ -178,6 +209,8 @@ impl From<ledger::Entry> for Item {
             amount_text: Digits(amount),
             counterparty,
             memo,
+            time: time.map(|it| it.to_string()),
+            app: app.map(Into::into),
         }
     }
 }

@@ -1,6 +1,6 @@
 //! An operation as JSON, in the form in which it can be sent.
 
-use ledgerline_model::{Action, Condition, Json, Op, doc, kv, ledger};
+use ledgerline_model::{Action, Condition, Json, Op, doc, kv, ledger, timer};
 use serde::ser::{Error, Serialize, SerializeMap, Serializer};
 use serde_json::value::RawValue;
 
@@ -38,7 +38,8 @@ impl<T: std::borrow::Borrow<Op>> Serialize for SentOp<T> {
         match action {
             Action::Kv(op) => kv_fields(op, &mut fields)?,
             Action::Doc(op) => doc_fields(op, &mut fields)?,
-            Action::Ledger(op) => ledger_fields(op, &mut fields)?,
+            Action::Timer(op) => timer_fields(op, &mut fields)?,
+            Action::Ledger(op) | Action::Signed(_, op) => ledger_fields(op, &mut fields)?,
         }
         fields.end()
     }
@@ -58,8 +59,12 @@ fn name_of(action: &Action) -> &'static str {
             doc::Change::Delete => "doc.delete",
             doc::Change::Check => "doc.check",
         },
-        Action::Ledger(ledger::Op::Open { .. }) => "ledger.open",
-        Action::Ledger(ledger::Op::Transfer { .. }) => "ledger.transfer",
+        Action::Ledger(op) | Action::Signed(_, op) => match op {
+            ledger::Op::Open { .. } | ledger::Op::OpenWith(_) => "ledger.open",
+            ledger::Op::Transfer { .. } => "ledger.transfer",
+        },
+        Action::Timer(timer::Op { change: timer::Change::Set { .. }, .. }) => "timer.set",
+        Action::Timer(_) => "timer.cancel",
     }
 }
 
@@ -99,6 +104,12 @@ fn ledger_fields<M: SerializeMap>(op: &ledger::Op, fields: &mut M) -> Result<(),
             fields.serialize_entry("account", account)?;
             optional("overdraft", overdraft.then_some(true), fields)
         }
+        ledger::Op::OpenWith(ledger::Opening { account, overdraft, currency, exist_ok }) => {
+            fields.serialize_entry("account", account)?;
+            optional("overdraft", overdraft.then_some(true), fields)?;
+            optional("currency", currency.as_ref(), fields)?;
+            optional("exist_ok", exist_ok.then_some(true), fields)
+        }
         ledger::Op::Transfer { from, to, amount, memo } => {
             fields.serialize_entry("from", from)?;
             fields.serialize_entry("to", to)?;
@@ -106,6 +117,16 @@ fn ledger_fields<M: SerializeMap>(op: &ledger::Op, fields: &mut M) -> Result<(),
             optional("memo", memo.as_ref(), fields)
         }
     }
+}
+
+fn timer_fields<M: SerializeMap>(op: &timer::Op, fields: &mut M) -> Result<(), M::Error> {
+    fields.serialize_entry("partition", &op.partition)?;
+    fields.serialize_entry("key", &op.key)?;
+    if let timer::Change::Set { after_ms, ops, seal: _ } = &op.change {
+        fields.serialize_entry("after_ms", after_ms)?;
+        fields.serialize_entry("ops", &Vec::from_iter(ops.iter().map(SentOp)))?;
+    }
+    Ok(())
 }
 
 fn sent<'a, V, W>(

@@ -4,7 +4,7 @@
 //! an undecided attempt it is *blocked*, never guessed. So a refusal is true whichever way the
 //! undecided attempts end: "taken" is never said of a seat that then goes unsold.
 
-use ledgerline_model::{Limits, Reason, Timestamp};
+use ledgerline_model::{Limits, Reason, Text, Timestamp};
 use ledgerline_protocol::work::{self, Work};
 
 use crate::branch::changes::{Change, Changes};
@@ -67,6 +67,20 @@ impl Draft<'_> {
                 Some(Current { value, version: None })
             }
         })
+    }
+
+    /// Reads a key of which the caller needs only what no commit can change once it exists. So if it has
+    /// been committed, this takes no lock and waits for nobody.
+    pub fn get_lasting(&mut self, key: &Key) -> Result<Option<Value<'static>>, Stop> {
+        match self.view.newest(key, |version| version.into_owned().value)?.flatten() {
+            Some(value) => self.tally.examine(key, &value).map(|_| Some(value)),
+            None => Ok(self.get(key)?.map(|it| it.value.into_owned())),
+        }
+    }
+
+    /// The transaction is refused unless the operation's other leg names the same currency.
+    pub fn name_currency(&mut self, op: u16, currency: Text) {
+        self.changes.currencies.push((op, currency));
     }
 
     /// Sets a key, or with `None` deletes it.

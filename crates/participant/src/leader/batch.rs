@@ -5,6 +5,7 @@ use std::{collections::VecDeque, mem, time::Duration};
 use ledgerline_model::{GroupId, Timestamp, loss::Cause};
 use ledgerline_protocol::{FeedOffset, Moment, codec, work::Work};
 
+use super::offers::Offers;
 use super::{Context, Keys};
 use crate::branch::effect::Intent;
 use crate::state::{Entry, Progress, Tail};
@@ -18,6 +19,8 @@ const COMMIT_BYTES: usize = 64;
 pub struct Batches {
     /// Of the table, with the rows that are ahead of the log.
     pub progress: Progress,
+    /// It is told of every row.
+    pub offers: Offers,
     /// Encoded entries.
     closed: VecDeque<Vec<u8>>,
     /// The open batch is the table's last rows.
@@ -27,8 +30,15 @@ pub struct Batches {
 }
 
 impl Batches {
-    pub fn new(progress: Progress) -> Self {
-        Self { progress, closed: VecDeque::new(), open_bytes: 0, open_work: 0, open_since: None }
+    pub fn new(progress: Progress, offers: Offers) -> Self {
+        Self {
+            progress,
+            offers,
+            closed: VecDeque::new(),
+            open_bytes: 0,
+            open_work: 0,
+            open_since: None,
+        }
     }
 
     /// The commits that are not in the log yet: their bytes, and the work of replaying them.
@@ -51,6 +61,7 @@ impl Batches {
         let table = cx.replica.table_mut();
         let before = table.ahead().len();
         intent.commit(at, &mut keys.locks, &mut keys.totals, |key, version| {
+            self.offers.note_row(key, version.value.is_some());
             table.push_ahead(key, |row| codec::encode_into(&version, row));
         });
         self.progress.work += intent.work;

@@ -14,6 +14,7 @@ mod holders;
 mod inquiry;
 mod long_branches;
 mod observe;
+mod offers;
 mod parking;
 mod prepare;
 mod reads;
@@ -128,7 +129,10 @@ impl Leader {
             long_branches: <_>::default(),
             fetches: <_>::default(),
             memory: Memory::new(PENDING_BACKLOGS * setup.tuning.backlog_bytes),
-            batches: batch::Batches::new(state.progress.clone()),
+            batches: batch::Batches::new(
+                state.progress.clone(),
+                offers::Offers::new(setup.tuning.requests),
+            ),
             inquirer: inquiry::Inquirer::new(),
             issued: Timestamp::default(),
             has_more: false,
@@ -174,6 +178,7 @@ impl Leader {
                 Phase::TakingOver(it) => it.handle_closed(&closed, &self.batches.progress),
                 Phase::Serving { .. } => self.park_closed_groups(closed, cx),
             },
+            ToShard::DateReached(date) => self.batches.offers.handle_date(from, date),
             ToShard::Probe(_) if !self.is_serving() => {}
             ToShard::Probe(attempt) => reply(cx.out, from, attempt, Reply::Probed),
             // The shard itself deals with these.
@@ -238,6 +243,7 @@ impl Leader {
             self.slice(cx, |it, cx| Ok(it.expire_branch(cx) || it.expire_read(cx.now)))?;
         has_worked |= self.slice(cx, |it, cx| Ok(it.inquire(cx)))?;
         has_worked |= self.slice(cx, |it, cx| Ok(it.wake_fetched(cx.now)))?;
+        has_worked |= self.batches.offers.turn(&mut self.fetches, cx)?;
         self.wake_waiters(cx);
         has_worked |= self.slice(cx, Self::retry_waiter)?;
         has_worked |= self.slice(cx, |it, cx| Ok(it.begin_long_branch(cx) | it.run_next(cx)?))?;
@@ -276,6 +282,7 @@ impl Leader {
         work::charge(WAKE_WORK);
         match self.branches.flow_of(ticket) {
             Some(flow) => self.run_queue.push(flow, ticket),
+            None if ticket == offers::TICKET => self.batches.offers.handle_fetched(),
             None => self.wake_fetched_read(ticket, now),
         }
         true

@@ -30,14 +30,23 @@ impl Leader {
                 branch.evaluation = None;
             }
         }
-        let bytes = branch.bytes();
-        if !self.memory.resize(&mut branch.share, bytes) {
+        if !self.find_memory(&mut branch) {
             probe!("a shard has no memory for a branch");
             return self.refuse_as_busy(branch, cx);
         }
         branch.is_scheduled = true;
         self.let_others_pass(&branch);
         self.branches.insert(branch);
+    }
+
+    /// A branch that is alone must have room, however large, and it can do without its pins.
+    fn find_memory(&mut self, branch: &mut Branch) -> bool {
+        let bytes = branch.bytes();
+        self.memory.resize(&mut branch.share, bytes) || {
+            branch.pins = Default::default();
+            self.memory.release(&mut branch.pins_share);
+            self.memory.resize(&mut branch.share, bytes)
+        }
     }
 
     /// Lets the next long branch begin, if it can. Returns false if not.
@@ -101,9 +110,7 @@ impl Leader {
             return self.branches.insert(branch);
         }
         let free = cx.setup.tuning.waiters.saturating_sub(queues.waiters());
-        let bytes = branch.bytes();
-        if queues.waiters_for(&obstacle.key) >= QUEUE_SHARE * free
-            || !self.memory.resize(&mut branch.share, bytes)
+        if queues.waiters_for(&obstacle.key) >= QUEUE_SHARE * free || !self.find_memory(&mut branch)
         {
             probe!("a shard's wait queue is full");
             return self.refuse_as_busy(branch, cx);
@@ -112,7 +119,7 @@ impl Leader {
             branch.is_reported = true;
             reply(cx.out, branch.coordinator, branch.attempt, Reply::Queued);
         }
-        queues.join(&obstacle, branch.ticket);
+        self.keys.locks.queues.join(&obstacle, branch.ticket);
         branch.obstacle = Some(obstacle);
         self.branches.insert(branch);
     }
@@ -131,8 +138,7 @@ impl Leader {
             probe!("a waiter leaves its queue to wait for the disk");
             self.leave_queues(&mut branch);
         }
-        let bytes = branch.bytes();
-        if !self.memory.resize(&mut branch.share, bytes) {
+        if !self.find_memory(&mut branch) {
             return self.refuse_as_busy(branch, cx);
         }
         branch.pins.add(&mut miss, self.memory.spare(Flow::Pins));

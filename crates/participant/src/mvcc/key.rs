@@ -4,7 +4,7 @@ use std::borrow::Borrow;
 use std::collections::hash_map::Entry;
 use std::ops::Deref;
 
-use ledgerline_model::{layout::SLOTS, partition_hash};
+use ledgerline_model::{Date, layout::SLOTS, partition_hash, timer::Seal};
 use ledgerline_protocol::HashMap;
 use ledgerline_storage::table::family_of;
 use smallvec::SmallVec;
@@ -34,6 +34,22 @@ impl Key {
     /// The lowest key that the partition could have after `name`, or without a name at all.
     pub fn after(partition: &str, name: Option<impl AsRef<[u8]>>) -> Self {
         name.map_or_else(|| Self::new(partition, ""), |name| Self::new(partition, name).then(&[0]))
+    }
+
+    /// A key that goes with the partition, and that no scan of it sees. Its partition's name is not UTF-8.
+    pub fn hidden(partition: &str, name: &[u8]) -> Self {
+        let key = Self::from_bytes(&partition_hash(partition).to_be_bytes());
+        key.then(&(partition.len() as u16 + 1).to_be_bytes())
+            .then(partition.as_bytes())
+            .then(&[0xff])
+            .then(name)
+    }
+
+    /// The leader offers the row at this key to a coordinator from that date on, until it is deleted.
+    /// Without a date it does so at once, as a cancelled timer.
+    pub fn scheduled(due: Option<Date>, seal: Seal, partition: &str) -> Self {
+        let key = Self::from_bytes(&SCHEDULE).then(&due.map_or(0, |it| it.0).to_be_bytes());
+        key.then(&seal.0).then(&partition_hash(partition).to_be_bytes())
     }
 
     pub(crate) fn from_bytes(bytes: &[u8]) -> Self {
@@ -67,7 +83,12 @@ pub fn split(key: &[u8]) -> (&[u8], &[u8]) {
 
 /// What the rows of a shard's schedule of timers begin with. They must lie together in order of deadline,
 /// so they share a family, and each ends with the hash of its timer's partition.
-const SCHEDULE: [u8; 11] = [0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0xff];
+pub const SCHEDULE: [u8; 11] = [0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0xff];
+
+/// The date of a key that is [scheduled](Key::scheduled).
+pub fn due(key: &[u8]) -> Option<Date> {
+    Some(Date(family_of(&key[SCHEDULE.len()..]))).filter(|it| it.0 > 0)
+}
 
 /// The slot with which a row goes from one shard to another.
 pub fn slot_of(key: &[u8]) -> u16 {

@@ -8,7 +8,7 @@
 
 pub mod query;
 
-use ledgerline_model::{Limits, Query, Timestamp};
+use ledgerline_model::{Limits, Query, StoreKind, Timestamp};
 use ledgerline_protocol::work::{self, Work};
 use ledgerline_protocol::{ReadFailure, Readings, codec, probe};
 use ledgerline_storage::{Fault, Miss};
@@ -157,6 +157,8 @@ impl SnapshotRead {
             }
         }
         let answers = std::mem::take(&mut self.answers).into();
-        Ok(Ok(Readings { answers, stale: self.is_stale }))
+        let is_of_entries = |it: &Query| it.kind() == StoreKind::Ledger && it.as_scan().is_some();
+        let has_entries = self.queries.iter().any(is_of_entries);
+        Ok(Ok(Readings { answers, stale: self.is_stale, has_entries }))
     }
 }

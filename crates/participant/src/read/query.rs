@@ -64,8 +64,10 @@ impl Comparison {
     /// Given that the answer has changed, whether no commit could ever change it back. A version
     /// does not return, and an appended row does not go.
     pub fn has_changed_for_good(&self, view: &View) -> bool {
-        matches!(self.earlier.selection, Selection::Page(PageSelection { is_appended: true, .. }))
-            || self.earlier.has_replaced_row && view.setup.store.shows_versions()
+        matches!(
+            self.earlier.selection,
+            Selection::Page(PageSelection { appended_at: Some(_), .. })
+        ) || self.earlier.has_replaced_row && view.setup.store.shows_versions()
     }
 
     /// A row that the later answer has gained since the last call, if there is one that keeps the
@@ -74,6 +76,9 @@ impl Comparison {
         let Reading { selection, total, cursor, ended_at, .. } = &self.earlier;
         self.later.as_mut()?.new_row.take().filter(|key| match selection {
             Selection::Key(_) => total.is_none(),
+            Selection::Page(PageSelection { is_reversed: true, .. }) => {
+                ended_at.is_none() || cursor.as_ref().is_some_and(|it| key >= it)
+            }
             Selection::Page(_) => ended_at.is_none() || Some(key) <= cursor.as_ref(),
         })
     }
@@ -85,8 +90,10 @@ impl Comparison {
 
     /// For the earlier answer and the newest, if it is a page that ended before its partition did,
     /// the last key that it depends on. That is the row which shows that there is more.
+    /// A page in reverse depends on the keys above that row, so it has none.
     pub fn last_keys(&self) -> [Option<&Key>; 2] {
-        [&self.earlier, self.later.as_ref().unwrap_or(&self.earlier)].map(|it| it.ended_at.as_ref())
+        [&self.earlier, self.later.as_ref().unwrap_or(&self.earlier)]
+            .map(|it| it.ended_at.as_ref().filter(|_| !it.is_reversed()))
     }
 
     /// What the rows in the answer count as.
@@ -154,6 +161,7 @@ impl Reading {
         match &self.selection {
             _ if self.is_complete => {}
             Selection::Key(key) => self.get(&key.clone(), view, tally)?,
+            Selection::Page(_) if self.is_reversed() => self.scan_back(view, tally)?,
             Selection::Page(page) => self.scan(&page.start.clone(), view, tally)?,
         }
         self.is_complete = true;
@@ -192,7 +200,7 @@ impl Reading {
         // Every slice begins with a seek, and should not be spent on that alone.
         view.extend_slice(work::spent() - before);
 
-        let result = self.walk(start, &mut rows, view, tally);
+        let result = self.walk(&mut rows, view, tally);
         // Only a seek that took several slices is worth the memory.
         if is_slow && matches!(result, Err(Stop::Paused)) {
             self.bookmark = rows.into_bookmark(&self.page().start);
@@ -201,15 +209,9 @@ impl Reading {
     }
 
     /// If it is paused, the cursor is at the page's new start.
-    fn walk(
-        &mut self,
-        start: &Key,
-        rows: &mut Cursor,
-        view: &mut View,
-        tally: &mut Tally,
-    ) -> Result<(), Stop> {
-        let (partition, mut is_first) = (key::partition_prefix(start), true);
-        while let Some((key, row)) = rows.row().filter(|(key, _)| key.starts_with(partition)) {
+    fn walk(&mut self, rows: &mut Cursor, view: &mut View, tally: &mut Tally) -> Result<(), Stop> {
+        let (end, mut is_first) = (self.page().end.clone(), true);
+        while let Some((key, row)) = rows.row().filter(|(key, _)| **key < *end) {
             work::charge(ROW_WORK);
             let key = Key::from_bytes(key);
             self.page().start = key.clone();
@@ -220,7 +222,7 @@ impl Reading {
             let is_replaced = newest.latest > self.snapshot;
             let found = if !is_replaced {
                 newest.found()
-            } else if self.page().is_appended {
+            } else if self.page().appended_at.is_some() {
                 self.saw_newer = true;
                 break;
             } else {
@@ -229,10 +231,7 @@ impl Reading {
             if let Some(found) = found
                 && self.take_row(&key, found, is_replaced, view, tally)?.is_break()
             {
-                if let Some(cursor) = &self.cursor {
-                    view.setup.store.continue_after(&mut self.answer, key::split(cursor).1);
-                }
-                self.ended_at = Some(key);
+                self.end_before(key, view);
                 break;
             }
             if let Err(fault) = rows.skip(&key) {
@@ -242,6 +241,70 @@ impl Reading {
             }
         }
         Ok(())
+    }
+
+    /// The table reads only forwards. So this steps back by a few rows, reads up to where it was, and
+    /// takes those from the last to the first. None is kept over a pause, in which it could be replaced.
+    fn scan_back(&mut self, view: &mut View, tally: &mut Tally) -> Result<(), Stop> {
+        self.pass_newer_appends(view)?;
+        let mut is_first = true;
+        while let PageSelection { start, end, .. } = self.page()
+            && start < end
+        {
+            let before = work::spent();
+            let from = Key::from_bytes(&view.table.step_back(start, end)?);
+            let (mut rows, mut found) = (view.table.seek(&from)?, Vec::new());
+            while let Some((key, row)) = rows.row().filter(|(key, _)| **key < **end) {
+                work::charge(ROW_WORK + view::BYTE_WORK * row.len() as Work);
+                let (key, newest) = (Key::from_bytes(key), view::decode(row).into_owned());
+                rows.skip(&key)?;
+                found.push((key, newest));
+            }
+            view.extend_slice(work::spent() - before);
+            for (key, newest) in found.into_iter().rev() {
+                if !std::mem::take(&mut is_first) {
+                    view.pause_if_due().inspect_err(|_| probe!("a scan in reverse is paused"))?;
+                }
+                let is_replaced = newest.latest > self.snapshot;
+                let found =
+                    if is_replaced { self.search_older(&key, view)? } else { newest.found() };
+                if let Some(found) = found
+                    && self.take_row(&key, found, is_replaced, view, tally)?.is_break()
+                {
+                    self.end_before(key, view);
+                    return Ok(());
+                }
+                self.page().end = key;
+            }
+            self.page().end = from;
+        }
+        Ok(())
+    }
+
+    /// A busy account can have millions of entries since the snapshot.
+    fn pass_newer_appends(&mut self, view: &View) -> Result<(), Stop> {
+        let after = self.snapshot.0.saturating_add(1);
+        if let PageSelection { start, end, appended_at: Some(prefix), .. } = self.page() {
+            let newer =
+                Key::from_bytes(&start[..*prefix]).then(&after.to_be_bytes()).max(start.clone());
+            if newer < *end {
+                let has_any = view.table.seek(&newer)?.row().is_some_and(|(key, _)| *key < **end);
+                *end = newer;
+                self.saw_newer |= has_any;
+            }
+        }
+        Ok(())
+    }
+
+    fn end_before(&mut self, key: Key, view: &View) {
+        if let Some(cursor) = &self.cursor {
+            view.setup.store.continue_after(&mut self.answer, key::split(cursor).1);
+        }
+        self.ended_at = Some(key);
+    }
+
+    fn is_reversed(&self) -> bool {
+        matches!(self.selection, Selection::Page(PageSelection { is_reversed: true, .. }))
     }
 
     /// Breaks if the page ends before this row. Where a page ends depends on visible rows alone.

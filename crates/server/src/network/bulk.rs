@@ -27,6 +27,7 @@ pub fn is_bulk(message: &Message) -> bool {
                 | Coordinator(
                     ToCoordinator::Readings { .. }
                         | ToCoordinator::RelayRead(..)
+                        | ToCoordinator::Timers(_)
                         | ToCoordinator::RelayedReadings { .. }
                 )
                 | protocol::Message::Request(_, Request::Commit(_), _)

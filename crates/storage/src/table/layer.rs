@@ -95,6 +95,17 @@ impl Layer {
         current.row().is_some_and(|(key, _)| key >= start).then_some(Rows { current, rest })
     }
 
+    /// The last key before the block that `end` would be in. `hash` is that of its family.
+    pub fn step_back(&self, end: &[u8], hash: u64) -> Result<Option<Vec<u8>>, Fault> {
+        let (earlier, reaching) = self.runs.split_at(self.runs.len() - self.reaching(end).len());
+        let within = match reaching.first() {
+            Some(run) if run.may_hold_family(end, hash)? => run::Rows::last_key_before(run, end)?,
+            _ => None,
+        };
+        let key = within.or_else(|| Some(earlier.last()?.run.last_key().to_vec()));
+        Ok(key.filter(|key| self.start(key) == key))
+    }
+
     pub fn all(&self) -> Result<Option<Rows<'_>>, Fault> {
         let start = self.start(LOWEST_KEY);
         let [run, rest @ ..] = self.reaching(start) else { return Ok(None) };

@@ -20,6 +20,7 @@ mod miss;
 mod pins;
 mod rewrite;
 mod run;
+mod step_back;
 mod still;
 #[cfg(test)]
 mod tests;

@@ -2,7 +2,9 @@
 //! no other may be rejected for its form.
 
 use ledgerline_model::{
-    Action, Condition, Json, Limits, Query, Read, Text, Transaction, doc, kv, ledger,
+    Action, Condition, Json, Limits, Query, Read, StoreKind, Text, Transaction, doc, kv, ledger,
+    limits::{CURRENCY_BYTES, TIMER_MS},
+    timer,
 };
 use ledgerline_protocol::codec;
 
@@ -27,7 +29,8 @@ pub enum Flaw {
 
 pub fn of_transaction(limits: &Limits, transaction: &Transaction) -> Form {
     let reads = transaction.basis.as_ref().map_or(&[][..], |basis| &basis.reads);
-    require(transaction.ops.len() <= limits.ops, Flaw::ManyOperations)?;
+    let later: usize = transaction.ops.iter().map(|op| op.action.later().len()).sum();
+    require(transaction.ops.len() + later <= limits.ops, Flaw::ManyOperations)?;
     require(transaction.ops.len() + reads.len() > 0, Flaw::Nonsense)?;
     transaction.ops.iter().try_for_each(|op| of_action(limits, &op.action))?;
     of_reads(limits, reads)
@@ -68,6 +71,19 @@ fn of_action(limits: &Limits, action: &Action) -> Form {
             }
         }
         Action::Ledger(ledger::Op::Open { .. }) => Ok(()),
+        Action::Ledger(ledger::Op::OpenWith(opening)) => {
+            let bytes = opening.currency.as_deref().map_or(1, str::len);
+            require(bytes > 0, Flaw::Nonsense)?;
+            require(bytes <= CURRENCY_BYTES, Flaw::LongName)
+        }
+        Action::Signed(..) => Err(Flaw::Nonsense),
+        Action::Timer(op) => {
+            of_name(limits, &op.key)?;
+            let timer::Change::Set { after_ms, ops, .. } = &op.change else { return Ok(()) };
+            let is_nested = ops.iter().any(|it| matches!(it.action, Action::Timer(_)));
+            require(*after_ms <= TIMER_MS && !ops.is_empty() && !is_nested, Flaw::Nonsense)?;
+            ops.iter().try_for_each(|it| of_action(limits, &it.action))
+        }
         Action::Ledger(ledger::Op::Transfer { from, to, amount, memo }) => {
             require(from != to && *amount > 0, Flaw::Nonsense)?;
             require(memo.iter().all(|memo| memo.len() <= limits.memo_bytes), Flaw::LongMemo)
@@ -77,32 +93,25 @@ fn of_action(limits: &Limits, action: &Action) -> Form {
 
 fn of_query(limits: &Limits, query: &Query) -> Form {
     of_name(limits, query.partition())?;
-    match query {
-        Query::Kv(kv::Query::Get { key, .. }) | Query::Doc(doc::Query::Get { key, .. }) => {
-            of_name(limits, key)
-        }
-        Query::Kv(kv::Query::Scan { after, limit, .. }) => of_page(limits, after, *limit),
-        Query::Doc(doc::Query::Scan { after, limit, filter, .. }) => {
-            if let Some(filter) = filter {
-                of_document(limits, filter)?;
-                require(filter.as_str().trim_start().starts_with('{'), Flaw::Nonsense)?;
-            }
-            of_page(limits, after, *limit)
-        }
-        Query::Ledger(ledger::Query::Balance { .. }) => Ok(()),
-        Query::Ledger(ledger::Query::Entries { after, limit, .. }) => {
-            let is_cursor = |it: &Text| {
-                [16, 20].contains(&it.len()) && it.chars().all(|digit| digit.is_ascii_hexdigit())
-            };
-            require(after.iter().all(is_cursor), Flaw::Nonsense)?;
-            of_page(limits, after, *limit)
-        }
+    if let Query::Kv(kv::Query::Get { key, .. })
+    | Query::Doc(doc::Query::Get { key, .. })
+    | Query::Timer(timer::Get { key, .. }) = query
+    {
+        of_name(limits, key)?;
     }
-}
-
-fn of_page(limits: &Limits, after: &Option<Text>, limit: u32) -> Form {
-    require(after.iter().all(|after| after.len() <= limits.name_bytes), Flaw::LongName)?;
-    require((1..=limits.page_items).contains(&limit), Flaw::PageItems)
+    let Some(scan) = query.as_scan() else { return Ok(()) };
+    if let Some(filter) = scan.filter {
+        of_document(limits, filter)?;
+        require(filter.as_str().trim_start().starts_with('{'), Flaw::Nonsense)?;
+    }
+    let is_cursor = |it: &Text| {
+        [16, 20].contains(&it.len()) && it.chars().all(|digit| digit.is_ascii_hexdigit())
+    };
+    for bound in scan.after.into_iter().chain(scan.before) {
+        require(scan.kind != StoreKind::Ledger || is_cursor(bound), Flaw::Nonsense)?;
+        require(bound.len() <= limits.name_bytes, Flaw::LongName)?;
+    }
+    require((1..=limits.page_items).contains(&scan.limit), Flaw::PageItems)
 }
 
 fn of_document(limits: &Limits, json: &Json) -> Form {

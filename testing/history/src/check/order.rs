@@ -3,6 +3,7 @@
 use anyhow::{Result, ensure};
 use ledgerline_model::{Outcome, Timestamp, Transaction};
 
+use super::firings::Firing;
 use super::outcomes::Fates;
 use crate::history::{History, Stamp};
 
@@ -34,13 +35,16 @@ impl Order<'_> {
     }
 }
 
-pub fn check<'a>(history: &'a History, fates: &Fates) -> Result<Order<'a>> {
+pub fn check<'a>(history: &'a History, fates: &Fates, firings: &'a [Firing]) -> Result<Order<'a>> {
     let (mut commits, mut frontier) = (Vec::new(), Vec::new());
     for (id, fate) in fates {
         let Some(Outcome::Committed(timestamp)) = fate.outcome else { continue };
         let transaction = &history.contents[id][fate.content];
         commits.push(Commit { timestamp, transaction, first_sent: fate.first_sent });
         frontier.extend(fate.first_heard.map(|heard| (heard, timestamp)));
+    }
+    for &Firing { timestamp, ref transaction, set: first_sent, .. } in firings {
+        commits.push(Commit { timestamp, transaction, first_sent });
     }
     let fresh_reads = history.calls.iter().filter_map(|call| {
         let (request, heard, response) = call.as_read()?;

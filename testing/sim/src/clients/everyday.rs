@@ -266,7 +266,7 @@ impl Everyday {
 }
 
 /// What a refund does about one operation of a checkout.
-fn reverse(op: &Op) -> Option<Op> {
+pub fn reverse(op: &Op) -> Option<Op> {
     match &op.action {
         Action::Kv(kv::Op {
             partition,

@@ -3,12 +3,14 @@
 //! They arrive on their own schedule, whether or not earlier ones were answered. Most come in
 //! bursts around the moments when a fault begins or ends, because that is where bugs live.
 
+mod carts;
 mod crowd;
 mod everyday;
 mod extremes;
 mod oddities;
 pub mod ops;
 mod tiny;
+mod variations;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,6 +22,7 @@ use ledgerline_model::{
 };
 use ledgerline_protocol::{RequestId, Response};
 
+pub use self::{carts::Carts, variations::Variations};
 pub use self::{crowd::Crowd, everyday::Everyday, extremes::Extremes, tiny::Tiny};
 use crate::{Agenda, Dice, Sim, Time, ms, us};
 

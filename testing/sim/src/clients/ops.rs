@@ -1,6 +1,9 @@
 //! Short ways to write operations and reads for the three stores.
 
-use ledgerline_model::{Action, Answer, Condition, Json, Op, Query, Read, Store, doc, kv, ledger};
+use ledgerline_history::FIRINGS;
+use ledgerline_model::{
+    Action, Answer, Condition, Json, Op, Query, Read, Store, StoreKind, doc, kv, ledger, timer,
+};
 
 use crate::{ORDERS, PAYMENTS, SEATS};
 
@@ -43,11 +46,30 @@ pub fn doc(partition: &str, key: &str, change: doc::Change, when: Option<Conditi
     Op { store: ORDERS.into(), action: Action::Doc(op) }
 }
 
+/// The timer also puts the `receipt` by which the checkers know it, so no other may have that.
+pub fn set_timer(partition: &str, key: &str, after_ms: u64, mut ops: Vec<Op>, receipt: &str) -> Op {
+    ops.push(put(&format!("{FIRINGS}{}", receipt.len() % 4), receipt, ""));
+    timer_op(partition, key, timer::Change::set(after_ms, ops))
+}
+
+pub fn cancel_timer(partition: &str, key: &str) -> Op {
+    timer_op(partition, key, timer::Change::Cancel)
+}
+
+fn timer_op(partition: &str, key: &str, change: timer::Change) -> Op {
+    let op = timer::Op { partition: partition.into(), key: key.into(), change };
+    Op { store: SEATS.into(), action: Action::Timer(op) }
+}
+
+pub fn get_timer(partition: &str, key: &str) -> Read {
+    read(Query::Timer(timer::Get { partition: partition.into(), key: key.into() }))
+}
+
 pub fn read(query: Query) -> Read {
-    let store = match query {
-        Query::Kv(_) => SEATS,
-        Query::Ledger(_) => PAYMENTS,
-        Query::Doc(_) => ORDERS,
+    let store = match query.kind() {
+        StoreKind::Kv => SEATS,
+        StoreKind::Ledger => PAYMENTS,
+        StoreKind::Documents => ORDERS,
     };
     Read { store: store.into(), query }
 }
@@ -63,16 +85,11 @@ pub fn next_pages(reads: &[Read], answers: &[Answer]) -> Vec<Read> {
             Answer::Values(page) => page.next.clone(),
             Answer::Documents(page) => page.next.clone(),
             Answer::Entries(page) => page.next.clone(),
-            Answer::Value(_) | Answer::Document(_) | Answer::Balance(_) => None,
+            Answer::Value(_) | Answer::Document(_) | Answer::Balance(_) | Answer::Timer(_) => None,
         };
-        let mut read = read.clone();
-        if let Query::Kv(kv::Query::Scan { after, .. })
-        | Query::Doc(doc::Query::Scan { after, .. })
-        | Query::Ledger(ledger::Query::Entries { after, .. }) = &mut read.query
-        {
-            after.clone_from(&next);
-        }
-        next.map(|_| read)
+        let mut scan = read.query.as_scan()?.cloned();
+        *if scan.reverse { &mut scan.before } else { &mut scan.after } = Some(next?);
+        Some(Read { store: read.store.clone(), query: scan.into() })
     };
     reads.iter().zip(answers).filter_map(next_page).collect()
 }

@@ -53,6 +53,7 @@ pub struct Cluster {
     pub harmed_groups: BTreeSet<GroupId>,
     /// Otherwise no shard may ever find that a commit is lost.
     pub has_lost_data: bool,
+    pub clocks_put_ahead: BTreeSet<NodeId>,
     pub urgent_checkpoints: u64,
     /// Whether every turn must keep to [`growth::most_work`]. With tiny files it cannot, because
     /// one lookup may then have hundreds of them to search.
@@ -119,6 +120,7 @@ impl Cluster {
             silenced: BTreeSet::new(),
             eras: eras::Eras::default(),
             has_lost_data: false,
+            clocks_put_ahead: BTreeSet::new(),
             urgent_checkpoints: 0,
             checks_turns: false,
             hold: None,

@@ -82,7 +82,7 @@ impl Readers {
         self.shelf.failure_percent.set(0);
         sim.archive_to(&self.shelf).context("archiving the end")?;
         let reaches = at_once(async { self.shelf.archive().await?.verify(&|_| ()).await })?;
-        let commits = order::check(&sim.history, &outcomes::check(&sim.history)?)?.commits;
+        let commits = order::check(&sim.history, &outcomes::check(&sim.history)?, &[])?.commits;
         let is_reached =
             |at: &Timestamp| reaches.iter().any(|it| (it.earliest..=it.latest).contains(at));
         let instants = commits.iter().map(|it| it.timestamp).filter(is_reached);

@@ -112,6 +112,16 @@ impl<'a> Indexed<'a> {
         Values { buffer: self.buffer, rows: rows.unwrap_or_default() }
     }
 
+    /// The key of `end`'s family from which the newest rows below `end` come to so many bytes, if they do.
+    pub fn step_back(self, end: &[u8], mut bytes: usize) -> Option<&'a [u8]> {
+        self.index.family(end)?.1.below(self.buffer, end).find_map(|slot| {
+            work::charge(cost::PROBE);
+            let (key, value) = buffer::row(self.buffer, slot.newest);
+            bytes = bytes.saturating_sub(key.len() + value.len());
+            (bytes == 0).then_some(key)
+        })
+    }
+
     /// The rest of `from`'s family, unless there is no such family here.
     pub fn seek(self, from: &[u8]) -> Option<Rows<'a>> {
         let (stripe, keys) = self.index.family(from)?;

@@ -81,6 +81,14 @@ impl Keys {
         Slots { current: leaf.slots[leaf.count_below(buffer, from)..].iter(), later }
     }
 
+    /// The slots of the keys below `end`, descending.
+    pub fn below<'a>(&'a self, buffer: &'a [u8], end: &'a [u8]) -> impl Iterator<Item = &'a Slot> {
+        let before = |later: &'a Leaves| later.range::<[u8], _>((Unbounded, Excluded(end)));
+        let later = self.later.as_deref().map(before).unwrap_or_default();
+        let leaves = later.rev().map(|(_, leaf)| leaf).chain([&self.first]);
+        leaves.flat_map(|leaf| leaf.slots[..leaf.count_below(buffer, end)].iter().rev())
+    }
+
     /// The two ends are tried first: in a large family, the key is mostly a new one after all the
     /// others, or a summary before them.
     fn leaf(&self, key: &[u8]) -> &Leaf {

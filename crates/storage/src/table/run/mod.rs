@@ -175,7 +175,7 @@ impl Run {
         Ok(pages.end - pages.start)
     }
 
-    fn last_key(&self) -> &[u8] {
+    pub(super) fn last_key(&self) -> &[u8] {
         self.summary.index_pages.last_key(self.summary.index_pages.len() - 1)
     }
 

@@ -69,6 +69,15 @@ impl<'a> Rows<'a> {
         rows.entry_of(block).map(|(page, slot)| page.start_of(slot))
     }
 
+    /// The last key of the block before the one in which a seek of this key begins.
+    pub fn last_key_before(reader: &'a Reader, key: &[u8]) -> Result<Option<Vec<u8>>, Fault> {
+        let mut rows = Self::nowhere(reader);
+        let Some(block) = rows.find_block(|index| index.reaching(key))?.checked_sub(1) else {
+            return Ok(None);
+        };
+        rows.entry_of(block).map(|(page, slot)| Some(page.last_key(slot).to_vec()))
+    }
+
     pub fn row(&self) -> Option<(&[u8], &[u8])> {
         Some((self.bytes.get(self.key.clone())?, &self.bytes[self.value.clone()]))
     }

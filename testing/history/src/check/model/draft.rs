@@ -2,11 +2,12 @@
 
 use ledgerline_model::limits::{COUNTER_BYTES, row_bytes};
 use ledgerline_model::{
-    Action, Condition, Json, Reason, Timestamp, Transaction, Versioned, doc, kv, ledger,
+    Action, Condition, Date, Json, Op, Reason, Timestamp, Versioned, doc, kv, ledger, timer,
 };
 
 use super::table::{UNCOMMITTED, Writes};
-use super::{Account, Failure, Model, document, value_bytes};
+use super::{Account, Failure, Model, Timer, document, value_bytes};
+use crate::check::firings::identity;
 
 /// More than a shard needs to say what kind of write this is, and within which bounds.
 const FRAMING_BYTES: usize = 64;
@@ -29,33 +30,51 @@ pub(super) struct Draft<'a> {
     pub values: Writes<'a, kv::Value>,
     pub documents: Writes<'a, Json>,
     pub accounts: Writes<'a, Account>,
+    pub timers: Writes<'a, Timer>,
     pub failures: Vec<Failure>,
     /// For each operation: the most that it can count towards the limits on one shard's work.
     pub costs: Vec<Cost>,
     op: u16,
+    /// The date in the transaction's id.
+    id_ms: u64,
 }
 
 impl<'a> Draft<'a> {
-    pub fn run(model: &Model, transaction: &'a Transaction, at: Timestamp) -> Self {
-        let mut draft = Self::default();
-        for op in &transaction.ops {
+    pub fn run(model: &Model, (id_ms, ops): (u64, &'a [Op]), at: Timestamp) -> Self {
+        let mut draft = Self { id_ms, ..Self::default() };
+        for op in ops {
             draft.costs.push(Cost::default());
             match &op.action {
                 Action::Kv(op) => draft.kv(model, op, at),
                 Action::Doc(op) => draft.doc(model, op, at),
-                Action::Ledger(ledger::Op::Open { account, overdraft }) => {
-                    let found = model.accounts.see(&draft.accounts, (account, ""), at);
-                    draft.charge((account, ""), [COUNTER_BYTES], 0);
-                    if draft.require(found.is_none(), Reason::ConditionFailed) {
-                        let opened = Account { balance: 0, overdraft: *overdraft };
-                        draft.accounts.insert((account, ""), Some(opened));
-                    }
+                Action::Timer(op) => draft.timer(model, op, at),
+                Action::Signed(..) => unreachable!("no client sends {op:?}"),
+                &Action::Ledger(ledger::Op::Open { ref account, overdraft }) => {
+                    draft.open(
+                        model,
+                        account,
+                        Account { balance: 0, overdraft, currency: None },
+                        false,
+                        at,
+                    );
+                }
+                Action::Ledger(ledger::Op::OpenWith(it)) => {
+                    let new = Account {
+                        balance: 0,
+                        overdraft: it.overdraft,
+                        currency: it.currency.clone(),
+                    };
+                    draft.open(model, &it.account, new, it.exist_ok, at);
                 }
                 Action::Ledger(ledger::Op::Transfer { from, to, amount, memo }) => {
                     for (account, other) in [(from, to), (to, from)] {
                         let entry =
                             account.len() + other.len() + memo.as_deref().map_or(0, str::len);
                         draft.charge((account, ""), [COUNTER_BYTES], entry + FRAMING_BYTES);
+                    }
+                    let accounts = [from, to].map(|it| draft.account(model, it, at));
+                    if let [Some(payer), Some(payee)] = accounts {
+                        draft.require(payer.currency == payee.currency, Reason::WrongCurrency);
                     }
                     draft.post(model, from, -amount, at);
                     draft.post(model, to, *amount, at);
@@ -128,6 +147,58 @@ impl<'a> Draft<'a> {
         let fits = self.require(written <= model.limits.value_bytes, Reason::OutOfBounds);
         if fits && !matches!(op.change, doc::Change::Check) {
             self.documents.insert(place, body);
+        }
+    }
+
+    /// Counts the look at its currency.
+    fn account(&mut self, model: &Model, name: &str, at: Timestamp) -> Option<Account> {
+        let account = model.accounts.see(&self.accounts, (name, ""), at)?.value;
+        if let Some(currency) = &account.currency {
+            self.charge((name, "c"), [currency.len()], 0);
+        }
+        Some(account)
+    }
+
+    fn open(&mut self, model: &Model, name: &'a str, new: Account, exist_ok: bool, at: Timestamp) {
+        self.charge((name, ""), [COUNTER_BYTES], 0);
+        if let Some(currency) = &new.currency {
+            self.charge((name, "c"), [], currency.len());
+        }
+        match self.account(model, name, at) {
+            Some(old) => {
+                self.require(
+                    exist_ok && Account { balance: 0, ..old } == new,
+                    Reason::ConditionFailed,
+                );
+            }
+            None => drop(self.accounts.insert((name, ""), Some(new))),
+        }
+    }
+
+    fn timer(&mut self, model: &Model, op: &'a timer::Op, at: Timestamp) {
+        let place = (&*op.partition, &*op.key);
+        let found = model.timers.see(&self.timers, place, at);
+        let pending = found.clone().filter(|it| it.value.state.failure.is_none());
+        let (holds, after) = match op.change {
+            timer::Change::Set { after_ms, ref ops, .. } => {
+                let state = timer::State { due: Date(self.id_ms + after_ms), failure: None };
+                (found.is_none(), Some(Timer { state, ops: ops.clone() }))
+            }
+            timer::Change::Cancel => (found.is_some(), None),
+            timer::Change::Fire(seal) => {
+                (pending.is_some_and(|it| identity(&it.value.ops) == seal), None)
+            }
+            timer::Change::Fail(_, failure) => {
+                let mut failed = pending
+                    .filter(|it| model.would_have_failed(&it.value.ops, failure, it.version));
+                failed.iter_mut().for_each(|it| it.value.state.failure = Some(failure));
+                (failed.is_some(), failed.map(|it| it.value))
+            }
+            timer::Change::Redeem(_) => return,
+            _ => unreachable!("no history has {op:?}"),
+        };
+        if self.require(holds, Reason::ConditionFailed) {
+            self.timers.insert(place, after);
         }
     }
 

@@ -12,7 +12,8 @@ use std::collections::BTreeMap;
 
 use ledgerline_model::limits::COUNTER_BYTES;
 use ledgerline_model::{
-    Action, Json, Limits, Query, Reason, Text, Timestamp, Transaction, doc, kv, ledger,
+    Action, Json, Limits, Op, Query, Reason, StoreKind, Text, Timestamp, Transaction, doc, kv,
+    ledger, timer,
 };
 
 use self::draft::Draft;
@@ -23,19 +24,28 @@ use self::table::Table;
 #[derive(Default)]
 pub struct Model {
     pub limits: Limits,
+    commits: Vec<Timestamp>,
     values: Table<kv::Value>,
     /// In their canonical spelling.
     documents: Table<Json>,
     /// Under the account's name and an empty key.
     accounts: Table<Account>,
+    timers: Table<Timer>,
     /// Each with the index of the operation that made it.
     entries: BTreeMap<Text, Vec<(ledger::Entry, u16)>>,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, PartialEq)]
 struct Account {
     balance: i64,
     overdraft: bool,
+    currency: Option<Text>,
+}
+
+#[derive(Clone)]
+struct Timer {
+    state: timer::State,
+    ops: Vec<Op>,
 }
 
 /// An operation that cannot go ahead, and why.
@@ -48,21 +58,23 @@ impl Model {
 
     /// Everything that would fail if the transaction ran just after `state`.
     pub fn failures(&self, transaction: &Transaction, state: Timestamp) -> Vec<Failure> {
-        Draft::run(self, transaction, state).failures
+        Draft::run(self, parts(transaction), state).failures
     }
 
     /// The most that each operation could cost if the transaction ran just after `state`.
     pub fn costs(&self, transaction: &Transaction, state: Timestamp) -> Vec<Cost> {
-        Draft::run(self, transaction, state).costs
+        Draft::run(self, parts(transaction), state).costs
     }
 
     /// Runs the transaction after all others, and keeps its effects.
     pub fn commit(&mut self, transaction: &Transaction, timestamp: Timestamp) -> Vec<Failure> {
-        let Draft { values, documents, accounts, failures, .. } =
-            Draft::run(self, transaction, timestamp);
+        let Draft { values, documents, accounts, timers, failures, .. } =
+            Draft::run(self, parts(transaction), timestamp);
         self.values.keep(values, timestamp);
         self.documents.keep(documents, timestamp);
         self.accounts.keep(accounts, timestamp);
+        self.timers.keep(timers, timestamp);
+        self.commits.push(timestamp);
         for (op, index) in transaction.ops.iter().zip(0..) {
             let Action::Ledger(ledger::Op::Transfer { from, to, amount, memo }) = &op.action else {
                 continue;
@@ -74,6 +86,8 @@ impl Model {
                     amount,
                     counterparty: counterparty.clone(),
                     memo: memo.clone(),
+                    time: None,
+                    app: None,
                 };
                 self.entries.entry(account.clone()).or_default().push((entry, index));
             }
@@ -81,23 +95,44 @@ impl Model {
         failures
     }
 
+    /// Whether a transaction of these operations would have failed so, in some state since `start`.
+    fn would_have_failed(&self, ops: &[Op], failure: timer::Failure, start: Timestamp) -> bool {
+        let mut states = self.commits.iter().rev().take_while(|state| **state >= start);
+        let Some(op) = failure.op else { return false };
+        states.any(|&state| {
+            Draft::run(self, (0, ops), state).failures.contains(&(op, failure.reason))
+        })
+    }
+
     /// Whether a commit after `start`, up to `end`, wrote where the query looks.
     pub fn was_written(&self, query: &Query, start: Timestamp, end: Timestamp) -> bool {
         let partition = query.partition();
         let covers = |written: &Text| match query {
-            Query::Kv(kv::Query::Get { key, .. }) | Query::Doc(doc::Query::Get { key, .. }) => {
-                written == key
-            }
+            Query::Kv(kv::Query::Get { key, .. })
+            | Query::Doc(doc::Query::Get { key, .. })
+            | Query::Timer(timer::Get { key, .. }) => written == key,
             Query::Kv(kv::Query::Scan { after, .. })
             | Query::Doc(doc::Query::Scan { after, .. }) => Some(written) > after.as_ref(),
             Query::Ledger(_) => true,
+            Query::Range(scan) => {
+                scan.kind == StoreKind::Ledger
+                    || Some(written) > scan.after.as_ref()
+                        && scan.before.iter().all(|it| written < it)
+            }
         };
-        match query {
-            Query::Kv(_) => self.values.written(partition, start, end).any(covers),
-            Query::Doc(_) => self.documents.written(partition, start, end).any(covers),
-            Query::Ledger(_) => self.accounts.written(partition, start, end).any(covers),
+        match query.kind() {
+            _ if matches!(query, Query::Timer(_)) => {
+                self.timers.written(partition, start, end).any(covers)
+            }
+            StoreKind::Kv => self.values.written(partition, start, end).any(covers),
+            StoreKind::Documents => self.documents.written(partition, start, end).any(covers),
+            StoreKind::Ledger => self.accounts.written(partition, start, end).any(covers),
         }
     }
+}
+
+fn parts(transaction: &Transaction) -> (u64, &[Op]) {
+    (transaction.id.unix_ms(), &transaction.ops)
 }
 
 fn value_bytes(value: &kv::Value) -> usize {

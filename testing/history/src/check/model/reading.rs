@@ -1,7 +1,9 @@
 //! What a read answers, to the last row of a page and its cursor, as `docs/api.md` says.
 
 use ledgerline_model::limits::{COUNTER_BYTES, row_bytes};
-use ledgerline_model::{Answer, Page, Query, Text, Timestamp, doc, kv, ledger};
+use ledgerline_model::{
+    Answer, Page, Query, Scan, StoreKind, Text, Timestamp, Versioned, doc, kv, ledger, timer,
+};
 use ledgerline_protocol::codec;
 
 use super::{Model, document, value_bytes};
@@ -46,6 +48,15 @@ impl Reading {
             Answer::Documents(page) => {
                 page.items.iter_mut().for_each(|item| item.body = document::canonical(&item.body));
             }
+            // A history says nothing of dates or tokens. But time must not go back in commit order.
+            Answer::Entries(page) => {
+                let mut times = Vec::from_iter(page.items.iter().map(|it| (it.timestamp, it.time)));
+                times.sort();
+                if !times.is_sorted_by_key(|(_, time)| *time) {
+                    return false;
+                }
+                page.items.iter_mut().for_each(|entry| (entry.time, entry.app) = (None, None));
+            }
             _ => {}
         }
         answer == self.answer
@@ -60,32 +71,72 @@ impl Model {
                 let bytes = found.as_ref().map(|it| row_bytes(key.len(), value_bytes(&it.value)));
                 Reading::of_one(Answer::Value(found), bytes)
             }
-            Query::Kv(kv::Query::Scan { partition, after, limit }) => {
-                let rows = self.values.scan(partition, after, at).map(|(key, it)| Row {
-                    cursor: key.clone(),
-                    bytes: row_bytes(key.len(), value_bytes(&it.value)),
-                    item: Some(kv::Item { key, value: it.value, version: it.version }),
-                });
-                self.page(rows, *limit, Answer::Values)
-            }
             Query::Doc(doc::Query::Get { partition, key }) => {
                 let found = self.documents.get(partition, key, at);
                 let bytes = found.as_ref().map(|it| row_bytes(key.len(), it.value.0.len()));
                 Reading::of_one(Answer::Document(found), bytes)
             }
-            Query::Doc(doc::Query::Scan { partition, after, limit, filter }) => {
+            Query::Ledger(ledger::Query::Balance { account }) => self.balance(account, at),
+            Query::Timer(timer::Get { partition, key }) => {
+                let found = self.timers.get(partition, key, at);
+                let found =
+                    found.map(|it| Versioned { value: it.value.state, version: it.version });
+                let bytes = found.as_ref().map(|it| {
+                    row_bytes(
+                        1 + key.len(),
+                        codec::encoded_len(&(it.value, timer::Seal::default())),
+                    )
+                });
+                Reading::of_one(Answer::Timer(found), bytes)
+            }
+            Query::Kv(kv::Query::Scan { .. })
+            | Query::Doc(doc::Query::Scan { .. })
+            | Query::Ledger(ledger::Query::Entries { .. })
+            | Query::Range(_) => self.scan(&query.as_scan().expect("it is one").cloned(), at),
+        }
+    }
+
+    fn scan(&self, scan: &Scan, at: Timestamp) -> Reading {
+        let Scan { partition, after, filter, .. } = scan;
+        match scan.kind {
+            StoreKind::Kv => {
+                let rows = self.values.scan(partition, after, at).map(|(key, it)| Row {
+                    cursor: key.clone(),
+                    bytes: row_bytes(key.len(), value_bytes(&it.value)),
+                    item: Some(kv::Item { key, value: it.value, version: it.version }),
+                });
+                self.range(rows, scan, Answer::Values)
+            }
+            StoreKind::Documents => {
                 let rows = self.documents.scan(partition, after, at).map(|(key, it)| Row {
                     cursor: key.clone(),
                     bytes: row_bytes(key.len(), it.value.0.len()),
                     item: (filter.iter().all(|filter| document::matches(&it.value, filter)))
                         .then_some(doc::Item { key, body: it.value, version: it.version }),
                 });
-                self.page(rows, *limit, Answer::Documents)
+                self.range(rows, scan, Answer::Documents)
             }
-            Query::Ledger(ledger::Query::Balance { account }) => self.balance(account, at),
-            Query::Ledger(ledger::Query::Entries { account, after, limit }) => {
-                self.page(self.entries(account, after, at), *limit, Answer::Entries)
+            StoreKind::Ledger => {
+                let before = scan.before.as_ref().map(|it| it.to_lowercase().into());
+                self.range(
+                    self.entries(partition, after, at),
+                    &Scan { before, ..scan.clone() },
+                    Answer::Entries,
+                )
             }
+        }
+    }
+
+    fn range<T>(
+        &self,
+        rows: impl Iterator<Item = Row<T>>,
+        scan: &Scan,
+        wrap: fn(Page<T>) -> Answer,
+    ) -> Reading {
+        let rows = rows.take_while(|row| scan.before.iter().all(|before| row.cursor < *before));
+        match scan.reverse {
+            true => self.page(Vec::from_iter(rows).into_iter().rev(), scan.limit, wrap),
+            false => self.page(rows, scan.limit, wrap),
         }
     }
 

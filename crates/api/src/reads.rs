@@ -1,0 +1,70 @@
+//! From what the shards have answered to what a reader is told.
+//!
+//! A ledger's entries are stored without their dates, so that a commit pays nothing for those, and with
+//! only an alias for their application. Both are looked up here.
+
+use std::time::Duration;
+
+use ledgerline_model::{Answer, Date, ReadResponse, Timestamp};
+use ledgerline_protocol::{DateQuestion, Request, Response};
+use tokio::time::Instant;
+
+use crate::Api;
+use crate::auth::caller::Denial;
+
+/// So many timestamps go into one question to the catalog.
+const STAMPS_AT_ONCE: usize = 4_096;
+
+impl Api {
+    /// A read's answer in the form that `encode` gives it, or else the response that says why not.
+    pub(crate) async fn answer_read<T: Send + 'static>(
+        &self,
+        planned: Result<Request, Denial>,
+        timeout: Duration,
+        encode: fn(ReadResponse) -> T,
+    ) -> Result<T, Response> {
+        let deadline = Instant::now() + timeout;
+        let delivery = self.node.exchange(planned?, timeout).await;
+        let bytes = delivery.bytes();
+        let response = self.complete_entries(delivery.response, deadline).await;
+        let encode = move || {
+            let _charge = delivery.charge;
+            match response.decoded() {
+                Response::Read(response) => Ok(encode(response)),
+                other => Err(other),
+            }
+        };
+        self.costly.encode(bytes, encode).await
+    }
+
+    /// A response without entries is returned as it is.
+    pub(crate) async fn complete_entries(&self, response: Response, deadline: Instant) -> Response {
+        let bytes = match &response {
+            Response::Gathered(gathered) if gathered.has_entries() => gathered.bytes(),
+            _ => return response,
+        };
+        let mut response = self.costly.encode(bytes, move || response.decoded()).await;
+        let Response::Read(ReadResponse { results, .. }) = &mut response else { return response };
+        let pages = results
+            .iter_mut()
+            .filter_map(|it| if let Answer::Entries(page) = it { Some(page) } else { None });
+        let mut entries = Vec::from_iter(pages.flat_map(|page| &mut page.items));
+        entries.sort_by_key(|entry| entry.timestamp);
+        let mut rest = &mut entries[..];
+        while !rest.is_empty() {
+            let stamps: Vec<Timestamp> =
+                rest.iter().take(STAMPS_AT_ONCE).map(|it| it.timestamp).collect();
+            let question = Request::Date(DateQuestion::DatesOf(stamps));
+            let dates = match self.node.call(question, deadline - Instant::now()).await {
+                Response::Dates(dates) => dates,
+                other => return other,
+            };
+            for (entry, unix_s) in rest.iter_mut().zip(&dates) {
+                entry.time = unix_s.map(|it| Date(it * 1_000));
+                entry.app = entry.app.take().map(|it| self.keyring.name_of(&it).unwrap_or(it));
+            }
+            rest = &mut rest[dates.len()..];
+        }
+        response
+    }
+}

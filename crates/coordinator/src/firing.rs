@@ -1,0 +1,211 @@
+//! Fires the timers that shards offer, as one more client of the gateway.
+//!
+//! Each try is an ordinary transaction under a new id, and is safe to lose or repeat: the shard offers a timer
+//! until it is gone, and only one transaction can redeem its pledges. All that is decided here is whether the
+//! deadline has passed.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::{mem, time::Duration};
+
+use ledgerline_model::timer::{Failure, Seal};
+use ledgerline_model::{AppId, GroupId, Op, Outcome, Reason, Text, Transaction, TxnId};
+use ledgerline_protocol::timing::FIRING_TIMEOUT;
+use ledgerline_protocol::{
+    CommitPlan, Every, Request, RequestId, Response, Timer, TimerOffer, probe, work,
+};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
+
+use crate::Shared;
+use crate::gateway::Gateway;
+use crate::shared::budget::cost;
+
+/// Requests are numbered from here, far from any that a driver makes.
+const FIRST_REQUEST: u64 = 1 << 63;
+/// What may wait, and what may be under way. A timer counts as its encoding and a constant.
+const BYTES: usize = 16 << 20;
+const TIMER_BYTES: usize = 512;
+/// Cancelled timers are cleared up together, once there are so many bytes of them or this often.
+const CLEARING_BYTES: usize = 32 << 10;
+const CLEARING_PERIOD: Duration = Duration::from_millis(50);
+const WARNING_PERIOD: Duration = Duration::from_secs(1);
+
+pub struct Firing {
+    offers: VecDeque<(GroupId, TimerOffer)>,
+    offered_bytes: usize,
+    under_way: BTreeMap<RequestId, (usize, Option<Try>)>,
+    under_way_bytes: usize,
+    failed: VecDeque<(Try, Failure)>,
+    /// The operations that clear up after some cancelled timers, and what those count as.
+    clearing: (Vec<Op>, usize),
+    clearings: Every,
+    warnings: Every,
+    /// Counts the ids that have been drawn.
+    draws: u64,
+}
+
+struct Try {
+    store: Text,
+    seal: Seal,
+    timer: Timer,
+    /// How many of its transaction's operations come before the timer's own.
+    preamble: u16,
+}
+
+impl Firing {
+    pub fn new() -> Self {
+        Self {
+            offers: VecDeque::new(),
+            offered_bytes: 0,
+            under_way: BTreeMap::new(),
+            under_way_bytes: 0,
+            failed: VecDeque::new(),
+            clearing: Default::default(),
+            clearings: Every::new(CLEARING_PERIOD),
+            warnings: Every::new(WARNING_PERIOD),
+            draws: 0,
+        }
+    }
+
+    /// Otherwise shards are not told the date, and so turn to other coordinators.
+    pub fn has_room(&self) -> bool {
+        self.offered_bytes < BYTES / 16
+    }
+
+    pub fn handle_offers(&mut self, shard: GroupId, offers: Vec<TimerOffer>) {
+        for offer in offers {
+            if self.offered_bytes < BYTES {
+                self.offered_bytes += bytes_of(&offer);
+                self.offers.push_back((shard, offer));
+            }
+        }
+    }
+
+    /// Takes its own out of the gateway's responses.
+    pub fn take_responses(&mut self, responses: &mut Vec<(RequestId, Response)>) {
+        if self.under_way.is_empty() {
+            return;
+        }
+        responses.retain(|(id, response)| {
+            let Some((bytes, tried)) = self.under_way.remove(id) else { return true };
+            self.under_way_bytes -= bytes;
+            // The first operation fails if the timer has been fired or cancelled meanwhile.
+            if let (Some(tried), &Response::Decided(Outcome::Aborted { reason, op })) =
+                (tried, response)
+                && !reason.is_transient()
+                && op != Some(0)
+            {
+                let op = op.and_then(|op| op.checked_sub(tried.preamble));
+                self.failed.push_back((tried, Failure { reason, op }));
+            }
+            false
+        });
+    }
+
+    pub fn turn(&mut self, gateway: &mut Gateway, shared: &mut Shared) {
+        if self.offers.is_empty() && self.failed.is_empty() && self.clearing.0.is_empty() {
+            return;
+        }
+        let (slice, groups) = (shared.budget.slice(), open_groups(shared));
+        while self.under_way.len() <= shared.tuning.requests / 4
+            && self.under_way_bytes < BYTES
+            && shared.budget.allows(slice)
+        {
+            let (ops, bytes, tried) = if let Some((tried, failure)) = self.failed.pop_front() {
+                (self.fail(&tried, failure, shared), TIMER_BYTES, None)
+            } else if self.clearing.1 >= CLEARING_BYTES
+                || self.clearing.1 > 0 && self.clearings.is_due(shared.clock.now)
+            {
+                let (ops, bytes) = mem::take(&mut self.clearing);
+                (ops, bytes, None)
+            } else if let Some((shard, offer)) = self.offers.pop_front() {
+                self.offered_bytes -= bytes_of(&offer);
+                let Some((ops, tried)) = self.consider(shard, &offer, shared) else { continue };
+                (ops, bytes_of(&offer), Some(tried))
+            } else {
+                return;
+            };
+            work::charge(ops.len() as u64 * cost::MESSAGE);
+            let txn = Transaction { id: self.draw_id(&groups, shared), ops, basis: None };
+            match CommitPlan::new(&shared.topology, AppId::default(), &txn) {
+                Ok(plan) => {
+                    let id = RequestId(FIRST_REQUEST + self.draws);
+                    self.under_way.insert(id, (bytes, tried));
+                    self.under_way_bytes += bytes;
+                    gateway.accept(id, Request::Commit(plan), FIRING_TIMEOUT, shared);
+                }
+                Err(_) => {
+                    let failure = Failure { reason: Reason::TooLarge, op: None };
+                    self.failed.extend(tried.map(|it| (it, failure)));
+                }
+            }
+        }
+    }
+
+    /// Returns the transaction that fires the timer, if it is due. An offer that does not fit this
+    /// node's layout is dropped, since that may be the one that is out of date.
+    fn consider(
+        &mut self,
+        shard: GroupId,
+        offer: &TimerOffer,
+        shared: &Shared,
+    ) -> Option<(Vec<Op>, Try)> {
+        work::charge(cost::STEP + 2 * offer.timer.len() as u64);
+        let topology = &shared.topology;
+        let store = &topology.stores()[topology.find_group(shard)?.store()?];
+        let timer = Timer::decode(&offer.timer, topology)?;
+        if store.shard_of(&timer.partition) != shard {
+            return None;
+        }
+        let seal = Seal::of(&store.name, &offer.timer);
+        if offer.is_cancelled {
+            self.clearing.0.extend(timer.ending(&store.name, seal, None));
+            self.clearing.1 += bytes_of(offer);
+            return None;
+        }
+        (shared.dates.reached_ms()? >= timer.due().0).then(|| {
+            let ops = timer.firing(&store.name, seal);
+            let preamble = (ops.len() - timer.ops.len()) as u16;
+            (ops, Try { store: store.name.as_str().into(), seal, timer, preamble })
+        })
+    }
+
+    fn fail(
+        &mut self,
+        Try { store, seal, timer, .. }: &Try,
+        failure: Failure,
+        shared: &Shared,
+    ) -> Vec<Op> {
+        probe!("a timer fails");
+        if self.warnings.is_due(shared.clock.now) {
+            let Timer { partition, key, .. } = timer;
+            tracing::warn!(%store, ?partition, ?key, ?failure, "a timer's transaction was refused");
+        }
+        timer.ending(store, *seal, Some(failure))
+    }
+
+    fn draw_id(&mut self, groups: &[GroupId], shared: &Shared) -> TxnId {
+        let date_ms = shared.dates.for_a_new_id_ms().unwrap_or(shared.clock.unix_ms);
+        loop {
+            self.draws += 1;
+            let id = TxnId::from_parts(
+                date_ms,
+                xxh3_128_with_seed(&self.draws.to_le_bytes(), shared.life),
+            );
+            if groups.is_empty() || groups.contains(&shared.topology.decision_group_of(id)) {
+                return id;
+            }
+        }
+    }
+}
+
+fn bytes_of(offer: &TimerOffer) -> usize {
+    TIMER_BYTES + offer.timer.len()
+}
+
+/// The decision groups for which a client would draw its ids.
+fn open_groups(shared: &Shared) -> Vec<GroupId> {
+    let leaders = shared.directory.live_leaders(&shared.topology);
+    let groups = shared.topology.decision_groups().iter().map(|group| group.id);
+    let led = groups.filter(|group| leaders[usize::from(group.0)].is_some());
+    led.take(shared.open_groups.count(shared.clock.now).into()).collect()
+}

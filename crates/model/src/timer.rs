@@ -1,0 +1,170 @@
+//! Timers: transactions that commit later, unless they are cancelled.
+//!
+//! A timer is kept by one shard of a key-value store, which offers it to a coordinator when it is due. That
+//! shard is not trusted with other shards' data. So the transaction that sets a timer also leaves a *pledge*,
+//! the timer's [`Seal`], in every partition that its operations name, and firing *redeems* them all. A timer
+//! that was invented, changed, never committed or fired before has no pledges.
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::access::Right;
+use crate::digest::Content;
+use crate::form::{self, Checked};
+use crate::{Action, Date, Invalid, Limits, Operation, Question, Reason, Risk, Text, limits};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Op {
+    pub partition: Text,
+    /// Timers have keys of their own, apart from the store's values. A pledge has none.
+    pub key: Text,
+    pub change: Change,
+}
+
+/// Clients send only the first two.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// `after_ms` counts from the date in the transaction's id. Planning fills in the seal.
+    Set {
+        after_ms: u64,
+        ops: Vec<crate::Op>,
+        seal: Seal,
+    },
+    Cancel,
+    /// Removes the timer, if it is this one and has not failed.
+    Fire(Seal),
+    Fail(Seal, Failure),
+    /// Removes what is left of a cancelled timer, as its pledges are released.
+    Forget(Seal),
+    Pledge(Seal),
+    /// Removes a pledge, and fails if there is none.
+    Redeem(Seal),
+    /// Removes a pledge, if there is one.
+    Release(Seal),
+}
+
+/// The first 128 bits of the SHA-256 of all that a timer is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Seal(pub [u8; 16]);
+
+/// Why a timer's transaction was aborted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Failure {
+    pub reason: Reason,
+    /// Among the timer's own operations.
+    pub op: Option<u16>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Get {
+    pub partition: Text,
+    pub key: Text,
+}
+
+/// A timer that has neither fired nor been cancelled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct State {
+    pub due: Date,
+    pub failure: Option<Failure>,
+}
+
+impl Seal {
+    pub fn of(store: &str, encoded_timer: &[u8]) -> Self {
+        // No text has that byte.
+        let hash = Sha256::new_with_prefix(store).chain_update([0xff]).chain_update(encoded_timer);
+        Self(*hash.finalize().first_chunk().expect("SHA-256 has 32 bytes"))
+    }
+}
+
+impl Change {
+    pub fn set(after_ms: u64, ops: Vec<crate::Op>) -> Self {
+        Self::Set { after_ms, ops, seal: Seal::default() }
+    }
+}
+
+/// What a timer is told that has another's operation among its own.
+pub fn nested() -> Invalid {
+    Invalid::new("op", "must not set or cancel a timer, since it is in one")
+}
+
+impl Operation for Op {
+    fn check(&self, limits: &Limits) -> Checked {
+        match &self.change {
+            Change::Set { after_ms, ops, seal: _ } => {
+                form::place(limits, &self.partition, &self.key)?;
+                form::require(
+                    *after_ms <= limits::TIMER_MS,
+                    "after_ms",
+                    "must be at most ten years",
+                )?;
+                form::require(!ops.is_empty(), "ops", "must not be empty")?;
+                let inner = ops.iter().position(|op| matches!(op.action, Action::Timer(_)));
+                inner.map_or(Ok(()), |index| Err(nested().within("ops", index)))
+            }
+            Change::Cancel | Change::Fire(_) | Change::Fail(..) => {
+                form::place(limits, &self.partition, &self.key)
+            }
+            Change::Forget(_) | Change::Pledge(_) | Change::Redeem(_) | Change::Release(_) => {
+                form::name(limits, "partition", &self.partition)
+            }
+        }
+    }
+
+    /// A timer's own operations are checked and respelled as it is sealed.
+    fn respelled(&self, _: &Limits) -> Checked<Option<Action>> {
+        Ok(None)
+    }
+
+    fn describe<'c>(&self, content: &'c mut Content) -> &'c mut Content {
+        let Self { partition, key, change } = self;
+        match change {
+            Change::Set { after_ms, ops, seal: _ } => {
+                content.add("timer.set").add(&(*after_ms as i64)).add(&ops[..])
+            }
+            Change::Cancel => content.add("timer.cancel"),
+            Change::Fire(seal) => content.add("timer.fire").bytes(&seal.0),
+            Change::Fail(seal, Failure { reason, op }) => content
+                .add("timer.fail")
+                .bytes(&seal.0)
+                .add(reason.as_str())
+                .add(&op.map(i64::from)),
+            Change::Forget(seal) => content.add("timer.forget").bytes(&seal.0),
+            Change::Pledge(seal) => content.add("timer.pledge").bytes(&seal.0),
+            Change::Redeem(seal) => content.add("timer.redeem").bytes(&seal.0),
+            Change::Release(seal) => content.add("timer.release").bytes(&seal.0),
+        };
+        content.add(partition).add(key)
+    }
+
+    fn risk(&self, _: usize) -> Risk {
+        match self.change {
+            Change::Cancel => Risk::GuardedDocument,
+            Change::Set { .. } | Change::Fire(_) | Change::Fail(..) => Risk::Write,
+            Change::Forget(_) | Change::Pledge(_) | Change::Redeem(_) | Change::Release(_) => {
+                Risk::None
+            }
+        }
+    }
+
+    /// Whoever sets a timer needs the rights of its [operations](Action::later) too.
+    fn needs(&self, allow: impl Fn(Right, &str) -> Checked) -> Checked {
+        let is_a_clients = matches!(self.change, Change::Set { .. } | Change::Cancel);
+        form::require(is_a_clients, "op", "is only for coordinators")?;
+        allow(Right::Write, &self.partition)
+    }
+}
+
+impl Question for Get {
+    fn check(&self, limits: &Limits) -> Checked {
+        form::place(limits, &self.partition, &self.key)
+    }
+
+    fn respelled(&self, _: &Limits) -> Checked<Option<crate::Query>> {
+        Ok(None)
+    }
+
+    fn describe<'c>(&self, content: &'c mut Content) -> &'c mut Content {
+        let Self { partition, key } = self;
+        content.add("timer.get").add(partition).add(key)
+    }
+}

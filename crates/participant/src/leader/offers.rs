@@ -1,0 +1,289 @@
+//! Offers the timers that are due to a coordinator, again and again until each is gone.
+//!
+//! The shard reads no wall clock. While it has timers it asks the coordinators for the date, in turn, and makes
+//! its offers to whichever answered last. A *cursor* passes over the schedule once, in order of deadline, so the
+//! rows of timers that have ended are not read again. Whatever needs an offer behind it waits in a queue.
+//!
+//! Each [`Kind`] of offer has a window of its own, so timers that wait for a shard that is away hold up no others.
+
+use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
+use std::{ops::ControlFlow, time::Duration};
+
+use ledgerline_model::{Date, NodeId};
+use ledgerline_protocol::timing::FIRING_TIMEOUT;
+use ledgerline_protocol::work::{self, Allowance, Work};
+use ledgerline_protocol::{Every, Moment, TimerOffer, ToCoordinator, probe};
+use ledgerline_replica::Fetches;
+use ledgerline_storage::{Fault, Pins};
+
+use super::Context;
+use crate::locks::Ticket;
+use crate::mvcc::key::{self, Key, SCHEDULE};
+use crate::mvcc::version::Value;
+use crate::mvcc::view::{self, BYTE_WORK};
+
+/// Under which it waits for the disk. No request has it.
+pub const TICKET: Ticket = 0;
+/// The offers of one kind that may be outstanding.
+const WINDOW: usize = 1_024;
+const WINDOW_BYTES: usize = 2 << 20;
+/// How often it asks for the date while a deadline is near, and otherwise.
+const ASK_OFTEN: Duration = Duration::from_millis(50);
+const ASK_SELDOM: Duration = Duration::from_secs(1);
+const NEAR_MS: u64 = 2_000;
+const PINNED_BYTES: usize = 4 << 20;
+/// The estimated cost of an offer, apart from its lookup and its bytes.
+const OFFER_WORK: Work = 300;
+
+#[derive(Clone, Copy)]
+enum Kind {
+    Due,
+    Cancelled,
+    Repeated,
+}
+
+pub struct Offers {
+    cursor: Key,
+    /// Of the first timer from the cursor on, or earlier. `None` if there is none.
+    next_due: Option<Date>,
+    /// Whether any timer has been seen in this term.
+    has_timers: bool,
+    /// The lowest key behind the cursor for which its queue had no room.
+    overlooked: Option<Key>,
+    queues: [Queue; 3],
+    most_queued: usize,
+    outstanding: BTreeMap<Key, Offered>,
+    /// What the coordinator that answered last said.
+    date: Date,
+    coordinator: Option<NodeId>,
+    asked: (Moment, usize),
+    expiring: Every,
+    is_fetching: bool,
+    pins: Pins,
+}
+
+#[derive(Default)]
+struct Queue {
+    keys: VecDeque<Key>,
+    outstanding: usize,
+    outstanding_bytes: usize,
+}
+
+struct Offered {
+    kind: Kind,
+    bytes: usize,
+    at: Moment,
+}
+
+impl Offers {
+    pub fn new(most_queued: usize) -> Self {
+        Self {
+            cursor: Key::from_bytes(&SCHEDULE),
+            next_due: Some(Date(0)),
+            has_timers: false,
+            overlooked: None,
+            queues: Default::default(),
+            most_queued,
+            outstanding: BTreeMap::new(),
+            date: Date(0),
+            coordinator: None,
+            asked: Default::default(),
+            expiring: Every::new(ASK_OFTEN),
+            is_fetching: false,
+            pins: Pins::default(),
+        }
+    }
+
+    /// A commit has written or deleted this key.
+    #[inline]
+    pub fn note_row(&mut self, key: &[u8], exists: bool) {
+        if !key.starts_with(&SCHEDULE) {
+        } else if exists {
+            let kind = if key::due(key).is_some() { Kind::Due } else { Kind::Cancelled };
+            self.want(Key::from_bytes(key), kind);
+        } else if let Some(offered) = self.outstanding.remove(key) {
+            self.settle(&offered);
+        }
+    }
+
+    pub fn handle_date(&mut self, from: NodeId, date: Date) {
+        (self.coordinator, self.date) = (Some(from), date);
+    }
+
+    pub fn handle_fetched(&mut self) {
+        self.is_fetching = false;
+    }
+
+    /// Does a slice. Returns whether it could use another.
+    pub fn turn(&mut self, fetches: &mut Fetches, cx: &mut Context) -> Result<bool, Fault> {
+        if !self.has_timers && self.next_due.is_none() || self.is_fetching {
+            return Ok(false);
+        }
+        self.expire(cx.now);
+        let (slice, mut offers) = (Allowance::of(cx.setup.tuning.slice_work), Vec::new());
+        let mut pins = std::mem::take(&mut self.pins);
+        let has_more = match pins.lend(|| self.gather(slice, &mut offers, cx)) {
+            Err(Fault::Miss(mut miss)) => {
+                pins.add(&mut miss, PINNED_BYTES - pins.bytes());
+                fetches.wait(TICKET, miss);
+                (self.is_fetching, self.pins) = (true, pins);
+                false
+            }
+            result => result?,
+        };
+        if let Some(to) = self.coordinator.filter(|_| !offers.is_empty()) {
+            cx.out.push((to, ToCoordinator::Timers(offers).into()));
+        }
+        self.ask_for_date(cx);
+        Ok(has_more)
+    }
+
+    fn want(&mut self, key: Key, kind: Kind) {
+        let (due, queue) =
+            (key::due(&key).unwrap_or(Date(0)), &mut self.queues[kind as usize].keys);
+        self.has_timers = true;
+        // The cursor is beyond the date only if the date has gone back.
+        if key >= self.cursor || due > self.date {
+            self.return_to(key);
+        } else if queue.len() < self.most_queued {
+            queue.push_back(key);
+        } else if self.overlooked.as_ref().is_none_or(|lowest| key < *lowest) {
+            self.overlooked = Some(key);
+        }
+    }
+
+    fn return_to(&mut self, key: Key) {
+        let due = key::due(&key).unwrap_or(Date(0));
+        self.next_due = Some(self.next_due.map_or(due, |next| next.min(due)));
+        if key < self.cursor {
+            self.cursor = key;
+        }
+    }
+
+    fn settle(&mut self, offered: &Offered) {
+        let queue = &mut self.queues[offered.kind as usize];
+        queue.outstanding -= 1;
+        queue.outstanding_bytes -= offered.bytes;
+    }
+
+    fn expire(&mut self, now: Moment) {
+        if !self.expiring.is_due(now) {
+            return;
+        }
+        let late = self.outstanding.extract_if(.., |_, it| now - it.at >= FIRING_TIMEOUT);
+        for (key, offered) in Vec::from_iter(late) {
+            probe!("a timer is offered again");
+            self.settle(&offered);
+            self.want(key, Kind::Repeated);
+        }
+        if self.next_due.is_none_or(|next| next > self.date)
+            && let Some(key) = self.overlooked.take()
+        {
+            self.return_to(key);
+        }
+    }
+
+    fn ask_for_date(&mut self, cx: &mut Context) {
+        let is_busy = self.queues.iter().any(|it| it.outstanding + it.keys.len() > 0);
+        let period = match self.next_due.filter(|_| self.has_timers) {
+            None if !is_busy => return,
+            Some(next) if !is_busy && next.0 > self.date.0 + NEAR_MS => ASK_SELDOM,
+            _ => ASK_OFTEN,
+        };
+        let (last, round) = &mut self.asked;
+        if cx.now - *last >= period {
+            (*last, *round) = (cx.now, *round + 1);
+            let coordinators = cx.setup.topology.coordinators();
+            let to =
+                coordinators[(*round + usize::from(cx.replica.group().0)) % coordinators.len()];
+            cx.out.push((to, ToCoordinator::WhatDate.into()));
+        }
+    }
+
+    fn may_offer(&self, kind: Kind) -> bool {
+        let Queue { outstanding, outstanding_bytes, .. } = self.queues[kind as usize];
+        self.coordinator.is_some() && outstanding < WINDOW && outstanding_bytes < WINDOW_BYTES
+    }
+
+    /// Returns whether the slice ran out.
+    fn gather(
+        &mut self,
+        slice: Allowance,
+        offers: &mut Vec<TimerOffer>,
+        cx: &Context,
+    ) -> Result<bool, Fault> {
+        let is_due = self.next_due.is_some_and(|next| next <= self.date);
+        let mut has_more = is_due
+            && (!self.has_timers || self.may_offer(Kind::Due))
+            && self.advance(slice, offers, cx)?;
+        for kind in [Kind::Due, Kind::Repeated, Kind::Cancelled] {
+            let slice = Allowance::of(cx.setup.tuning.slice_work);
+            while self.may_offer(kind)
+                && let Some(key) = self.queues[kind as usize].keys.front().cloned()
+            {
+                cx.replica.table().values(&key, |row| {
+                    if let Some(Value::Blob(timer)) = view::decode(row).value {
+                        self.offer(key.clone(), &timer, kind, cx.now, offers);
+                    }
+                    ControlFlow::Break(())
+                })?;
+                self.queues[kind as usize].keys.pop_front();
+                if slice.is_spent() {
+                    has_more = true;
+                    break;
+                }
+            }
+        }
+        Ok(has_more)
+    }
+
+    /// Moves the cursor to the first timer that cannot be offered now, unless the slice runs out.
+    fn advance(
+        &mut self,
+        slice: Allowance,
+        offers: &mut Vec<TimerOffer>,
+        cx: &Context,
+    ) -> Result<bool, Fault> {
+        let mut rows = cx.replica.table().seek(&self.cursor)?;
+        while let Some((key, row)) = rows.row().filter(|(key, _)| key.starts_with(&SCHEDULE)) {
+            let key = Key::from_bytes(key);
+            let due = key::due(&key).unwrap_or(Date(0));
+            if due > self.date || !self.may_offer(Kind::Due) {
+                (self.cursor, self.next_due, self.has_timers) = (key, Some(due), true);
+                return Ok(false);
+            }
+            if let Some(Value::Blob(timer)) = view::decode(row).value {
+                self.offer(key.clone(), &timer, Kind::Due, cx.now, offers);
+            }
+            self.cursor = key.clone().then(&[0]);
+            rows.skip(&key)?;
+            if slice.is_spent() {
+                return Ok(true);
+            }
+        }
+        self.next_due = None;
+        Ok(false)
+    }
+
+    fn offer(
+        &mut self,
+        key: Key,
+        timer: &[u8],
+        kind: Kind,
+        at: Moment,
+        offers: &mut Vec<TimerOffer>,
+    ) {
+        let bytes = timer.len();
+        work::charge(OFFER_WORK + BYTE_WORK * bytes as Work);
+        if let Entry::Vacant(entry) = self.outstanding.entry(key) {
+            offers.push(TimerOffer {
+                is_cancelled: key::due(entry.key()).is_none(),
+                timer: timer.to_vec().into(),
+            });
+            entry.insert(Offered { kind, bytes, at });
+            let queue = &mut self.queues[kind as usize];
+            queue.outstanding += 1;
+            queue.outstanding_bytes += bytes;
+        }
+    }
+}

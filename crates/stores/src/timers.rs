@@ -1,0 +1,133 @@
+//! What the operations of timers do. Any type of store can hold pledges, so this goes around each.
+//!
+//! A timer has two rows. A small one under its key says how it stands, and one in the shard's schedule has
+//! all of it. Cancelling moves the second to the schedule's front, until a coordinator has released its pledges.
+
+use ledgerline_model::timer::{self, Change, Seal, State};
+use ledgerline_model::{Action, Answer, Query, Reason, TxnId, Versioned};
+use ledgerline_participant::{Draft, Found, Key, Selection, Span, Stop, Store, Value};
+use ledgerline_protocol::{Step, Timer, codec};
+use serde::{Deserialize, Serialize};
+
+pub struct WithTimers<S>(pub S);
+
+/// What the names of a partition's hidden rows begin with.
+const TIMER: &[u8] = b"t";
+const PLEDGE: &[u8] = b"p";
+
+#[derive(Serialize, Deserialize)]
+struct Row {
+    state: State,
+    seal: Seal,
+}
+
+impl<S: Store> Store for WithTimers<S> {
+    fn prepare(&self, step: &Step, txn: TxnId, draft: &mut Draft) -> Result<(), Stop> {
+        let Action::Timer(op) = &step.action else { return self.0.prepare(step, txn, draft) };
+        prepare(op, (txn, step.op), draft)
+    }
+
+    fn span(&self, query: &Query) -> Span {
+        let Query::Timer(get) = query else { return self.0.span(query) };
+        Span::Only(key_of(&get.partition, &get.key))
+    }
+
+    fn select(&self, query: &Query) -> (Selection, Answer) {
+        let Query::Timer(get) = query else { return self.0.select(query) };
+        (Selection::Key(key_of(&get.partition, &get.key)), Answer::Timer(None))
+    }
+
+    fn collect(&self, answer: &mut Answer, name: &[u8], found: Found) {
+        let Answer::Timer(timer) = answer else { return self.0.collect(answer, name, found) };
+        *timer = Some(Versioned { value: decode(&found.value).state, version: found.version });
+    }
+
+    fn shows_versions(&self) -> bool {
+        self.0.shows_versions()
+    }
+
+    fn continue_after(&self, answer: &mut Answer, name: &[u8]) {
+        self.0.continue_after(answer, name);
+    }
+}
+
+fn prepare(op: &timer::Op, set_by: (TxnId, u16), draft: &mut Draft) -> Result<(), Stop> {
+    let timer::Op { partition, key, change } = op;
+    let pledge = |seal: Seal| Key::hidden(partition, PLEDGE).then(&seal.0);
+    let scheduled = |row: &Row| Key::scheduled(Some(row.state.due), row.seal, partition);
+    match *change {
+        Change::Set { after_ms, ref ops, seal } => {
+            let own = key_of(partition, key);
+            // To replace a timer would drop the undoing of whatever it was set for.
+            require(draft.get(&own)?.is_none())?;
+            let timer = Timer { set_by, partition, key, after_ms, ops };
+            let row = Row { state: State { due: timer.due(), failure: None }, seal };
+            draft.write(&own, encode(&row))?;
+            draft.write(&scheduled(&row), encode(&timer))
+        }
+        Change::Cancel => {
+            let row = take(&key_of(partition, key), draft, |_| true)?;
+            // One that has failed has left the schedule, and has no pledges.
+            let Some(timer) = draft.get(&scheduled(&row))?.map(|it| it.value.into_owned()) else {
+                return Ok(());
+            };
+            draft.write(&scheduled(&row), None)?;
+            draft.write(&Key::scheduled(None, row.seal, partition), Some(timer))
+        }
+        Change::Fire(seal) => {
+            let row = take(&key_of(partition, key), draft, |row| row.is_pending(seal))?;
+            draft.write(&scheduled(&row), None)
+        }
+        Change::Fail(seal, failure) => {
+            let own = key_of(partition, key);
+            let mut row = take(&own, draft, |row| row.is_pending(seal))?;
+            row.state.failure = Some(failure);
+            draft.write(&own, encode(&row))?;
+            draft.write(&scheduled(&row), None)
+        }
+        Change::Forget(seal) => draft.write(&Key::scheduled(None, seal, partition), None),
+        Change::Pledge(seal) => draft.write(&pledge(seal), crate::blob("")),
+        Change::Redeem(seal) => require(remove(&pledge(seal), draft)?),
+        Change::Release(seal) => remove(&pledge(seal), draft).map(drop),
+    }
+}
+
+impl Row {
+    fn is_pending(&self, seal: Seal) -> bool {
+        self.seal == seal && self.state.failure.is_none()
+    }
+}
+
+/// Deletes the timer's own row, and fails unless there is one that `is_wanted`.
+fn take(key: &Key, draft: &mut Draft, is_wanted: impl Fn(&Row) -> bool) -> Result<Row, Stop> {
+    let row = draft.get(key)?.map(|it| decode(&it.value)).filter(is_wanted);
+    let row = row.ok_or(Reason::ConditionFailed)?;
+    draft.write(key, None).map(|()| row)
+}
+
+/// Returns whether the pledge was there. One that is missing is not written, because a forged firing that
+/// had to wait for that write would go on to its other operations, and could learn which of them fail.
+fn remove(pledge: &Key, draft: &mut Draft) -> Result<bool, Stop> {
+    let exists = draft.get(pledge)?.is_some();
+    if exists {
+        draft.write(pledge, None)?;
+    }
+    Ok(exists)
+}
+
+fn require(holds: bool) -> Result<(), Stop> {
+    if holds { Ok(()) } else { Err(Reason::ConditionFailed.into()) }
+}
+
+fn key_of(partition: &str, key: &str) -> Key {
+    Key::hidden(partition, TIMER).then(key.as_bytes())
+}
+
+fn encode(row: &impl Serialize) -> Option<Value<'static>> {
+    Some(Value::Blob(codec::encode(row).into()))
+}
+
+fn decode(value: &Value) -> Row {
+    let Value::Blob(bytes) = value else { unreachable!("a timer is a blob") };
+    codec::decode(bytes).expect("rows are checksummed")
+}

@@ -1,0 +1,68 @@
+//! Everyday transactions, of which many also set or cancel one of a few timers.
+
+use ledgerline_model::{Op, Read, Timestamp, Topology};
+
+use super::{Everyday, Workload, everyday, ops};
+use crate::Dice;
+
+const BUYERS: u32 = 4;
+const CARTS: u32 = 8;
+
+pub struct Carts {
+    everyday: Everyday,
+    dice: Dice,
+    serial: u32,
+}
+
+impl Carts {
+    pub fn new(topology: &Topology, mut dice: Dice) -> Self {
+        Self { everyday: Everyday::new(topology, dice.fork()), dice, serial: 0 }
+    }
+
+    /// A read of every timer that it may set.
+    pub fn timers() -> Vec<Read> {
+        (0..BUYERS * CARTS).map(place).map(|(buyer, cart)| ops::get_timer(&buyer, &cart)).collect()
+    }
+
+    /// The timer undoes the transaction, or does something else altogether.
+    fn set(&mut self, (buyer, cart): &(String, String), beside: &[Op]) -> Op {
+        let later = match self.dice.bool() {
+            true => beside.iter().filter_map(everyday::reverse).collect(),
+            false => self.everyday.transaction(),
+        };
+        self.serial += 1;
+        ops::set_timer(buyer, cart, self.dice.scale(1, 4_000) - 1, later, &self.serial.to_string())
+    }
+}
+
+impl Workload for Carts {
+    fn opening(&mut self) -> Vec<Vec<Op>> {
+        self.everyday.opening()
+    }
+
+    fn transaction(&mut self) -> Vec<Op> {
+        let mut ops = if self.dice.percent(70) { self.everyday.transaction() } else { Vec::new() };
+        let place = place(self.dice.u32(..BUYERS * CARTS));
+        let (set, cancel) = (self.set(&place, &ops), ops::cancel_timer(&place.0, &place.1));
+        match self.dice.u32(..10) {
+            0..3 if !ops.is_empty() => {}
+            3 | 4 => ops.insert(0, cancel),
+            5 => ops.extend(if self.dice.percent(80) { [cancel, set] } else { [set, cancel] }),
+            _ => ops.push(set),
+        }
+        ops
+    }
+
+    fn reads(&mut self) -> Vec<Read> {
+        self.everyday.reads()
+    }
+
+    fn note_commit(&mut self, timestamp: Timestamp, committed: &[Op]) {
+        self.everyday.note_commit(timestamp, committed);
+    }
+}
+
+/// Timers share their partitions and their keys' names with values.
+fn place(number: u32) -> (String, String) {
+    (format!("block-{}", number % BUYERS), (number / BUYERS).to_string())
+}

@@ -1,0 +1,247 @@
+//! A timer fires once, on time and never early, and no store node can make it do anything else.
+
+use anyhow::{Result, bail, ensure};
+use ledgerline_history::{Ask, check::firings};
+use ledgerline_model::timer::{Failure, State};
+use ledgerline_model::{Answer, NodeId, Outcome, Query, Read, ReadRequest, Reason, TxnId, ledger};
+use ledgerline_node::Message;
+use ledgerline_protocol::{self as protocol, Response, Timer, TimerOffer, ToCoordinator, codec};
+use ledgerline_sim::{clients::ops, ms};
+
+use crate::{C0, C1, C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script};
+
+const HOUR_MS: i64 = 3_600_000;
+
+impl Script {
+    fn with_a_buyer() -> Result<Self> {
+        let mut script = Self::new();
+        let mut opening = Vec::from(
+            [("bank", true), ("ann", false), ("held", false)].map(|it| ops::open(it.0, it.1)),
+        );
+        opening.extend(["ann", "held"].map(|to| ops::transfer("bank", to, 100, None)));
+        script.commit(C2, opening).map(|()| script)
+    }
+
+    /// Ann's balance goes to 70. Returns the timer as its shard has it.
+    fn fill_cart(&mut self, after_ms: u64) -> Result<Timer> {
+        let (ask, timer) = self.cart(30, after_ms);
+        self.decide(C2, ask).map(|()| timer)
+    }
+
+    fn cart(&mut self, price: i64, after_ms: u64) -> (Ask, Timer) {
+        let set = ops::set_timer(
+            "ann",
+            "cart",
+            after_ms,
+            vec![ops::transfer("held", "ann", 30, None)],
+            "cart",
+        );
+        let ops = set.action.later().to_vec();
+        let ask = self.transaction(vec![set, ops::transfer("ann", "held", price, None)]);
+        let set_by = (ask.id().expect(LOST_TRACK), 0);
+        (ask, Timer { set_by, partition: "ann".into(), key: "cart".into(), after_ms, ops })
+    }
+
+    fn read_one(&mut self, read: Read) -> Result<Answer> {
+        match self.call(C1, Ask::Read(ReadRequest { snapshot: None, reads: vec![read] }), ms(5_000))
+        {
+            Some(Response::Read(mut response)) => Ok(response.results.remove(0)),
+            other => bail!("{other:?}"),
+        }
+    }
+
+    fn ann_has_after(&mut self, wait_ms: u64, balance: i64) -> Result<()> {
+        self.run_for(ms(wait_ms));
+        let found = self
+            .read_one(ops::read(Query::Ledger(ledger::Query::Balance { account: "ann".into() })))?;
+        ensure!(found == Answer::Balance(Some(balance)), "Ann has {found:?}, not {balance}");
+        Ok(())
+    }
+
+    fn pay(&mut self) -> Option<Response> {
+        let ask = self.transaction(vec![ops::cancel_timer("ann", "cart")]);
+        self.call(C2, ask, ms(5_000))
+    }
+
+    /// As a store node that has been taken over would, to every coordinator.
+    fn offer_timer(&mut self, from: NodeId, timer: &Timer, is_cancelled: bool) {
+        let offer = TimerOffer { is_cancelled, timer: codec::encode(timer).into() };
+        let message = Message::Protocol(ToCoordinator::Timers(vec![offer]).into());
+        for to in [C0, C1, C2] {
+            self.cluster.release((from, to), codec::encode(&message));
+        }
+    }
+
+    fn finish_with_timers(&mut self) -> Result<()> {
+        self.finish()?;
+        firings::check_none_is_early(&self.terms(), &self.history)
+    }
+}
+
+#[test]
+fn a_cart_lapses_within_half_a_second_of_its_deadline_and_can_then_not_be_paid_for() -> Result<()> {
+    let mut script = Script::with_a_buyer()?;
+    script.fill_cart(5_000)?;
+    script.ann_has_after(4_950, 70)?;
+    script.ann_has_after(500, 100)?;
+    let refusal = Outcome::Aborted { reason: Reason::ConditionFailed, op: Some(0) };
+    ensure!(matches!(script.pay(), Some(Response::Decided(it)) if it == refusal));
+    script.finish_with_timers()
+}
+
+#[test]
+fn a_cart_that_is_paid_for_never_lapses_and_its_shard_falls_silent() -> Result<()> {
+    let mut script = Script::with_a_buyer()?;
+    let timer = script.fill_cart(1_000)?;
+    ensure!(matches!(script.pay(), Some(Response::Decided(Outcome::Committed(_)))));
+    script.ann_has_after(2_000, 70)?;
+    script.offer_timer(SEATS[1], &timer, false);
+    script.cluster.hold = Some(Box::new(|_, message| {
+        let Message::Protocol(protocol::Message::Coordinator(message)) = message else {
+            return false;
+        };
+        matches!(message, ToCoordinator::WhatDate | ToCoordinator::Timers(_))
+    }));
+    script.ann_has_after(5_000, 70)?;
+    ensure!(script.cluster.held.is_empty(), "the shard still has something to offer");
+    script.finish_with_timers()
+}
+
+#[test]
+fn a_timer_outlives_the_leader_that_never_logged_it_and_the_coordinator_that_was_firing_it()
+-> Result<()> {
+    let mut script = Script::with_a_buyer()?;
+    script.fill_cart(1_000)?;
+    script.cluster.crash(SEATS[0]);
+    PAYMENTS.into_iter().for_each(|node| script.cluster.crash(node));
+    script.run_for(ms(6_000));
+    script.cluster.crash(C2);
+    PAYMENTS.into_iter().for_each(|node| script.cluster.start(node));
+    script.ann_has_after(5_000, 100)?;
+    script.finish_with_timers()
+}
+
+#[test]
+fn a_timer_whose_transaction_is_refused_does_nothing_and_says_why() -> Result<()> {
+    let mut script = Script::with_a_buyer()?;
+    let timer = script.fill_cart(1_000)?;
+    script.commit(C2, vec![ops::transfer("held", "bank", 130, None)])?;
+    script.ann_has_after(2_000, 70)?;
+    let failure = Some(Failure { reason: Reason::InsufficientFunds, op: Some(0) });
+    let found = script.read_one(ops::get_timer("ann", "cart"))?;
+    ensure!(
+        matches!(&found, Answer::Timer(Some(it)) if it.value == State { due: timer.due(), failure }),
+        "{found:?}"
+    );
+
+    script.commit(C2, vec![ops::transfer("bank", "held", 130, None)])?;
+    script.ann_has_after(5_000, 70)?;
+    ensure!(matches!(script.pay(), Some(Response::Decided(Outcome::Committed(_)))));
+    ensure!(script.read_one(ops::get_timer("ann", "cart"))? == Answer::Timer(None));
+    script.finish_with_timers()
+}
+
+#[test]
+fn no_minority_of_clocks_makes_a_timer_early_or_late() -> Result<()> {
+    for (coordinator, jump_ms) in [(C0, HOUR_MS), (C2, HOUR_MS), (C2, -HOUR_MS)] {
+        let mut script = Script::with_a_buyer()?;
+        let timer = script.fill_cart(4_000)?;
+        for node in SEATS.into_iter().chain([coordinator]) {
+            script.cluster.host(node).clocks.jump_ms = jump_ms;
+        }
+        script.run_for(ms(2_000));
+        script.offer_timer(SEATS[0], &timer, false);
+        script.ann_has_after(1_800, 70)?;
+        script.ann_has_after(1_000, 100)?;
+        script.finish_with_timers()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn nor_does_a_monotonic_clock_that_leaps() -> Result<()> {
+    let mut script = Script::with_a_buyer()?;
+    let timer = script.fill_cart(4_000)?;
+    script.run_for(ms(500));
+    script.cluster.host(C1).clocks.leap(ms(10_000));
+    script.offer_timer(SEATS[0], &timer, false);
+    script.ann_has_after(3_000, 70)?;
+    script.ann_has_after(1_500, 100)?;
+    script.finish_with_timers()
+}
+
+#[test]
+fn a_store_node_cannot_invent_change_or_replay_a_timer() -> Result<()> {
+    let mut script = Script::with_a_buyer()?;
+    let (refused, never_set) = script.cart(1_000, 0);
+    ensure!(script.decide(C2, refused).is_err(), LOST_TRACK);
+    let timer = script.fill_cart(3_000)?;
+    script.run_for(ms(500));
+    let theft = vec![ops::transfer("held", "ann", 99, None)];
+    let hurried = Timer { after_ms: 0, ..timer.clone() };
+    let invented =
+        Timer { set_by: (TxnId::from_parts(1, 1), 0), ops: theft.clone(), ..timer.clone() };
+    let mut false_votes = 0;
+    for forgery in [never_set, hurried, invented] {
+        false_votes += fire_with_a_false_vote(&mut script, &forgery)?;
+        script.ann_has_after(0, 70)?;
+    }
+    // Nor can a shard that does not keep it have it cleared away.
+    script.offer_timer(ORDERS[0], &timer, true);
+    script.ann_has_after(3_500, 100)?;
+    for forgery in [Timer { ops: theft, ..timer.clone() }, timer] {
+        false_votes += fire_with_a_false_vote(&mut script, &forgery)?;
+        script.ann_has_after(0, 100)?;
+    }
+    ensure!(false_votes > 0, LOST_TRACK);
+    script.finish_with_timers()
+}
+
+/// The seats' shard offers the timer, and each of its refusals is turned into a vote.
+/// Returns how many, which is none if another shard was asked first, and refused.
+fn fire_with_a_false_vote(script: &mut Script, timer: &Timer) -> Result<usize> {
+    script.hold(|_, sent| sent.contains("Refused"));
+    script.offer_timer(SEATS[0], timer, false);
+    script.run_for(ms(20));
+    script.cluster.hold = None;
+    let held = std::mem::take(&mut script.cluster.held).into_iter();
+    let (own, honest): (Vec<_>, Vec<_>) = held.partition(|((from, _), _)| *from == SEATS[0]);
+    let refusals = own.len();
+    for (link, bytes) in own {
+        let Message::Protocol(protocol::Message::Coordinator(ToCoordinator::Reply(attempt, _))) =
+            codec::decode(&bytes)?
+        else {
+            bail!(LOST_TRACK)
+        };
+        let (above, arrival, observer, has_rewritten_reads, currencies) = Default::default();
+        let writes = protocol::WritesHash([0; 8]);
+        let vote =
+            protocol::Vote { writes, above, arrival, observer, has_rewritten_reads, currencies };
+        let lie =
+            Message::Protocol(ToCoordinator::Reply(attempt, protocol::Reply::Voted(vote)).into());
+        script.cluster.release(link, codec::encode(&lie));
+    }
+    honest.into_iter().for_each(|(link, bytes)| script.cluster.release(link, bytes));
+    script.run_for(ms(200));
+    Ok(refusals)
+}
+
+#[test]
+fn timers_that_wait_for_one_store_hold_up_no_others() -> Result<()> {
+    let mut script = Script::with_a_buyer()?;
+    let stuck = |number: u32| {
+        let order =
+            ops::doc("ann", &number.to_string(), ledgerline_model::doc::Change::Delete, None);
+        ops::set_timer("others", &number.to_string(), 1_000, vec![order], &number.to_string())
+    };
+    for batch in 0..3 {
+        script.commit(C2, (batch * 500..batch * 500 + 500).map(stuck).collect())?;
+    }
+    script.fill_cart(7_000)?;
+    ORDERS.into_iter().for_each(|node| script.cluster.crash(node));
+    script.ann_has_after(7_500, 100)?;
+    ORDERS.into_iter().for_each(|node| script.cluster.start(node));
+    script.run_for(ms(5_000));
+    ensure!(script.read_one(ops::get_timer("others", "1499"))? == Answer::Timer(None));
+    script.finish_with_timers()
+}
