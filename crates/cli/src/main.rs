@@ -2,6 +2,7 @@
 
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
+mod allocator;
 mod archive;
 mod bench;
 mod bootstrap;
@@ -34,7 +35,7 @@ use clap::{CommandFactory, Parser};
 use ledgerline_local::note;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 /// All-or-nothing updates across independent, replicated data stores.
 #[derive(Parser)]
