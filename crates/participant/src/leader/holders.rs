@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::hint::black_box;
 
-use ledgerline_model::{GroupId, Timestamp};
+use ledgerline_model::{ByGroup, GroupId, Timestamp};
 use ledgerline_protocol::timing::IN_DOUBT_AFTER;
 use ledgerline_protocol::work::Work;
 use ledgerline_protocol::{AttemptId, Decision, FeedOffset, Moment, probe};
@@ -32,7 +32,7 @@ pub struct Holder {
 pub struct Holders {
     holders: ByAttempt<Box<Holder>>,
     /// The sum of each group's intents' work.
-    work: BTreeMap<GroupId, Work>,
+    work: ByGroup<Work>,
     decided: VecDeque<(AttemptId, Decision)>,
     /// Commits that have overtaken others of their feed.
     early: BTreeMap<GroupId, BTreeMap<(FeedOffset, AttemptId), Timestamp>>,
@@ -40,7 +40,7 @@ pub struct Holders {
 
 impl Holders {
     pub fn insert(&mut self, attempt: AttemptId, intent: Intent, now: Moment) {
-        *self.work.entry(attempt.group).or_default() += intent.work;
+        self.work[attempt.group] += intent.work;
         let ask_at = now + IN_DOUBT_AFTER;
         let holder = Holder { intent, since: now, ask_at, decision: None, is_preloaded: false };
         assert!(self.holders.insert(attempt, Box::new(holder)), "an attempt is voted for once");
@@ -48,7 +48,7 @@ impl Holders {
 
     pub fn remove(&mut self, attempt: AttemptId) -> Option<Box<Holder>> {
         let holder = self.holders.remove(attempt)?;
-        *self.work.entry(attempt.group).or_default() -= holder.intent.work;
+        self.work[attempt.group] -= holder.intent.work;
         Some(holder)
     }
 
@@ -58,7 +58,7 @@ impl Holders {
 
     /// What a replay would cost if all the group's holders committed.
     pub fn work_of(&self, group: GroupId) -> Work {
-        self.work.get(&group).copied().unwrap_or(0)
+        self.work[group]
     }
 
     /// Queues a decision. Returns false if the attempt holds nothing.

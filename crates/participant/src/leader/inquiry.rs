@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
-use ledgerline_model::{GroupId, Term};
+use ledgerline_model::{ByGroup, GroupId, Term};
 use ledgerline_protocol::timing::{ASK_FOR_HELP_AFTER, INQUIRE_AGAIN_AFTER, INQUIRE_SELDOM};
 use ledgerline_protocol::work::{self, Work};
 use ledgerline_protocol::{AttemptId, Every, Inquiry, Moment, Outbox, ToCoordinator};
@@ -24,7 +24,7 @@ pub struct Inquirer {
     sweep: Option<Sweep>,
     /// For the next sweep.
     doubts: Doubts,
-    paces: BTreeMap<GroupId, Pace>,
+    paces: ByGroup<Pace>,
 }
 
 #[derive(Default)]
@@ -68,12 +68,12 @@ impl Inquirer {
     }
 
     pub fn note_end(&mut self, group: GroupId, now: Moment) {
-        self.paces.entry(group).or_default().last_end = Some(now);
+        self.paces[group].last_end = Some(now);
     }
 
     /// Its older attempts will hear nothing unasked, so the next round comes at once.
     pub fn note_new_leader(&mut self, group: GroupId, term: Term) {
-        let pace = self.paces.entry(group).or_default();
+        let pace = &mut self.paces[group];
         (pace.last_round, pace.last_end) = (None, None);
         self.doubt(group, Term(term.0 - 1));
     }
@@ -94,7 +94,7 @@ impl Inquirer {
         let mut rest = holders.iter_mut_from(next).peekable();
         let group = rest.peek()?.0.group;
         let mut doubted = Doubted::default();
-        let pace = self.paces.entry(group).or_default();
+        let pace = &mut self.paces[group];
         let is_resting = pace.is_resting(began);
         for _ in 0..Inquiry::ATTEMPTS {
             let Some((attempt, holder)) = rest.next_if(|(it, _)| it.group == group) else { break };

@@ -5,15 +5,13 @@
 //! every message, below which all are over. This memory need not be replicated, because a prepare
 //! request is valid in only one term of the shard.
 
-use std::collections::BTreeMap;
-
-use ledgerline_model::{GroupId, Term};
+use ledgerline_model::{ByGroup, GroupId, Term};
 use ledgerline_protocol::{AttemptId, FeedOffset};
 
 use crate::sorted_queue::SortedQueue;
 
 #[derive(Default)]
-pub struct Sessions(BTreeMap<GroupId, Session>);
+pub struct Sessions(ByGroup<Session>);
 
 /// What is known of the latest leader of one decision group.
 #[derive(Default)]
@@ -51,7 +49,7 @@ pub enum Trust {
 impl Sessions {
     /// Returns whether the term is news.
     pub fn note_term(&mut self, group: GroupId, term: Term) -> bool {
-        let session = self.0.entry(group).or_default();
+        let session = &mut self.0[group];
         let is_news = term > session.term;
         if is_news {
             *session = Session { term, ..Session::default() };
@@ -60,12 +58,12 @@ impl Sessions {
     }
 
     pub fn term_of(&self, group: GroupId) -> Term {
-        self.0.get(&group).map_or(Term::default(), |session| session.term)
+        self.0[group].term
     }
 
     /// The feed may have commits of this term, which the group's earlier leaders know nothing of.
     pub fn note_page(&mut self, group: GroupId, term: Term) {
-        let session = self.0.entry(group).or_default();
+        let session = &mut self.0[group];
         session.is_inherited |= session.term == term;
     }
 
@@ -114,7 +112,7 @@ impl Sessions {
     }
 
     fn session_of(&mut self, attempt: AttemptId) -> Option<&mut Session> {
-        self.0.get_mut(&attempt.group).filter(|session| session.term == attempt.term)
+        self.0.get_mut(attempt.group).filter(|session| session.term == attempt.term)
     }
 }
 

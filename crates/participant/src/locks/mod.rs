@@ -4,6 +4,7 @@
 //! interactive transaction's scan holds a range, which keeps every key in it from changing.
 
 mod escrow;
+mod key_map;
 mod observers;
 mod queues;
 
@@ -12,10 +13,11 @@ use std::collections::BTreeSet;
 use ledgerline_model::Timestamp;
 use ledgerline_protocol::work::{self, Work};
 
+use self::key_map::KeyMap;
 pub use self::queues::{LockMode, Obstacle, Urgency, WaitQueues};
 pub use self::{escrow::Escrow, observers::Observers};
 use crate::branch::effect::Reservation;
-use crate::mvcc::key::{Key, KeyMap, Span, partition_prefix};
+use crate::mvcc::key::{Key, Span, partition_prefix};
 use crate::mvcc::version::Counter;
 
 /// The estimated cost of taking or releasing a lock, and of looking at one on the way to another.

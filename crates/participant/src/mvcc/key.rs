@@ -1,15 +1,11 @@
 //! Where a partition's keys lie in the table: together, and in order.
 
 use std::borrow::Borrow;
-use std::collections::hash_map::Entry;
 use std::ops::Deref;
 
 use ledgerline_model::{Date, layout::SLOTS, partition_hash, timer::Seal};
-use ledgerline_protocol::HashMap;
 use ledgerline_storage::table::family_of;
 use smallvec::SmallVec;
-
-use crate::small_map::SmallMap;
 
 /// The partition's hash, the length of its name, its name, and then the name within it, which
 /// must not begin with `0xff`. UTF-8 never does.
@@ -25,10 +21,13 @@ impl Clone for Key {
 
 impl Key {
     pub fn new(partition: &str, name: impl AsRef<[u8]>) -> Self {
-        let mut key = SmallVec::from_slice(&partition_hash(partition).to_be_bytes());
-        key.extend_from_slice(&(partition.len() as u16).to_be_bytes());
+        let mut head = [0; 10];
+        head[..8].copy_from_slice(&partition_hash(partition).to_be_bytes());
+        head[8..].copy_from_slice(&(partition.len() as u16).to_be_bytes());
+        let mut key = SmallVec::from_slice(&head);
         key.extend_from_slice(partition.as_bytes());
-        Self(key).then(name.as_ref())
+        key.extend_from_slice(name.as_ref());
+        Self(key)
     }
 
     /// The lowest key that the partition could have after `name`, or without a name at all.
@@ -151,44 +150,5 @@ impl<V: Default> FewKeys<V> {
 
     fn search(&self, key: &[u8]) -> Result<usize, usize> {
         self.order.binary_search_by(|&at| self.entries[at as usize].0[..].cmp(key))
-    }
-}
-
-/// A map that is ordered within each partition.
-///
-/// It is shaped by cache misses, which are most of a shard's time: a partition's keys are found by
-/// its hash and lie side by side, and the usual single key needs no allocation.
-pub struct KeyMap<V>(HashMap<u64, SmallMap<Key, V>>);
-
-impl<V> Default for KeyMap<V> {
-    fn default() -> Self {
-        Self(HashMap::default())
-    }
-}
-
-impl<V> KeyMap<V> {
-    pub fn get(&self, key: &[u8]) -> Option<&V> {
-        self.0.get(&family_of(key))?.get(key)
-    }
-
-    pub fn get_or_insert_with(&mut self, key: &[u8], value: impl FnOnce() -> V) -> &mut V {
-        self.0.entry(family_of(key)).or_default().get_or_insert_with(Key::from_bytes(key), value)
-    }
-
-    /// Changes the value of a key that must be there, and removes it unless `change` returns true.
-    pub fn update(&mut self, key: &[u8], change: impl FnOnce(&mut V) -> bool) {
-        let Entry::Occupied(mut family) = self.0.entry(family_of(key)) else {
-            panic!("the key was inserted")
-        };
-        family.get_mut().update(key, change);
-        if family.get().is_empty() {
-            family.remove();
-        }
-    }
-
-    /// The entries from `start` to the end of its partition.
-    pub fn iter_from<'a>(&'a self, start: &'a [u8]) -> impl Iterator<Item = (&'a Key, &'a V)> {
-        let keys = self.0.get(&family_of(start)).into_iter().flat_map(|keys| keys.iter_from(start));
-        keys.take_while(|(key, _)| key.starts_with(partition_prefix(start)))
     }
 }
