@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, btree_map};
 use std::ops::Bound::{Excluded, Included, Unbounded};
-use std::{num::NonZeroU32, slice};
+use std::{iter::zip, num::NonZeroU32, slice};
 
 use ledgerline_protocol::work;
 use smallvec::SmallVec;
@@ -17,6 +17,8 @@ use super::buffer::{self, Offset};
 /// A leaf with more is split, so an insertion moves 3 KiB at most. Tests use a small number so that
 /// they have many leaves.
 const LEAF_KEYS: usize = if cfg!(test) { 4 } else { 256 };
+/// A search looks at every so many slots, and then at those between two of them.
+const STRIDE: usize = LEAF_KEYS.isqrt();
 
 #[derive(Default)]
 pub struct Keys {
@@ -30,6 +32,8 @@ type Leaves = BTreeMap<Box<[u8]>, Leaf>;
 #[derive(Default)]
 struct Leaf {
     shared_bytes: u32,
+    /// A row that has the prefix: the latest, which is the likeliest to be in the cache.
+    member: Offset,
     slots: SmallVec<[Slot; 2]>,
 }
 
@@ -119,8 +123,8 @@ impl Keys {
     fn split(&mut self, buffer: &[u8], key: &[u8]) {
         let leaf = self.leaf_mut(key);
         let (lower, upper) = leaf.slots.split_at(LEAF_KEYS / 2);
-        let (name, upper) = (upper[0].key(buffer).into(), Leaf::of(buffer, upper));
-        *leaf = Leaf::of(buffer, lower);
+        let (name, upper) = (upper[0].key(buffer).into(), leaf.part(buffer, upper));
+        *leaf = leaf.part(buffer, lower);
         self.later.get_or_insert_default().insert(name, upper);
     }
 }
@@ -130,18 +134,29 @@ fn has_begun(leaf: Option<(&impl AsRef<[u8]>, &Leaf)>, key: &[u8]) -> bool {
 }
 
 impl Leaf {
-    fn of(buffer: &[u8], slots: &[Slot]) -> Self {
+    /// A leaf of some of its slots. Their keys are read again only if a longer prefix could break ties.
+    fn part(&self, buffer: &[u8], slots: &[Slot]) -> Self {
+        let mut part =
+            Self { member: slots[0].newest, slots: SmallVec::from_slice(slots), ..*self };
         let shared = common_bytes(slots[0].key(buffer), slots[slots.len() - 1].key(buffer));
-        let renewed =
-            |slot: &Slot| Slot { abbreviated: abbreviate(slot.key(buffer), shared), ..*slot };
-        Self { shared_bytes: shared as u32, slots: slots.iter().map(renewed).collect() }
+        let has_ties = !slots.is_sorted_by(|a, b| a.abbreviated < b.abbreviated);
+        if has_ties && shared > self.shared_bytes as usize {
+            part.shared_bytes = shared as u32;
+            for slot in &mut part.slots {
+                slot.abbreviated = abbreviate(slot.key(buffer), shared);
+            }
+        }
+        part
     }
 
     fn find_or_insert(&mut self, buffer: &[u8], key: &[u8], at: Offset) -> Option<&mut Slot> {
-        match self.slots.last() {
-            Some(last) => self.share_with(last.key(buffer), key),
-            None => self.shared_bytes = key.len() as u32,
+        if self.slots.is_empty() {
+            self.shared_bytes = key.len() as u32;
+        } else {
+            work::charge(cost::PROBE);
+            self.share_with(buffer::row(buffer, self.member).0, key);
         }
+        self.member = at;
         match self.search(buffer, key) {
             Ok(found) => Some(&mut self.slots[found]),
             Err(place) => {
@@ -171,9 +186,18 @@ impl Leaf {
     fn search(&self, buffer: &[u8], key: &[u8]) -> Result<usize, usize> {
         let abbreviated = abbreviate(key, self.shared_bytes as usize);
         work::charge(cost::PROBE);
-        let first = self.slots.partition_point(|slot| slot.abbreviated < abbreviated);
-        let ties = self.slots[first..].partition_point(|slot| slot.abbreviated == abbreviated);
-        let place = self.slots[first..first + ties].binary_search_by(|it| it.key(buffer).cmp(key));
+        // Each step of a binary search would wait for a cache miss. These loads do not wait for each other.
+        let is_below = |slot: &&Slot| slot.abbreviated < abbreviated;
+        let strides = self.slots.as_chunks::<STRIDE>().0.iter();
+        let near = STRIDE * strides.map(|it| &it[STRIDE - 1]).filter(is_below).count();
+        let first = near + self.slots[near..].iter().take(STRIDE).filter(is_below).count();
+        let rest = &self.slots[first..];
+        let ties = &rest[..rest.iter().take_while(|it| it.abbreviated == abbreviated).count()];
+        // Keys that end in a timestamp all tie beside a shorter one, and mostly come in order.
+        if ties.len() > 1 && ties[ties.len() - 1].key(buffer) < key {
+            return Err(first + ties.len());
+        }
+        let place = ties.binary_search_by(|it| it.key(buffer).cmp(key));
         place.map(|at| first + at).map_err(|at| first + at)
     }
 
@@ -203,7 +227,9 @@ fn abbreviate(key: &[u8], shared_bytes: usize) -> u32 {
 }
 
 fn common_bytes(a: &[u8], b: &[u8]) -> usize {
-    std::iter::zip(a, b).take_while(|(a, b)| a == b).count()
+    let words = zip(a.as_chunks::<8>().0, b.as_chunks::<8>().0);
+    let start = 8 * words.take_while(|(a, b)| a == b).count();
+    start + zip(&a[start..], &b[start..]).take_while(|(a, b)| a == b).count()
 }
 
 #[cfg(test)]

@@ -72,12 +72,46 @@ impl Index {
     fn count(&self, key: &[u8], is_before: impl Fn(&[u8]) -> bool) -> usize {
         cost::search(self.parts.len());
         let family = family_of(key);
-        self.parts.partition_point(|part| {
+        let (Some(first), Some(last)) = (self.parts.first(), self.parts.last()) else { return 0 };
+        // Families are hashes or times, so they are spread about evenly.
+        let share = family.saturating_sub(first.last_family) as f64
+            / (last.last_family - first.last_family).max(1) as f64;
+        let guess = (share.min(1.0) * (self.parts.len() - 1) as f64) as usize;
+        partition_point_near(&self.parts, guess, |part| {
             part.last_family < family || part.last_family == family && is_before(self.key_of(part))
         })
     }
 
     fn key_of(&self, part: &Part) -> &[u8] {
         &self.last_keys[part.last_key.start as usize..part.last_key.end as usize]
+    }
+}
+
+/// As [`slice::partition_point`], by steps that double on their way from the guess. A good guess leaves
+/// one cache miss, where a binary search has one at each step. A bad one doubles the steps at most.
+fn partition_point_near<T>(items: &[T], guess: usize, is_before: impl Fn(&T) -> bool) -> usize {
+    let (mut low, mut high, mut step) = (guess, guess, 1);
+    while low > 0 && !is_before(&items[low - 1]) {
+        (low, high, step) = (low.saturating_sub(step), low - 1, 2 * step);
+    }
+    while high < items.len() && is_before(&items[high]) {
+        (low, high, step) = (high + 1, items.len().min(high + step), 2 * step);
+    }
+    low + items[low..high].partition_point(is_before)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_guess_leads_to_the_right_place() {
+        for items in (1..40).map(|count| Vec::from_iter(0..count)) {
+            for &guess in &items {
+                for place in 0..=items.len() {
+                    assert_eq!(partition_point_near(&items, guess, |it| *it < place), place);
+                }
+            }
+        }
     }
 }
