@@ -170,7 +170,9 @@ mod tests {
 
     #[test]
     fn the_last_block_to_go_is_the_first_to_return_and_can_be_had_zeroed() {
-        let address = black_box(vec![7_u8; 100]).as_ptr().addr();
+        let first = black_box(vec![7_u8; 100]);
+        let address = first.as_ptr().addr();
+        drop(first);
         let next = black_box(vec![0_u8; 110]);
         assert_eq!((next.as_ptr().addr(), &next[..]), (address, &[0; 110][..]));
     }

@@ -438,7 +438,7 @@ impl Node {
         match (message, &mut self.role) {
             _ if self.topology.pool_of(from) == Pool::Removed => {}
             (Frame(frame), Role::Store(_)) if self.topology.is_coordinator(from) => {
-                frame.parts().try_for_each(|part| self.route(from, Shard(part)))?;
+                self.tell_shard(from, frame.parts())?;
             }
             (Replies(replies), Role::Coordinator(coordinator)) => {
                 if let Some(shard) = sender_shard {
@@ -471,11 +471,7 @@ impl Node {
                 if sender_shard.is_none()
                     && self.topology.pool_of(from) != Pool::Coordinators
                     && !matches!(message, Response(..)) => {}
-            (Shard(message), Role::Store(shard))
-                if may_tell_shard(&self.topology, from, shard.replica.group(), &message) =>
-            {
-                shard.handle(from, message, &mut self.outbox)?;
-            }
+            (Shard(message), _) => self.tell_shard(from, std::iter::once(message))?,
             (Coordinator(message), Role::Coordinator(coordinator)) => {
                 if let (protocol::ToCoordinator::Reply(..), Some(shard)) = (&message, sender_shard)
                 {
@@ -534,6 +530,17 @@ impl Node {
             _ => {}
         }
         Ok(())
+    }
+
+    fn tell_shard(
+        &mut self,
+        from: NodeId,
+        messages: impl Iterator<Item = ToShard>,
+    ) -> Result<(), Fault> {
+        let Role::Store(shard) = &mut self.role else { return Ok(()) };
+        let group = shard.replica.group();
+        let allowed = messages.filter(|it| may_tell_shard(&self.topology, from, group, it));
+        shard.handle_batch(from, allowed, &mut self.outbox)
     }
 
     /// Makes sure that a damaged directory is rebuilt on the next start, and not used again.

@@ -15,6 +15,9 @@ pub trait Store: Sync {
     /// Evaluates one leg of one operation.
     fn prepare(&self, step: &Step, txn: TxnId, draft: &mut Draft) -> Result<(), Stop>;
 
+    /// The key that the step will touch first, and whether it will read it. This only guides prefetching.
+    fn first_key(&self, step: &Step) -> Option<(Key, bool)>;
+
     /// Keys, of which one is changed by any commit that changes the query's answer.
     fn span(&self, query: &Query) -> Span;
 

@@ -17,6 +17,7 @@ mod layout;
 pub mod lending;
 mod message;
 mod plan;
+mod prefetch;
 pub mod probe;
 mod replan;
 mod request;
@@ -43,6 +44,7 @@ pub use message::{
     ReadFailure, Readings, Reply, ShardMemory, ShardRead, Stamps, ToCoordinator, ToShard, Vote,
 };
 pub use plan::{Branch, BranchBody, CommitPlan, ReadPart, ReadPlan, Step, TxnKey};
+pub use prefetch::{prefetch, prefetch_range};
 pub use request::{
     Admin, Credential, EntryTag, REMOVALS, Registry, Request, RequestId, Response, Unavailable,
     removals,

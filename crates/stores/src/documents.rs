@@ -36,6 +36,12 @@ impl Store for Documents {
         }
     }
 
+    fn first_key(&self, step: &Step) -> Option<(Key, bool)> {
+        let Action::Doc(op) = &step.action else { return None };
+        let is_read = op.condition.is_some() || matches!(op.change, Change::Patch(_));
+        Some((Key::new(&op.partition, &op.key), is_read))
+    }
+
     fn span(&self, query: &Query) -> Span {
         match query.as_scan() {
             Some(scan) => Span::From(Key::after(scan.partition, scan.after)),

@@ -66,6 +66,10 @@ impl Store for Ledger {
         }
     }
 
+    fn first_key(&self, step: &Step) -> Option<(Key, bool)> {
+        Some((Key::new(step.action.partitions().nth(step.leg.into())?, BALANCE), true))
+    }
+
     /// Every entry comes with a change to the balance.
     fn span(&self, query: &Query) -> Span {
         Span::Only(Key::new(query.partition(), BALANCE))

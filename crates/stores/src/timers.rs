@@ -27,6 +27,10 @@ impl<S: Store> Store for WithTimers<S> {
         prepare(op, (txn, step.op), draft)
     }
 
+    fn first_key(&self, step: &Step) -> Option<(Key, bool)> {
+        self.0.first_key(step)
+    }
+
     fn span(&self, query: &Query) -> Span {
         let Query::Timer(get) = query else { return self.0.span(query) };
         Span::Only(key_of(&get.partition, &get.key))

@@ -6,6 +6,7 @@
 use ledgerline_model::{Reason, Text, Timestamp, TxnId};
 use ledgerline_protocol::work::{self, Work};
 use ledgerline_protocol::{Reply, Vote, WritesHash, codec};
+use ledgerline_storage::table::family_of;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -104,6 +105,11 @@ impl Kind<'_> {
 impl Intent {
     pub fn effects(&self) -> impl Iterator<Item = Effect<'_>> {
         codec::decode_each(&self.effects).map(|effect| effect.expect("we encoded it"))
+    }
+
+    /// Zero if it has no effects.
+    pub fn first_family(&self) -> u64 {
+        codec::decode::<&[u8]>(&self.effects).map_or(0, family_of)
     }
 
     /// `issued` is the highest timestamp that the shard has seen by now.

@@ -4,19 +4,14 @@
 //! which of them the table has. One that comes early waits for those before it.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::hint::black_box;
 
 use ledgerline_model::{ByGroup, GroupId, Timestamp};
 use ledgerline_protocol::timing::IN_DOUBT_AFTER;
 use ledgerline_protocol::work::Work;
 use ledgerline_protocol::{AttemptId, Decision, FeedOffset, Moment, probe};
-use smallvec::SmallVec;
 
 use crate::branch::effect::Intent;
 use crate::sorted_queue::ByAttempt;
-
-/// Guessed: about as many cache misses as a core can have under way.
-const PRELOADED: usize = 16;
 
 pub struct Holder {
     pub intent: Intent,
@@ -25,7 +20,8 @@ pub struct Holder {
     pub ask_at: Moment,
     /// The last that was heard, so that repeats are not queued.
     decision: Option<Decision>,
-    is_preloaded: bool,
+    /// Of its first effect, so that this can be prefetched together with the effects.
+    pub family: u64,
 }
 
 #[derive(Default)]
@@ -41,8 +37,9 @@ pub struct Holders {
 impl Holders {
     pub fn insert(&mut self, attempt: AttemptId, intent: Intent, now: Moment) {
         self.work[attempt.group] += intent.work;
+        let family = intent.first_family();
         let ask_at = now + IN_DOUBT_AFTER;
-        let holder = Holder { intent, since: now, ask_at, decision: None, is_preloaded: false };
+        let holder = Holder { intent, since: now, ask_at, decision: None, family };
         assert!(self.holders.insert(attempt, Box::new(holder)), "an attempt is voted for once");
     }
 
@@ -67,23 +64,7 @@ impl Holders {
         if holder.decision.replace(decision) != Some(decision) {
             self.decided.push_back((attempt, decision));
         }
-        if !holder.is_preloaded {
-            self.preload(attempt);
-        }
         true
-    }
-
-    /// Attempts that were voted for together are mostly finished together, when their memory has gone
-    /// cold. So the first finish touches the next few holders too, and their cache misses overlap.
-    fn preload(&mut self, first: AttemptId) {
-        let next = self.holders.iter_mut_from(first).take_while(|(it, _)| it.group == first.group);
-        let mut effects = SmallVec::<[&[u8]; PRELOADED]>::new();
-        for (_, holder) in next.take(PRELOADED) {
-            holder.is_preloaded = true;
-            effects.push(&holder.intent.effects);
-        }
-        let lines = effects.iter().flat_map(|bytes| bytes.iter().step_by(64).take(3));
-        black_box(lines.fold(0, |sum, byte| sum ^ byte));
     }
 
     pub fn next_decision(&mut self) -> Option<(AttemptId, Decision)> {

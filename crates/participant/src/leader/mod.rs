@@ -10,6 +10,7 @@ mod batch;
 mod branches;
 mod fairness;
 mod finish;
+mod forecast;
 mod holders;
 mod inquiry;
 mod long_branches;
@@ -66,6 +67,7 @@ pub struct Leader {
     sessions: session::Sessions,
     branches: branches::Branches,
     holders: holders::Holders,
+    forecast: forecast::Forecast,
     reads: reads::Reads,
     next_ticket: Ticket,
     deferred_wakes: Every,
@@ -122,6 +124,7 @@ impl Leader {
             sessions: <_>::default(),
             branches: <_>::default(),
             holders: <_>::default(),
+            forecast: <_>::default(),
             reads: <_>::default(),
             next_ticket: 0,
             deferred_wakes: Every::new(DEFERRED_WAKES_EVERY),
@@ -160,6 +163,14 @@ impl Leader {
     /// Whether another turn is due at once.
     pub fn has_more(&self) -> bool {
         self.has_more
+    }
+
+    /// These requests are about to be handled. Late in a turn, most of them would only be set aside.
+    pub fn foresee(&mut self, batch: &[ToShard], cx: &Context) {
+        if !cx.arrivals.is_spent() {
+            let (locks, table) = (&self.keys.locks, cx.replica.table());
+            self.forecast.load(batch, cx.setup.store, &self.holders, locks, table);
+        }
     }
 
     pub fn handle(

@@ -2,7 +2,7 @@
 
 use ledgerline_model::{NodeId, Reason};
 use ledgerline_protocol::work::{self, Work};
-use ledgerline_protocol::{BranchBody, Message, Moment, Prepare, Reply, codec, probe};
+use ledgerline_protocol::{Message, Moment, Prepare, Reply, probe};
 use ledgerline_storage::{Fault, Pins};
 
 use super::branches::{self, Branch};
@@ -32,7 +32,7 @@ impl Leader {
         let Prepare { attempt, txn, feed_end, may_wait, holds_failure, body: encoded, .. } =
             prepare;
         work::charge(BYTE_WORK * encoded.len() as Work);
-        let Ok(body) = codec::decode::<BranchBody>(&encoded) else { return Ok(()) };
+        let Ok(body) = self.forecast.decode(&encoded) else { return Ok(()) };
         let partition = branches::first_partition(&body);
         self.heat.sample(partition, cx.now);
         let flow = Flow::of_branches(partition);

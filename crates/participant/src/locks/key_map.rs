@@ -6,8 +6,9 @@
 
 use std::collections::hash_map::Entry;
 
-use ledgerline_protocol::HashMap;
+use ledgerline_protocol::{HashMap, prefetch};
 use ledgerline_storage::table::family_of;
+use smallvec::SmallVec;
 
 use crate::mvcc::key::{Key, partition_prefix};
 use crate::small_map::SmallMap;
@@ -62,6 +63,20 @@ impl<V> KeyMap<V> {
     pub fn iter_from<'a>(&'a self, start: &'a [u8]) -> impl Iterator<Item = (&'a Key, &'a V)> {
         let keys = self.record_of(start).into_iter().flat_map(|keys| keys.iter_from(start));
         keys.take_while(|(key, _)| key.starts_with(partition_prefix(start)))
+    }
+
+    /// Begins to load the families' records. `follow` gets the value of each that has only one.
+    pub fn prefetch(&self, families: &[u64], follow: impl Fn(&V)) {
+        let next_used = self.vacant.iter().rev().take(families.len() / 2);
+        next_used.for_each(|&number| prefetch(&self.records[number]));
+        let found = families.iter().filter_map(|it| Some(&self.records[*self.numbers.get(it)?]));
+        for record in SmallVec::<[_; 64]>::from_iter(found.inspect(|it| prefetch(*it))) {
+            match record {
+                SmallMap::Few(entries) if entries.spilled() => prefetch(&entries[..]),
+                SmallMap::Few(entries) => entries.iter().for_each(|(_, value)| follow(value)),
+                SmallMap::Many(_) => {}
+            }
+        }
     }
 
     fn record_of(&self, key: &[u8]) -> Option<&SmallMap<Key, V>> {

@@ -11,6 +11,7 @@ mod queues;
 use std::collections::BTreeSet;
 
 use ledgerline_model::Timestamp;
+use ledgerline_protocol::prefetch;
 use ledgerline_protocol::work::{self, Work};
 
 use self::key_map::KeyMap;
@@ -85,6 +86,15 @@ pub struct Locks {
 impl Locks {
     pub fn changer(&self, key: &[u8]) -> Option<&Changer> {
         self.changers.get(key)
+    }
+
+    /// Begins to load what is known of the changers in these families.
+    pub fn prefetch(&self, families: &[u64]) {
+        self.changers.prefetch(families, |changer| {
+            if let Changer::Adders(escrow) = changer {
+                prefetch(&**escrow);
+            }
+        });
     }
 
     /// From `start` to the end of its partition.

@@ -10,6 +10,7 @@
 //! Keys are hashed into a table of fixed size. A collision can only make a commit wait for a
 //! later timestamp.
 
+use ledgerline_protocol::prefetch;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Ticket;
@@ -43,6 +44,10 @@ impl Observers {
     /// Scans within transactions are rare, so a range counts as every key.
     pub fn note_range(&mut self, observer: Ticket) {
         self.of_every_key = observer.max(self.of_every_key);
+    }
+
+    pub fn prefetch(&self, key: &[u8]) {
+        self.by_key.get(slot_of(key)).into_iter().for_each(prefetch);
     }
 
     /// No branch that arrived after this one has read the key without a timestamp.

@@ -18,9 +18,9 @@
 //! each step *trims* those runs, and the merge then needs little more room than one step writes. Where
 //! the file system cannot do that, the merge is left as it is, and narrower ones take its place.
 
-use std::{hint, mem, ops::Range, sync::Arc};
+use std::{mem, ops::Range, sync::Arc};
 
-use ledgerline_protocol::{probe, work::Allowance};
+use ledgerline_protocol::{prefetch, probe, work::Allowance};
 
 use super::layer::{Layer, LayerInfo};
 use super::merging::{self, LayerSize, Policy};
@@ -122,10 +122,7 @@ impl Layers {
     /// after another those were most of a lookup's time. So a group's lines are loaded together beforehand.
     pub fn prefetching(&self, key: &[u8], hash: u64) -> impl Iterator<Item = &Layer> {
         self.layers.rchunks(PREFETCHED_LAYERS).flat_map(move |group| {
-            let mut lines = [&0; PREFETCHED_LAYERS];
-            let found = group.iter().filter_map(|layer| layer.filter_line(key, hash));
-            lines.iter_mut().zip(found).for_each(|(slot, line)| *slot = line);
-            hint::black_box(hint::black_box(lines).into_iter().fold(0, |sum, byte| sum ^ byte));
+            group.iter().filter_map(|layer| layer.filter_line(key, hash)).for_each(prefetch);
             group.iter().rev()
         })
     }

@@ -203,6 +203,17 @@ impl Table {
         self.drop_later(indexes);
     }
 
+    /// Begins to load what lookups and pushes in these families will need of the memtable, and its next
+    /// `bytes`. It is quicker for many families at once.
+    pub fn prefetch_memtable(&self, families: &[u64], bytes: usize) {
+        self.active.prefetch(families, bytes);
+    }
+
+    /// The same for what a lookup of the key will need of the newest layers' filters.
+    pub fn prefetch_filters(&self, key: &[u8]) {
+        self.layers.prefetching(key, run::hash(key)).next();
+    }
+
     /// Shows the key's values to `visit`, newest first, until it breaks.
     pub fn values<T>(
         &self,

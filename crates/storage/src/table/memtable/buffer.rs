@@ -33,6 +33,11 @@ pub fn row(buffer: &[u8], at: Offset) -> Row<'_> {
     (key, &rest[..length(1)])
 }
 
+/// Begins to load a row's key, and its value if that is short.
+pub fn prefetch(buffer: &[u8], at: Offset) {
+    ledgerline_protocol::prefetch_range(buffer[at as usize..].as_ptr(), 64);
+}
+
 /// The row that begins at `at`, if the buffer does not end there, and where the next one begins.
 pub fn step(buffer: &[u8], at: usize) -> Option<(Offset, usize)> {
     let offset = Offset::try_from(at).expect("a memtable is flushed long before it has 4 GiB");

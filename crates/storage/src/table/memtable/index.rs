@@ -6,7 +6,7 @@
 
 use std::{num::NonZeroU32, ops::Range, slice};
 
-use ledgerline_protocol::{HashMap, work};
+use ledgerline_protocol::{HashMap, prefetch, work};
 use smallvec::{SmallVec, smallvec};
 
 use super::super::{cost, family_of};
@@ -46,22 +46,39 @@ impl Index {
     pub fn add_next(&mut self, buffer: &[u8]) -> bool {
         let Some((at, next)) = buffer::step(buffer, self.covered.end) else { return false };
         self.covered.end = next;
-        self.stripes.resize_with(STRIPES, Stripe::default);
+        if self.stripes.is_empty() {
+            self.stripes.resize_with(STRIPES, Stripe::default);
+        }
         let (key, _) = buffer::row(buffer, at);
-        self.stripes[stripe_of(key)].add(buffer, key, at);
+        self.stripes[stripe_of(family_of(key))].add(buffer, key, at);
         true
+    }
+
+    /// Each pass takes one step towards the rows of all the families, so that its cache misses overlap.
+    pub fn prefetch(&self, buffer: &[u8], families: &[u64]) {
+        let stripes =
+            || families.iter().filter_map(|it| Some((self.stripes.get(stripe_of(*it))?, it)));
+        stripes().for_each(|(stripe, _)| prefetch(stripe));
+        let found = stripes().filter_map(|(stripe, it)| Some((stripe, stripe.families.get(it)?)));
+        let found = SmallVec::<[_; 64]>::from_iter(found.inspect(|(_, keys)| prefetch(*keys)));
+        found.iter().for_each(|(_, keys)| keys.prefetch(buffer));
+        // The first key is often a summary, such as a balance, which every request needs.
+        for (stripe, first) in found.iter().filter_map(|it| Some((it.0, it.1.first()?))) {
+            buffer::prefetch(buffer, first.newest);
+            first.history.inspect(|number| prefetch(&stripe.histories[number.get() as usize - 1]));
+        }
     }
 
     fn family(&self, key: &[u8]) -> Option<(&Stripe, &Keys)> {
         work::charge(cost::FAMILY);
-        let stripe = self.stripes.get(stripe_of(key))?;
+        let stripe = self.stripes.get(stripe_of(family_of(key)))?;
         Some((stripe, stripe.families.get(&family_of(key))?))
     }
 }
 
 /// Families are hashes in one table and milliseconds in another, so their bits are mixed first.
-fn stripe_of(key: &[u8]) -> usize {
-    (family_of(key).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - STRIPES.ilog2())) as usize
+fn stripe_of(family: u64) -> usize {
+    (family.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - STRIPES.ilog2())) as usize
 }
 
 impl Stripe {

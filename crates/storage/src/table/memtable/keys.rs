@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, btree_map};
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::{iter::zip, num::NonZeroU32, slice};
 
-use ledgerline_protocol::work;
+use ledgerline_protocol::{prefetch, work};
 use smallvec::SmallVec;
 
 use super::super::cost;
@@ -75,6 +75,18 @@ impl Keys {
     pub fn get(&self, buffer: &[u8], key: &[u8]) -> Option<&Slot> {
         let leaf = self.leaf(key);
         leaf.search(buffer, key).ok().map(|found| &leaf.slots[found])
+    }
+
+    pub fn first(&self) -> Option<&Slot> {
+        self.first.slots.first()
+    }
+
+    /// Begins to load what a search will need, unless the family has many leaves.
+    pub fn prefetch(&self, buffer: &[u8]) {
+        if self.later.is_none() {
+            prefetch(&self.first.slots[..]);
+            buffer::prefetch(buffer, self.first.member);
+        }
     }
 
     /// From the first key that is not below `from`.

@@ -19,6 +19,7 @@ use std::cell::{Cell, OnceCell};
 use std::mem;
 
 use bytes::Bytes;
+use ledgerline_protocol::prefetch_range;
 use ledgerline_protocol::work::{self, Allowance};
 
 pub use self::buffer::{Row, Sorted, push as push_row, rows_in};
@@ -182,6 +183,13 @@ impl Memtable {
 
     pub fn build_index(&mut self, allowance: Allowance) -> bool {
         self.index.build(&self.buffer, allowance)
+    }
+
+    pub fn prefetch(&self, families: &[u64], bytes: usize) {
+        if let Some(index) = self.index.complete.get() {
+            index.prefetch(&self.buffer, families);
+        }
+        prefetch_range(self.buffer.as_ptr_range().end, bytes);
     }
 
     pub fn indexed(&self) -> Indexed<'_> {
