@@ -108,13 +108,3 @@ pub fn decode_each<'a, T: Deserialize<'a>>(
         Some(next.map(|(value, _)| value))
     })
 }
-
-/// For what goes to the disk in bulk. Keys repeat, and the disk's bandwidth is dearer than this.
-pub fn compress(bytes: &[u8]) -> Vec<u8> {
-    lz4_flex::block::compress_prepend_size(bytes)
-}
-
-/// The bytes must have passed a checksum.
-pub fn decompress(bytes: &[u8]) -> Vec<u8> {
-    lz4_flex::block::decompress_size_prepended(bytes).expect("checksummed")
-}

@@ -71,13 +71,24 @@ fn run<T: Send + 'static>(job: Job<T>) -> T {
     if job.is_urgent {
         return job.run();
     }
-    // A thread of its own, because one that has lowered its priority may not raise it again.
-    let thread = thread::spawn(|| {
-        os::lower_thread_priority();
-        disk::stand_back_as(job.lane);
-        job.run()
-    });
-    thread.join().expect("a disk job has panicked")
+    let (report, done) = channel();
+    BACKGROUND.with(|queue| drop(queue.send(job.map(move |result| drop(report.send(result))))));
+    done.recv().expect("a disk job has panicked")
+}
+
+thread_local! {
+    /// A lane's second thread, because one that has lowered its priority may not raise it again.
+    static BACKGROUND: Sender<Job<()>> = {
+        let (queue, jobs) = channel::<Job<()>>();
+        thread::spawn(|| {
+            os::lower_thread_priority();
+            for job in jobs {
+                disk::stand_back_as(job.lane);
+                job.run();
+            }
+        });
+        queue
+    };
 }
 
 #[cfg(all(test, target_os = "linux"))]

@@ -11,6 +11,7 @@ mod log;
 #[cfg(any(test, feature = "memory-disk"))]
 mod memory_disk;
 mod open_files;
+mod packing;
 pub mod table;
 pub mod tenure;
 
@@ -20,6 +21,7 @@ pub use log::{Frame, Inspection, Log, Provenance, Segment, SegmentSpec};
 #[cfg(feature = "memory-disk")]
 pub use memory_disk::MemoryDisk;
 pub use open_files::OpenFiles;
+pub use packing::Packing;
 pub use table::{Miss, Pins, Table};
 
 const CHECKSUM_BYTES: usize = size_of::<u32>();

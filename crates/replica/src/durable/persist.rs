@@ -147,7 +147,7 @@ impl Replica {
         for entry in ready.take_entries() {
             let position = Position { term: entry.term, index: entry.index };
             last_entry = Some(position);
-            self.log.append(&Record::Entry(position, entry.data.clone()));
+            self.log.append_large(Record::Entry(position, entry.data.clone()));
             self.raft.mut_store().put(entry, frame);
             self.stats.log_entries += 1;
         }

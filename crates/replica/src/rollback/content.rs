@@ -4,12 +4,18 @@
 //! The first entry of a term is Raft's, and is empty. So two leaders of one term that have logged
 //! nothing else have the same history, and neither need give way.
 
+use std::ops::Range;
+
 use ledgerline_model::Membership;
 use ledgerline_protocol::codec;
-use ledgerline_storage::checksum;
+use ledgerline_storage::{Packing, checksum};
 use serde::{Deserialize, Serialize};
 
 use crate::Member;
+
+/// The sizes of entries that are packed tightly. A smaller one would seldom save a page of the log, and a larger
+/// one would make its leader's turn long.
+const TIGHT_BYTES: Range<usize> = 16 << 10..1 << 20;
 
 /// Tells one leader of a term from another. Raft allows only one, but a majority of old disks elects a second.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -51,15 +57,18 @@ impl Author {
     }
 
     pub fn bare_entry(&mut self) -> Vec<u8> {
-        self.entry(&[])
+        self.entry(|_| ())
     }
 
     pub fn entry_with(&mut self, owners: &[u8]) -> Vec<u8> {
-        self.entry(&codec::compress(owners))
+        let is_tight = TIGHT_BYTES.contains(&owners.len());
+        let packing = if is_tight { Packing::Tight } else { Packing::Quick };
+        self.entry(|entry| packing.pack(owners, entry))
     }
 
-    fn entry(&mut self, body: &[u8]) -> Vec<u8> {
-        let entry = [&self.tag.0, &self.previous.to_le_bytes(), body].concat();
+    fn entry(&mut self, write_body: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
+        let mut entry = [self.tag.0, self.previous.to_le_bytes()].concat();
+        write_body(&mut entry);
         self.previous = checksum(&entry);
         entry
     }
@@ -72,7 +81,7 @@ pub fn previous(data: &[u8]) -> Option<u32> {
 
 /// `None` for an entry that a replica has logged for its own purposes.
 pub fn owners(data: &[u8]) -> Option<Vec<u8>> {
-    data.get(Author::HEADER_BYTES..).filter(|it| !it.is_empty()).map(codec::decompress)
+    data.get(Author::HEADER_BYTES..).filter(|it| !it.is_empty()).map(Packing::unpack)
 }
 
 #[cfg(test)]

@@ -200,9 +200,13 @@ impl File for RealFile {
             return wait_for_room(|| self.write_bulk(offset, bytes));
         }
         piece_offsets(offset).zip(bytes.chunks(PIECE_BYTES)).try_for_each(|(offset, piece)| {
+            let write = |aligned: &[u8]| wait_for_room(|| self.file.write_all_at(aligned, offset));
+            if piece.as_ptr().addr().is_multiple_of(PAGE_BYTES) {
+                return write(piece);
+            }
             with_aligned(piece.len(), |aligned| {
                 aligned.copy_from_slice(piece);
-                wait_for_room(|| self.file.write_all_at(aligned, offset))
+                write(aligned)
             })
         })
     }

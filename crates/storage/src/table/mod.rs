@@ -46,8 +46,8 @@ pub use self::miss::Miss;
 pub use self::pins::Pins;
 use self::rewrite::{NoRoom, Rewrite};
 pub use self::rewrite::{Retention, Sieve, Verdict};
+use self::run::{Aim, BlockSpec, Reader};
 pub use self::run::{FileHash, Run, RunInfo, Verification};
-use self::run::{Packing, Reader};
 pub use self::still::Still;
 use crate::{Disk, Fault, Job, Lane, directory};
 
@@ -542,9 +542,9 @@ impl Table {
     ) -> Option<Job<Result<Written, Fault>>> {
         let step = self.layers.begin_step(self.policy, self.is_read_often, room_bytes)?;
         let mut rewrite = self.rewrite(retention, step.is_oldest, step.run_bytes);
-        if step.is_cramped {
-            // The room for a merge is reckoned as if it wrote no more than it reads.
-            rewrite.packing = Packing::Tight;
+        // The room for a merge is reckoned as if it wrote no more than it reads.
+        if step.is_cramped || !self.is_read_often {
+            rewrite.blocks.aim = Aim::Size;
         }
         let (generation, is_abandoned) = (self.generation, self.is_merge_abandoned.clone());
         let mut job = Job::new(Lane::Merge, move || {
@@ -679,8 +679,10 @@ impl Table {
         Rewrite {
             disk: self.disk.clone(),
             name: self.new_name(),
-            block_bytes: self.block_bytes,
-            packing: if self.is_read_often { Packing::Quick } else { Packing::Tight },
+            blocks: BlockSpec {
+                usual_bytes: self.block_bytes,
+                aim: if self.is_read_often { Aim::Lookups } else { Aim::Standby },
+            },
             retention: retention.clone(),
             is_oldest,
             run_bytes,

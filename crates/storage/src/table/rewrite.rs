@@ -5,7 +5,7 @@ use std::{io, sync::Arc};
 use ledgerline_protocol::probe;
 
 use super::cursor::Cursor;
-use super::run::{Packing, Run, Writer};
+use super::run::{BlockSpec, Run, Writer};
 use crate::{Disk, Fault};
 
 /// What the table's owner still needs.
@@ -37,8 +37,7 @@ pub enum Verdict {
 pub struct Rewrite {
     pub disk: Arc<dyn Disk>,
     pub name: u64,
-    pub block_bytes: usize,
-    pub packing: Packing,
+    pub blocks: BlockSpec,
     pub retention: Retention,
     /// The table has no older rows than these, so a tombstone has nothing to hide.
     pub is_oldest: bool,
@@ -90,7 +89,7 @@ impl Rewrite {
             } else if let Some(writer) = &mut writer {
                 writer.push(key, value)?;
             } else {
-                let new = Writer::create(&*self.disk, self.name, self.block_bytes, self.packing)?;
+                let new = Writer::create(&*self.disk, self.name, self.blocks)?;
                 writer.insert(new).push(key, value)?;
             }
             if verdict == Verdict::Keep {

@@ -2,8 +2,6 @@
 //!
 //! A row is the lengths of its key and value, four bytes each, and then the key and the value.
 
-use super::super::family_of;
-
 const HEADER_BYTES: usize = 8;
 /// Rows that are read in order of key are scattered over the buffer. Touching this many together
 /// makes their cache misses overlap.
@@ -55,38 +53,4 @@ pub fn rows_in(buffer: &[u8]) -> impl Iterator<Item = Row<'_>> {
 pub fn touch(buffer: &[u8], rows: impl Iterator<Item = Offset>) {
     let lines = rows.flat_map(|at| [at, at + 64].map(|at| buffer.get(at as usize)));
     std::hint::black_box(lines.flatten().fold(0, |sum, byte| sum ^ byte));
-}
-
-/// All the rows of a buffer in order of key, and each key's newest first. Sorting them takes as
-/// long as the buffer is large, so this is for jobs.
-pub struct Sorted<'a> {
-    buffer: &'a [u8],
-    order: Vec<Offset>,
-    position: usize,
-}
-
-impl<'a> Sorted<'a> {
-    pub fn new(buffer: &'a [u8]) -> Self {
-        let key = |at| row(buffer, at).0;
-        let rows = std::iter::successors(step(buffer, 0), |&(_, next)| step(buffer, next));
-        let mut order: Vec<_> = rows.map(|(at, _)| (family_of(key(at)), at)).collect();
-        order.sort_unstable();
-        for family in order.chunk_by_mut(|a, b| a.0 == b.0) {
-            // A stable sort is quick on rows that came nearly in order.
-            family.reverse();
-            family.sort_by_key(|(_, at)| key(*at));
-        }
-        Self { buffer, order: order.into_iter().map(|(_, at)| at).collect(), position: 0 }
-    }
-
-    pub fn row(&self) -> Option<Row<'a>> {
-        self.order.get(self.position).map(|&at| row(self.buffer, at))
-    }
-
-    pub fn advance(&mut self) {
-        self.position += 1;
-        if self.position.is_multiple_of(LOOK_AHEAD) {
-            touch(self.buffer, self.order[self.position..].iter().copied().take(LOOK_AHEAD));
-        }
-    }
 }

@@ -14,6 +14,7 @@
 mod buffer;
 mod index;
 mod keys;
+mod sorted;
 
 use std::cell::{Cell, OnceCell};
 use std::mem;
@@ -22,9 +23,10 @@ use bytes::Bytes;
 use ledgerline_protocol::prefetch_range;
 use ledgerline_protocol::work::{self, Allowance};
 
-pub use self::buffer::{Row, Sorted, push as push_row, rows_in};
+pub use self::buffer::{Row, push as push_row, rows_in};
 use self::index::Index;
 pub use self::index::{Indexed, Rows};
+pub use self::sorted::Sorted;
 use super::cost;
 
 /// A buffer of this size is copied in a fraction of a millisecond.

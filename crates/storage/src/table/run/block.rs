@@ -1,47 +1,57 @@
-//! How a run's blocks are compressed.
-//!
-//! Zstandard makes them a quarter smaller than LZ4 does, and takes several times as long to undo. So
-//! it is for the tables that are seldom read, which is most of them: every follower's, to begin with.
+//! How large a run's blocks are, and how they are compressed. A block ends with a byte that names its packing.
 
-use std::cell::RefCell;
+use ledgerline_protocol::work;
 
-use ledgerline_protocol::{codec, work};
-use zstd::bulk::{Compressor, Decompressor};
+use crate::Packing;
 
-/// A block's last byte.
 #[derive(Clone, Copy)]
-pub enum Packing {
-    Quick = 0,
-    Tight = 1,
+pub struct BlockSpec {
+    /// See [`Tuning::block_bytes`](ledgerline_protocol::Tuning::block_bytes).
+    pub usual_bytes: usize,
+    pub aim: Aim,
 }
 
-const LEVEL: i32 = 1;
-
-// Making a context costs more than a block does.
-thread_local! {
-    static COMPRESSOR: RefCell<Compressor<'static>> =
-        RefCell::new(Compressor::new(LEVEL).expect("a valid level"));
-    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+/// What a run is written for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Aim {
+    /// The table is read often.
+    Lookups,
+    /// Its newest rows, while it is seldom read, as on any follower. Those are the first to be read after a takeover.
+    /// Small rows are then read by the thousand, and tight blocks of them would save few bytes for their time.
+    Standby,
+    /// The table is seldom read, or its disk is cramped.
+    Size,
 }
 
-pub fn compress(rows: &[u8], packing: Packing, file: &mut Vec<u8>) {
-    file.extend(match packing {
-        Packing::Quick => codec::compress(rows),
-        Packing::Tight => COMPRESSOR.with_borrow_mut(|it| it.compress(rows)).expect("it has room"),
-    });
-    file.push(packing as u8);
+/// In a table whose rows are larger on average, lookups are few for its size.
+const SMALL_ROW_BYTES: usize = 256;
+/// A tight block of large rows is this many times the usual size. That saves a quarter of the time to make it.
+const LARGE_FACTOR: usize = 4;
+
+impl BlockSpec {
+    pub fn is_full(self, bytes: usize, rows: usize) -> bool {
+        let is_large = self.aim != Aim::Lookups && bytes > rows * SMALL_ROW_BYTES;
+        bytes >= self.usual_bytes * if is_large { LARGE_FACTOR } else { 1 }
+    }
+
+    pub fn compress(self, block: &[u8], rows: usize, file: &mut Vec<u8>) {
+        let packing = match self.aim {
+            Aim::Lookups => Packing::Quick,
+            Aim::Standby if block.len() <= rows * SMALL_ROW_BYTES => Packing::Quick,
+            Aim::Standby | Aim::Size => Packing::Tight,
+        };
+        packing.pack(block, file);
+        file.push(packing as u8);
+    }
 }
 
 /// The block must have passed its checksum.
 pub fn decompress(block: &[u8]) -> Vec<u8> {
-    let (&packing, packed) = block.split_last().expect("checksummed");
-    if packing == Packing::Quick as u8 {
-        let rows = codec::decompress(packed);
-        work::charge(rows.len() as u64 / 2);
-        return rows;
-    }
-    let bytes = zstd::zstd_safe::get_frame_content_size(packed).ok().flatten();
-    let bytes = bytes.expect("checksummed") as usize;
-    work::charge(2_000 + 2 * bytes as u64);
-    DECOMPRESSOR.with_borrow_mut(|it| it.decompress(packed, bytes)).expect("checksummed")
+    let packed = &block[..block.len() - 1];
+    let rows = Packing::unpack(packed);
+    work::charge(match Packing::of(packed) {
+        Packing::Quick => rows.len() as u64 / 2,
+        Packing::Tight => 2_000 + 2 * rows.len() as u64,
+    });
+    rows
 }

@@ -31,7 +31,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 pub use self::hash::FileHash;
 use self::index::Index;
 pub(super) use self::{
-    block::Packing,
+    block::{Aim, BlockSpec},
     cache::{CacheSize, Reader},
     filter::hash,
     rows::{Place, Rows},

@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::super::family_of;
 use super::hash::FileHash;
-use super::{PIECE_BYTES, Packing, Run, RunInfo, Summary, bind, block, filter, index::Index};
+use super::{BlockSpec, PIECE_BYTES, Run, RunInfo, Summary, bind, filter, index::Index};
 use crate::{Access, Disk, File, seal};
 
 /// An index page is for one block for every this many bytes that a block has. With the usual
@@ -17,10 +17,10 @@ const BLOCK_BYTES_PER_ENTRY: usize = 32;
 pub struct Writer {
     name: u64,
     output: Output,
-    block_bytes: usize,
-    packing: Packing,
+    blocks: BlockSpec,
     /// The rows of the open block.
     rows: Vec<u8>,
+    row_count: usize,
     first_family: u64,
     last_key: Vec<u8>,
     index_pages: Vec<Index>,
@@ -37,12 +37,7 @@ struct Output {
 }
 
 impl Writer {
-    pub fn create(
-        disk: &dyn Disk,
-        name: u64,
-        block_bytes: usize,
-        packing: Packing,
-    ) -> io::Result<Self> {
+    pub fn create(disk: &dyn Disk, name: u64, blocks: BlockSpec) -> io::Result<Self> {
         let file = disk.create(&Run::file_name(name), Access::Bulk)?;
         let output =
             Output { file, salt: name, written: 0, buffer: Vec::new(), hash: FileHash::default() };
@@ -50,9 +45,9 @@ impl Writer {
         Ok(Self {
             name,
             output,
-            block_bytes,
-            packing,
+            blocks,
             rows,
+            row_count: 0,
             first_family,
             last_key,
             index_pages,
@@ -72,11 +67,13 @@ impl Writer {
     /// Keys must come in order.
     pub fn push(&mut self, key: &[u8], value: &[u8]) -> io::Result<()> {
         // A large value gets a block of its own, so that no lookup of a neighbour decompresses it.
-        if value.len() >= self.block_bytes {
+        let is_alone = value.len() >= self.blocks.usual_bytes;
+        if is_alone {
             self.close_block()?;
         }
-        if key != self.last_key {
-            assert!(key > &self.last_key[..]);
+        let order = key.cmp(&self.last_key);
+        if order.is_ne() {
+            assert!(order.is_gt());
             if self.last_key.is_empty() {
                 self.first_family = family_of(key);
             }
@@ -90,7 +87,9 @@ impl Writer {
         self.rows.extend((value.len() as u32).to_le_bytes());
         self.rows.extend_from_slice(key);
         self.rows.extend_from_slice(value);
-        if self.rows.len() >= self.block_bytes { self.close_block() } else { Ok(()) }
+        self.row_count += 1;
+        let is_full = is_alone || self.blocks.is_full(self.rows.len(), self.row_count);
+        if is_full { self.close_block() } else { Ok(()) }
     }
 
     /// Syncs the file. A run is never empty, so there must have been a row.
@@ -105,7 +104,7 @@ impl Writer {
             blocks_per_page: self.blocks_per_page(),
             index_pages: Index::starting_at(self.output.end()),
             filter_bytes: 0,
-            filter_page_bytes: self.block_bytes.next_multiple_of(filter::LINE_BYTES),
+            filter_page_bytes: self.blocks.usual_bytes.next_multiple_of(filter::LINE_BYTES),
         };
         for page in &self.index_pages {
             self.output.append(|bytes| codec::encode_into(page, bytes))?;
@@ -133,7 +132,7 @@ impl Writer {
     }
 
     fn blocks_per_page(&self) -> usize {
-        self.block_bytes.div_ceil(BLOCK_BYTES_PER_ENTRY)
+        self.blocks.usual_bytes.div_ceil(BLOCK_BYTES_PER_ENTRY)
     }
 
     fn close_block(&mut self) -> io::Result<()> {
@@ -143,8 +142,9 @@ impl Writer {
         if self.index_pages.last().is_none_or(|page| page.len() == self.blocks_per_page()) {
             self.index_pages.push(Index::starting_at(self.output.end()));
         }
-        self.output.append(|bytes| block::compress(&self.rows, self.packing, bytes))?;
+        self.output.append(|bytes| self.blocks.compress(&self.rows, self.row_count, bytes))?;
         self.rows.clear();
+        self.row_count = 0;
         let page = self.index_pages.last_mut().expect("it was just added");
         page.push(&self.last_key, self.output.end());
         Ok(())
