@@ -29,6 +29,10 @@ pub fn time_on_the_way(bytes: usize) -> Duration {
     Duration::from_micros(bytes as u64 / 2)
 }
 
+/// A shard logs a commit at most this long after its finish. No client waits for that, but the feeds
+/// keep it meanwhile, and a successor would replay it. Measured: `journal/dozing.md`.
+pub const SHARD_LOGS_AFTER: Duration = Duration::from_millis(250);
+
 /// A shard drops a read that its gateway has not sent again for this long.
 pub const READ_LEASE: Duration = Duration::from_millis(1_500);
 

@@ -106,6 +106,9 @@ mod linux {
     }
 
     impl Alarm {
+        /// Further than a tick. Only a replica that dozes puts its alarm off so far, once for each heartbeat.
+        const FAR: Duration = Duration::from_millis(40);
+
         pub fn new(registry: &Registry, token: Token) -> io::Result<Self> {
             let timer = time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
             // Edge-triggered, so it never has to be read.
@@ -113,10 +116,10 @@ mod linux {
             Ok(Self { timer, set_for: Moment::default() })
         }
 
-        /// Returns the timeout for a poll that must end by `due`. An alarm already set for
+        /// Returns the timeout for a poll that must end by `due`. An alarm already set for a little
         /// sooner is left alone: one needless turn is cheaper than a system call in every turn.
         pub fn set(&mut self, now: Moment, due: Moment) -> io::Result<Option<Duration>> {
-            if self.set_for <= now || due < self.set_for {
+            if self.set_for <= now || due < self.set_for || due - self.set_for >= Self::FAR {
                 let it_value = (due - Moment(0)).try_into().map_err(io::Error::other)?;
                 let once = Itimerspec { it_interval: Default::default(), it_value };
                 time::timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &once)?;

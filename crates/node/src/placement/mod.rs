@@ -376,6 +376,8 @@ impl Placement {
             }
             if let Some(thorough) = asked.map(|it| it.thorough).or(mine.is_resting.then_some(false))
             {
+                // It measures its stalls by how late it wakes.
+                replica.stay_awake();
                 self.ping_for(group, thorough);
             }
             return;

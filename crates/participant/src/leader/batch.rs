@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, mem, time::Duration};
 
 use ledgerline_model::{GroupId, Timestamp, loss::Cause};
-use ledgerline_protocol::{FeedOffset, Moment, codec, work::Work};
+use ledgerline_protocol::{FeedOffset, Moment, codec, timing, work::Work};
 
 use super::offers::Offers;
 use super::{Context, Keys};
@@ -13,6 +13,8 @@ use crate::state::{Entry, Progress, Tail};
 /// A batch is closed when it is this old, or this large. The log compresses it within one turn.
 const BATCH_AGE: Duration = Duration::from_millis(80);
 const BATCH_BYTES: usize = 512 << 10;
+/// One that has so many commits by then is part of a stream. The next would follow at once, so it stays open longer.
+const STREAM_COMMITS: usize = 16;
 /// What a commit counts for in the backlog even if it writes nothing, since its feed must keep it.
 const COMMIT_BYTES: usize = 64;
 
@@ -26,6 +28,7 @@ pub struct Batches {
     /// The open batch is the table's last rows.
     open_bytes: usize,
     open_work: Work,
+    open_commits: usize,
     open_since: Option<Moment>,
 }
 
@@ -37,6 +40,7 @@ impl Batches {
             closed: VecDeque::new(),
             open_bytes: 0,
             open_work: 0,
+            open_commits: 0,
             open_since: None,
         }
     }
@@ -66,6 +70,7 @@ impl Batches {
         });
         self.progress.work += intent.work;
         self.open_work += intent.work;
+        self.open_commits += 1;
         self.open_bytes += table.ahead().len() - before;
         self.advance(group, place, at, cx.now);
         // A batch closes well before the backlog is full, so that the log sets the pace.
@@ -108,8 +113,9 @@ impl Batches {
     }
 
     pub fn propose(&mut self, cx: &mut Context) {
-        let is_old =
-            self.open_since.is_some_and(|since| cx.now - since >= BATCH_AGE || cx.is_sealed());
+        let age =
+            if self.open_commits < STREAM_COMMITS { BATCH_AGE } else { timing::SHARD_LOGS_AFTER };
+        let is_old = self.open_since.is_some_and(|since| cx.now - since >= age || cx.is_sealed());
         if (is_old || !self.closed.is_empty()) && cx.replica.can_propose() {
             if self.closed.is_empty() {
                 self.close(cx);
@@ -128,6 +134,6 @@ impl Batches {
         let ahead = cx.replica.table().ahead();
         let rows = &ahead[ahead.len() - mem::take(&mut self.open_bytes)..];
         self.closed.push_back(codec::encode(&Entry { progress: self.progress.clone(), rows }));
-        (self.open_work, self.open_since) = (0, None);
+        (self.open_work, self.open_commits, self.open_since) = (0, 0, None);
     }
 }

@@ -5,6 +5,7 @@
 //! - `election`, `effort` and `leadership`: standing, handing over, and confirming that a leader still leads;
 //! - `link`: what a replica knows of each peer, and the envelopes that pass between them;
 //! - `own_sync`: when a leader may count its own sync;
+//! - `pulse`: which ticks a replica sleeps through;
 //! - `callers`: other groups' questions, which only a leader that still leads may answer;
 //! - `by_member`: encoding one value for each member.
 
@@ -16,4 +17,5 @@ pub mod entries;
 pub mod leadership;
 pub mod link;
 pub mod own_sync;
+pub mod pulse;
 pub mod raft;

@@ -57,6 +57,16 @@ impl Raft {
         self.0.raft.prs().get(member.raft_id()).expect("membership is fixed")
     }
 
+    /// On a follower, since its leader last spoke.
+    pub fn silent_ticks(&self) -> usize {
+        self.0.raft.election_elapsed
+    }
+
+    /// Whether the last tick was one in which a leader sends heartbeats.
+    pub fn has_just_beaten(&self) -> bool {
+        self.0.raft.heartbeat_elapsed() == 0
+    }
+
     pub fn has_ready(&self) -> bool {
         self.0.has_ready()
     }
@@ -212,6 +222,10 @@ impl Raft {
 
 /// Replication, beneath its interface.
 impl Raft {
+    pub fn drop_heartbeats(&mut self) {
+        self.0.raft.msgs.retain(|message| message.msg_type != MessageType::MsgHeartbeat);
+    }
+
     pub fn send_appends(&mut self) {
         self.0.raft.bcast_append();
     }

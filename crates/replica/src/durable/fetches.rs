@@ -16,6 +16,10 @@ use crate::{Finished, Replica, TICK};
 /// The owner's name for a request. An older one has a lower number.
 type Ticket = u64;
 
+/// A leader reads all the time, and so meets the whole of each of its disk's stalls. A follower's trial meets only
+/// what is left of one, or none. So a follower goes by the worst of this many.
+const TRIALS: usize = 4;
+
 #[derive(Default)]
 pub struct Fetches {
     /// Who waits for a later fetch, who for the one under way, and who can try again.
@@ -78,6 +82,8 @@ pub(crate) struct Reading {
     /// The longest such wait of the fetch under way, and of the one before.
     longest: Duration,
     last: Duration,
+    /// The same of each of the last trials, unless it has led since.
+    trials: [Duration; TRIALS],
 }
 
 impl Reading {
@@ -90,6 +96,11 @@ impl Reading {
 
     pub fn end(&mut self) {
         self.pieces.fetch_add(1, Relaxed);
+        self.trials.rotate_right(1);
+        self.trials[0] = self.longest;
+        if !self.is_trial {
+            self.trials = Default::default();
+        }
         (self.is_under_way, self.is_trial, self.wait) = (false, false, Duration::ZERO);
         self.last = std::mem::take(&mut self.longest);
     }
@@ -99,11 +110,11 @@ impl Replica {
     /// For how long a leader's requests have been waiting for their next piece. While they wait, and for a
     /// follower, it is at least what the last fetch waited: a sample seldom finds a short wait at its end.
     pub fn read_wait(&self) -> Duration {
-        let Reading { wait, longest, last, is_under_way, is_trial, .. } = self.reading;
+        let Reading { wait, longest, last, trials, is_under_way, is_trial, .. } = self.reading;
         match self.is_leader() {
             true if is_trial || !is_under_way => Duration::ZERO,
             true => wait.max(last),
-            false => longest.max(last),
+            false => trials.into_iter().fold(longest.max(last), Duration::max),
         }
     }
 

@@ -4,10 +4,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::{io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use ledgerline_model::NodeId;
-use ledgerline_protocol::{Moment, Tuning, codec, probe};
+use ledgerline_model::{GroupKind, NodeId};
+use ledgerline_protocol::{Moment, Tuning, codec, probe, timing};
 use ledgerline_storage::table::Run;
-use ledgerline_storage::{Disk, Fault, Job, Lane, Log, Provenance, SegmentSpec, Table, directory};
+use ledgerline_storage::{
+    Disk, Fault, Job, Lane, Log, PAGE_BYTES, Provenance, SegmentSpec, Table, directory,
+};
 use raft::eraftpb::{self, Entry, MessageType};
 use serde::{Deserialize, Serialize};
 
@@ -205,7 +207,14 @@ impl Replica {
         // The others' marks never stop moving, and would fill the disk of a log that cannot be reused.
         let has_room = !self.room.is_short() || !self.log.is_outgrowing_its_file();
         let has_news = *ends_in_entries || *written_marks != self.marks && has_room;
-        self.now >= *write_ended + SEAL_AFTER && has_news
+        // A shard's log is not quiet merely because it is between two batches of a stream.
+        let usual_gap = match self.group.kind {
+            GroupKind::Shard { .. } if self.log.last_frame_bytes() > PAGE_BYTES as u64 => {
+                timing::SHARD_LOGS_AFTER
+            }
+            _ => Duration::ZERO,
+        };
+        self.now >= *write_ended + usual_gap + SEAL_AFTER && has_news
     }
 
     pub(crate) fn write_frame(&mut self) {
