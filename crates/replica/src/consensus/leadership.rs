@@ -246,7 +246,7 @@ impl Replica {
     pub fn fitness(&self) -> Fitness {
         let is_unfit = match self.is_raft_leader() {
             true => self.leadership.unwanted_term == Some(self.raft.term()),
-            false => self.disk_wait() >= STALL,
+            false => self.disk_wait().max(self.write_ended_within(2 * STALL)) >= STALL,
         } || self.leadership.is_leaving
             || self.is_stopped_by_a_hung_job()
             || self.is_behind_with_outcomes()

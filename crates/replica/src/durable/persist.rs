@@ -312,6 +312,12 @@ impl Replica {
         self.persistence.last_write.max(self.write_age())
     }
 
+    /// How long the last write took, if it ended so lately. A disk is no quicker for being between two slow writes.
+    pub(crate) fn write_ended_within(&self, time: Duration) -> Duration {
+        let Persistence { write_ended, last_write, .. } = self.persistence;
+        if self.now < write_ended + time { last_write } else { Duration::ZERO }
+    }
+
     /// Has this many syncs made from now on, though no message waits for them. None ends a courtesy.
     pub(crate) fn set_courtesy(&mut self, syncs: u64) {
         self.persistence.courtesy_frame =
