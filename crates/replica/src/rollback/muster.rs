@@ -61,7 +61,7 @@ pub struct Muster {
 
 impl Report {
     fn can_found(&self) -> bool {
-        self.is_whole && !self.is_lost && self.end.index > 0
+        self.is_whole && !self.is_lost && !self.is_stalled && self.end.index > 0
     }
 
     pub fn would_vote_for(&self, end: Position) -> bool {

@@ -240,6 +240,8 @@ impl Refounder<'_> {
         self.0.refounding.accepted = era;
         self.0.hear_of_term(era);
         self.0.catch_up_to(Position { term: era.0, index: 0 });
+        // Its acceptance waits for this, so that no crash can take it back to an earlier leader.
+        self.0.log_generations();
     }
 
     fn found_if_followed(&mut self) {

@@ -288,7 +288,10 @@ fn a_replica_joins_no_era_whose_leader_has_not_heard_of_a_successor() -> Result<
     script.cluster.pause(A);
     script.cut(&[A], &[B, C]);
     let original = script.cluster.replace(C, true).context(LOST_TRACK)?;
-    script.until(script.now() + ms(4_000), "B serves", |it| it.cluster.leader(SHARD) == Some(B))?;
+    // If its entry were replicated, B would have to set its files aside in any case.
+    script.hold(|(from, _), message| from == B && message.contains("MsgAppend,"));
+    script.until(script.now() + ms(4_000), "B leads", |it| !it.cluster.held.is_empty())?;
+    script.lose_held();
     script.cut(&[B], &[C]);
     script.run_for(ms(15));
     script.cluster.switch_back(original, Time::MAX);

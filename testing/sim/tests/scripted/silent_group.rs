@@ -1,4 +1,4 @@
-//! A decision group falls silent, and a shard's leader changes. The successor waits for that group.
+//! A decision group falls silent to one shard, whose leader changes. The group is not closed, so the successor waits for it.
 //! A shard that went on without it gave a wrong answer in these histories, so they guard any later attempt:
 //! see `journal/bugs/shard-waits-for-unrelated-group.md`.
 
