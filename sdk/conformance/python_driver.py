@@ -112,6 +112,13 @@ async def perform(request: Message) -> Message:
                     await client.commit(*ops)
                 items.append(shown(steps[0], item))
             return {"results": items}
+        case "changes":
+            heard: list[Any] = []
+            async for page in client.changes(request["snapshot"]):
+                heard += [[it.id, len(it.ops)] for it in page.transactions]
+                if any(it.id == id for it in page.transactions):
+                    break
+            return {"results": heard}
         case "count":
             return await count(client, request, ops)
         case _:

@@ -134,14 +134,23 @@ func refuseStoreNode(state tls.ConnectionState) error {
 // open starts a stream on a connection of its own, which lasts until ctx ends. A connection that
 // has fallen silent may be dead without a word, so none is ever used for a second stream.
 func (e endpoint) open(ctx context.Context) (pb.Ledgerline_StreamClient, error) {
+	ctx, service, err := e.connect(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return service.Stream(ctx, grpc.MaxCallRecvMsgSize(math.MaxInt32))
+}
+
+// connect makes a connection that lasts as long as ctx, and a context that bears the token.
+func (e endpoint) connect(ctx context.Context) (context.Context, pb.LedgerlineClient, error) {
 	connection, err := grpc.NewClient("passthrough:///"+e.address,
 		grpc.WithTransportCredentials(e.transport), grpc.WithNoProxy(), grpc.WithDisableRetry())
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
 	if e.token != "" {
 		ctx = metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+e.token)
 	}
-	return pb.NewLedgerlineClient(connection).Stream(ctx, grpc.MaxCallRecvMsgSize(math.MaxInt32))
+	return ctx, pb.NewLedgerlineClient(connection), nil
 }

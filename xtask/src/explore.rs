@@ -6,8 +6,10 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 
 /// The stories, and how many seeds tell each of them.
-const SEARCHES: [(&str, u64); 2] =
-    [("storm,limits,slog,cold", 20_000), ("rush,tangle,chronic,reshape,heal,carts,split", 2_000)];
+const SEARCHES: [(&str, u64); 2] = [
+    ("storm,limits,slog,cold", 20_000),
+    ("rush,tangle,chronic,reshape,heal,archive,carts,split", 2_000),
+];
 
 /// Later seeds have larger groups, and the simulator adds its share of those by itself.
 const FIRST_SEEDS: u64 = 1_000_000_000_000;

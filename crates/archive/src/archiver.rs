@@ -288,7 +288,10 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
     ) -> Result<Result<bool, NotKept>> {
         let is_catalog = group.kind == GroupKind::Catalog;
         let (patience, mut bytes) = (if is_catalog { Duration::ZERO } else { PATIENCE }, 0);
-        while after.mark < fresh && bytes < GROUP_BYTES {
+        // If the request for the watermark was lost, other entries may keep coming without it.
+        let began = self.source.now();
+        let has_time = || self.source.now().abs_diff(began) < PERIOD;
+        while after.mark < fresh && bytes < GROUP_BYTES && has_time() {
             // Its log has no mark. A replica that is behind costs only time, since the next round has another.
             if is_catalog {
                 let end = self.source.borrow(lenders.current(group), group.id, Borrow::End).await;

@@ -128,6 +128,17 @@ async function perform(request: Request): Promise<object> {
       }
       return { results };
     }
+    case "changes": {
+      const results = [];
+      for await (const { transactions } of client.changes({
+        ...options,
+        after: request.snapshot,
+      })) {
+        results.push(...transactions.map((it) => [it.id, it.ops.length]));
+        if (transactions.some((it) => it.id === id)) break;
+      }
+      return { results };
+    }
     case "count": {
       const value = await client.transact((it) => count(it, request, ops), { ...options, id });
       return { outcome: "committed", value: value ?? null };

@@ -1,7 +1,8 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { ANSWER_MARGIN_MS, backOffMs } from "./call.js";
+import { type Changes, type ChangesOptions, follow } from "./changes.js";
 import { Dispatcher } from "./dispatcher.js";
-import { type ClientOptions, endpointsOf } from "./endpoint.js";
+import { type ClientOptions, type Endpoint, endpointsOf } from "./endpoint.js";
 import { Id } from "./id.js";
 import { only } from "./options.js";
 import {
@@ -33,11 +34,13 @@ export interface ReadOptions extends CallOptions {
  */
 export class Client implements Disposable {
   readonly #dispatcher: Dispatcher;
+  readonly #endpoints: Endpoint[];
   readonly #timeoutMs: number;
 
   constructor(options: ClientOptions = {}) {
     this.#timeoutMs = only(options, "urls", "token", "caFile", "timeoutMs").timeoutMs ?? 10_000;
-    this.#dispatcher = new Dispatcher(endpointsOf(options));
+    this.#endpoints = endpointsOf(options);
+    this.#dispatcher = new Dispatcher(this.#endpoints);
   }
 
   /** A fresh id, of a decision group that was up when this client last heard. */
@@ -104,6 +107,15 @@ export class Client implements Disposable {
   /** `resolve` without the cancelling: an id that has no outcome stays unknown. */
   async lookup(id: string, options: CallOptions = {}): Promise<Committed> {
     return this.#requests(options).ask("lookup", Id.parse(id));
+  }
+
+  /**
+   * Pages of the committed transactions, without end. Some are empty. It goes on through another
+   * coordinator if one fails, and skips and repeats nothing.
+   */
+  changes(options: ChangesOptions = {}): AsyncGenerator<Changes, never> {
+    const { timeoutMs = this.#timeoutMs } = only(options, "timeoutMs", "signal", "after", "stores");
+    return follow(this.#endpoints, { ...options, timeoutMs });
   }
 
   /** Calls that are under way end as if they had timed out. */

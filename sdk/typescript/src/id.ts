@@ -10,6 +10,10 @@ export class Id {
     return new Id(v7(undefined, Buffer.allocUnsafe(16)));
   }
 
+  static of(bytes: Uint8Array): Id {
+    return new Id(Buffer.from(bytes));
+  }
+
   static parse(text: string): Id {
     if (!validate(text)) throw new TypeError(`${text} is not a transaction id`);
     return new Id(Buffer.from(parse(text)));

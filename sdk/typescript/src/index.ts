@@ -6,6 +6,7 @@
  * `OutcomeUnknownError` if it may have.
  */
 
+export type { Change, Changes, ChangesOptions } from "./changes.js";
 export { Client, type CommitOptions, type ReadOptions } from "./client.js";
 export type { ClientOptions } from "./endpoint.js";
 export { ExactNumber, type Json, parseJson, stringifyJson } from "./json.js";

@@ -17,6 +17,11 @@ const REJECTIONS = new Map([
   [status.PERMISSION_DENIED, pb.Rejection_Kind.KIND_FORBIDDEN],
 ]);
 
+export function connect({ address, serverName, credentials }: Endpoint): Client {
+  const options = { ...CHANNEL_OPTIONS, "grpc.ssl_target_name_override": serverName };
+  return new Client(`dns:${address}`, credentials, options);
+}
+
 export interface StreamListener {
   onReplies(replies: pb.Replies): void;
   onWritable(): void;
@@ -33,20 +38,17 @@ export class Stream {
   readonly #duplex: ClientDuplexStream<Uint8Array, pb.Replies>;
   #listener: StreamListener | undefined;
 
-  constructor({ address, serverName, credentials, metadata }: Endpoint, listener: StreamListener) {
+  constructor(endpoint: Endpoint, listener: StreamListener) {
     const { path, responseDeserialize } = pb.LedgerlineService.stream;
     const serialize = (calls: Uint8Array) =>
       Buffer.from(calls.buffer, calls.byteOffset, calls.length);
     this.#listener = listener;
-    this.#client = new Client(`dns:${address}`, credentials, {
-      ...CHANNEL_OPTIONS,
-      "grpc.ssl_target_name_override": serverName,
-    });
+    this.#client = connect(endpoint);
     this.#duplex = this.#client.makeBidiStreamRequest(
       path,
       serialize,
       responseDeserialize,
-      metadata,
+      endpoint.metadata,
     );
     this.#duplex.on("data", (replies: pb.Replies) => this.#listener?.onReplies(replies));
     this.#duplex.on("drain", () => this.#listener?.onWritable());

@@ -54,13 +54,14 @@ pub fn is_whole_without(topology: &Topology, gone: &[NodeId]) -> Result<()> {
     Ok(())
 }
 
-pub(crate) fn tell(seed: u64) -> Result<Sim> {
+pub(crate) fn tell(story: Story, seed: u64) -> Result<Sim> {
     let mut dice = (0..Story::Heal as u8).fold(Dice::new(seed), |mut dice, _| dice.fork());
     let setup = Setup::random(&mut dice, group_size(seed));
     let mut setup = setup.with_spares(dice.usize(1..=3), dice.usize(1..=2));
     setup.tuning.replace_after = dice.span(ms(1_500), ms(3_000));
     let mut sim = Sim::formed(setup, dice.fork()).context("forming the cluster")?;
-    sim.cluster.run = Some((Story::Heal, seed));
+    sim.cluster.run = Some((story, seed));
+    let readers = story.start_readers(&mut sim, seed);
     spread_out(&mut sim, &mut dice);
     sim.run_for(ms(2_500));
     let mut clients = Clients::new(&mut sim, Everyday::new, dice.fork());
@@ -71,7 +72,8 @@ pub(crate) fn tell(seed: u64) -> Result<Sim> {
         return every_outcome_stands(&mut sim).map(|()| sim);
     }
     let told = told.and_then(|_| outlast_two_losses(&mut sim, &mut clients, &mut dice));
-    both(told, sim.finish()).map(|()| sim)
+    both(told, sim.finish())?;
+    readers.map_or(Ok(()), |it| it.check(&mut sim)).map(|()| sim)
 }
 
 fn move_through_a_storm(sim: &mut Sim, clients: &mut Clients, dice: &mut Dice) {

@@ -51,6 +51,15 @@ async fn perform(client: &Client, request: &Value) -> Result<Value> {
         "commit" => client.commit(Transaction { id, ops: ops(request), basis: None }).await?,
         "lookup" => client.lookup(id).await?.map_or(Verdict::Unknown(id), Verdict::from),
         "resolve" => client.resolve(id).await?.into(),
+        "changes" => {
+            let (mut feed, mut heard) =
+                (client.changes(text(request, "snapshot").parse()?), Vec::new());
+            while heard.iter().all(|(it, _)| *it != id) {
+                heard
+                    .extend(feed.next().await?.transactions.iter().map(|it| (it.id, it.ops.len())));
+            }
+            return Ok(json!({"results": heard}));
+        }
         "read" => {
             let steps = steps::list(request, "reads");
             let reads = steps.iter().map(|step| read(step, None)).collect();

@@ -83,6 +83,21 @@ func main() {
 	_ = client.Close()
 }
 
+func changes(ctx context.Context, client *ledgerline.Client, r request) (answer, error) {
+	var heard [][]any
+	for page, err := range client.Changes(ctx, *r.Snapshot) {
+		if err != nil {
+			return nil, err
+		}
+		for _, it := range page.Transactions {
+			if heard = append(heard, []any{it.ID, len(it.Ops)}); it.ID == *r.ID {
+				return answer{"results": heard}, nil
+			}
+		}
+	}
+	panic("the feed ends only with an error")
+}
+
 func perform(ctx context.Context, client *ledgerline.Client, r request) (answer, error) {
 	switch r.Call {
 	case "new_id":
@@ -107,6 +122,8 @@ func perform(ctx context.Context, client *ledgerline.Client, r request) (answer,
 		default:
 			return scan(ctx, client, r, payments.Entries(s.Account))
 		}
+	case "changes":
+		return changes(ctx, client, r)
 	case "count":
 		return count(ctx, client, r)
 	default:

@@ -7,6 +7,7 @@ sends them. A commit returns `Committed`, or raises an `Error` if it changed not
 
 from ._async import AsyncClient, AsyncTransaction
 from ._calls import Results
+from ._changes import Change, Changes
 from ._ids import new_id
 from ._json import Json, Number
 from ._outcomes import (
@@ -42,6 +43,8 @@ __all__ = [
     "Aborted",
     "AsyncClient",
     "AsyncTransaction",
+    "Change",
+    "Changes",
     "Client",
     "Committed",
     "Condition",

@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from typing import Any, TypeVar, cast, overload
 
 from ._calls import Call, Cluster, Interactive, Pages, Results, Retries
+from ._changes import Changes
 from ._connections import AsyncConnections, Local, Sort, import_early, this_process
 from ._outcomes import Aborted, Committed, Rejected
 from ._stores import Op, Page, Read
@@ -73,6 +74,14 @@ class AsyncClient:
         while pages.more:
             for item in await self._run(pages.next()):
                 yield item
+
+    async def changes(
+        self, after: str | None = None, *, stores: Sequence[str] = ()
+    ) -> AsyncIterator[Changes]:
+        while True:
+            page = await self._run(self._cluster.changes(after, stores))
+            after = page.through
+            yield page
 
     async def lookup(self, id: str) -> Committed:
         return await self._ask(self._cluster.lookup(id))

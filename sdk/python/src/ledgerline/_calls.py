@@ -10,10 +10,11 @@ import time
 from collections.abc import Generator, Sequence
 from dataclasses import dataclass, replace
 from typing import Any, Generic, NoReturn, TypeAlias, TypeVar
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 import httpx
 
+from ._changes import Change, Changes
 from ._ids import is_same_id, new_id_among
 from ._json import Json, encode
 from ._outcomes import Aborted, Committed, OutcomeUnknown, Rejected, Unavailable, Unresolvable
@@ -34,6 +35,7 @@ SLOW_MARGIN = 0.04
 LONGEST_SERVER_TIMEOUT = 60.0
 # The cluster gets this share of the time that is left, so that its last word can still arrive.
 SERVER_SHARE = 0.9
+CHANGES_PATH = "/v1/changes?"
 ABORTED = 409
 EXPIRED = 410
 ID_REUSED = 422
@@ -115,7 +117,7 @@ class Exchange:
         path, left = self.path, max(self.deadline - time.monotonic(), 0.001)
         timeout_ms = max(1, int(1000 * min(left * SERVER_SHARE, LONGEST_SERVER_TIMEOUT)))
         if self.request is None:
-            path, content = f"{path}?timeout_ms={timeout_ms}", None
+            path, content = path if "?" in path else f"{path}?timeout_ms={timeout_ms}", None
         else:
             content = f'{self.request[:-1]},"timeout_ms":{timeout_ms}}}'.encode()
         return Send(self.method, coordinator, path, content, min(wait, left), self.accepts, kind)
@@ -129,6 +131,8 @@ class Exchange:
             return self.id is not None and is_same_id(body.get("id"), self.id)
         if "results" in body:
             return self.id is None and len(body["results"]) == self.results
+        if "through" in body:
+            return self.path.startswith(CHANGES_PATH)
         return "detail" in body and status >= 400 and status != ABORTED
 
     def rejection(self) -> Rejected | None:
@@ -258,6 +262,17 @@ class Cluster:
         results = Results(read.decode(answer) for read, answer in answers)
         results.snapshot, results.stale = exchange.body["snapshot"], exchange.body["stale"]
         return results
+
+    def changes(self, after: str | None, stores: Sequence[str]) -> Call[Changes]:
+        query = {"wait_ms": str(int(PATIENCE * 500))}
+        query |= {"stores": ",".join(stores)} if stores else {}
+        query |= {} if after is None else {"after": after}
+        exchange = yield from self._exchange("GET", CHANGES_PATH + urlencode(query), None, None)
+        if exchange.status != 200:
+            raise exchange.rejection() or Unavailable(exchange.failure)
+        page = exchange.body
+        heard = [Change(it["id"], it["timestamp"], it["ops"]) for it in page["transactions"]]
+        return Changes(heard, page["through"])
 
     def _exchange(
         self, method: str, path: str, body: str | None, id: str | None, results: int = 0

@@ -10,6 +10,7 @@ from contextlib import closing
 from typing import Any, TypeVar, cast, overload
 
 from ._calls import Call, Cluster, Interactive, Pages, Results, Retries
+from ._changes import Changes
 from ._connections import Connections, Local, import_early, this_process
 from ._outcomes import Aborted, Committed, Rejected
 from ._stores import Op, Page, Read
@@ -94,6 +95,16 @@ class Client:
         pages = Pages(self._cluster, read, snapshot)
         while pages.more:
             yield from self._run(pages.next())
+
+    def changes(self, after: str | None = None, *, stores: Sequence[str] = ()) -> Iterator[Changes]:
+        """Pages of the transactions that commit after a timestamp, without end. Some are empty.
+
+        The defaults are the cluster's beginning, and all the stores that the token may read.
+        """
+        while True:
+            page = self._run(self._cluster.changes(after, stores))
+            after = page.through
+            yield page
 
     def lookup(self, id: str) -> Committed:
         """Changes nothing. Raises `Aborted`, or `OutcomeUnknown` if in flight or never seen."""

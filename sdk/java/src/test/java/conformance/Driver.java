@@ -142,9 +142,22 @@ public final class Driver {
       case "resolve" -> outcome(client.resolve(request.id()));
       case "read" -> read(client, request);
       case "scan" -> scan(client, request.reads().get(0), ops);
+      case "changes" -> changes(client, request);
       case "count" -> count(client, request, ops);
       default -> new Sale(client, request).run();
     };
+  }
+
+  private static Map<String, ?> changes(LedgerlineClient client, Request request) {
+    List<List<?>> heard = new ArrayList<>();
+    try (var feed = client.changes(Timestamp.parse(request.snapshot()))) {
+      while (heard.stream().noneMatch(it -> it.contains(request.id()))) {
+        feed.next().transactions().forEach(it -> heard.add(List.of(it.id(), it.ops().size())));
+      }
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+    }
+    return Map.of("results", heard);
   }
 
   private static Map<String, ?> outcome(Committed committed) {

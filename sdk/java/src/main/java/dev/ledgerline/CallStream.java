@@ -6,7 +6,6 @@ import dev.ledgerline.v1.Rejection;
 import dev.ledgerline.v1.Replies;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
-import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
@@ -44,13 +43,7 @@ final class CallStream extends ClientCall.Listener<Replies> {
 
   CallStream(Endpoint endpoint, Executor thread, Listener listener) {
     this.listener = listener;
-    channel =
-        Grpc.newChannelBuilderForAddress(endpoint.host(), endpoint.port(), endpoint.credentials())
-            .executor(thread)
-            .disableRetry()
-            .proxyDetector(address -> null)
-            .maxInboundMessageSize(Integer.MAX_VALUE)
-            .build();
+    channel = endpoint.channel().executor(thread).build();
     call = channel.newCall(LedgerlineGrpc.getStreamMethod(), CallOptions.DEFAULT);
     call.start(this, endpoint.headers());
     call.request(1);

@@ -61,7 +61,10 @@ final class Dispatcher {
   private final Map<Long, PendingCall> calls = new LinkedHashMap<>();
   private long lastTag;
 
+  final List<Endpoint> endpoints;
+
   Dispatcher(List<Endpoint> endpoints) {
+    this.endpoints = List.copyOf(endpoints);
     endpoints.forEach(endpoint -> links.add(new Link(endpoint)));
     // The first link wins ties, so the order differs from client to client.
     Collections.shuffle(links);

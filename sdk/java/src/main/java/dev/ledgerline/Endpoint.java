@@ -1,7 +1,9 @@
 package dev.ledgerline;
 
 import io.grpc.ChannelCredentials;
+import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannelBuilder;
 import io.grpc.Metadata;
 import io.grpc.TlsChannelCredentials;
 import java.net.URI;
@@ -43,6 +45,13 @@ record Endpoint(String host, int port, ChannelCredentials credentials, Optional<
       endpoints.add(new Endpoint(url.getHost(), port, credentials, token));
     }
     return endpoints;
+  }
+
+  ManagedChannelBuilder<?> channel() {
+    return Grpc.newChannelBuilderForAddress(host, port, credentials)
+        .disableRetry()
+        .proxyDetector(address -> null)
+        .maxInboundMessageSize(Integer.MAX_VALUE);
   }
 
   Metadata headers() {

@@ -44,6 +44,14 @@ public final class LedgerlineClient extends Reader implements AutoCloseable {
     return new LedgerlineClient(dispatcher, checked(timeout), executor);
   }
 
+  /**
+   * Returns the feed of the transactions that commit after a timestamp, of which zero is the
+   * cluster's beginning. Without stores it has all that the token may read.
+   */
+  public Feed changes(Timestamp after, String... stores) {
+    return new Feed(dispatcher.endpoints, timeout, after, List.of(stores));
+  }
+
   /** Returns a fresh id, of a decision group that was up when this client last heard. */
   public UUID newId() {
     return Ids.uuid(dispatcher.newId());

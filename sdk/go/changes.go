@@ -1,0 +1,103 @@
+package ledgerline
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/google/uuid"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "ledgerline/ledgerlinepb"
+)
+
+// A coordinator that is well sends a page every second, if only an empty one.
+const feedSilence = 3 * time.Second
+
+// A Change is a committed transaction, with its operations on the stores that were asked for.
+type Change struct {
+	Committed
+	Ops []*pb.Op
+}
+
+// Changes is a page of the change feed, in commit order.
+type Changes struct {
+	Transactions []Change
+	// Through is the cursor to save. Nothing else has committed, or ever will, at or below it.
+	Through Timestamp
+}
+
+// Changes yields pages of the transactions that commit after the timestamp, which is 0 for the
+// cluster's beginning. Without stores it has all that the token may read. It goes on through another
+// coordinator if one fails, and ends only with an error.
+func (c *Client) Changes(ctx context.Context, after Timestamp, stores ...string) iter.Seq2[Changes, error] {
+	return func(yield func(Changes, error) bool) {
+		request, heard := &pb.ChangesRequest{After: uint64(after), Stores: stores}, time.Now()
+		take := func(page *pb.ChangePage) bool {
+			isWanted := yield(changesIn(page), nil)
+			request.After, heard = page.GetThrough(), time.Now()
+			return isWanted
+		}
+		for tries, links := 0, c.dispatcher.links; ; tries++ {
+			err := links[tries%len(links)].follow(ctx, request, take)
+			if err == nil {
+				return
+			} else if rejection := feedRejectionIn(status.Convert(err)); rejection != nil {
+				yield(Changes{}, rejectedError(rejection))
+				return
+			} else if time.Since(heard) > c.timeout || !sleep(ctx, reconnectInterval) {
+				yield(Changes{}, &UnavailableError{errors.Join(ctx.Err(), err)})
+				return
+			}
+		}
+	}
+}
+
+// follow returns nil once take has returned false.
+func (e endpoint) follow(ctx context.Context, request *pb.ChangesRequest, take func(*pb.ChangePage) bool) error {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	silence := time.AfterFunc(feedSilence, hangUp)
+	defer silence.Stop()
+	ctx, service, err := e.connect(ctx)
+	if err != nil {
+		return err
+	}
+	stream, err := service.Changes(ctx, request, grpc.MaxCallRecvMsgSize(math.MaxInt32))
+	if err != nil {
+		return err
+	}
+	for {
+		page, err := stream.Recv()
+		silence.Stop()
+		if err != nil || !take(page) {
+			return err
+		}
+		silence.Reset(feedSilence)
+	}
+}
+
+func changesIn(page *pb.ChangePage) Changes {
+	changes := Changes{Through: Timestamp(page.GetThrough())}
+	for _, it := range page.GetTransactions() {
+		id, _ := uuid.FromBytes(it.GetId())
+		changes.Transactions = append(changes.Transactions, Change{Committed{id, Timestamp(it.GetTimestamp())}, it.GetOps()})
+	}
+	return changes
+}
+
+func feedRejectionIn(failure *status.Status) *pb.Rejection {
+	field, problem, _ := strings.Cut(failure.Message(), ": ")
+	switch failure.Code() {
+	case codes.InvalidArgument:
+		return &pb.Rejection{Kind: KindInvalid, Field: field, Problem: problem}
+	case codes.OutOfRange:
+		return &pb.Rejection{Kind: KindSnapshotExpired, Field: field, Problem: problem}
+	}
+	return rejectionIn(failure)
+}
