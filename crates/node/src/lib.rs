@@ -187,8 +187,9 @@ impl Node {
     fn close(&mut self, group: GroupId) {
         tracing::warn!(
             group = self.topology.group(group).name,
-            "another node has this replica now"
+            "this node holds the replica no longer"
         );
+        self.abandon_borrowers(group);
         self.role.drop_replica(group);
         self.holdings.look_again();
         self.abandon_digest(group);

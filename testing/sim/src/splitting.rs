@@ -2,6 +2,7 @@
 //!
 //! The operator begins changes, repeats them and sometimes cancels one. Most faults hit the parents and the heirs, and
 //! a leader that matters is often struck just as a stage begins. The five seconds are demanded with changes still under way.
+//! In a third of the seeds, members change hands as in the story `heal`, and no disk is harmed.
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_model::layout::{Change, OldShards, Stage, Succession};
@@ -43,7 +44,12 @@ fn under_way(topology: &Topology) -> Vec<Succession> {
 
 pub(crate) fn tell(seed: u64) -> Result<Sim> {
     let mut dice = (0..Story::Split as u8).fold(Dice::new(seed), |mut dice, _| dice.fork());
-    let setup = Setup::random(&mut dice, group_size(seed)).with_spares(dice.pick(&[6, 9, 12]), 0);
+    let mut setup =
+        Setup::random(&mut dice, group_size(seed)).with_spares(dice.pick(&[6, 9, 12]), 0);
+    let heals = seed.is_multiple_of(3);
+    if heals {
+        setup.tuning.replace_after = ms(1_500);
+    }
     let mut sim = Sim::formed(setup, dice.fork()).context("forming the cluster")?;
     sim.cluster.run = Some((Story::Split, seed));
     let readers =
@@ -51,17 +57,25 @@ pub(crate) fn tell(seed: u64) -> Result<Sim> {
     spread_out(&mut sim, &mut dice);
     let mut clients = Clients::new(&mut sim, Everyday::new, dice.fork());
     let mut operator = Operator { dice: dice.fork(), agenda: Agenda::default(), seen: Vec::new() };
-    operator.work_through_a_storm(&mut sim, &mut clients);
-    let told = recovery::within_five_seconds(&mut sim, &mut dice).context("the five-second bound");
+    operator.work_through_a_storm(&mut sim, &mut clients, heals);
+    // A newcomer beside a broken minority may leave too few.
+    let told = if heals {
+        Ok(())
+    } else {
+        recovery::within_five_seconds(&mut sim, &mut dice).context("the five-second bound")
+    };
     let told = told.and_then(|()| operator.finish(&mut sim, &mut clients));
     both(told, sim.finish())?;
     readers.map_or(Ok(()), |it| it.check(&mut sim)).map(|()| sim)
 }
 
 impl Operator {
-    fn work_through_a_storm(&mut self, sim: &mut Sim, clients: &mut Clients) {
+    fn work_through_a_storm(&mut self, sim: &mut Sim, clients: &mut Clients, heals: bool) {
         let end = sim.now() + self.dice.span(ms(6_000), ms(30_000));
         let mut nemesis = Nemesis::new(&mut sim.cluster, end, self.dice.fork());
+        if heals {
+            nemesis = nemesis.sparing_disks();
+        }
         clients.plan(sim.now(), end, nemesis.moments());
         self.agenda.add(sim.now(), Step::Look);
         self.agenda.add(sim.now() + self.dice.within(ms(3_000)), Step::Ask);

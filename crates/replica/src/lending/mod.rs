@@ -92,6 +92,13 @@ impl Lender {
         self.answers.drain(..)
     }
 
+    /// The replica is about to be closed. Returns all who still wait.
+    pub fn abandon(&mut self) -> Vec<Reader> {
+        let (asked, answered) =
+            (self.asked.drain(..).map(|it| it.0), self.answers.drain(..).map(|it| it.0));
+        asked.chain(self.reads.drain(..).flatten().map(|it| it.0)).chain(answered).collect()
+    }
+
     pub(crate) fn handle_done(&mut self, finished: Finished) {
         match finished {
             Finished::Saved(saved) => self.trail.handle_saved(saved),
