@@ -6,7 +6,7 @@ use std::io;
 
 use ledgerline_model::{Group, NodeId, Timestamp};
 
-use crate::directory::{self, BALLAST, IDENTITY, LOSS, MERGE_BALLAST};
+use crate::directory::{self, BALLAST, IDENTITY, LOSS, MERGE_BALLAST, TRAIL};
 use crate::{Access, Disk};
 
 const PREFIX: &str = "tenure-";
@@ -42,7 +42,7 @@ fn end(disk: &dyn Disk) -> io::Result<()> {
     disk.sync()?;
     let is_waste = |name: &&String| {
         directory::holds_data(name)
-            || name.starts_with(LOSS)
+            || [LOSS, TRAIL].iter().any(|prefix| name.starts_with(prefix))
             || [BALLAST, MERGE_BALLAST].contains(&name.as_str())
     };
     disk.list()?.iter().filter(is_waste).try_for_each(|name| disk.remove(name))?;

@@ -13,13 +13,12 @@ use bytes::Bytes;
 use ledgerline_model::{GroupKind, Timestamp};
 use ledgerline_protocol::lending::{AppliedEntry, LogCursor, Stretch};
 use ledgerline_protocol::{Tuning, codec};
-use ledgerline_storage::{Access, Disk, Fault, Job, Lane, seal, unseal};
+use ledgerline_storage::{Access, Disk, Fault, Job, Lane, directory::TRAIL, seal, unseal};
 
 use super::{Finished, cursor_after, image::Image};
 use crate::Position;
 use crate::space::DiskSpace;
 
-const PREFIX: &str = "trail-";
 /// What an entry counts for besides its content.
 const ENTRY_BYTES: usize = 128;
 /// A file has about this many of [`Tuning::chunk_bytes`], which makes 4 MiB by default.
@@ -102,11 +101,11 @@ impl Span {
     fn file_name(&self) -> String {
         let Self { after, through, closed_ms, bytes } = self;
         let marks = format!("{}-{}", after.mark.0, through.mark.0);
-        format!("{PREFIX}{}-{}-{marks}-{closed_ms}-{bytes}", after.index, through.index)
+        format!("{TRAIL}{}-{}-{marks}-{closed_ms}-{bytes}", after.index, through.index)
     }
 
     fn named(name: &str) -> Option<Self> {
-        let numbers = name.strip_prefix(PREFIX)?.split('-').map(|it| it.parse().ok());
+        let numbers = name.strip_prefix(TRAIL)?.split('-').map(|it| it.parse().ok());
         let numbers: [u64; 6] = numbers.collect::<Option<Vec<_>>>()?.try_into().ok()?;
         let place = |at: usize| Place { index: numbers[at], mark: Timestamp(numbers[at + 2]) };
         let (closed_ms, bytes) = (numbers[4], numbers[5]);
