@@ -30,6 +30,8 @@ pub struct Tuning {
     pub run_bytes: u64,
     /// What one replica keeps in memory of its table's indexes and filters.
     pub index_cache_bytes: usize,
+    /// The scrub rests for so many seconds after each read. A pass takes a day at most in any case.
+    pub scrub_rests: u64,
     /// One piece of a snapshot or of a feed in transit.
     pub chunk_bytes: usize,
     /// A shard takes no new branch while this much waits for its log. The branches and reads that it
@@ -103,6 +105,7 @@ impl Default for Tuning {
             merge_runs: 8,
             run_bytes: 32 << 20,
             index_cache_bytes: 512 << 20,
+            scrub_rests: 1,
             chunk_bytes: 512 << 10,
             backlog_bytes: 32 << 20,
             waiters: 20_000,

@@ -11,6 +11,9 @@ use crate::container::lowest_limit;
 /// head, a record each way, and what waits to be written. Estimated. An idle connection has a tenth of it.
 const CONNECTION_BYTES: usize = 256 << 10;
 
+/// Of all the replicas on a machine, which as a rule share a disk with the logs. Each read is up to 1 MiB.
+const SCRUBS_A_SECOND: usize = 32;
+
 /// For each of a node's replicas. Without a budget they get the usual amount, unless that would leave less
 /// than half of the machine or container to the page cache.
 pub fn tuning(budget_bytes: Option<usize>, replicas: usize) -> Tuning {
@@ -40,12 +43,21 @@ pub fn shared(alone: Tuning, topology: &Topology, me: NodeId) -> Tuning {
     Tuning::within(share_bytes.max(least_bytes).min(alone.memory_bytes))
 }
 
+/// See [`Tuning::scrub_rests`].
+pub fn scrub_rests(topology: &Topology, me: NodeId) -> u64 {
+    replicas_here(topology, me).div_ceil(SCRUBS_A_SECOND) as u64
+}
+
 fn share(machine_bytes: usize, topology: &Topology, me: NodeId) -> usize {
+    machine_bytes / 2 / replicas_here(topology, me)
+}
+
+fn replicas_here(topology: &Topology, me: NodeId) -> usize {
     let replicas = topology.groups().iter().flat_map(|group| group.members);
     // A spare may be given a shard while the others run.
     let replicas = replicas.chain(topology.spares());
     let is_here = |&node: &NodeId| topology.node(node).shares_a_machine_with(topology.node(me));
-    machine_bytes / 2 / replicas.filter(is_here).count().max(1)
+    replicas.filter(is_here).count().max(1)
 }
 
 /// How many clients' connections fit, at their worst, in half as much again as the replicas have.

@@ -97,7 +97,12 @@ impl Site {
 impl Settings {
     fn tuning(&self, topology: &Topology) -> Tuning {
         let tuning = memory::tuning(self.budget_bytes, topology.groups_of(self.me).count().max(1));
-        if self.budget_bytes.is_none() { memory::shared(tuning, topology, self.me) } else { tuning }
+        let tuning = if self.budget_bytes.is_none() {
+            memory::shared(tuning, topology, self.me)
+        } else {
+            tuning
+        };
+        Tuning { scrub_rests: memory::scrub_rests(topology, self.me), ..tuning }
     }
 
     fn open_directory(&self, topology: &Topology) -> Result<DataDir> {

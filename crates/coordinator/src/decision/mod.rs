@@ -31,6 +31,8 @@ use crate::decision::roll_call::{RollCall, Trust};
 /// Clients go by what most coordinators believe. One that has missed the news of a leader, and has no
 /// requests of its own to forward, would never find out.
 const ANNOUNCE_PERIOD: Duration = Duration::from_millis(500);
+/// Shards hear so many announcements in a row, and then only one in so many. Each wakes every shard's leader.
+const SHARDS_HEAR: u64 = 10;
 
 /// How far ahead of its own log a decision group believes a shard about a term. A shard may lie, and terms can run out.
 const BELIEVED_TERMS: u64 = 4_096;
@@ -60,6 +62,8 @@ pub struct DecisionReplica {
     /// The catalog's leader, if it has asked who serves.
     callers: Callers,
     announcing: Every,
+    /// Since this or any other group last had a new leader.
+    announcements: u64,
     stats: DecisionStats,
 }
 
@@ -80,6 +84,7 @@ impl DecisionReplica {
             questions: Questions::default(),
             callers: Callers::default(),
             announcing: Every::new(ANNOUNCE_PERIOD),
+            announcements: 0,
             stats: Default::default(),
         }
     }
@@ -249,6 +254,7 @@ impl DecisionReplica {
 
     /// Some other group has a new leader.
     pub fn handle_new_leader(&mut self, group: GroupId, topology: &Topology) {
+        self.announcements = 0;
         if let Some(decision_leader) = &mut self.decision_leader {
             decision_leader.reopen_window(group, topology);
             decision_leader.handle_new_leader(group, topology);
@@ -509,13 +515,17 @@ impl DecisionReplica {
             self.trust = Trust::Unknown;
         }
         self.roll_call = Some(RollCall::begin(self.trust, term, &self.replica, shared));
-        self.announcing = Every::new(ANNOUNCE_PERIOD);
+        (self.announcing, self.announcements) = (Every::new(ANNOUNCE_PERIOD), 0);
     }
 
     /// Shards are told too, so that they ask about the attempts that the last leader left in doubt.
-    fn announce(&self, term: Term, shared: &mut Shared) {
+    fn announce(&mut self, term: Term, shared: &mut Shared) {
         let group = self.replica.group();
         shared.announce(group, term);
+        self.announcements += 1;
+        if self.announcements > SHARDS_HEAR && !self.announcements.is_multiple_of(SHARDS_HEAR) {
+            return;
+        }
         for shard in shared.topology.shards() {
             let leader = shared.directory.leader_of(shard.id);
             shared.out.extend(leader.map(|it| (it.node, Message::Leads(group, term))));

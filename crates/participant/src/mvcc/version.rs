@@ -241,7 +241,11 @@ impl AsOf {
 
 /// Keeps what a read at or after `horizon` could need.
 pub fn retention(horizon: Timestamp) -> Retention {
-    let sieve = move |_: &[u8], row: &[u8]| verdict(&Version::decode(row), horizon);
+    let sieve = move |_: &[u8], row: &[u8]| {
+        // A row begins with `latest`, and for most rows of a flush that is enough.
+        let latest: Timestamp = codec::decode(row).expect("rows are checksummed");
+        if latest > horizon { Verdict::Keep } else { verdict(&Version::decode(row), horizon) }
+    };
     Retention { sieve: Arc::new(sieve), lowest_family: 0 }
 }
 

@@ -6,9 +6,11 @@
 //! - `link`: what a replica knows of each peer, and the envelopes that pass between them;
 //! - `own_sync`: when a leader may count its own sync;
 //! - `pulse`: which ticks a replica sleeps through;
+//! - `bundling`: which follower a busy leader writes to less often;
 //! - `callers`: other groups' questions, which only a leader that still leads may answer;
 //! - `by_member`: encoding one value for each member.
 
+pub mod bundling;
 pub mod by_member;
 pub mod callers;
 pub mod effort;

@@ -51,6 +51,7 @@ pub struct Scrub {
     progress: Progress,
     identity: Arc<[u8]>,
     state: State,
+    rest_ticks: u64,
     /// Since the last read began. It may have waited long for its turn, and the next makes up for that.
     ticks: u64,
     /// The size of the runs that have been finished since progress was last worth a write.
@@ -79,7 +80,11 @@ impl Scrub {
     pub fn resume(progress: Progress, identity: Vec<u8>) -> Self {
         let state = State::Resting { until_tick: REST_TICKS, unfinished: None };
         let identity = identity.into();
-        Self { progress, identity, state, ticks: 0, unrecorded_bytes: 0 }
+        Self { progress, identity, state, rest_ticks: REST_TICKS, ticks: 0, unrecorded_bytes: 0 }
+    }
+
+    pub fn slowed_by(self, factor: u64) -> Self {
+        Self { rest_ticks: factor * REST_TICKS, ..self }
     }
 
     pub fn progress(&self) -> Progress {
@@ -93,7 +98,8 @@ impl Scrub {
     }
 
     fn rest(&mut self, rests: u64, unfinished: Option<Box<Verification>>) {
-        self.state = State::Resting { until_tick: self.ticks + rests * REST_TICKS, unfinished };
+        self.state =
+            State::Resting { until_tick: self.ticks + rests * self.rest_ticks, unfinished };
     }
 }
 

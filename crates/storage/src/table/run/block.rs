@@ -30,8 +30,13 @@ const LARGE_FACTOR: usize = 4;
 
 impl BlockSpec {
     pub fn is_full(self, bytes: usize, rows: usize) -> bool {
-        let is_large = self.aim != Aim::Lookups && bytes > rows * SMALL_ROW_BYTES;
-        bytes >= self.usual_bytes * if is_large { LARGE_FACTOR } else { 1 }
+        bytes
+            >= match self.aim {
+                // A lookup reads, checks, unpacks and searches a whole block for one row.
+                Aim::Lookups => self.usual_bytes / 2,
+                _ if bytes > rows * SMALL_ROW_BYTES => self.usual_bytes * LARGE_FACTOR,
+                _ => self.usual_bytes,
+            }
     }
 
     pub fn compress(self, block: &[u8], rows: usize, file: &mut Vec<u8>) {
