@@ -203,11 +203,14 @@ impl View<'_> {
         if self.is_hidden(group) {
             return None;
         }
-        let awaited =
-            group.members.iter().find_map(|&node| match &self.replica(group, node)?.work {
-                Work::Shard(stats) => stats.awaited.first(),
-                _ => None,
-            });
+        let mut replicas = group.members.iter().filter_map(|&node| self.replica(group, node));
+        let awaited = replicas.find_map(|it| match &it.work {
+            // A replica that only tries to refound the shard has other ways out, unless it may not stand.
+            Work::Shard(stats) if it.leader.is_some() || it.storage.lacks_a_marked_entry => {
+                stats.awaited.first()
+            }
+            _ => None,
+        });
         if let Some(&awaited) = awaited {
             let name = &self.topology.group(awaited).name;
             return Some(format!("its new leader needs {name}, to fence the leaders before it."));

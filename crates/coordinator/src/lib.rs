@@ -635,6 +635,9 @@ impl Coordinator {
                     self.shared.send(member, ToShard::Closed(closed.clone()));
                 }
             }
+            (AboutClosing::RelayExtent(to, extent), _) => {
+                self.shared.send(to, ToShard::Extent(extent))
+            }
             (AboutClosing::Reopen(group), Some(catalog)) => {
                 catalog.handle_reopen(from, group, &mut self.shared);
             }

@@ -11,10 +11,10 @@
 //! So while a log's parking and the catalog agree, each of the group's commits is in that log or among those intents.
 //! `testing/models/closing.py` models these rules. Change it first.
 
-use ledgerline_model::{ByGroup, GroupId, Term, Timestamp};
+use ledgerline_model::{ByGroup, GroupId, NodeId, Term, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::Nonce;
+use crate::{Extent, Nonce};
 
 /// The catalog's word to a shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,4 +38,6 @@ pub enum AboutClosing {
     Reopen(GroupId),
     /// No closing before `at` is in force. These fences cover every takeover that has relied on one.
     Reopened { group: GroupId, at: Timestamp, fences: ByGroup<Term> },
+    /// A decision leader's answer to a parked shard, by way of the follower that passed the question on.
+    RelayExtent(NodeId, Extent),
 }

@@ -55,3 +55,23 @@ async fn a_shard_with_only_one_replica_beyond_doubt_needs_no_vouch() {
     cluster.wait_ready().unwrap();
     load.finish(&cluster).await;
 }
+
+/// Its coordinators have restarted too, so they do not speak for it. They are well, and must not be blamed.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn status_names_the_absent_replica_of_a_shard_that_cannot_be_refounded() {
+    let cluster = Cluster::small().await;
+    let shard = cluster.group("orders-0");
+    let [founder, rebooted, away] = shard.members.three();
+    cluster.until_sealed(shard).await;
+    cluster.kill_all();
+    cut_power(&cluster, shard, rebooted);
+    for node in cluster.topology().nodes().filter(|&node| node != away) {
+        cluster.start_node(node).unwrap();
+    }
+    until("a replica to try refounding", async || {
+        cluster.replica(shard, founder).await.is_some_and(|it| !stats(&it).awaited.is_empty())
+    })
+    .await;
+    let status = cluster.run(&["status"]).unwrap();
+    assert!(status.contains(&format!("until {} answers", cluster.name(away))), "{status}");
+}

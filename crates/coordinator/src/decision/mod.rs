@@ -15,6 +15,7 @@ use bytes::Bytes;
 use ledgerline_model::loss::Cause;
 use ledgerline_model::status::{DecisionStats, Halt, ReplicaStatus, Work};
 use ledgerline_model::{GroupId, NodeId, Outcome, Term, Timestamp, Topology};
+use ledgerline_protocol::closing::AboutClosing;
 use ledgerline_protocol::{
     Every, Extent, FeedOffset, Fence, Finish, Inquiry, LayoutMark, Leader, Message, Moment, Nonce,
     PageSize, ShardMemory, ToCoordinator, ToShard, Tuning, codec, probe,
@@ -296,12 +297,14 @@ impl DecisionReplica {
     /// Any replica that has applied the fence can answer it.
     fn handle_fence(&mut self, from: NodeId, fence: Fence, shared: &mut Shared) {
         let is_glance = fence.size == PageSize::Glance;
+        let is_for_it =
+            !matches!(fence.size, PageSize::Reopened(_)) || self.decision_leader.is_some();
         if is_glance && self.replica.leader().is_none() {
             // The asker would go on to fence the other groups, though this one can log nothing.
-        } else if matches!(fence.size, PageSize::Reopened(_)) && self.decision_leader.is_none() {
-            // A leader that cannot reach this group's has no use for it.
-        } else if is_glance || self.state.feeds.of(fence.shard).can_answer(fence.leader.term) {
-            self.send_page(fence, shared);
+        } else if is_glance
+            || is_for_it && self.state.feeds.of(fence.shard).can_answer(fence.leader.term)
+        {
+            self.send_page(from, fence, shared);
         } else if let Some((decision_leader, _)) = self.decision_leader(shared) {
             decision_leader.fence(fence);
         } else if let Some(leader) = self.replica.leader().filter(|_| from == fence.asker) {
@@ -432,7 +435,7 @@ impl DecisionReplica {
         }
     }
 
-    fn send_page(&mut self, fence: Fence, shared: &mut Shared) {
+    fn send_page(&mut self, from: NodeId, fence: Fence, shared: &mut Shared) {
         let (feed, as_of) = (self.state.feeds.of(fence.shard), self.replica.applied_term());
         let answer = match fence.size {
             PageSize::Small | PageSize::Full => {
@@ -446,7 +449,12 @@ impl DecisionReplica {
                 let Some(reopened) = leader.and_then(|it| it.reopening_for(&fence, closing)) else {
                     return;
                 };
-                ToShard::Extent(Extent { reopened, ..feed.extent(fence, true) })
+                let extent = Extent { reopened, ..feed.extent(fence, true) };
+                if from != fence.asker {
+                    let relay = AboutClosing::RelayExtent(fence.asker, extent);
+                    return shared.send(from, ToCoordinator::Closing(relay));
+                }
+                ToShard::Extent(extent)
             }
         };
         shared.send(fence.asker, answer);

@@ -219,6 +219,21 @@ fn a_founder_relies_on_no_parking() -> Result<()> {
     script.finish()
 }
 
+#[test]
+fn a_shard_that_hears_only_the_groups_followers_frees_its_keys() -> Result<()> {
+    let mut script = Script::with_a_closed_group()?;
+    script.hold(|_, message| message.is_extent());
+    script.revive_the_group()?;
+    script.run_for(ms(3_000));
+    script.lose_held();
+    let leader = script.await_leader(CLOSED)?;
+    script.cut(&[leader], &SEATS);
+    script.run_for(ms(700));
+    ensure!(script.cluster.leader(CLOSED) == Some(leader), "{LOST_TRACK}");
+    ensure!(script.seats()?.holders == 0, "the parked keys are still held");
+    script.finish()
+}
+
 // Known issue: group-and-leader-fail-together
 #[test]
 #[should_panic(expected = "the shard waits for the group")]
