@@ -47,6 +47,11 @@ pub struct Args {
     /// to its share, among the host's nodes, of half of the machine or container]
     #[arg(long, env = "LEDGERLINE_MEMORY_MIB", value_name = "MIB")]
     memory_mib: Option<NonZeroU32>,
+    /// How long a replica may be silent before another node gets it. The catalog's leader decides, so
+    /// give every coordinator the same [default: 30]
+    #[arg(long, env = "LEDGERLINE_REPLACE_AFTER_S", value_name = "SECONDS")]
+    #[arg(value_parser = clap::value_parser!(u64).range(5..))]
+    replace_after_s: Option<u64>,
     #[command(flatten)]
     generation_id: GenerationIdArgs,
     /// Exit when standard input closes. It is how a local cluster ends with its parent.
@@ -93,6 +98,7 @@ fn serve(args: Args) -> Result<()> {
         keys,
         insecure,
         memory_bytes,
+        replace_after: args.replace_after_s.map(Duration::from_secs),
         dropped_lines,
         hypervisor,
     });

@@ -64,6 +64,8 @@ pub struct Config {
     pub insecure: bool,
     /// For the whole node, apart from the page cache, if not the default.
     pub memory_bytes: Option<usize>,
+    /// For [`Tuning::replace_after`](ledgerline_protocol::Tuning::replace_after), if not the default.
+    pub replace_after: Option<Duration>,
     /// How many lines the logger has dropped.
     pub dropped_lines: Count,
     pub hypervisor: HypervisorWatch,
@@ -116,7 +118,8 @@ pub fn run(config: Config) -> Result<()> {
     let watch = config.hypervisor.clone();
     let was_resumed = Arc::new(move || watch.check().is_err());
     let (most_files, hypervisor) = (files.stored, config.hypervisor);
-    let settings = Settings { me, data_dir, most_files, budget_bytes, hypervisor };
+    let replace_after = config.replace_after;
+    let settings = Settings { me, data_dir, most_files, budget_bytes, replace_after, hypervisor };
     let site = Site::claim(settings, topology.clone())?;
     let peers = listen(&listen_peer)?;
     let clients = listen(&listen_api)?;

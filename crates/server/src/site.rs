@@ -28,8 +28,9 @@ pub struct Settings {
     pub me: NodeId,
     pub data_dir: PathBuf,
     pub most_files: usize,
-    /// If not the default.
+    /// If not the default, like the next.
     pub budget_bytes: Option<usize>,
+    pub replace_after: Option<Duration>,
     pub hypervisor: HypervisorWatch,
 }
 
@@ -102,7 +103,8 @@ impl Settings {
         } else {
             tuning
         };
-        Tuning { scrub_rests: memory::scrub_rests(topology, self.me), ..tuning }
+        let replace_after = self.replace_after.unwrap_or(tuning.replace_after);
+        Tuning { scrub_rests: memory::scrub_rests(topology, self.me), replace_after, ..tuning }
     }
 
     fn open_directory(&self, topology: &Topology) -> Result<DataDir> {

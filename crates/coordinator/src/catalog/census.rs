@@ -104,8 +104,11 @@ impl Census {
                 return false;
             };
             let hears = mem::take(&mut replica.hears);
+            // A newcomer that cannot reach the others would otherwise keep its place for ever.
+            let has_joined = replica.condition > Condition::Suspect
+                || group.tenure_of(from).is_some_and(|it| !it.is_new);
             for (holder, sighting) in group.members.iter().zip(&mut self.sightings[group.id]) {
-                if *holder == from || hears.contains(holder) {
+                if *holder == from && has_joined || hears.contains(holder) {
                     sighting.1 = sighting.1.max(round.number);
                 }
             }

@@ -139,6 +139,19 @@ fn a_member_that_only_the_catalog_cannot_hear_stays() -> Result<()> {
 }
 
 #[test]
+fn a_newcomer_that_cannot_reach_the_others_is_replaced_in_turn() -> Result<()> {
+    let mut script = Script::with_idle_nodes(2, 0);
+    script.sell_seat("1")?;
+    let first = script.cluster.topology.spares().next().context("a spare")?;
+    script.cut(&[first], &SEATS);
+    script.cluster.crash(SEATS[1]);
+    script.run_for(ms(40_000));
+    ensure!(!script.cluster.topology.is_idle(first), "the other spare was chosen");
+    script.heals_within(30, &[SEATS[1], first])?;
+    script.finish()
+}
+
+#[test]
 fn a_zone_is_doubled_up_only_after_a_long_wait_and_not_for_good() -> Result<()> {
     let mut setup = in_three_zones(Setup::steady(Shape::default()).with_spares(1, 0));
     setup.tuning.replace_after = ms(3_000);
@@ -178,7 +191,7 @@ fn a_node_is_removed_only_if_its_members_have_somewhere_to_go() -> Result<()> {
 /// Every third node is lost at once. No zone is left for the members that they held, so they wait twenty times
 /// as long as usual.
 #[test]
-#[ignore = "it takes minutes"]
+#[ignore = "it takes half a minute and a gigabyte"]
 fn a_thousand_nodes_heal_after_losing_a_zone() -> Result<()> {
     let shape = Shape { coordinators: 12, decision_groups: 4, shards: [70; 3], ..Shape::default() };
     let mut setup = in_three_zones(Setup::steady(shape).with_spares(358, 0));

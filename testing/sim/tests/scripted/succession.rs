@@ -10,7 +10,7 @@ use ledgerline_protocol::{
     self as protocol, AboutSuccession, HeirReport, Response, Scanned, Supply, ToShard, Tuning,
 };
 use ledgerline_sim::clients::ops;
-use ledgerline_sim::healing::has_no_leftovers;
+use ledgerline_sim::healing::{has_no_leftovers, is_whole_without};
 use ledgerline_sim::splitting::replacement;
 use ledgerline_sim::{Setup, Shape, ms};
 
@@ -128,6 +128,35 @@ fn old_snapshots_and_resends_outlast_a_split_and_a_merge() -> Result<()> {
     ensure!(script.cluster.topology.spares().count() == 9, "some nodes are not spares again");
     script.wait(ms(2_000), |sim| has_no_leftovers(&mut sim.cluster))?;
     script.finish()
+}
+
+/// But for the first, since a new group forms only with all of its members.
+#[test]
+fn a_split_ends_though_a_node_is_destroyed_at_any_stage() -> Result<()> {
+    let stages: [fn(Stage) -> bool; 3] =
+        [|it| it == Stage::Copying, |it| matches!(it, Stage::Sealing(_)), Stage::is_committed];
+    let destroy = |is_the_stage, group| {
+        let shape = Shape { coordinators: 4, ..Shape::default() };
+        let mut script = Script::ready_to_split(Setup::steady(shape))?;
+        script.ask_to_replace(&[PARENT], false);
+        script.await_stage("the stage has begun", is_the_stage)?;
+        let first = script.cluster.topology.group(group).members[0];
+        let node = script.cluster.leader(group).unwrap_or(first);
+        script.cluster.crash(node);
+        script.wait(ms(60_000), |sim| {
+            ensure!(sim.cluster.topology.group(PARENT).is_retired, "the split has not ended");
+            is_whole_without(&sim.cluster.topology, &[node])
+        })?;
+        script.commit(if node == C0 { C1 } else { C0 }, sale("last"))?;
+        script.finish()
+    };
+    for (number, is_the_stage) in stages.into_iter().enumerate() {
+        for group in [Topology::CATALOG, PARENT, HEIRS[0]] {
+            destroy(is_the_stage, group)
+                .with_context(|| format!("stage {number}, group {group}"))?;
+        }
+    }
+    Ok(())
 }
 
 #[test]

@@ -169,7 +169,9 @@ fn reason(view: View, group: &Group, member: usize) -> Option<Reason> {
         }
         _ => sound == others.count() && !group.has_newcomer(),
     };
-    (is_ready && leader.serves).then_some(reason)
+    // An heir serves only after the handover, which waits for all of its members.
+    let serves = leader.serves || topology.lineage().is_waiting(group.id);
+    (is_ready && serves).then_some(reason)
 }
 
 fn homes(View { topology, census, .. }: View) -> Homes {
