@@ -49,6 +49,7 @@ Read in this order, they explain the system.
 - [Telling an interactive buyer "taken" at once](conditions-first.md)
 - [How many decision groups](decision-groups.md), and [a fixed topology](a-fixed-topology.md)
 - [A layout in the catalog](a-layout-in-the-catalog.md)
+- [Healing](healing.md)
 - [Splitting a shard](splitting-a-shard.md)
 
 **Replicas and disks**

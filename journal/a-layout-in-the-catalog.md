@@ -97,6 +97,8 @@ That was a debug build on three busy cores, so it says nothing about the peak.
 
 ## Not built
 
+[Healing](healing.md) has since changed the last two.
+
 - The replica's arrays by member are still plain arrays, and there is no `ByMember`.
 - A Rust client takes a later layout only when it connects or is `refreshed`. That is enough while the coordinators never change.
 - A running node follows only layouts that add store nodes and shards. For any other it restarts, which no test with real processes reaches.
