@@ -174,7 +174,11 @@ class Model(NamedTuple):
             fences = put(world.fences, 0, max(me.term, world.fences[0]))
             yield "unparks", with_leader(world, free)._replace(fences=fences)
         is_early = world.attempts[0].is_stamped and self.mistake != "resumed-after-the-timestamp"
-        if self.fault == "resumed" and me.term == 1 and not (is_early or me.held or any(me.log.places)):
+        if (
+            self.fault == "resumed"
+            and me.term == 1
+            and not (is_early or me.held or any(me.log.places))
+        ):
             yield "is resumed", with_leader(world, me._replace(parked_for=0))
 
     def handle(self, world: World, me: Leader, sale: int) -> Steps:

@@ -65,7 +65,7 @@ impl Report {
     }
 
     pub fn would_vote_for(&self, end: Position) -> bool {
-        !self.is_suspect && self.floor <= end
+        !self.is_suspect && self.floor.max(self.end) <= end
     }
 
     /// Whether to follow that log would cost its sender nothing that it can still rely on.
