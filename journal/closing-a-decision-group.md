@@ -35,3 +35,9 @@ On real processes under load, with one of two decision groups dead, three shards
 - **A leader that is resumed unseen** from before its parking can refuse a free seat, or vote for an attempt that had its timestamp before the closing. The model shows the second. Such a leader [can sell twice anyway](bugs/unseen-snapshot.md).
 - **A leader that fails before it has parked** [still stops its shard](bugs/group-and-leader-fail-together.md).
 - A group that only one shard cannot reach is not closed, and a shard is not handed back to its preferred leader while a group is down.
+
+## Planted bugs
+
+The models' broken variants for this and for [refounding](refounding.md) are 22 planted bugs. Each was caught when it was switched on alone in one scratch build.
+One got through at first, `joins-an-era-that-knows-less`, because its script made the replica give up its log for another reason.
+Voting and refusing while parked are one edit. Founding before every guest has accepted has none, since a shard of three has only one guest.
