@@ -108,7 +108,10 @@ impl Sums {
         // Counters that went back belong to a node that was restarted, and count from zero.
         let syncs = |replica: &ReplicaStatus| replica.storage.log_syncs.count();
         let then = then.filter(|then| {
-            then.replicas.iter().zip(&now.replicas).all(|(then, now)| syncs(then) <= syncs(now))
+            then.replicas
+                .iter()
+                .zip(&now.replicas)
+                .all(|(then, now)| then.group == now.group && syncs(then) <= syncs(now))
         });
         let own = groups.iter().filter(|group| group.members.iter().any(|member| member == name));
         for (index, (now, group)) in now.replicas.iter().zip(own).enumerate() {

@@ -12,7 +12,7 @@ pub use self::succession::SuccessionStatus;
 use crate::layout::Pool;
 use crate::loss::Loss;
 use crate::status::{LockHolder, NodeStatus, ReplicaStatus, Work};
-use crate::{ByNode, Group, GroupKind, NodeId, Term, Timestamp, Topology};
+use crate::{ByNode, Group, GroupId, GroupKind, NodeId, Term, Timestamp, Topology};
 
 /// The exit code of `ledgerline status` when it has a report to give, but some group cannot serve.
 pub const SOME_GROUP_WAITS: u8 = 3;
@@ -60,6 +60,7 @@ pub struct HostStatus {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupStatus {
+    pub id: GroupId,
     pub name: String,
     /// `catalog`, `decision` or `shard`.
     pub kind: String,
@@ -86,6 +87,7 @@ pub struct LossReport {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeReport {
+    pub id: NodeId,
     pub name: String,
     pub api: String,
     pub host: String,
@@ -131,6 +133,7 @@ impl ClusterStatus {
             topology.groups().iter().map(|g| GroupStatus::new(topology, g, &statuses)).collect();
         let nodes = topology.layout().nodes.iter().filter(|node| node.pool != Pool::Removed);
         let nodes = nodes.map(|node| NodeReport {
+            id: node.id,
             name: node.name.clone(),
             api: node.api.clone(),
             host: topology.node(node.id).host().into(),
@@ -215,6 +218,7 @@ impl GroupStatus {
             GroupKind::Shard { .. } => "shard",
         };
         Self {
+            id: group.id,
             name: group.name.clone(),
             kind: kind.into(),
             leader: leader.map(|(node, _)| name_of(node)),

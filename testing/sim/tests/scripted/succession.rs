@@ -86,7 +86,7 @@ impl Script {
         self.await_stage("it is sealing", |it| matches!(it, Stage::Sealing(_)))
     }
 
-    fn replace(&mut self, parents: &[GroupId]) -> Result<()> {
+    pub fn replace(&mut self, parents: &[GroupId]) -> Result<()> {
         self.ask_to_replace(parents, false);
         self.until(self.now() + ms(15_000), "the parents are retired", |script| {
             script.cluster.topology.group(parents[0]).is_retired

@@ -6,7 +6,7 @@ use ledgerline_model::timer::{Failure, State};
 use ledgerline_model::{Answer, NodeId, Outcome, Query, Read, ReadRequest, Reason, TxnId, ledger};
 use ledgerline_node::Message;
 use ledgerline_protocol::{self as protocol, Response, Timer, TimerOffer, ToCoordinator, codec};
-use ledgerline_sim::{clients::ops, ms};
+use ledgerline_sim::{Setup, Shape, clients::ops, ms};
 
 use crate::{C0, C1, C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script};
 
@@ -14,7 +14,10 @@ const HOUR_MS: i64 = 3_600_000;
 
 impl Script {
     fn with_a_buyer() -> Result<Self> {
-        let mut script = Self::new();
+        Self::give_a_buyer(Self::new())
+    }
+
+    fn give_a_buyer(mut script: Self) -> Result<Self> {
         let mut opening = Vec::from(
             [("bank", true), ("ann", false), ("held", false)].map(|it| ops::open(it.0, it.1)),
         );
@@ -243,5 +246,22 @@ fn timers_that_wait_for_one_store_hold_up_no_others() -> Result<()> {
     ORDERS.into_iter().for_each(|node| script.cluster.start(node));
     script.run_for(ms(5_000));
     ensure!(script.read_one(ops::get_timer("others", "1499"))? == Answer::Timer(None));
+    script.finish_with_timers()
+}
+
+#[test]
+fn a_cart_lapses_once_and_on_time_though_its_shard_is_split_and_merged() -> Result<()> {
+    let setup = Setup::steady(Shape::default()).with_spares(6, 0);
+    let mut script = Script::give_a_buyer(Script::with(setup))?;
+    let deadline = script.now() + ms(12_000);
+    script.fill_cart(12_000)?;
+    let store = ops::cancel_timer("ann", "cart").store;
+    for _ in 0..2 {
+        let shards = script.cluster.topology.store_named(&store).expect(LOST_TRACK).shards.clone();
+        script.replace(&shards)?;
+    }
+    script.ann_has_after((deadline - script.now()).as_millis() as u64 - 50, 70)?;
+    script.ann_has_after(600, 100)?;
+    script.ann_has_after(3_000, 100)?;
     script.finish_with_timers()
 }

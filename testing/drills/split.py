@@ -1,0 +1,75 @@
+#!/usr/bin/env python3
+"""Splits each store's only shard under load, merges two halves, and reports what buyers saw.
+
+With --made-by, that earlier build makes and fills the cluster first.
+It takes two minutes, and wants a release build and six quiet cores.
+"""
+
+import argparse
+import json
+import random
+import shutil
+import sys
+import tempfile
+import time
+from pathlib import Path
+from typing import Any
+
+from heal import PHASE_S, Cluster
+
+CHANGES = ["split payments-0", "split seats-0", "split orders-0", "merge payments-1 payments-2"]
+
+
+def drill(cluster: Cluster, binary: Path, rate: int) -> dict[str, Any]:
+    network, maker = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}", cluster.binary
+    hosts = [f"{network}.{number}" for number in range(1, 4)]
+    stores = ["--store=seats:kv:1", "--store=payments:ledger:1", "--store=orders:documents:1"]
+    cluster.run("init", "--hosts", ",".join(hosts), *stores)
+    shutil.copy(cluster.directory / "cluster.toml", cluster.directory / "first.toml")
+    cluster.start()
+    time.sleep(2)
+    cluster.run("bootstrap")
+    if maker != binary:
+        cluster.bench(maker, rate, 1, True).wait()
+        cluster.kill(list(cluster.children))
+        cluster.binary = binary
+        cluster.start()
+        time.sleep(3)
+    for host in hosts:
+        cluster.run("host", "add", host, "--spares=4")
+    cluster.start()
+    load, start = cluster.bench(binary, rate, 8, False), time.monotonic()
+    time.sleep(25)
+    for change in CHANGES:
+        files = cluster.directory.glob(f"*/{change.split()[1]}/run-*")
+        mib, began = sum(file.stat().st_size for file in files) / 3 / 2**20, time.monotonic()
+        cluster.run("shard", *change.split())
+        took = time.monotonic() - began
+        print(f"{began - start:4.0f} s: {change}, {mib:.0f} MiB, took {took:.1f} s", flush=True)
+        time.sleep(5)
+    load.wait()
+    report: dict[str, Any] = json.loads((cluster.directory / "report.json").read_text())
+    return report
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binary", type=Path)
+    parser.add_argument("--made-by", type=Path)
+    parser.add_argument("--rate", type=int, default=10_000, help="checkouts a second")
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory(prefix="ledgerline-") as directory:
+        cluster = Cluster(Path(directory), (options.made_by or options.binary).resolve())
+        try:
+            report = drill(cluster, options.binary.resolve(), options.rate)
+        finally:
+            cluster.kill(list(cluster.children))
+    for number, phase in enumerate(report["phases"]):
+        p99, worst = phase["p99_ms"]["bought"], phase["worst_second_p99_ms"]
+        print(f"{number * PHASE_S:4} s: p99 {p99:.1f} ms, worst second {worst:.1f} ms, {phase['gave_up']} gave up")
+    print(f"The audit {report['audit']}.")
+    sys.exit(report["audit"] != "passed" or any(phase["gave_up"] for phase in report["phases"]))
+
+
+if __name__ == "__main__":
+    main()
