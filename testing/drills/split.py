@@ -38,7 +38,7 @@ def drill(cluster: Cluster, binary: Path, rate: int) -> dict[str, Any]:
     for host in hosts:
         cluster.run("host", "add", host, "--spares=4")
     cluster.start()
-    load, start = cluster.bench(binary, rate, 8, False), time.monotonic()
+    load, start = cluster.bench(binary, rate, 9, False), time.monotonic()
     time.sleep(25)
     for change in CHANGES:
         files = cluster.directory.glob(f"*/{change.split()[1]}/run-*")
@@ -65,8 +65,9 @@ def main() -> None:
         finally:
             cluster.kill(list(cluster.children))
     for number, phase in enumerate(report["phases"]):
-        p99, worst = phase["p99_ms"]["bought"], phase["worst_second_p99_ms"]
-        print(f"{number * PHASE_S:4} s: p99 {p99:.1f} ms, worst second {worst:.1f} ms, {phase['gave_up']} gave up")
+        p99, longest = phase["p99_ms"]["bought"], max(filter(None, phase["max_ms"].values()))
+        waits = f"p99 {p99:.1f} ms, longest {longest:.0f} ms"
+        print(f"{number * PHASE_S:4} s: {waits}, {phase['gave_up']} gave up")
     print(f"The audit {report['audit']}.")
     sys.exit(report["audit"] != "passed" or any(phase["gave_up"] for phase in report["phases"]))
 

@@ -1,4 +1,4 @@
-"""Shards are split or merged: the parents seal themselves, the heirs copy them, the catalog decides.
+"""Shards are split or merged: the parents are sealed, the heirs copy them, the catalog decides.
 
 A seal is only in its leader's memory, and a node acts on any layout that there has been. Seals and
 reports may arrive at any later time. The first try may be abandoned. One parent elects a second

@@ -64,7 +64,7 @@ pub fn run(args: Args) -> Result<()> {
     };
     let old = OldShards { shards, cancel };
     crate::block_on(async {
-        let client = cluster.client()?;
+        let client = cluster.client()?.refreshed().await;
         explain(client.replace_shards(&old).await)?;
         if cancel {
             say!("No change to {} is under way.", old.shards.join(" and "));
@@ -75,7 +75,7 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 async fn follow(mut client: Client, old: &OldShards, patience: Duration) -> Result<()> {
-    let began = Instant::now();
+    let (began, earlier) = (Instant::now(), client.topology().version());
     let (mut told, mut last_progress) = (String::new(), began);
     loop {
         client = client.refreshed().await;
@@ -86,7 +86,7 @@ async fn follow(mut client: Client, old: &OldShards, patience: Duration) -> Resu
             }
             Ok(Some(_)) => {}
             _ => ensure!(
-                began.elapsed() < NEWS,
+                began.elapsed() < NEWS || client.topology().version() == earlier,
                 "the change has been cancelled, and the shards are as they were. Either somebody asked for \
                  that, or the copy fell too far behind, as it can when nodes restart. Run this again to begin afresh"
             ),

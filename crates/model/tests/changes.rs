@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use ledgerline_model::cluster::{ClusterFile, NodeEntry};
-use ledgerline_model::layout::{Change, Layout, NewHost, NewStore};
+use ledgerline_model::layout::{Change, Layout, NewHost, NewStore, OldShards, SLOTS, Stage};
 use ledgerline_model::{GroupId, Invalid, StoreKind, Topology};
 
 /// `home` is `HOST` or `HOST@ZONE`.
@@ -130,4 +130,36 @@ fn new_keys_end_the_trust_in_an_added_authority() {
         secured("second").with_layout(later.layout().clone()).unwrap().authority().unwrap(),
         "second"
     );
+}
+
+#[test]
+fn every_slot_has_one_owner_and_no_node_is_lost_however_shards_are_split_and_merged() {
+    let mut dice = fastrand::Rng::with_seed(2);
+    let first = add_store(&cluster(&["a b c"; 10].join(" ")), "gifts", 2, 0).unwrap();
+    let mut layout = first.layout().clone();
+    layout.stores[0].is_forming = false;
+    let mut topology = first.with_layout(layout).unwrap();
+    for _ in 0..600 {
+        let mut name = || dice.choice(topology.shards()).unwrap().name.clone();
+        let shards = [name(), name()][..dice.usize(1..=2)].to_vec();
+        let old = OldShards { shards, cancel: dice.u8(..5) == 0 };
+        let earlier = change(&topology, Change::Replace(old, topology.nodes().collect()), 0)
+            .unwrap_or(topology);
+
+        let mut layout = earlier.layout().clone();
+        let under_way = earlier.layout().successions.iter().filter(|it| it.stage != Stage::Done);
+        if let Some(it) = dice.choice(Vec::from_iter(under_way)).filter(|_| dice.bool()) {
+            let committed = Stage::Committed(layout.version);
+            layout.advance(it, if it.stage == committed { Stage::Done } else { committed });
+        }
+        topology = earlier.with_layout(layout).unwrap();
+        assert!(topology.extends(&earlier));
+        assert_eq!(earlier.extends(&topology), earlier.layout() == topology.layout());
+        let owned =
+            topology.stores()[0].shards.iter().flat_map(|&it| topology.group(it).slots.clone());
+        assert!(owned.eq(0..SLOTS));
+        assert_eq!(topology.spares().count() + 3 * topology.shards().len(), 27);
+    }
+    let merges = topology.layout().successions.iter().filter(|it| it.parents.len() == 2);
+    assert!(merges.count() > 5);
 }
