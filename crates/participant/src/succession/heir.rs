@@ -26,6 +26,11 @@ const REPORT_PERIOD: Duration = Duration::from_millis(100);
 const SCAN_PATIENCE: Duration = Duration::from_secs(10);
 /// By now every replica that is up has been asked several times.
 const STRANDED_AFTER: Duration = Duration::from_secs(3);
+/// An heir takes the table of a parent that is selling at 12 MB/s, since it shares disks and cores with other shards.
+/// Measured: `journal/splitting-a-shard.md`.
+const PER_SCANNED_BYTE: Duration = Duration::from_nanos(80);
+/// A parent counts as selling for this long after a commit.
+const SELLING: Duration = Duration::from_secs(10);
 
 /// What an heir has copied. It follows each such entry, and the checkpoints until the heir's first commit.
 #[derive(Clone, Serialize, Deserialize)]
@@ -41,6 +46,9 @@ pub struct Heir {
     progress: Progress,
     /// By parent.
     pulls: Vec<Pull>,
+    /// When a parcel last showed new commits, and when the next may be asked for while a table is scanned.
+    last_sale: Moment,
+    paced_until: Moment,
     reported: Option<HeirReport>,
     reporting: Every,
     /// From coordinators that have heard a moment sooner that this shard owns its slots.
@@ -98,6 +106,8 @@ impl Heir {
             inheritance: state.inheritance.clone().unwrap_or(nothing),
             progress: state.progress.clone(),
             pulls: succession.parents.iter().map(pull).collect(),
+            last_sale: now,
+            paced_until: now,
             reported: None,
             reporting: Every::new(REPORT_PERIOD),
             early: Vec::new(),
@@ -185,10 +195,14 @@ impl Heir {
                 continue;
             }
             if let Some(parcel) = self.pulls[at].parcel.take_if(|_| replica.can_propose()) {
+                self.pace(at, &parcel, now);
                 replica.propose(self.entry(at, parcel, topology));
                 (self.pulls[at].ask_at, self.pulls[at].answered) = (now, now);
             }
-            self.pulls[at].ask(shard, &self.inheritance.cursors[at], setup, now, out);
+            let cursor = &self.inheritance.cursors[at];
+            if cursor.scanned == Scanned::All || now >= self.paced_until {
+                self.pulls[at].ask(shard, cursor, setup, now, out);
+            }
         }
 
         let seals = state.inheritance.as_ref().and_then(Inheritance::seals);
@@ -206,6 +220,19 @@ impl Heir {
             let news = AboutSuccession::Report(self.reported.insert(report).clone());
             let news = Message::Succession([shard, Topology::CATALOG], news.into());
             out.extend(topology.group(Topology::CATALOG).members.map(|node| (node, news.clone())));
+        }
+    }
+
+    fn pace(&mut self, at: usize, parcel: &Parcel, now: Moment) {
+        let from = &self.inheritance.cursors[at];
+        if parcel.to.progress != from.progress {
+            self.last_sale = now;
+        }
+        if parcel.to.scanned != from.scanned && now - self.last_sale < SELLING {
+            // The time that this parcel took counts, but no longer pause does.
+            let began = Moment(now.0.saturating_sub(ASK_AGAIN_AFTER.as_micros() as u64));
+            self.paced_until =
+                self.paced_until.max(began) + PER_SCANNED_BYTE * parcel.rows.len() as u32;
         }
     }
 
