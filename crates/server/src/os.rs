@@ -103,24 +103,34 @@ mod linux {
     pub struct Alarm {
         timer: OwnedFd,
         set_for: Moment,
+        /// Since it was set.
+        polls: u32,
     }
 
     impl Alarm {
-        /// Further than a tick. Only a replica that dozes puts its alarm off so far, once for each heartbeat.
-        const FAR: Duration = Duration::from_millis(40);
+        /// Most of a replica's tick. Nobody waits for what is due so far ahead.
+        const FAR: Duration = Duration::from_millis(20);
+        /// A thread that has been woken so often since the last alarm will be woken again at about the time of
+        /// the next. So a far one rings this much late, and is usually put off before then.
+        const BUSY_POLLS: u32 = 5;
+        const SLACK: Duration = Duration::from_millis(4);
 
         pub fn new(registry: &Registry, token: Token) -> io::Result<Self> {
             let timer = time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
             // Edge-triggered, so it never has to be read.
             registry.register(&mut SourceFd(&timer.as_raw_fd()), token, Interest::READABLE)?;
-            Ok(Self { timer, set_for: Moment::default() })
+            Ok(Self { timer, set_for: Moment::default(), polls: 0 })
         }
 
         /// Returns the timeout for a poll that must end by `due`. An alarm already set for a little
         /// sooner is left alone: one needless turn is cheaper than a system call in every turn.
         pub fn set(&mut self, now: Moment, due: Moment) -> io::Result<Option<Duration>> {
+            self.polls = self.polls.saturating_add(1);
             if self.set_for <= now || due < self.set_for || due - self.set_for >= Self::FAR {
-                let it_value = (due - Moment(0)).try_into().map_err(io::Error::other)?;
+                let is_lax =
+                    std::mem::take(&mut self.polls) >= Self::BUSY_POLLS && due - now >= Self::FAR;
+                let rings_at = if is_lax { due + Self::SLACK } else { due };
+                let it_value = (rings_at - Moment(0)).try_into().map_err(io::Error::other)?;
                 let once = Itimerspec { it_interval: Default::default(), it_value };
                 time::timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &once)?;
                 self.set_for = due;

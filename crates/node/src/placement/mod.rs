@@ -79,7 +79,7 @@ pub struct Placement {
     topology: Arc<Topology>,
     me: NodeId,
     now: Moment,
-    rounds: Every,
+    next_round: Moment,
     ticks: Every,
     cpu: CpuMeter,
     prober: Prober,
@@ -161,7 +161,7 @@ impl Placement {
             prober: Prober::new(),
             cpu: CpuMeter::new(clock),
             now: clock.now,
-            rounds: Every::new(ROUND),
+            next_round: clock.now,
             ticks: Every::new(TICK),
             hand_back: HandBack::default(),
             checks: BTreeMap::new(),
@@ -209,7 +209,8 @@ impl Placement {
         if self.ticks.is_due(self.now) {
             role.replicas().for_each(|replica| self.tick(replica));
         }
-        if self.rounds.is_due(self.now) {
+        if self.is_round_due(role) {
+            self.next_round = self.now + ROUND;
             self.cpu.begin_round();
             self.prober.begin_round();
             let is_fetching = matches!(role, Role::Store(shard) if shard.is_fetching());
@@ -228,6 +229,14 @@ impl Placement {
             } else {
                 messages.push((to, Message::Placement(group, signal)));
             }
+        }
+    }
+
+    /// A shard's leader pings with the nearest heartbeat.
+    fn is_round_due(&self, role: &mut Role) -> bool {
+        match role.shard().filter(|it| it.is_leader()) {
+            Some(leader) => self.now + TICK >= self.next_round && leader.is_about_to_beat(),
+            None => self.now >= self.next_round,
         }
     }
 

@@ -12,7 +12,7 @@
 
 use std::collections::VecDeque;
 
-use crate::{Member, Position, Replica, Round, message::Message};
+use crate::{Member, Position, Replica, Round, TICK, message::Message};
 
 /// What a leader has synced and does not count yet, oldest first: how far, and the round that came next.
 #[derive(Default)]
@@ -45,9 +45,19 @@ impl Replica {
         }
     }
 
-    /// Whether a sync waits for a round that has yet to be sent.
+    /// Whether a sync waits for a round that is to be sent now.
     pub(crate) fn has_unannounced_sync(&self) -> bool {
-        self.own_syncs.0.back().is_some_and(|last| last.1 == self.next_round())
+        self.own_syncs
+            .0
+            .back()
+            .is_some_and(|last| last.1 == self.next_round() && !self.may_put_off(last.0))
+    }
+
+    /// Nobody waits for a batch of a shard's stream, and followers that keep up are about to be a majority by themselves.
+    fn may_put_off(&self, index: u64) -> bool {
+        self.is_streaming()
+            && self.since_last_write() < TICK
+            && self.holders_of(index - 1).count() >= self.group.members.majority()
     }
 
     /// The question or its answer may have been lost. Only those that it would help are asked, so that

@@ -56,7 +56,8 @@ impl Pulse {
     /// If a tick is due, whether it is late.
     pub fn take_tick(&mut self, now: Moment) -> Option<bool> {
         let at = Some(self.next_tick).filter(|&at| at <= now)?;
-        self.next_tick = now + TICK;
+        // A busy node takes a tick with whatever wakes it next. That must not add up.
+        self.next_tick = if now - at < TICK / 4 { at } else { now } + TICK;
         Some(now - at >= TICK)
     }
 
@@ -80,6 +81,12 @@ impl Pulse {
             self.ticks_since_heartbeat = 0;
         }
         is_kept
+    }
+
+    /// Whether a leader's next heartbeat is due.
+    pub fn is_about_to_beat(&self, now: Moment) -> bool {
+        let period = if self.is_resting() { RESTING_HEARTBEAT_TICKS } else { HEARTBEAT_TICKS };
+        now >= self.next_tick + TICK * period.saturating_sub(self.ticks_since_heartbeat + 1) as u32
     }
 
     /// Returns when the replica must next be awake.

@@ -202,18 +202,23 @@ impl Replica {
         self.persistence.generations_frame > self.log.synced_frame()
     }
 
+    /// Whether this is a shard whose last frame had a batch of many commits, so that more are likely to follow.
+    pub(crate) fn is_streaming(&self) -> bool {
+        matches!(self.group.kind, GroupKind::Shard { .. })
+            && self.log.last_frame_bytes() > PAGE_BYTES as u64
+    }
+
+    pub(crate) fn since_last_write(&self) -> Duration {
+        self.now - self.persistence.write_ended
+    }
+
     fn is_seal_due(&self) -> bool {
         let Persistence { write_ended, written_marks, ends_in_entries, .. } = &self.persistence;
         // The others' marks never stop moving, and would fill the disk of a log that cannot be reused.
         let has_room = !self.room.is_short() || !self.log.is_outgrowing_its_file();
         let has_news = *ends_in_entries || *written_marks != self.marks && has_room;
         // A shard's log is not quiet merely because it is between two batches of a stream.
-        let usual_gap = match self.group.kind {
-            GroupKind::Shard { .. } if self.log.last_frame_bytes() > PAGE_BYTES as u64 => {
-                timing::SHARD_LOGS_AFTER
-            }
-            _ => Duration::ZERO,
-        };
+        let usual_gap = if self.is_streaming() { timing::SHARD_LOGS_AFTER } else { Duration::ZERO };
         self.now >= *write_ended + usual_gap + SEAL_AFTER && has_news
     }
 
@@ -314,8 +319,7 @@ impl Replica {
 
     /// How long the last write took, if it ended so lately. A disk is no quicker for being between two slow writes.
     pub(crate) fn write_ended_within(&self, time: Duration) -> Duration {
-        let Persistence { write_ended, last_write, .. } = self.persistence;
-        if self.now < write_ended + time { last_write } else { Duration::ZERO }
+        if self.since_last_write() < time { self.persistence.last_write } else { Duration::ZERO }
     }
 
     /// Has this many syncs made from now on, though no message waits for them. None ends a courtesy.
