@@ -14,7 +14,7 @@ their cores tell the two apart. The waits cannot be told apart that way.
 
 | change | alone | verdict |
 |---|---|---|
-| Shards log every 250 ms, not 80 | 1 to 5% of the stores' CPU, and probably the second row's shorter waits | Not in use yet (`small-savings-shards-log-seldom.patch`). With it the script `cold::no_leader_moves_when_every_disk_is_slow_to_read` fails: when every disk's reads take three steps, the leader moves sixteen times. The cause was not found. A quiet log must also be sealed after 350 ms and not 100, or each batch takes two syncs, so a shard's marks would be durable later. |
+| Shards log every 250 ms, not 80 | 1 to 5% of the stores' CPU, and probably the second row's shorter waits | Not used at the time, but [later](dozing.md). With it the script `cold::no_leader_moves_when_every_disk_is_slow_to_read` fails: when every disk's reads take three steps, the leader moves sixteen times. The cause was not found. A quiet log must also be sealed after 350 ms and not 100, or each batch takes two syncs, so a shard's marks would be durable later. |
 | A feed is indexed when asked, and lags by at most 2,048 commits | Within the noise | Kept, with 1,024: at 2,048 the first inquiry into a long feed cost 2.3 times one into a short feed, and a test allows twice. It removes two operations on a tree for each branch and replica. A coordinator spends what it saves on smaller turns, so its cores cannot show that. |
 | LZ4 in place of Zstandard for runs | 1 to 5% of the stores' CPU, for 5% more bytes | Dropped, since bytes miss their goal too. Raw blocks would write more still. |
 | Zstandard only where a trial shows a gain (`small-savings-packing-by-trial.patch`) | Not timed | Dropped. It was built on the wrong guess that orders do not compress, though [they shrink by a quarter](where-the-bytes-go.md). It would help only with encrypted values. |
