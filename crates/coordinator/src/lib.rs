@@ -471,8 +471,8 @@ impl Coordinator {
         }
         self.firing.turn(&mut self.gateway, shared);
         self.gateway.turn(shared);
-        if shared.waves.grant_batch(shared.timestamp_client.demand(now), now)
-            || shared.timestamp_client.has_readers(now) && shared.waves.grant_batch_to_readers(now)
+        if shared.timestamp_client.has_readers(now) && shared.waves.grant_batch_to_readers(now)
+            || shared.waves.grant_batch(shared.timestamp_client.demand(now), now)
         {
             let attempts = self.decision_replicas.iter().map(DecisionReplica::attempts).sum();
             shared.timestamp_client.close_batch(attempts, now);

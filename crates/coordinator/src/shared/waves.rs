@@ -6,7 +6,7 @@
 //! more if some vote needs that, and then the decisions go into the log. The steps share
 //! the one clock, so a transaction waits for it once, and not once for each step.
 //!
-//! Reads get their timestamps just before a wave, and leave with it. A read that went by itself would cost
+//! On a busy node, reads get their timestamps just before a wave, and leave with it. A read that went by itself would cost
 //! two wake-ups, and its shard would then refuse the timestamps of the commits that are on their way.
 //!
 //! A tick is as long as its wave was large. So a quiet node hardly waits, and a busy one makes a
@@ -27,12 +27,14 @@ const TICK_PER_SHARD: Duration = Duration::from_micros(110);
 const TICK_PER_MESSAGE: Duration = Duration::from_micros(3);
 /// With fifty shards at the peak, 4 ms took 3% more CPU and made no wait shorter.
 const LONGEST_TICK: Duration = Duration::from_micros(5_500);
-/// Writes that may be made between two waves, for messages that are wanted soon.
+/// Writes that may be made between two waves, for messages that are wanted soon. At
+/// the peak, 24 took 5% more CPU than none and made no wait shorter.
 const EARLY_WRITES: usize = 24;
-/// Reads are wanted soon only in a tick this short, which shows that the node has time to spare.
-const SHORT_TICK: Duration = Duration::from_micros(1_500);
-/// So long before a wave, its reads ask the catalog, which as a rule answers sooner.
-const READERS_LEAD: Duration = Duration::from_millis(1);
+const EARLY_WRITES_WHEN_BUSY: usize = 2;
+/// A node is busy once its waves have so many messages. That is about 6,000 checkouts a second.
+const BUSY_MESSAGES: usize = 256;
+/// A wave waits this long at most for the timestamps of the reads that are to go with it.
+const READERS_WAIT: Duration = Duration::from_millis(1);
 
 pub struct Waves {
     held: ByNode<Held>,
@@ -54,6 +56,7 @@ pub struct Waves {
     last_batch: Moment,
     /// Whether the catalog has been asked a second time in this tick.
     has_asked_again: bool,
+    is_busy: bool,
     readers: Readers,
     /// The last tick that has come as far as its entry.
     decided: TickNumber,
@@ -75,7 +78,8 @@ struct Held {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Readers {
     None,
-    Waiting,
+    /// The tick has been drawn out until their batch comes.
+    Awaited,
     /// Later ones share the batch that goes with the wave.
     Served,
 }
@@ -106,6 +110,7 @@ impl Waves {
             tick_ends: Moment::default(),
             last_batch: Moment::default(),
             has_asked_again: false,
+            is_busy: false,
             readers: Readers::None,
             decided: TickNumber::default(),
             is_awaited: false,
@@ -118,7 +123,7 @@ impl Waves {
     pub fn hold(&mut self, to: NodeId, message: ToShard) {
         let is_wanted_soon = match message {
             ToShard::Finish(it) => return self.place_for(to, it.is_urgent).frame.finish(it),
-            ToShard::Read(_) => self.tick_ends - self.tick_began <= SHORT_TICK,
+            ToShard::Read(_) => !self.is_busy,
             ToShard::Page(_) => true,
             _ => false,
         };
@@ -159,8 +164,8 @@ impl Waves {
     /// Begins a turn. `is_fetching` says that a batch of timestamps is under way.
     pub fn advance(&mut self, demand: Demand, is_fetching: bool, now: Moment) {
         self.is_awaited = false;
-        if self.readers == Readers::Waiting {
-            self.readers = Readers::None;
+        if self.readers == Readers::Awaited && !is_fetching {
+            (self.readers, self.tick_ends) = (Readers::Served, self.tick_ends.min(now));
         }
         if self.messages >= self.most_messages {
             (self.votes_due, self.tick_ends) = (now, now);
@@ -202,12 +207,15 @@ impl Waves {
 
     /// Whether it may be asked for the sake of reads alone.
     pub fn grant_batch_to_readers(&mut self, now: Moment) -> bool {
-        if self.readers == Readers::Served && now < self.tick_ends {
-            self.is_awaited = true;
-            return false;
+        let (is_first, is_over) = (self.readers == Readers::None, self.tick_ends <= now);
+        let is_granted = is_over || is_first && !self.is_busy && self.phase != Phase::Voting;
+        if is_over && is_first && self.is_busy {
+            (self.readers, self.tick_ends) = (Readers::Awaited, now + READERS_WAIT);
+        } else if is_granted {
+            self.readers = Readers::Served;
         }
-        self.readers = if now < self.readers_due() { Readers::Waiting } else { Readers::Served };
-        self.readers == Readers::Served
+        self.is_awaited |= !is_granted;
+        is_granted
     }
 
     /// Ends a turn: sends the wave if the tick is over, and otherwise what may go early.
@@ -236,16 +244,11 @@ impl Waves {
 
     /// When the clock needs a turn, even if nothing arrives.
     pub fn due(&self) -> Option<Moment> {
-        let due = match self.phase {
+        match self.phase {
             _ if !self.is_awaited => self.next_wave(),
             Phase::Voting => Some(self.votes_due),
             Phase::Stamping | Phase::Deciding => Some(self.tick_ends),
-        };
-        due.into_iter().chain((self.readers == Readers::Waiting).then(|| self.readers_due())).min()
-    }
-
-    fn readers_due(&self) -> Moment {
-        self.tick_began + (self.tick_ends - self.tick_began).saturating_sub(READERS_LEAD)
+        }
     }
 
     /// Counts one more message for the node.
@@ -270,7 +273,8 @@ impl Waves {
         let tick = LONGEST_TICK.min(TICK_PER_SHARD * shards + TICK_PER_MESSAGE * messages);
         (self.tick_began, self.votes_due, self.tick_ends) = (now, now + tick / 2, now + tick);
         (self.phase, self.has_asked_again) = (Phase::Voting, false);
-        self.early_writes_left = EARLY_WRITES;
+        self.is_busy = self.messages >= BUSY_MESSAGES;
+        self.early_writes_left = if self.is_busy { EARLY_WRITES_WHEN_BUSY } else { EARLY_WRITES };
         self.readers = Readers::None;
         self.voters.clear();
     }
@@ -363,15 +367,18 @@ mod tests {
     }
 
     #[test]
-    fn readers_ask_the_catalog_once_just_before_a_wave_and_at_once_when_there_is_none() {
-        let (mut waves, end) = (after_a_wave(99), START + LONGEST_TICK);
-        waves.advance(Demand::None, false, START);
-        assert!(!waves.grant_batch_to_readers(START));
-        let due = waves.due().expect("they wait");
-        assert_eq!(due + READERS_LEAD, end);
-        assert!(waves.grant_batch_to_readers(due) && !waves.grant_batch_to_readers(due));
-        assert_eq!(waves.due(), Some(end));
-        assert!(waves.grant_batch_to_readers(end) && waves.grant_batch_to_readers(end));
+    fn a_busy_wave_waits_for_its_readers_timestamps_but_only_briefly_and_once() {
+        for (is_fetching, wait) in [(false, Duration::ZERO), (true, READERS_WAIT)] {
+            let (mut waves, end) = (after_a_wave(BUSY_MESSAGES as u16), START + LONGEST_TICK);
+            waves.hold(NodeId(7), finish(COMMIT, false));
+            waves.advance(Demand::None, false, START);
+            assert!(!waves.grant_batch_to_readers(START) && waves.due() == Some(end));
+            assert!(waves.grant_batch_to_readers(end) && release(&mut waves, end).is_empty());
+            waves.advance(Demand::None, is_fetching, end);
+            assert_eq!(waves.due(), Some(end + wait));
+            assert!(waves.grant_batch_to_readers(end + wait));
+            assert_eq!(release(&mut waves, end + wait), [7]);
+        }
     }
 
     #[test]
