@@ -1,5 +1,8 @@
 //! The one binary encoding, for messages and for files.
 
+use std::cell::RefCell;
+
+use bytes::{Bytes, BytesMut};
 use postcard::de_flavors::{self, Slice};
 use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
@@ -14,6 +17,24 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, bytes: &mut Vec<u8>) {
     postcard::serialize_with_flavor(value, Append(bytes)).expect("our types encode");
+}
+
+/// What `encode` writes, for bytes that another thread will soon drop. To free memory there is dear, so
+/// small ones share an allocation with those that this thread made just before. That lasts as long as any of them.
+pub fn encode_shared<T>(encode: impl FnOnce(&mut Vec<u8>) -> T) -> (Bytes, T) {
+    const SHARED_BYTES: usize = 16 << 10;
+    thread_local!(static BUFFERS: RefCell<(Vec<u8>, BytesMut)> = RefCell::default());
+    BUFFERS.with_borrow_mut(|(scratch, shared)| {
+        scratch.clear();
+        let result = encode(scratch);
+        if scratch.len() > SHARED_BYTES / 4 {
+            return (std::mem::take(scratch).into_boxed_slice().into(), result);
+        } else if shared.capacity() < scratch.len() {
+            *shared = BytesMut::with_capacity(SHARED_BYTES);
+        }
+        shared.extend_from_slice(scratch);
+        (shared.split().freeze(), result)
+    })
 }
 
 /// Postcard's own way to add to a vector goes through `io::Write`, which calls `memcpy` for every

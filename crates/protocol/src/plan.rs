@@ -114,13 +114,15 @@ impl CommitPlan {
     }
 }
 
-/// The bodies share one allocation. It is freed on another thread, which is dear.
 pub(crate) fn encode_together(bodies: &[(GroupId, (impl Serialize, Riskiest))]) -> Arc<[Branch]> {
-    let lengths: SmallVec<[_; 8]> =
-        bodies.iter().map(|(_, (body, _))| codec::encoded_len(body)).collect();
-    let mut all = Vec::with_capacity(lengths.iter().sum());
-    bodies.iter().for_each(|(_, (body, _))| codec::encode_into(body, &mut all));
-    let mut all = Bytes::from(all);
+    let (mut all, lengths) = codec::encode_shared(|all| {
+        let encode = |(_, (body, _)): &(_, (_, _))| {
+            let start = all.len();
+            codec::encode_into(body, all);
+            all.len() - start
+        };
+        SmallVec::<[_; 8]>::from_iter(bodies.iter().map(encode))
+    });
     let branch = |((shard, (_, riskiest)), &length): (&(_, (_, Riskiest)), _)| Branch {
         shard: *shard,
         risk: riskiest.0,

@@ -4,7 +4,8 @@
 //! however long that takes. So the leader commits only what there is [`FeedBudget`] for.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
+use std::ops::Range;
 
 use bytes::Bytes;
 use ledgerline_model::{ByGroup, GroupId, Term, Timestamp, Topology, TxnId};
@@ -26,16 +27,62 @@ const UNINDEXED: usize = 1_024;
 pub struct Feeds(ByGroup<Feed>);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(from = "SavedFeed", into = "SavedFeed")]
 pub struct Feed {
     /// The shard's leaders before this term have no say.
     pub fence: Term,
     /// Of the takeover that set the fence. `None` if a roll call did, and that takeover may yet come.
     pub fenced_by: Option<Nonce>,
     pub end: FeedOffset,
-    commits: VecDeque<Kept>,
+    commits: VecDeque<Listed>,
+    /// The log's entries in which their bodies lie, each with the place of the first that does.
+    entries: VecDeque<(FeedOffset, Bytes)>,
     bytes: usize,
-    #[serde(skip)]
     index: RefCell<Index>,
+}
+
+/// A feed as a checkpoint has it.
+#[derive(Serialize, Deserialize)]
+struct SavedFeed {
+    fence: Term,
+    fenced_by: Option<Nonce>,
+    end: FeedOffset,
+    commits: Vec<Kept>,
+    bytes: usize,
+}
+
+impl From<Feed> for SavedFeed {
+    fn from(feed: Feed) -> Self {
+        let Feed { fence, fenced_by, end, bytes, .. } = feed;
+        Self { fence, fenced_by, end, commits: feed.commits().collect(), bytes }
+    }
+}
+
+impl From<SavedFeed> for Feed {
+    fn from(SavedFeed { fence, fenced_by, end, commits, .. }: SavedFeed) -> Self {
+        let mut feed = Self { fence, fenced_by, end, ..Self::default() };
+        commits.into_iter().for_each(|kept| feed.restore(kept));
+        feed
+    }
+}
+
+/// A [`Kept`] that owns nothing. Every replica lists every branch, and nearly all are dropped unread.
+#[derive(Clone)]
+struct Listed {
+    term: Term,
+    sequence: u64,
+    place: FeedOffset,
+    txn: TxnId,
+    at: Timestamp,
+    writes: WritesHash,
+    /// Within its entry.
+    body: Range<u32>,
+}
+
+impl Listed {
+    fn size(&self) -> usize {
+        COMMIT_BYTES + self.body.len()
+    }
 }
 
 /// Where a feed's oldest commits are, by their attempts' terms and sequence numbers. Under a backlog,
@@ -43,25 +90,39 @@ pub struct Feed {
 /// are never indexed.
 #[derive(Clone, Default)]
 struct Index {
-    places: BTreeMap<(Term, u64), FeedOffset>,
-    /// How many of the feed's commits it covers.
+    /// Each *run* covers the commits that follow the last run's, and is sorted.
+    places: VecDeque<Vec<((Term, u64), FeedOffset)>>,
+    /// How many of the feed's commits it covers, and how many of the first run's have been dropped.
     covered: usize,
+    dropped: usize,
 }
 
 impl Index {
-    fn cover_all_but(&mut self, newest: usize, commits: &VecDeque<Kept>) {
-        while self.covered + newest < commits.len() {
-            let kept = &commits[self.covered];
-            self.places.insert((kept.term, kept.sequence), kept.commit.place);
-            self.covered += 1;
-            work::charge(cost::VISIT);
+    fn cover(&mut self, commits: &VecDeque<Listed>) {
+        while self.covered < commits.len() {
+            let mut run = self.places.pop_back_if(|it| it.len() < UNINDEXED).unwrap_or_default();
+            let next = commits.range(self.covered..).take(UNINDEXED - run.len());
+            self.covered += next.len();
+            run.extend(next.map(|it| ((it.term, it.sequence), it.place)));
+            run.sort();
+            work::charge(run.len() as u64 * cost::VISIT / 4);
+            self.places.push_back(run);
         }
     }
 
-    fn drop_oldest(&mut self, kept: &Kept) {
+    fn find(&self, attempt: (Term, u64)) -> Option<FeedOffset> {
+        work::charge(self.places.len() as u64);
+        let mut runs =
+            self.places.iter().filter(|it| (it[0].0..=it[it.len() - 1].0).contains(&attempt));
+        runs.find_map(|run| Some(run[run.binary_search_by_key(&attempt, |it| it.0).ok()?].1))
+    }
+
+    fn drop_oldest(&mut self) {
         if self.covered > 0 {
-            self.places.remove(&(kept.term, kept.sequence));
-            self.covered -= 1;
+            (self.covered, self.dropped) = (self.covered - 1, self.dropped + 1);
+            if self.places.pop_front_if(|run| run.len() == self.dropped).is_some() {
+                self.dropped = 0;
+            }
         }
     }
 }
@@ -174,15 +235,14 @@ impl Feeds {
     pub fn fill(&self, outline: &mut Self) {
         for (feed, then) in self.0.values().zip(outline.0.values_mut()) {
             let owed = feed.commits().take_while(|kept| kept.commit.place <= then.end);
-            then.commits = owed.cloned().collect();
-            then.bytes = then.commits().map(|kept| size(&kept.commit.body)).sum();
+            Vec::from_iter(owed).into_iter().for_each(|kept| then.restore(kept));
         }
     }
 
     /// After they have been decoded.
     pub fn rebuild_indexes(&mut self) {
         for feed in self.0.values_mut() {
-            feed.index.get_mut().cover_all_but(UNINDEXED, &feed.commits);
+            feed.index.get_mut().cover(&feed.commits);
         }
     }
 
@@ -197,50 +257,77 @@ impl Feed {
         term < self.fence || term == self.fence && self.fenced_by.is_some()
     }
 
-    pub fn push(
+    /// `body` is a part of `entry`.
+    pub fn append(
         &mut self,
-        term: Term,
-        sequence: u64,
+        (term, sequence): (Term, u64),
         txn: TxnId,
         at: Timestamp,
-        body: Bytes,
+        (entry, body): (&Bytes, &[u8]),
         writes: WritesHash,
     ) {
         self.end = self.end.next();
-        self.bytes += size(&body);
-        let commit = Commit { place: self.end, txn, at, body, writes };
-        self.commits.push_back(Kept { term, sequence, commit });
-        self.index.get_mut().cover_all_but(UNINDEXED, &self.commits);
+        let start = (body.as_ptr().addr() - entry.as_ptr().addr()) as u32;
+        let body = start..start + body.len() as u32;
+        self.list(Listed { term, sequence, place: self.end, txn, at, writes, body }, entry);
+        let index = self.index.get_mut();
+        if self.commits.len() >= index.covered + UNINDEXED {
+            index.cover(&self.commits);
+        }
         work::charge(cost::VISIT);
+    }
+
+    fn restore(&mut self, Kept { term, sequence, commit }: Kept) {
+        let Commit { place, txn, at, body: entry, writes } = commit;
+        let body = 0..entry.len() as u32;
+        self.list(Listed { term, sequence, place, txn, at, writes, body }, &entry);
+    }
+
+    #[inline]
+    fn list(&mut self, commit: Listed, entry: &Bytes) {
+        if self.entries.back().is_none_or(|(_, last)| last.as_ptr_range() != entry.as_ptr_range()) {
+            self.entries.push_back((commit.place, entry.clone()));
+        }
+        self.bytes += commit.size();
+        self.commits.push_back(commit);
+    }
+
+    fn commit_of(&self, &Listed { place, txn, at, writes, ref body, .. }: &Listed) -> Commit {
+        let (_, entry) = &self.entries[self.entries.partition_point(|it| it.0 <= place) - 1];
+        Commit { place, txn, at, body: entry.slice(body.start as usize..body.end as usize), writes }
     }
 
     /// Returns how much room that makes.
     pub fn drop_through(&mut self, logged: FeedOffset) -> usize {
         let before = self.bytes;
-        while let Some(kept) = self.commits.pop_front_if(|kept| kept.commit.place <= logged) {
-            self.bytes -= size(&kept.commit.body);
-            self.index.get_mut().drop_oldest(&kept);
+        while let Some(kept) = self.commits.pop_front_if(|kept| kept.place <= logged) {
+            self.bytes -= kept.size();
+            self.index.get_mut().drop_oldest();
             work::charge(cost::VISIT);
         }
+        let unused = |start| self.entries.partition_point(|it| it.0 <= start) - 1;
+        self.entries.drain(..self.start().map_or(self.entries.len(), unused));
         before - self.bytes
     }
 
-    pub fn commits(&self) -> impl Iterator<Item = &Kept> {
-        self.commits.iter()
+    pub fn commits(&self) -> impl Iterator<Item = Kept> {
+        let kept =
+            |it: &Listed| Kept { term: it.term, sequence: it.sequence, commit: self.commit_of(it) };
+        self.commits.iter().map(kept)
     }
 
     /// The commit that the attempt became, if that is kept.
-    pub fn find(&self, term: Term, sequence: u64) -> Option<&Commit> {
+    pub fn find(&self, term: Term, sequence: u64) -> Option<Commit> {
         work::charge(cost::VISIT);
         let mut index = self.index.borrow_mut();
-        index.cover_all_but(0, &self.commits);
-        let place = index.places.get(&(term, sequence))?;
-        Some(&self.commits[place.0.checked_sub(self.start()?.0)? as usize].commit)
+        index.cover(&self.commits);
+        let place = index.find((term, sequence))?;
+        Some(self.commit_of(&self.commits[place.0.checked_sub(self.start()?.0)? as usize]))
     }
 
     /// The place of the oldest commit that is kept.
     pub fn start(&self) -> Option<FeedOffset> {
-        self.commits.front().map(|kept| kept.commit.place)
+        self.commits.front().map(|kept| kept.place)
     }
 
     pub fn extent(&self, fence: Fence, has_known_a_leader: bool) -> Extent {
@@ -263,20 +350,20 @@ impl Feed {
             // for commits that this replica has yet to apply, so this one must log a fence of its own.
             return ToShard::Superseded(Term(self.fence.0.saturating_add(1)));
         }
-        let first = self.commits.partition_point(|kept| kept.commit.place <= fence.after);
+        let first = self.commits.partition_point(|kept| kept.place <= fence.after);
         let is_small = fence.size == PageSize::Small;
         let mut room = if is_small { most_bytes.min(SMALL_PAGE_BYTES) } else { most_bytes };
-        let commits = self.commits.range(first..).map_while(|Kept { commit, .. }| {
-            if room == 0 || is_small && room < size(&commit.body) {
+        let commits = self.commits.range(first..).map_while(|commit| {
+            if room == 0 || is_small && room < commit.size() {
                 return None;
             }
             work::charge(cost::VISIT + commit.body.len() as u64 / 4);
-            room = room.saturating_sub(size(&commit.body));
-            Some(commit.clone())
+            room = room.saturating_sub(commit.size());
+            Some(self.commit_of(commit))
         });
         let commits = Vec::from_iter(commits);
         let next = self.commits.get(first + commits.len());
-        let next_bytes = next.map_or(0, |it| size(&it.commit.body).max(most_bytes.min(self.bytes)));
+        let next_bytes = next.map_or(0, |it| it.size().max(most_bytes.min(self.bytes)));
         fence.answer(self.fence, as_of, commits, next_bytes, self.end)
     }
 }
@@ -288,6 +375,49 @@ mod tests {
     use super::*;
 
     const ID: [u8; 16] = [1, 0, 0, 0, 0, 0, 0x70, 0, 0x80, 0, 0, 0, 0, 0, 0, 0];
+
+    impl Feed {
+        fn push(
+            &mut self,
+            term: Term,
+            sequence: u64,
+            txn: TxnId,
+            at: Timestamp,
+            body: Bytes,
+            writes: WritesHash,
+        ) {
+            self.append((term, sequence), txn, at, (&body, &body), writes);
+        }
+    }
+
+    #[test]
+    fn each_body_is_found_in_its_own_entry_and_an_entry_goes_with_its_last_commit() {
+        let (mut feed, txn) = (Feed::default(), TxnId::from_bytes(&ID).unwrap());
+        for entry in ["ann,bob", "eve", "joe,,sue"].map(Bytes::from) {
+            for body in entry.split(|&byte| byte == b',') {
+                feed.append(
+                    (Term(1), feed.end.0),
+                    txn,
+                    Timestamp(1),
+                    (&entry, body),
+                    WritesHash([0; 8]),
+                );
+            }
+        }
+        for (logged, entries) in [3, 3, 2, 1, 1, 1, 0].into_iter().enumerate() {
+            feed.drop_through(FeedOffset(logged as u64));
+            assert_eq!(feed.entries.len(), entries);
+            let restored: Feed = codec::decode(&codec::encode(&feed)).unwrap();
+            for copy in [&feed, &restored] {
+                let bodies = Vec::from_iter(copy.commits().map(|it| it.commit.body));
+                assert_eq!(bodies, ["ann", "bob", "eve", "joe", "", "sue"][logged..]);
+                assert_eq!(
+                    (copy.end, copy.bytes),
+                    (FeedOffset(6), bodies.iter().map(|it| size(it)).sum())
+                );
+            }
+        }
+    }
 
     #[test]
     fn a_commit_is_found_by_its_attempt_in_whatever_order_they_committed_until_it_is_dropped() {

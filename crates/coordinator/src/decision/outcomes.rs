@@ -178,7 +178,7 @@ impl State {
                     self.newest = self.newest.max(at);
                     for (shard, body, writes) in branches {
                         let feed = self.feeds.of_mut(shard);
-                        feed.push(term, sequence, txn.id, at, entry.slice_ref(body), writes);
+                        feed.append((term, sequence), txn.id, at, (entry, body), writes);
                     }
                 }
                 return Applied::Decided(txn, Some(decided));

@@ -42,7 +42,7 @@ const RESEND_PERIOD: Duration = Duration::from_millis(20);
 const LEAST_TIMER_WORK: work::Work = 64 * (cost::VISIT + cost::MESSAGE);
 
 pub struct Gateway {
-    calls: Numbered<Box<Call>>,
+    calls: Numbered<Call>,
     occupancy: Occupancy,
     /// For each decision group.
     forwarding: BTreeMap<GroupId, Forwarding>,
@@ -177,7 +177,7 @@ impl Gateway {
             answer_places: 0,
             work,
         };
-        self.begin(Box::new(call), shared);
+        self.begin(call, shared);
     }
 
     /// Ends these clients' calls, so that nothing more is sent for them.
@@ -368,7 +368,7 @@ impl Gateway {
             && shared.budget.allows(slice)
             && let Some(number) = self.late.pop_front()
         {
-            let is_wanted = |call: &&mut Box<Call>| call.resend_at.is_none() && now < call.deadline;
+            let is_wanted = |call: &&mut Call| call.resend_at.is_none() && now < call.deadline;
             if let Some(call) = self.calls.get_mut(number).filter(is_wanted) {
                 self.resends_left -= 1;
                 if let Work::Read { plan, awaited, .. } = &call.work
@@ -402,7 +402,7 @@ impl Gateway {
         }
     }
 
-    fn begin(&mut self, mut call: Box<Call>, shared: &mut Shared) {
+    fn begin(&mut self, mut call: Call, shared: &mut Shared) {
         let number = self.calls.next_number();
         call.resend_at = None;
         if call.may_go(number, &mut self.forwarding, &shared.topology) {
@@ -422,7 +422,7 @@ impl Gateway {
         self.begin(call, shared);
     }
 
-    fn remove(&mut self, number: u64, topology: &Topology) -> Box<Call> {
+    fn remove(&mut self, number: u64, topology: &Topology) -> Call {
         let call = self.calls.remove(number).expect("it is under way");
         if let Some((group, kind)) = call.work.forwarded_as(topology) {
             self.forwarding.get_mut(&group).expect("it decides").forget(number, kind);
@@ -520,8 +520,9 @@ impl Call {
         })
     }
 
+    /// Never later than usual, because timers that are set in order cost least.
     fn next_timer(&self, now: Moment) -> Moment {
-        self.resend_at.unwrap_or(now + RESEND_AFTER).min(self.deadline)
+        self.resend_at.unwrap_or(self.deadline).min(self.deadline).min(now + RESEND_AFTER)
     }
 
     fn send(&mut self, number: u64, elections: u64, shared: &mut Shared) {

@@ -8,6 +8,8 @@ use std::ops::Index;
 
 /// The ring may have this many more gaps than entries.
 const SLACK: usize = 64;
+/// A ring goes through all of its memory, so one that a burst has made large would stay out of the cache.
+const KEPT_SLOTS: usize = 2_048;
 
 pub struct Numbered<T> {
     /// All below `first`.
@@ -78,6 +80,9 @@ impl<T> Numbered<T> {
                 self.in_ring -= 1;
             }
             self.first += 1;
+        }
+        if self.ring.capacity() > KEPT_SLOTS.max(8 * self.ring.len()) {
+            self.ring.shrink_to(self.ring.capacity() / 2);
         }
         Some(entry)
     }

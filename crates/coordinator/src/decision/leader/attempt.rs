@@ -18,6 +18,7 @@ use ledgerline_protocol::{
 use smallvec::{SmallVec, smallvec};
 
 use super::blame::{self, Blame};
+use super::contention::Target;
 use super::{Context, DecisionLeader, admission::Admission, stamping::Stamping};
 use crate::shared::budget::cost;
 use crate::shared::stamper::Bounds;
@@ -32,6 +33,8 @@ pub struct Attempt {
     order: Order,
     /// One for each of the plan's branches.
     progress: SmallVec<[Progress; 4]>,
+    /// Of the same. A reply finds all that it needs here, without a cache miss in the plan.
+    targets: SmallVec<[Target; 4]>,
     blame: Blame,
     /// What the votes so far demand of its timestamp.
     bounds: Bounds,
@@ -83,26 +86,27 @@ impl Progress {
 
 impl Attempt {
     /// `first` is the branch that should go before the others, if any should.
-    pub fn first(plan: CommitPlan, first: Option<usize>, deadline: Moment) -> Box<Self> {
+    pub fn first(plan: CommitPlan, first: Option<usize>, deadline: Moment) -> Self {
         // A lone branch holds nothing else, so it may as well queue.
         let first = first.or((plan.branches.len() == 1).then_some(0));
-        Box::new(Self {
+        Self {
             plan,
             deadline,
             order: first.map_or(Order::Together, Order::Guessed),
             progress: SmallVec::new(),
+            targets: SmallVec::new(),
             blame: Blame::default(),
             bounds: Bounds::default(),
             has_met_conflict: false,
             phase: Phase::Validating,
             trying_since: None,
             phase_began: Moment::default(),
-        })
+        }
     }
 
     /// The shards that have been sent a branch and have not voted.
     fn awaited_shards(&self) -> impl Iterator<Item = GroupId> {
-        let branches = self.plan.branches.iter().zip(&self.progress);
+        let branches = self.targets.iter().zip(&self.progress);
         let awaited = branches.filter(|(_, it)| matches!(it, Progress::Sent(..)));
         awaited.map(|(branch, _)| branch.shard)
     }
@@ -117,7 +121,7 @@ impl Attempt {
 
     /// Which of the plan's branches is the shard's.
     fn branch_of(&self, shard: GroupId) -> Option<usize> {
-        self.plan.branches.binary_search_by_key(&shard, |branch| branch.shard).ok()
+        self.targets.binary_search_by_key(&shard, |branch| branch.shard).ok()
     }
 
     /// The branch that everything after it is held back for, if any is.
@@ -243,12 +247,13 @@ impl Attempt {
 }
 
 impl DecisionLeader {
-    pub(super) fn begin(&mut self, mut attempt: Box<Attempt>, cx: &mut Context) {
+    pub(super) fn begin(&mut self, mut attempt: Attempt, cx: &mut Context) {
         let sequence = self.attempts.next_number();
         if attempt.plan.replan(&cx.shared.topology) {
             attempt.order = Order::Together;
         }
         attempt.progress = smallvec![Progress::Idle; attempt.plan.branches.len()];
+        attempt.targets = attempt.plan.branches.iter().map(Target::from).collect();
         (attempt.blame, attempt.bounds) = (attempt.blame.next_attempt(), Bounds::default());
         (attempt.phase, attempt.phase_began) = (Phase::Validating, cx.now);
         work::charge(cost::STEP);
@@ -282,10 +287,10 @@ impl DecisionLeader {
         // A transaction counts once, however often it is blocked or queued before it is refused.
         match (&reply, attempt.has_met_conflict) {
             (_, true) => {}
-            (Reply::Voted(_), _) => self.contention.note_vote(&attempt.plan.branches[at]),
+            (Reply::Voted(_), _) => self.contention.note_vote(attempt.targets[at]),
             _ => {
                 attempt.has_met_conflict = true;
-                self.contention.note_conflict(&attempt.plan.branches[at]);
+                self.contention.note_conflict(attempt.targets[at]);
             }
         }
         if reply == Reply::Queued {
@@ -466,7 +471,7 @@ impl DecisionLeader {
         sequence: u64,
         committed_at: Option<Timestamp>,
         cx: &mut Context,
-    ) -> Option<Box<Attempt>> {
+    ) -> Option<Attempt> {
         let attempt = self.attempts.remove(sequence)?;
         let timed = committed_at.is_none()
             && attempt.may_hold_keys()

@@ -7,6 +7,7 @@
 //!
 //! Partitions are hashed into a table of fixed size. A wrong guess costs time, never a wrong answer.
 
+use ledgerline_model::GroupId;
 use ledgerline_protocol::{Branch, Moment, Risk};
 
 const SLOTS: usize = 1 << 14;
@@ -30,6 +31,23 @@ struct Slot {
     conflicts: u8,
 }
 
+/// Where a branch goes.
+#[derive(Clone, Copy)]
+pub struct Target {
+    pub shard: GroupId,
+    /// Of its riskiest partition. It is beyond the table if the branch runs no risk.
+    slot: u16,
+}
+
+impl From<&Branch> for Target {
+    /// Stores may use the same names, as for a buyer's account and orders, so the shard counts too.
+    fn from(branch: &Branch) -> Self {
+        let hash = usize::from(branch.risky_partition) + usize::from(branch.shard.0);
+        let slot = if branch.risk > Risk::None { hash % SLOTS } else { SLOTS };
+        Self { shard: branch.shard, slot: slot as u16 }
+    }
+}
+
 impl Default for Contention {
     fn default() -> Self {
         Self(vec![Slot::default(); SLOTS])
@@ -43,7 +61,7 @@ impl Contention {
     pub fn predict(&mut self, branches: &[Branch], now: Moment) -> Option<usize> {
         let period = ((now - Moment::default()).as_millis() / PERIOD_MS) as u16;
         let contended = branches.iter().enumerate().filter_map(|(at, branch)| {
-            let slot = self.slot(branch)?;
+            let slot = self.slot(branch.into())?;
             let earlier = if slot.period == period { slot.arrivals } else { 0 };
             (slot.period, slot.arrivals) = (period, earlier.saturating_add(1));
             let has_conflicts = slot.conflicts >= CONTENDED;
@@ -53,31 +71,27 @@ impl Contention {
     }
 
     /// The branch was refused, or found its keys held.
-    pub fn note_conflict(&mut self, branch: &Branch) {
+    pub fn note_conflict(&mut self, branch: Target) {
         if let Some(slot) = self.slot(branch) {
             slot.conflicts = MOST_CONFLICTS.min(slot.conflicts + 1);
         }
     }
 
     /// The branch was voted for without having to wait.
-    pub fn note_vote(&mut self, branch: &Branch) {
+    pub fn note_vote(&mut self, branch: Target) {
         if let Some(slot) = self.slot(branch) {
             slot.conflicts = slot.conflicts.saturating_sub(1);
         }
     }
 
-    /// Stores may use the same names, as for a buyer's account and orders, so the shard counts too.
-    fn slot(&mut self, branch: &Branch) -> Option<&mut Slot> {
-        let hash = usize::from(branch.risky_partition) + usize::from(branch.shard.0);
-        (branch.risk > Risk::None).then(|| &mut self.0[hash % SLOTS])
+    fn slot(&mut self, branch: Target) -> Option<&mut Slot> {
+        self.0.get_mut(usize::from(branch.slot))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use std::time::Duration;
-
-    use ledgerline_model::GroupId;
 
     use super::*;
 
@@ -106,8 +120,8 @@ mod tests {
     fn a_payer_who_keeps_failing_goes_first_until_that_stops() {
         let (mut contention, mut ms) = (Contention::default(), (0..).step_by(100));
         let branches = [branch(1, Some(7)), branch(2, Some(7))];
-        let mut after = |note: fn(&mut Contention, &Branch), times| {
-            (0..times).for_each(|_| note(&mut contention, &branches[1]));
+        let mut after = |note: fn(&mut Contention, Target), times| {
+            (0..times).for_each(|_| note(&mut contention, Target::from(&branches[1])));
             contention.predict(&branches, at(ms.next().expect("endless")))
         };
         assert_eq!(after(Contention::note_conflict, 2), None);

@@ -64,7 +64,7 @@ pub struct DecisionLeader {
     /// How many of those have had to wait for a key.
     parked: usize,
     /// Every attempt that may still commit, by sequence number.
-    attempts: Numbered<Box<Attempt>>,
+    attempts: Numbered<Attempt>,
     /// One for each attempt: when to resend its branches, or give up.
     timers: Timers,
     /// Over the attempts, after a shard has changed its leader.
