@@ -16,8 +16,8 @@ use ledgerline_protocol::{Moment, work::Work};
 pub const PERIOD: Duration = Duration::from_millis(100);
 /// A turn takes more CPU time than the longest tick only if work has piled up for it.
 const LONG_TURN: Duration = Duration::from_millis(6);
-/// As shares of the time. Sockets and encoding, which the meter does not see, take as much again.
-const MOST_CAPACITY: f64 = 0.4;
+/// As shares of the time. The most is about 45,000 checkouts a second: `journal/open-groups.md`.
+const MOST_CAPACITY: f64 = 0.75;
 const LEAST_CAPACITY: f64 = MOST_CAPACITY / 16.0;
 /// Factors for a period in which it was behind, and for any other. Recovery from one takes 15 s.
 const SETBACK: f64 = 0.75;
@@ -60,10 +60,10 @@ impl ThreadLoad {
 mod tests {
     use super::*;
 
-    /// A period without a pause, of which the meter sees a tenth.
+    /// A period without a pause, of which the meter sees a quarter of the most.
     fn period_of(turns: u32, load: &mut ThreadLoad) -> f64 {
         let turn = PERIOD / turns;
-        (0..turns).for_each(|_| load.note_turn(turn.as_nanos() as Work / 10, turn));
+        (0..turns).for_each(|_| load.note_turn(turn.as_nanos() as Work * 3 / 16, turn));
         assert_eq!(load.poll(load.began + PERIOD / 2), None);
         load.poll(load.began + PERIOD).unwrap()
     }
