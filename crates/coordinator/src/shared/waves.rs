@@ -27,10 +27,11 @@ const TICK_PER_SHARD: Duration = Duration::from_micros(110);
 const TICK_PER_MESSAGE: Duration = Duration::from_micros(3);
 /// With fifty shards at the peak, 4 ms took 3% more CPU and made no wait shorter.
 const LONGEST_TICK: Duration = Duration::from_micros(5_500);
-/// Writes that may be made between two waves, for messages that are wanted soon. At
-/// the peak, 24 took 5% more CPU than none and made no wait shorter.
+/// Writes that may be made between two waves, for messages that are wanted soon.
 const EARLY_WRITES: usize = 24;
-const EARLY_WRITES_WHEN_BUSY: usize = 2;
+/// A busy node makes one only for so many of those, as in a race. At the peak, a write for each took 5% more
+/// CPU and made no wait shorter.
+const WORTH_A_WRITE: usize = 8;
 /// A node is busy once its waves have so many messages. That is about 6,000 checkouts a second.
 const BUSY_MESSAGES: usize = 256;
 /// A wave waits this long at most for the timestamps of the reads that are to go with it.
@@ -71,6 +72,7 @@ struct Held {
     frame: FrameWriter,
     /// Each part of a frame counts as one.
     count: usize,
+    wanted_soon: usize,
     has_a_branch: bool,
 }
 
@@ -231,6 +233,7 @@ impl Waves {
             if mem::take(&mut held.has_a_branch) && is_a_wave {
                 self.voters.push(to);
             }
+            held.wanted_soon = 0;
             self.messages -= mem::take(&mut held.count);
             out.extend(held.messages.drain(..).chain(held.frame.take()).map(|it| (to, it)));
         }
@@ -253,11 +256,13 @@ impl Waves {
 
     /// Counts one more message for the node.
     fn place_for(&mut self, to: NodeId, is_wanted_soon: bool) -> &mut Held {
-        if is_wanted_soon && self.early_writes_left > 0 && !self.early.contains(&to) {
+        let held = &mut self.held[to];
+        held.wanted_soon += usize::from(is_wanted_soon);
+        let is_worth_it = held.wanted_soon >= if self.is_busy { WORTH_A_WRITE } else { 1 };
+        if is_worth_it && self.early_writes_left > 0 && !self.early.contains(&to) {
             self.early_writes_left -= 1;
             self.early.push(to);
         }
-        let held = &mut self.held[to];
         if held.count == 0 {
             self.recipients.push(to);
         } else if held.frame.is_full() {
@@ -274,7 +279,7 @@ impl Waves {
         (self.tick_began, self.votes_due, self.tick_ends) = (now, now + tick / 2, now + tick);
         (self.phase, self.has_asked_again) = (Phase::Voting, false);
         self.is_busy = self.messages >= BUSY_MESSAGES;
-        self.early_writes_left = if self.is_busy { EARLY_WRITES_WHEN_BUSY } else { EARLY_WRITES };
+        self.early_writes_left = EARLY_WRITES;
         self.readers = Readers::None;
         self.voters.clear();
     }
