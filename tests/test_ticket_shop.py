@@ -1,13 +1,15 @@
 """The example shop. Its `main` is run from the Python client's README."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from dataclasses import replace
 
 import pytest
 
-from harness import payments, seats
-from ledgerline import Aborted, OutcomeUnknown, Unavailable, new_id
-from ticket_shop import Refused, Shop
+from harness import eventually, payments, seats
+from ledgerline import Aborted, OutcomeUnknown, new_id
+from ticket_shop import CURRENCY, Refused, Shop
 
 BUYERS = [f"buyer-{number}" for number in range(12)]
 
@@ -15,11 +17,14 @@ BUYERS = [f"buyer-{number}" for number in range(12)]
 @pytest.fixture
 def shop(client):
     client.commit(
-        payments.open("bank", overdraft=True),
-        *map(payments.open, ["gala", "pauper", *BUYERS]),
+        payments.open("bank", currency=CURRENCY, overdraft=True),
+        payments.open("tourist", currency="EUR", overdraft=True),
+        *(payments.open(buyer, currency=CURRENCY) for buyer in ["pauper", *BUYERS]),
         *(payments.transfer("bank", buyer, 100) for buyer in BUYERS),
     )
-    return Shop(client, "gala", price=10)
+    shop = Shop(client, "gala", price=10)
+    shop.open()
+    return shop
 
 
 def race(attempt, entrants):
@@ -29,27 +34,35 @@ def race(attempt, entrants):
     return [end.result() for end in ends if not isinstance(end.exception(), Refused)]
 
 
-def test_a_hold_keeps_others_out_until_it_expires(shop, client):
-    hers = shop.hold("A", ["1", "2"], seconds=600)
-    with pytest.raises(Refused, match="A2 is taken"):
-        shop.hold("A", ["3", "2"], seconds=600)
-    with pytest.raises(Refused, match="not enough money"):
-        shop.checkout(hers, "pauper")
-    assert [seat.value for seat in client.scan(seats.scan("gala/A"))] == [hers.mark] * 2
+def await_lapse(client, cart):
+    eventually("the cart to lapse", lambda: not client.read(seats.timer(cart.buyer, cart.order)))
 
-    expired = shop.hold("B", ["1", "2"], seconds=0)
-    shop.hold("B", ["2"], seconds=600)
-    with pytest.raises(Refused, match="no longer on hold"):
-        shop.checkout(expired, BUYERS[0])
+
+def test_a_cart_keeps_others_out_until_it_lapses_and_then_leaves_nothing(shop, client):
+    hers = shop.fill_cart(BUYERS[0], "A", ["1", "2"], seconds=600)
+    with pytest.raises(Refused, match="A2 is taken"):
+        shop.fill_cart(BUYERS[1], "A", ["3", "2"], seconds=600)
+    for buyer, excuse in [("pauper", "not enough money"), ("tourist", "not in GBP")]:
+        with pytest.raises(Refused, match=excuse):
+            shop.fill_cart(buyer, "A", ["3"], seconds=600)
+    assert [seat.value for seat in client.scan(seats.scan("gala/A"))] == [hers.order] * 2
+
+    strict = Shop(client, "gala", price=10, most_each=2)
+    await_lapse(client, lapsed := strict.fill_cart(BUYERS[1], "B", ["1", "2"], seconds=0))
+    assert client.read(payments.balance(BUYERS[1])) == 100
+    strict.fill_cart(BUYERS[1], "B", ["2", "3"], seconds=600)
+    with pytest.raises(Refused, match="more tickets"):
+        strict.fill_cart(BUYERS[1], "B", ["1"], seconds=600)
+    with pytest.raises(Refused, match="has lapsed"):
+        shop.pay(lapsed)
     assert client.read(payments.balance("gala")) == 0
 
 
 def test_racing_buyers_and_racing_refunds_each_have_one_winner(shop, client):
     def buy(buyer):
-        # A hold that expires at once gives no protection, which leaves it all to the checkout.
-        hold = shop.hold("A", ["1", "2"], seconds=0)
-        shop.checkout(hold, buyer)
-        return buyer, hold.order
+        cart = shop.fill_cart(buyer, "A", ["1", "2"], seconds=600)
+        shop.pay(cart)
+        return buyer, cart.order
 
     [(buyer, order)] = race(buy, BUYERS)
     assert client.read_all(payments.balance("gala"), payments.balance(buyer)) == [20, 80]
@@ -59,20 +72,33 @@ def test_racing_buyers_and_racing_refunds_each_have_one_winner(shop, client):
     assert client.read(seats.scan("gala/A")).items == []
 
 
-def test_a_buyer_who_checks_out_again_pays_once_and_is_never_told_that_it_failed(shop, client):
-    # The seats cost all that she has, so a second payment would be refused too.
-    hold, buyer = shop.hold("A", [str(number) for number in range(10)], seconds=600), BUYERS[0]
-    assert len(race(lambda _: shop.checkout(hold, buyer), range(8))) == 8
-    shop.checkout(hold, buyer)
-    assert client.read_all(payments.balance("gala"), payments.balance(buyer)) == [100, 0]
-    with pytest.raises(Refused, match="no longer on hold"):
-        shop.checkout(hold, BUYERS[1])
+def test_a_payment_that_races_the_timer_buys_all_or_nothing(shop, client):
+    def buy(buyer):
+        cart = shop.fill_cart(buyer, "A", [buyer], seconds=0)
+        time.sleep(0.04 * BUYERS.index(buyer))
+        shop.pay(cart)
+        return buyer
 
-    shop.refund(buyer, hold.order)
+    winners = race(buy, BUYERS)
+    assert [seat.key for seat in client.scan(seats.scan("gala/A"))] == sorted(winners)
+    wanted = [10 * len(winners), 0, *(90 if buyer in winners else 100 for buyer in BUYERS)]
+    assert client.read_all(*map(payments.balance, ["gala", shop.reserve, *BUYERS])) == wanted
+
+
+def test_a_buyer_who_pays_again_pays_once_and_is_never_told_that_it_failed(shop, client):
+    buyer = BUYERS[0]
+    cart = shop.fill_cart(buyer, "A", [str(number) for number in range(10)], seconds=600)
+    assert len(race(lambda _: shop.pay(cart), range(8))) == 8
+    shop.pay(cart)
+    assert client.read_all(payments.balance("gala"), payments.balance(buyer)) == [100, 0]
+    with pytest.raises(Refused, match="has lapsed"):
+        shop.pay(replace(cart, buyer=BUYERS[1]))
+
+    shop.refund(buyer, cart.order)
     with pytest.raises(Refused, match="already been refunded"):
-        shop.refund(buyer, hold.order)
+        shop.refund(buyer, cart.order)
     with pytest.raises(Refused, match="was paid and has been refunded"):
-        shop.checkout(hold, buyer)
+        shop.pay(cart)
 
 
 class Delayed:
@@ -91,37 +117,25 @@ class Delayed:
                 self._client.commit(*ops, id=id)
 
 
-def test_a_buyer_who_is_refused_is_not_charged_by_an_earlier_try_but_may_try_again(shop, client):
-    hold, network = shop.hold("A", ["1"], seconds=600), Delayed(client)
+def test_a_buyer_who_is_refused_is_not_charged_by_an_earlier_try(shop, client):
+    # Another cart's money is in the reserve, so only the timer can stop the payment.
+    shop.fill_cart(BUYERS[1], "A", ["2"], seconds=600)
+    cart, network = shop.fill_cart(BUYERS[0], "A", ["1"], seconds=0), Delayed(client)
     with pytest.raises(OutcomeUnknown):
-        Shop(network, "gala", price=10).checkout(hold, "pauper")
-    assert race(lambda _: shop.checkout(hold, "pauper"), range(4)) == []
-    client.commit(payments.transfer("bank", "pauper", 10))
+        Shop(network, "gala", price=10).pay(cart)
+    await_lapse(client, cart)
+    assert race(lambda _: shop.pay(cart), range(4)) == []
     network.arrive()
-    assert client.read(payments.balance("pauper")) == 10
-
-    shop.checkout(hold, "pauper")
-    assert client.read_all(payments.balance("pauper"), payments.balance("gala")) == [0, 10]
+    assert client.read_all(payments.balance(BUYERS[0]), payments.balance("gala")) == [100, 0]
 
 
 def test_one_events_shop_neither_sells_nor_refunds_anothers_seats(shop, client):
-    client.commit(payments.open("jazz"), payments.transfer("bank", "jazz", 100))
-    hold, jazz = shop.hold("A", ["1"], seconds=600), Shop(client, "jazz", price=1)
+    (jazz := Shop(client, "jazz", price=1)).open()
+    client.commit(payments.transfer("bank", "jazz", 100))
+    cart = shop.fill_cart(BUYERS[0], "A", ["1"], seconds=600)
     with pytest.raises(Refused, match="another event"):
-        jazz.checkout(hold, BUYERS[0])
-    shop.checkout(hold, BUYERS[0])
+        jazz.pay(cart)
+    shop.pay(cart)
     with pytest.raises(Refused, match="no such order"):
-        jazz.refund(BUYERS[0], hold.order)
+        jazz.refund(BUYERS[0], cart.order)
     assert client.read_all(payments.balance("jazz"), payments.balance("gala")) == [100, 10]
-
-
-def test_the_shop_gives_out_no_id_whose_commit_could_be_taken_for_a_sale(shop, client):
-    class LosesAnswersToCommits:
-        read = client.read
-
-        def commit(self, *ops):
-            raise OutcomeUnknown(client.commit(*ops).id, "no answer came")
-
-    hold = shop.hold("A", ["1"], seconds=600)
-    with pytest.raises(Unavailable):
-        Shop(LosesAnswersToCommits(), "gala", price=10).checkout(hold, "pauper")

@@ -6,6 +6,7 @@ import json
 import random
 import sys
 import time
+from datetime import datetime, timezone
 from decimal import Decimal
 from functools import cache
 from typing import Any
@@ -49,7 +50,13 @@ def condition(step: Message) -> Any:
 def op(step: Message) -> Op:
     kind, verb = step["op"].split(".")
     if verb == "open":
-        return payments.open(step["account"], overdraft=step["overdraft"])
+        terms = {name: step[name] for name in ("overdraft", "currency", "exist_ok") if name in step}
+        return payments.open(step["account"], **terms)
+    if verb == "set":
+        later, seconds = map(op, step["ops"]), step["after_ms"] / 1000
+        return seats.set_timer(step["partition"], step["key"], *later, seconds=seconds)
+    if verb == "cancel":
+        return seats.cancel_timer(step["partition"], step["key"])
     if verb == "transfer":
         return payments.transfer(step["from"], step["to"], int(step["amount"]), memo=step["memo"])
     if verb == "add":
@@ -63,7 +70,10 @@ def op(step: Message) -> Op:
 
 
 def read(step: Message) -> Read[Any]:
+    page = {name: step[name] for name in ("limit", "after", "before", "reverse") if name in step}
     match step["op"]:
+        case "timer.get":
+            return seats.timer(step["partition"], step["key"])
         case "kv.get":
             return seats.get(step["partition"], step["key"])
         case "doc.get":
@@ -71,15 +81,20 @@ def read(step: Message) -> Read[Any]:
         case "ledger.balance":
             return payments.balance(step["account"])
         case "kv.scan":
-            return seats.scan(step["partition"], limit=step["limit"])
+            return seats.scan(step["partition"], **page)
         case "doc.scan":
             where = document(step["where"])
-            return orders.scan(step["partition"], where=where, limit=step["limit"])
+            return orders.scan(step["partition"], where=where, **page)
         case _:
-            return payments.entries(step["account"], limit=step["limit"])
+            return payments.entries(step["account"], **page)
 
 
 def shown(step: Message, it: Any) -> Any:
+    if isinstance(it, ledgerline.Timer):
+        due_ms, blamed = round(1000 * it.due.timestamp()), -1 if it.op is None else it.op
+        return {"due_ms": due_ms, "version": it.version, "reason": it.failure or "", "op": blamed}
+    if isinstance(it, Entry) and step.get("dated"):
+        return [it.memo, it.time and round(1000 * it.time.timestamp()), it.app or ""]
     if isinstance(it, Entry):
         return [it.transaction, it.timestamp, str(it.amount), it.counterparty, it.memo]
     if not isinstance(it, Item):
@@ -105,6 +120,9 @@ async def perform(request: Message) -> Message:
         case "read":
             results = await client.read_all(*map(read, steps), snapshot=request.get("snapshot"))
             return {"snapshot": results.snapshot, "results": list(map(shown, steps, results))}
+        case "timestamp_at":
+            date = datetime.fromtimestamp(request["unix_ms"] / 1000, timezone.utc)
+            return {"timestamp": await client.timestamp_at(date)}
         case "scan":
             items: list[Any] = []
             async for item in client.scan(read(steps[0])):

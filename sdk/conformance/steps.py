@@ -28,3 +28,7 @@ def transfer(from_: str, to: str, amount: int, memo: str = "a memo") -> Step:
 
 def balance(account: str) -> Step:
     return {"op": "ledger.balance", "account": account}
+
+
+def set_timer(partition: str, key: str, after_ms: int, *ops: Step) -> Step:
+    return on_key("timer.set", partition, key) | {"after_ms": after_ms, "ops": ops}

@@ -45,6 +45,7 @@ const (
 	OutOfBounds       Reason = "out_of_bounds"
 	UnknownAccount    Reason = "unknown_account"
 	WrongType         Reason = "wrong_type"
+	WrongCurrency     Reason = "wrong_currency"
 	TooLarge          Reason = "too_large"
 )
 
@@ -64,6 +65,15 @@ type AbortedError struct {
 	Reason Reason
 	// Op is the index of the operation to blame, or -1.
 	Op int
+}
+
+func abortedError(id uuid.UUID, message *pb.Aborted) *AbortedError {
+	name := strings.TrimPrefix(message.GetReason().String(), "REASON_")
+	aborted := &AbortedError{ID: id, Reason: Reason(strings.ToLower(name)), Op: -1}
+	if message.Op != nil {
+		aborted.Op = int(message.GetOp())
+	}
+	return aborted
 }
 
 // Transient reports whether a new try, under a new id, is worth it.
@@ -142,12 +152,7 @@ func (e ending) outcome(id uuid.UUID) (Committed, error) {
 	case *pb.Outcome_Committed:
 		return Committed{id, Timestamp(kind.Committed)}, nil
 	case *pb.Outcome_Aborted:
-		name := strings.TrimPrefix(kind.Aborted.GetReason().String(), "REASON_")
-		aborted := &AbortedError{ID: id, Reason: Reason(strings.ToLower(name)), Op: -1}
-		if kind.Aborted.Op != nil {
-			aborted.Op = int(kind.Aborted.GetOp())
-		}
-		return Committed{}, aborted
+		return Committed{}, abortedError(id, kind.Aborted)
 	case *pb.Outcome_Unknown:
 		unknown.Cause = errors.New(kind.Unknown)
 	}

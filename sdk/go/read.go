@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -56,14 +57,15 @@ type Scan[T any] struct {
 }
 
 type position struct {
-	after *string
-	limit *uint32
+	after, before *string
+	reverse       bool
+	limit         *uint32
 }
 
 // A Page is a part of a scan. A short or empty page may still have a Next.
 type Page[T any] struct {
 	Items []T
-	// Next is for [Scan.After]. It is empty on the last page.
+	// Next is for [Scan.After], or in reverse for [Scan.Before]. It is empty on the last page.
 	Next string
 }
 
@@ -71,6 +73,25 @@ type Page[T any] struct {
 func (s Scan[T]) After(next string) Scan[T] {
 	s.after = &next
 	return s
+}
+
+// Before ends the scan before a key. For entries, either bound may be a timestamp's text.
+func (s Scan[T]) Before(key string) Scan[T] {
+	s.before = &key
+	return s
+}
+
+// Reverse has the scan go from its end to its start.
+func (s Scan[T]) Reverse() Scan[T] {
+	s.reverse = true
+	return s
+}
+
+func (s Scan[T]) from(next string) Scan[T] {
+	if s.reverse {
+		return s.Before(next)
+	}
+	return s.After(next)
 }
 
 // Limit sets the most items in one page. The default is 100.
@@ -100,7 +121,7 @@ func (s Scan[T]) All(ctx context.Context, reader Reader) iter.Seq2[T, error] {
 			if page.Next == "" {
 				return
 			}
-			rest, reader = rest.After(page.Next), reader.pinned(snapshot)
+			rest, reader = rest.from(page.Next), reader.pinned(snapshot)
 		}
 	}
 }
@@ -121,6 +142,13 @@ func pageOf[M, T any](message pageMessage[M], convert func(M) T) Page[T] {
 // Read reads at an instant after every commit that has been acknowledged so far.
 func (c *Client) Read(ctx context.Context, reads ...Read) (Timestamp, error) {
 	response, err := c.read(ctx, nil, reads)
+	return Timestamp(response.GetSnapshot()), err
+}
+
+// TimestampAt returns a timestamp above every commit before that second, and below every other.
+// The date must have passed.
+func (c *Client) TimestampAt(ctx context.Context, date time.Time) (Timestamp, error) {
+	response, err := c.sendRead(ctx, &pb.ReadRequest{TimestampAtMs: new(uint64(max(date.UnixMilli(), 0)))})
 	return Timestamp(response.GetSnapshot()), err
 }
 
@@ -150,6 +178,14 @@ func (c *Client) read(ctx context.Context, snapshot *uint64, reads []Read) (*pb.
 		}
 		request.Reads[index] = read.message
 	}
+	response, err := c.sendRead(ctx, request)
+	for index, answer := range response.GetResults() {
+		reads[index].deliver(answer)
+	}
+	return response, err
+}
+
+func (c *Client) sendRead(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResponse, error) {
 	call, err := newCall(&pb.Call{Request: &pb.Call_Read{Read: request}}, nil, c.deadline(ctx))
 	if err != nil {
 		return nil, err
@@ -161,11 +197,8 @@ func (c *Client) read(ctx context.Context, snapshot *uint64, reads []Read) (*pb.
 		return nil, rejectedError(end.reply.GetRejected())
 	case response == nil:
 		return nil, &UnavailableError{end.cause}
-	case len(response.Results) != len(reads):
+	case len(response.Results) != len(request.Reads):
 		return nil, &UnavailableError{errStray}
-	}
-	for index, read := range reads {
-		read.deliver(response.Results[index])
 	}
 	return response, nil
 }

@@ -3,6 +3,7 @@ package ledgerline
 import (
 	"bytes"
 	"encoding/json"
+	"time"
 
 	"github.com/google/uuid"
 
@@ -65,7 +66,7 @@ func (s KV) Get(partition, key string) Query[*Item] {
 // Scan asks for a partition's keys, in order.
 func (s KV) Scan(partition string) Scan[Item] {
 	return Scan[Item]{page: func(at position) Query[Page[Item]] {
-		scan := &pb.Scan{Partition: partition, After: at.after, Limit: at.limit}
+		scan := &pb.Scan{Partition: partition, After: at.after, Before: at.before, Reverse: at.reverse, Limit: at.limit}
 		return Query[Page[Item]]{
 			message: &pb.Read{Store: string(s), Query: &pb.Read_KvScan{KvScan: scan}},
 			decode:  func(answer *pb.Answer) Page[Item] { return pageOf(answer.GetKvScan(), itemOf) },
@@ -98,6 +99,10 @@ type Ledger string
 type AccountOptions struct {
 	// Overdraft lets the balance fall below 0. Money enters the ledger from such accounts.
 	Overdraft bool
+	// Currency, if it is not empty, must be the same for both accounts of a transfer.
+	Currency string
+	// ExistOK accepts an account that exists, if it has these terms.
+	ExistOK bool
 }
 
 // An Entry is one line of an account's history. A debit's amount is negative.
@@ -107,11 +112,18 @@ type Entry struct {
 	Amount       int64
 	Counterparty string
 	Memo         string
+	// Time is the second of the commit. It is zero if that was before the cluster kept dates.
+	Time time.Time
+	// App is the application that sent the transfer, if the cluster has tokens.
+	App string
 }
 
 // Open opens an account at 0. It fails if the account exists.
 func (s Ledger) Open(account string, options AccountOptions) Op {
-	open := &pb.LedgerOpen{Account: account, Overdraft: options.Overdraft}
+	open := &pb.LedgerOpen{Account: account, Overdraft: options.Overdraft, ExistOk: options.ExistOK}
+	if options.Currency != "" {
+		open.Currency = &options.Currency
+	}
 	return Op{message: &pb.Op{Store: string(s), Action: &pb.Op_Open{Open: open}}}
 }
 
@@ -144,7 +156,7 @@ func (s Ledger) Balance(account string) Query[*int64] {
 // Entries asks for an account's history, oldest first.
 func (s Ledger) Entries(account string) Scan[Entry] {
 	return Scan[Entry]{page: func(at position) Query[Page[Entry]] {
-		scan := &pb.Entries{Account: account, After: at.after, Limit: at.limit}
+		scan := &pb.Entries{Account: account, After: at.after, Before: at.before, Reverse: at.reverse, Limit: at.limit}
 		return Query[Page[Entry]]{
 			message: &pb.Read{Store: string(s), Query: &pb.Read_Entries{Entries: scan}},
 			decode:  func(answer *pb.Answer) Page[Entry] { return pageOf(answer.GetEntries(), entryOf) },
@@ -155,7 +167,10 @@ func (s Ledger) Entries(account string) Scan[Entry] {
 func entryOf(message *pb.Entry) Entry {
 	entry := Entry{
 		Timestamp: Timestamp(message.Timestamp), Amount: message.Amount,
-		Counterparty: message.Counterparty, Memo: message.GetMemo(),
+		Counterparty: message.Counterparty, Memo: message.GetMemo(), App: message.GetApp(),
+	}
+	if message.TimeMs != nil {
+		entry.Time = time.UnixMilli(int64(*message.TimeMs))
 	}
 	copy(entry.Transaction[:], message.Transaction)
 	return entry
@@ -226,7 +241,7 @@ func (s Documents) ScanWhere(partition string, where any) Scan[Document] {
 
 func (s Documents) scan(partition string, where *string, err error) Scan[Document] {
 	return Scan[Document]{page: func(at position) Query[Page[Document]] {
-		scan := &pb.DocScan{Partition: partition, After: at.after, Limit: at.limit, Where: where}
+		scan := &pb.DocScan{Partition: partition, After: at.after, Before: at.before, Reverse: at.reverse, Limit: at.limit, Where: where}
 		return Query[Page[Document]]{
 			message: &pb.Read{Store: string(s), Query: &pb.Read_DocScan{DocScan: scan}},
 			decode:  func(answer *pb.Answer) Page[Document] { return pageOf(answer.GetDocScan(), documentOf) },

@@ -255,15 +255,17 @@ class Intruder:
         sys.path += [str(SDK / "src"), str(SDK / "examples")]
         import ticket_shop
 
-        ops = [ledger("open", "bank", overdraft=True), ledger("open", "gala")]
+        ops = [ledger("open", "bank", overdraft=True, currency=ticket_shop.CURRENCY)]
         fans = [f"fan-{n}" for n in range(40)]
-        ops += [op for fan in fans for op in (ledger("open", fan), transfer("bank", fan, 10))]
+        for fan in fans:
+            ops += [ledger("open", fan, currency=ticket_shop.CURRENCY), transfer("bank", fan, 10)]
         await self.http("POST", "/v1/transactions", {"ops": ops})
         urls = [node.url for node in self.cluster.coordinators]
         client = ticket_shop.Client(
             urls, token=self.cluster.token, ca_file=str(self.cluster.ca_file)
         )
         shop = ticket_shop.Shop(client, "gala", 10)
+        shop.open()
 
         def succeeds(action, *arguments):
             with contextlib.suppress(ticket_shop.Refused):
@@ -273,28 +275,26 @@ class Intruder:
 
         with client, ThreadPoolExecutor(8) as pool:
             for pair in zip(fans[::2], fans[1::2]):
-                late = shop.hold("A", [pair[0]], seconds=0)
-                holds = dict(
-                    zip(
-                        pair,
-                        (late, self.rng.choice([late, None]) and shop.hold("A", [pair[0]], 60)),
-                    )
-                )
-                clicks = [fan for fan in pair if holds[fan]] * 4
-                told = list(pool.map(lambda fan: succeeds(shop.checkout, holds[fan], fan), clicks))
-                for fan, is_bought in zip(clicks, told):
-                    has_paid = client.read(ticket_shop.payments.balance(fan)) == 0
-                    yield unless(
-                        is_bought == has_paid, f"{fan} paid: {has_paid}, but was told {is_bought}"
-                    )
+                holds = {}
+                # The first cart is due while it is being paid for. If it lapses, a second is filled.
+                for fan, seconds in zip(pair, (self.rng.uniform(0, 0.1), 60)):
+                    holds[fan] = shop.fill_cart(fan, "A", [pair[0]], seconds)
+                    clicks = list(holds) * 4
+                    told = list(pool.map(lambda fan: succeeds(shop.pay, holds[fan]), clicks))
+                    for fan, is_bought in zip(clicks, told):
+                        has_paid = client.read(ticket_shop.payments.balance(fan)) == 0
+                        yield unless(
+                            is_bought == has_paid,
+                            f"{fan} paid: {has_paid}, but was told {is_bought}",
+                        )
+                    if any(told):
+                        break
                 (buyer,) = {fan for fan, is_bought in zip(clicks, told) if is_bought}
                 refunds = pool.map(
                     lambda _: succeeds(shop.refund, buyer, holds[buyer].order), range(4)
                 )
                 yield unless(sum(refunds) == 1, f"{buyer} was not refunded once")
-                yield unless(
-                    not succeeds(shop.checkout, holds[buyer], buyer), f"{buyer} bought again"
-                )
+                yield unless(not succeeds(shop.pay, holds[buyer]), f"{buyer} bought again")
 
     async def deleted_logs(self):
         """Some of the logs go, from every replica at once. The tables outlast restarts, and the

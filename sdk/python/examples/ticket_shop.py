@@ -1,11 +1,10 @@
-"""A ticket shop: hold seats for a while, check out, get a refund.
+"""A ticket shop: fill a cart, pay for it or let it lapse, get a refund.
 
     source dev-cluster/env
     python sdk/python/examples/ticket_shop.py
 
-A seat's key is absent if it is free, "held ORDER UNTIL" or "sold ORDER". No timer frees an expired
-hold: the next buyer writes over it. So the shop's clock decides who *may* take a seat, and a
-wrong clock can be unfair, but only conditions decide who *has* it, so it is never sold twice.
+A cart takes its seats, its share of the buyer's limit and its money in one transaction, which also
+sets a timer to give them all back. Paying cancels that timer, so a cart is either bought or undone.
 """
 
 import secrets
@@ -13,115 +12,98 @@ import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from ledgerline import (
-    ABSENT,
-    Aborted,
-    Client,
-    Documents,
-    Equals,
-    Kv,
-    Ledger,
-    OutcomeUnknown,
-    Transaction,
-    Unavailable,
-)
+from ledgerline import ABSENT, Aborted, Client, Documents, Equals, Kv, Ledger, Transaction
 
 seats, payments, orders = Kv("seats"), Ledger("payments"), Documents("orders")
 
+CURRENCY = "GBP"
 EXCUSES = {
-    "condition_failed": "the seats are no longer on hold",
+    "out_of_bounds": "that is more tickets than one buyer may have",
     "insufficient_funds": "there is not enough money",
     "unknown_account": "there is no such account",
+    "wrong_currency": f"the account is not in {CURRENCY}",
 }
 
 
 class Refused(Exception):
-    """Something to tell the buyer. No seat and no money has moved."""
+    """Something to tell the buyer. This call has moved no seat and no money."""
 
 
 @dataclass(frozen=True)
-class Hold:
+class Cart:
     order: str
     event: str
+    buyer: str
     block: str
     numbers: Sequence[str]
-    until: float
-
-    @property
-    def mark(self) -> str:
-        return f"held {self.order} {self.until}"
-
-
-def is_expired(mark: str) -> bool:
-    return mark.startswith("held ") and float(mark.split()[-1]) <= time.time()
+    total: int
 
 
 class Shop:
     """Sells one event's seats. Any method may raise `OutcomeUnknown`: see docs/guide.md."""
 
-    def __init__(self, client: Client, event: str, price: int) -> None:
-        self.client, self.event, self.price = client, event, price
-        # The partition that counts how often each hold's checkout has been refused.
-        self.refusals = f"refusals of {event}"
+    def __init__(self, client: Client, event: str, price: int, most_each: int = 10) -> None:
+        self.client, self.event, self.price, self.most_each = client, event, price, most_each
+        # The account with the money of open carts, and the partition that counts buyers' tickets.
+        self.reserve, self.tickets = f"carts of {event}", f"tickets of {event}"
 
-    def hold(self, block: str, numbers: Sequence[str], seconds: float) -> Hold:
-        """Takes all of the seats or none."""
-        order, until = secrets.token_hex(8), time.time() + seconds
-        hold = Hold(order, self.event, f"{self.event}/{block}", tuple(numbers), until)
+    def open(self) -> None:
+        accounts = self.event, self.reserve
+        self.client.commit(
+            *(payments.open(it, currency=CURRENCY, exist_ok=True) for it in accounts)
+        )
 
-        def take(txn: Transaction) -> None:
-            for seat in txn.read_all(*(seats.get(hold.block, number) for number in numbers)):
-                if seat and not is_expired(seat.value):
-                    raise Refused(f"seat {block}{seat.key} is taken")
-            txn.write(*(seats.put(hold.block, number, hold.mark) for number in numbers))
-
-        self.client.transact(take)
-        return hold
-
-    def checkout(self, hold: Hold, buyer: str) -> None:
-        """Seats, payment and order in one request. A late buyer succeeds if nobody else came.
-
-        It is safe to call again, after a double click or a crash. Only a return or `Refused` says
-        whether the buyer has paid. After any other exception say "pending", and call it again.
-        """
-        if hold.event != self.event:
-            raise Refused("the seats are for another event")
+    def fill_cart(self, buyer: str, block: str, numbers: Sequence[str], seconds: float) -> Cart:
+        """Takes all of the seats or none. If the outcome is unknown, the cart undoes itself."""
+        order, total = secrets.token_hex(8), self.price * len(numbers)
+        cart = Cart(order, self.event, buyer, f"{self.event}/{block}", tuple(numbers), total)
+        undo = [
+            *(seats.delete(cart.block, number, if_=Equals(order)) for number in numbers),
+            seats.add(self.tickets, buyer, -len(numbers)),
+            payments.transfer(self.reserve, buyer, total, memo=f"lapsed {order}"),
+        ]
         try:
-            return self._pay(hold, buyer)
+            self.client.commit(
+                *(seats.put(cart.block, number, order, if_=ABSENT) for number in numbers),
+                seats.add(self.tickets, buyer, len(numbers), max=self.most_each),
+                payments.transfer(buyer, self.reserve, total, memo=order),
+                seats.set_timer(buyer, order, *undo, seconds=seconds),
+            )
         except Aborted as abort:
-            reason = abort.reason
-        # The abort speaks only of this call. An earlier one may have paid, or be on its way to.
-        # Counting this refusal stops any that is on its way, and then the order says which.
-        try:
-            self.client.commit(seats.add(self.refusals, hold.order, 1))
-        except (Aborted, OutcomeUnknown) as failure:
-            # That id must not get out: whoever resolved it would take this commit for the sale.
-            raise Unavailable("an earlier checkout may still be on its way") from failure
-        if earlier := self.client.read(orders.get(buyer, hold.order)):
-            if earlier.value["state"] != "paid":
-                raise Refused("this order was paid and has been refunded")
-        else:
-            raise Refused(EXCUSES.get(reason, "the shop could not take the payment: try again"))
+            if abort.op is not None and abort.op < len(numbers):
+                raise Refused(f"seat {block}{numbers[abort.op]} is taken") from abort
+            raise Refused(EXCUSES.get(abort.reason, "the shop is busy: try again")) from abort
+        return cart
 
-    def _pay(self, hold: Hold, buyer: str) -> None:
-        total, sold = self.price * len(hold.numbers), f"sold {hold.order}"
-        order = {"event": self.event, "block": hold.block, "seats": hold.numbers, "total": total}
-        refused = None
-        while True:
-            no_refusal_since = Equals(refused.value) if refused else ABSENT
-            try:
-                self.client.commit(
-                    *(seats.put(hold.block, n, sold, if_=Equals(hold.mark)) for n in hold.numbers),
-                    seats.check(self.refusals, hold.order, if_=no_refusal_since),
-                    payments.transfer(buyer, self.event, total, memo=hold.order),
-                    orders.put(buyer, hold.order, order | {"state": "paid"}, if_=ABSENT),
-                )
-                return
-            except Aborted as abort:
-                if abort.op != len(hold.numbers):
-                    raise
-            # Another call was refused. This one's buyer is still waiting, and may have money now.
-            refused = self.client.read(seats.get(self.refusals, hold.order))
+    def pay(self, cart: Cart) -> None:
+        """It is safe to call again, after a double click or a crash.
+
+        Only a return or `Refused` says whether the buyer has paid. After any other exception say
+        "pending", and call it again.
+        """
+        if cart.event != self.event:
+            raise Refused("the seats are for another event")
+        order = {
+            "event": cart.event,
+            "block": cart.block,
+            "seats": cart.numbers,
+            "total": cart.total,
+        }
+        try:
+            self.client.commit(
+                seats.cancel_timer(cart.buyer, cart.order),
+                payments.transfer(self.reserve, self.event, cart.total, memo=cart.order),
+                orders.put(cart.buyer, cart.order, order | {"state": "paid"}),
+            )
+        except Aborted as abort:
+            if abort.transient:
+                raise
+            # The cart has ended for good, so the order says how.
+            earlier = self.client.read(orders.get(cart.buyer, cart.order))
+            if earlier is None:
+                raise Refused("the cart has lapsed") from abort
+            if earlier.value["state"] != "paid":
+                raise Refused("this order was paid and has been refunded") from abort
 
     def refund(self, buyer: str, order_id: str) -> int:
         """Frees the seats and pays back. Of two refunds at once, one finds the order changed."""
@@ -132,9 +114,10 @@ class Shop:
                 raise Refused("there is no such order")
             if found.value["state"] != "paid":
                 raise Refused("this order has already been refunded")
-            order, ours = found.value, Equals(f"sold {order_id}")
+            order, ours = found.value, Equals(order_id)
             txn.write(
                 *(seats.delete(order["block"], number, if_=ours) for number in order["seats"]),
+                seats.add(self.tickets, buyer, -len(order["seats"])),
                 payments.transfer(self.event, buyer, order["total"], memo=f"refund {order_id}"),
                 orders.patch(buyer, order_id, {"state": "refunded"}),
             )
@@ -149,26 +132,28 @@ def main() -> None:
     bank, event, ada, bob = (f"{name}-{run}" for name in ("bank", "gala", "ada", "bob"))
     with Client() as client:
         client.commit(
-            payments.open(bank, overdraft=True),
-            *(payments.open(account) for account in (event, ada, bob)),
+            payments.open(bank, currency=CURRENCY, overdraft=True),
+            *(payments.open(buyer, currency=CURRENCY) for buyer in (ada, bob)),
             *(payments.transfer(bank, buyer, 10_000) for buyer in (ada, bob)),
         )
         shop = Shop(client, event, price=4_500)
+        shop.open()
 
-        hers = shop.hold("A", ["11", "12"], seconds=3)
-        print("Ada holds A11 and A12 for three seconds.")
+        hers = shop.fill_cart(ada, "A", ["11", "12"], seconds=3)
+        print("Ada has A11 and A12 in her cart for three seconds.")
         try:
-            shop.hold("A", ["12", "13"], seconds=600)
+            shop.fill_cart(bob, "A", ["12", "13"], seconds=600)
         except Refused as refusal:
             print(f"Bob wants A12 and A13, but {refusal}.")
-        time.sleep(3)
-        his = shop.hold("A", ["12", "13"], seconds=600)
-        shop.checkout(his, bob)
-        print(f"Ada's hold ran out. Bob buys, and has {client.read(payments.balance(bob))} left.")
+        while client.read(seats.timer(ada, hers.order)):
+            time.sleep(0.1)
+        his = shop.fill_cart(bob, "A", ["12", "13"], seconds=600)
+        shop.pay(his)
+        print(f"Ada's time ran out. Bob buys, and has {client.read(payments.balance(bob))} left.")
         try:
-            shop.checkout(hers, ada)
+            shop.pay(hers)
         except Refused as refusal:
-            print(f"Ada pays nothing: {refusal}.")
+            print(f"Ada has all of her {client.read(payments.balance(ada))}: {refusal}.")
         print(f"Bob is refunded {shop.refund(bob, his.order)}.")
         print("His account:", [entry.amount for entry in client.scan(payments.entries(bob))])
 

@@ -25,6 +25,14 @@ interface Step extends Record<Text, string> {
   if?: "absent" | "present" | "text" | "counter" | "document" | "version";
   overdraft: boolean;
   limit: number;
+  currency?: string;
+  exist_ok?: boolean;
+  after?: string;
+  before?: string;
+  reverse?: boolean;
+  dated?: boolean;
+  after_ms: number;
+  ops: Step[];
 }
 
 interface Request extends Record<"call" | "id" | "partition" | "key" | "sale", string> {
@@ -33,6 +41,7 @@ interface Request extends Record<"call" | "id" | "partition" | "key" | "sale", s
   reads: [Step];
   snapshot?: string;
   most: number;
+  unix_ms: number;
   callers: number;
   for_ms: number;
   timeout_ms: number;
@@ -73,28 +82,44 @@ function op(step: Step): ledgerline.Op {
       return orders.delete(partition, key, onDocument());
     case "doc.check":
       return orders.check(partition, key, onDocument().if ?? "present");
+    case "timer.set":
+      return seats.setTimer(partition, key, step.after_ms, step.ops.map(op));
+    case "timer.cancel":
+      return seats.cancelTimer(partition, key);
     case "ledger.open":
-      return payments.open(step.account, { overdraft: step.overdraft });
+      return payments.open(step.account, {
+        overdraft: step.overdraft,
+        currency: step.currency,
+        existOk: step.exist_ok,
+      });
     default:
       return payments.transfer(step.from, step.to, BigInt(step.amount), { memo: step.memo });
   }
 }
 
-type Found = ledgerline.Item<unknown> | ledgerline.Entry | bigint | undefined;
+type Found = ledgerline.Item<unknown> | ledgerline.Entry | ledgerline.Timer | bigint | undefined;
 
 function get({ op, partition, key, account }: Step): ledgerline.Read<Found> {
+  if (op === "timer.get") return seats.timer(partition, key);
   if (op === "ledger.balance") return payments.balance(account);
   return (op === "kv.get" ? seats : orders).get(partition, key);
 }
 
-function scan({ op, partition, account, limit, where }: Step): ledgerline.Scan<Found> {
-  if (op === "ledger.entries") return payments.entries(account, { limit });
-  if (op === "kv.scan") return seats.scan(partition, { limit });
-  return orders.scan(partition, { limit, where: JSON.parse(where) });
+function scan(step: Step): ledgerline.Scan<Found> {
+  const { op, partition, account, where, limit, after, before, reverse } = step;
+  const page = { limit, after, before, reverse };
+  if (op === "ledger.entries") return payments.entries(account, page);
+  if (op === "kv.scan") return seats.scan(partition, page);
+  return orders.scan(partition, { ...page, where: JSON.parse(where) });
 }
 
 function shown(step: Step, it: Found): unknown {
   if (typeof it !== "object") return it?.toString() ?? null;
+  if ("due" in it) {
+    const { reason = "", op = -1 } = it.failure ?? {};
+    return { due_ms: it.due.getTime(), version: it.version, reason, op };
+  }
+  if ("amount" in it && step.dated) return [it.memo, it.time?.getTime(), it.app ?? ""];
   if ("amount" in it)
     return [it.transaction, it.timestamp, `${it.amount}`, it.counterparty, it.memo];
   const { key, value, version } = it;
@@ -120,6 +145,8 @@ async function perform(request: Request): Promise<object> {
       const { snapshot, results } = await client.readAll(reads.map(get), at);
       return { snapshot, results: reads.map((step, index) => shown(step, results[index])) };
     }
+    case "timestamp_at":
+      return { timestamp: await client.timestampAt(new Date(request.unix_ms), options) };
     case "scan": {
       const results = [];
       for await (const item of client.scan(scan(reads[0]), options)) {

@@ -12,6 +12,7 @@ import {
   OutcomeUnknownError,
   parseTimestamp,
   type Timestamp,
+  timestampOf,
 } from "./outcome.js";
 import { itemsOf, type Reads, type Results, resultsOf } from "./reader.js";
 import { type CallOptions, Requests } from "./requests.js";
@@ -97,6 +98,12 @@ export class Client implements Disposable {
       snapshot = answer.snapshot;
       return answer.results[0];
     });
+  }
+
+  /** Above every commit before that second, and below every other. The date must have passed. */
+  async timestampAt(date: Date, options: CallOptions = {}): Promise<Timestamp> {
+    const timestampAtMs = BigInt(Math.max(date.getTime(), 0));
+    return timestampOf((await this.#requests(options).sendRead({ timestampAtMs })).snapshot);
   }
 
   /** Gives an id's final outcome. An id that had none is cancelled, and can never commit. */

@@ -31,6 +31,6 @@ export async function* itemsOf<T>(
   for (let rest: Scan<T> | undefined = scan; rest;) {
     const page: Page<T> = await read(rest);
     yield* page.items;
-    rest = page.next === undefined ? undefined : scan.after(page.next);
+    rest = page.next === undefined ? undefined : scan.from(page.next);
   }
 }

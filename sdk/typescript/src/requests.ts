@@ -70,9 +70,13 @@ export class Requests {
     return outcomeOf(id.toString(), await this.dispatcher.send(call, this.signal));
   }
 
-  async read(reads: pb.Read[], snapshot: bigint | undefined): Promise<pb.ReadResponse> {
+  read(reads: pb.Read[], snapshot: bigint | undefined): Promise<pb.ReadResponse> {
+    return this.sendRead({ reads, snapshot });
+  }
+
+  async sendRead(content: Partial<pb.ReadRequest>): Promise<pb.ReadResponse> {
     const call = new Call(
-      { $case: "read", value: { ...READ, reads, snapshot } },
+      { $case: "read", value: { ...READ, ...content } },
       undefined,
       this.deadline(),
     );

@@ -3,7 +3,14 @@
 import { stringify as uuidText } from "uuid";
 import { type Json, parseJson, stringifyJson } from "./json.js";
 import { only } from "./options.js";
-import { parseTimestamp, type Timestamp, timestampOf, UnavailableError } from "./outcome.js";
+import {
+  abortedError,
+  parseTimestamp,
+  type Reason,
+  type Timestamp,
+  timestampOf,
+  UnavailableError,
+} from "./outcome.js";
 import * as pb from "./schema.js";
 
 /** One operation of a transaction. Any that the schema has will do. */
@@ -17,7 +24,7 @@ export interface Read<T> {
 
 /** A read of the first page, which also says how to go on. */
 export interface Scan<T> extends Read<Page<T>> {
-  after(next: string): Scan<T>;
+  from(next: string): Scan<T>;
 }
 
 /** A short or empty page may still have a `next`. The last has none. */
@@ -34,9 +41,19 @@ export interface Item<T> {
 }
 
 /** One line of an account's history. A debit's amount is negative. */
-export interface Entry extends Omit<pb.Entry, "transaction" | "timestamp"> {
+export interface Entry extends Omit<pb.Entry, "transaction" | "timestamp" | "timeMs"> {
   transaction: string;
   timestamp: Timestamp;
+  /** The second of the commit, unless that was before the cluster kept dates. */
+  time: Date | undefined;
+}
+
+/** A timer that has neither fired nor been cancelled. */
+export interface Timer {
+  due: Date;
+  version: Timestamp;
+  /** Why its transaction was refused, if it was. `op` is among the timer's own operations. */
+  failure: { reason: Reason; op?: number } | undefined;
 }
 
 /** A `number` must be a safe integer. Answers are always a `bigint`. */
@@ -50,10 +67,16 @@ export interface Conditional<T> {
 }
 
 export interface ScanOptions {
+  /** Neither bound is in the scan. For entries, they may be timestamps. */
   after?: string;
+  before?: string;
+  /** From the last to the first. */
+  reverse?: boolean;
   /** The most items in one page. The default is 100. */
   limit?: number;
 }
+
+const PAGING = ["after", "before", "reverse", "limit"] as const;
 
 type KvValue = string | Int64;
 
@@ -95,11 +118,34 @@ export class Kv {
   }
 
   scan(partition: string, options: ScanOptions = {}): Scan<Item<string | bigint>> {
-    const value = pb.Scan.create({ partition, ...only(options, "after", "limit") });
+    const value = pb.Scan.create({ partition, ...only(options, ...PAGING) });
     return {
       message: { store: this.name, query: { $case: "kvScan", value } },
       decode: (answer) => pageOf(expect(answer, "kvScan"), kvItem),
-      after: (after) => this.scan(partition, { ...options, after }),
+      from: (next) => this.scan(partition, onwards(options, next)),
+    };
+  }
+
+  /**
+   * Commits `ops` later, all or nothing, unless it is cancelled. The wait counts from the date in the
+   * transaction's id. Fails if the key has a timer.
+   */
+  setTimer(partition: string, key: string, afterMs: number, ops: readonly Op[]): Op {
+    if (afterMs < 0) throw new RangeError("afterMs must not be negative");
+    const value = { partition, key, afterMs: int64(afterMs), ops: [...ops] };
+    return { store: this.name, action: { $case: "timerSet", value } };
+  }
+
+  /** Fails if the timer has fired, or there is none. */
+  cancelTimer(partition: string, key: string): Op {
+    return { store: this.name, action: { $case: "timerCancel", value: { partition, key } } };
+  }
+
+  /** The answer is `undefined` if it has fired, was cancelled, or was never set. */
+  timer(partition: string, key: string): Read<Timer | undefined> {
+    return {
+      message: { store: this.name, query: { $case: "timerGet", value: { partition, key } } },
+      decode: (answer) => timerOf(expect(answer, "timer")),
     };
   }
 
@@ -120,9 +166,18 @@ export class Kv {
 export class Ledger {
   constructor(readonly name: string) {}
 
-  /** Fails if the account exists. Money enters from accounts that may overdraw. */
-  open(account: string, options: { overdraft?: boolean } = {}): Op {
-    const value = pb.LedgerOpen.create({ account, ...only(options, "overdraft") });
+  /**
+   * Money enters from accounts that may overdraw, and moves only within one currency. Fails if the
+   * account exists, or with `existOk`, if it exists on other terms.
+   */
+  open(
+    account: string,
+    options: { overdraft?: boolean; currency?: string; existOk?: boolean } = {},
+  ): Op {
+    const value = pb.LedgerOpen.create({
+      account,
+      ...only(options, "overdraft", "currency", "existOk"),
+    });
     return { store: this.name, action: { $case: "open", value } };
   }
 
@@ -146,11 +201,11 @@ export class Ledger {
 
   /** The account's history, oldest first. */
   entries(account: string, options: ScanOptions = {}): Scan<Entry> {
-    const value = pb.Entries.create({ account, ...only(options, "after", "limit") });
+    const value = pb.Entries.create({ account, ...only(options, ...PAGING) });
     return {
       message: { store: this.name, query: { $case: "entries", value } },
       decode: (answer) => pageOf(expect(answer, "entries"), entryOf),
-      after: (after) => this.entries(account, { ...options, after }),
+      from: (next) => this.entries(account, onwards(options, next)),
     };
   }
 }
@@ -197,13 +252,13 @@ export class Documents<T = Json> {
     const where = options.where && stringifyJson(options.where);
     const value = pb.DocScan.create({
       partition,
-      ...only(options, "after", "limit", "where"),
+      ...only(options, ...PAGING, "where"),
       where,
     });
     return {
       message: { store: this.name, query: { $case: "docScan", value } },
       decode: (answer) => pageOf(expect(answer, "docScan"), documentItem<T>),
-      after: (after) => this.scan(partition, { ...options, after }),
+      from: (next) => this.scan(partition, onwards(options, next)),
     };
   }
 
@@ -261,10 +316,25 @@ function documentItem<T>(message: pb.Item): Item<T> {
   return { ...item, value: parseJson(String(item.value)) as T };
 }
 
-function entryOf(entry: pb.Entry): Entry {
+function onwards<T extends ScanOptions>(options: T, next: string): T {
+  return { ...options, [options.reverse ? "before" : "after"]: next };
+}
+
+function timerOf({ dueMs, version, failure }: pb.Timer): Timer | undefined {
+  if (dueMs === undefined) return undefined;
+  const refusal = failure && abortedError("", failure);
+  return {
+    due: new Date(Number(dueMs)),
+    version: timestampOf(version),
+    failure: refusal && { reason: refusal.reason, op: refusal.op },
+  };
+}
+
+function entryOf({ timeMs, ...entry }: pb.Entry): Entry {
   return {
     ...entry,
     transaction: uuidText(entry.transaction),
     timestamp: timestampOf(entry.timestamp),
+    time: timeMs === undefined ? undefined : new Date(Number(timeMs)),
   };
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use std::{env, fs, io, sync::Arc};
 
 use anyhow::{Result, anyhow};
-use ledgerline_client::model::{Answer, Rejection, Topology, TxnId, cluster::ClusterFile};
+use ledgerline_client::model::{Answer, Date, Rejection, Topology, TxnId, cluster::ClusterFile};
 use ledgerline_client::{Client, Credentials, Error, Verdict, model::Transaction};
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
@@ -69,6 +69,10 @@ async fn perform(client: &Client, request: &Value) -> Result<Value> {
             };
             let results = steps.iter().zip(response.results).map(|(step, it)| shown(step, it).0);
             return Ok(json!({"snapshot": response.snapshot, "results": Vec::from_iter(results)}));
+        }
+        "timestamp_at" => {
+            let date = Date(request["unix_ms"].as_u64().unwrap_or(0));
+            return Ok(json!({"timestamp": client.timestamp_at(date).await?}));
         }
         "scan" => return scan(client, request).await,
         "count" => return count(client, request, saved).await,

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt::Debug, str::FromStr};
 
 use ledgerline_client::model::{Answer, Json, Op, Read, Text, Timestamp, json::Canonical, kv};
-use ledgerline_client::{Documents, Kv, Ledger};
+use ledgerline_client::{Documents, Kv, Ledger, Open};
 use serde_json::{Value, json, value::RawValue};
 
 /// A document's members, each with its numbers as they were written.
@@ -72,10 +72,16 @@ fn op(step: &Value) -> Op {
         "doc.patch" => conditional!(orders().patch(partition, key, body()), operand()),
         "doc.delete" => conditional!(orders().delete(partition, key), operand()),
         "doc.check" => conditional!(orders().check(partition, key), operand()),
-        "ledger.open" if step["overdraft"] == true => {
-            payments().open(field("account")).overdraft().into()
+        "ledger.open" => {
+            let open = payments().open(field("account"));
+            let open = step["currency"].as_str().into_iter().fold(open, Open::currency);
+            let open = if step["overdraft"] == true { open.overdraft() } else { open };
+            if step["exist_ok"] == true { open.exist_ok() } else { open }.into()
         }
-        "ledger.open" => payments().open(field("account")).into(),
+        "timer.set" => {
+            seats().set_timer(partition, key, crate::milliseconds(&step["after_ms"]), ops(step))
+        }
+        "timer.cancel" => seats().cancel_timer(partition, key),
         _ => {
             let transfer = payments().transfer(field("from"), field("to"), parsed(step, "amount"));
             transfer.memo(field("memo")).into()
@@ -83,17 +89,25 @@ fn op(step: &Value) -> Op {
     }
 }
 
-pub fn read(step: &Value, after: Option<Text>) -> Read {
+pub fn read(step: &Value, next: Option<Text>) -> Read {
     let field = |name| text(step, name);
     macro_rules! page {
         ($scan:expr) => {{
             let scan = $scan.limit(step["limit"].as_u64().unwrap_or(0) as u32);
-            after.into_iter().fold(scan, |scan, after| scan.after(after)).into()
+            let (mut after, mut before) = (step["after"].as_str(), step["before"].as_str());
+            let (scan, bound) = match step["reverse"] == true {
+                true => (scan.reverse(), &mut before),
+                false => (scan, &mut after),
+            };
+            *bound = next.as_deref().or(*bound);
+            let scan = after.into_iter().fold(scan, |scan, after| scan.after(after));
+            before.into_iter().fold(scan, |scan, before| scan.before(before)).into()
         }};
     }
     match field("op") {
         "kv.get" => seats().get(field("partition"), field("key")),
         "doc.get" => orders().get(field("partition"), field("key")),
+        "timer.get" => seats().timer(field("partition"), field("key")),
         "ledger.balance" => payments().balance(field("account")),
         "kv.scan" => page!(seats().scan(field("partition"))),
         "doc.scan" => page!(orders().scan(field("partition")).matching(document(field("where")))),
@@ -122,6 +136,21 @@ pub fn shown(step: &Value, answer: Answer) -> (Value, Option<Text>) {
         Answer::Documents(page) => {
             (page.items.iter().map(|it| body(&it.key, &it.body, it.version)).collect(), page.next)
         }
+        Answer::Timer(found) => {
+            let timer = found.map(|it| {
+                let reason = it.value.failure.map_or("", |it| it.reason.as_str());
+                let op = it.value.failure.and_then(|it| it.op).map_or(-1, i32::from);
+                json!({"due_ms": it.value.due, "version": it.version, "reason": reason, "op": op})
+            });
+            (json!(timer), None)
+        }
+        Answer::Entries(page) if step["dated"] == true => (
+            page.items
+                .iter()
+                .map(|it| json!([it.memo, it.time, it.app.as_deref().unwrap_or("")]))
+                .collect(),
+            page.next,
+        ),
         Answer::Entries(page) => {
             let entries = page.items.iter().map(|it| {
                 let amount = it.amount.to_string();

@@ -33,6 +33,7 @@ type request struct {
 	Snapshot             *ledgerline.Timestamp
 	Partition, Key, Sale string
 	Most                 int64
+	UnixMs               int64 `json:"unix_ms"`
 	Callers              int
 	TimeoutMs            int `json:"timeout_ms"`
 	CancelAfterMs        int `json:"cancel_after_ms"`
@@ -43,10 +44,14 @@ type request struct {
 type step struct {
 	Op, Partition, Key, Value, Body, Account, From, To, Memo, Where, If, Operand string
 
-	Amount, Delta int64  `json:",string"`
-	Min, Max      *int64 `json:",string"`
-	Overdraft     bool
-	Limit         uint32
+	Amount, Delta             int64  `json:",string"`
+	Min, Max                  *int64 `json:",string"`
+	Overdraft, Reverse, Dated bool
+	Currency, After, Before   string
+	ExistOK                   bool `json:"exist_ok"`
+	AfterMs                   int  `json:"after_ms"`
+	Ops                       []step
+	Limit                     uint32
 }
 
 type answer map[string]any
@@ -113,6 +118,9 @@ func perform(ctx context.Context, client *ledgerline.Client, r request) (answer,
 		return outcome(client.Resolve(ctx, *r.ID))
 	case "read":
 		return read(ctx, client, r)
+	case "timestamp_at":
+		timestamp, err := client.TimestampAt(ctx, time.UnixMilli(r.UnixMs))
+		return answer{"timestamp": timestamp}, err
 	case "scan":
 		switch s := r.Reads[0]; s.Op {
 		case "kv.scan":
@@ -149,13 +157,16 @@ func failure(err error) answer {
 	return answer{"outcome": err.Error()}
 }
 
-func ops(r request) (ops []ledgerline.Op) {
+func ops(r request) (all []ledgerline.Op) {
 	for _, s := range r.Ops {
+		terms := ledgerline.AccountOptions{Overdraft: s.Overdraft, Currency: s.Currency, ExistOK: s.ExistOK}
 		op := map[string]ledgerline.Op{
+			"timer.set":       seats.SetTimer(s.Partition, s.Key, milliseconds(s.AfterMs), ops(request{Ops: s.Ops})...),
+			"timer.cancel":    seats.CancelTimer(s.Partition, s.Key),
 			"kv.put":          seats.Put(s.Partition, s.Key, s.Value),
 			"kv.delete":       seats.Delete(s.Partition, s.Key),
 			"kv.add":          seats.Add(s.Partition, s.Key, s.Delta, ledgerline.Bounds{Min: s.Min, Max: s.Max}),
-			"ledger.open":     payments.Open(s.Account, ledgerline.AccountOptions{Overdraft: s.Overdraft}),
+			"ledger.open":     payments.Open(s.Account, terms),
 			"ledger.transfer": payments.TransferWithMemo(s.From, s.To, s.Amount, s.Memo),
 			"doc.put":         orders.Put(s.Partition, s.Key, json.RawMessage(s.Body)),
 			"doc.patch":       orders.Patch(s.Partition, s.Key, json.RawMessage(s.Body)),
@@ -168,9 +179,9 @@ func ops(r request) (ops []ledgerline.Op) {
 		} else if s.If != "" {
 			op = op.If(condition(s))
 		}
-		ops = append(ops, op)
+		all = append(all, op)
 	}
-	return ops
+	return all
 }
 
 func condition(s step) ledgerline.Condition {
@@ -194,6 +205,8 @@ func read(ctx context.Context, client *ledgerline.Client, r request) (answer, er
 		read, show := asking(payments.Balance(s.Account))
 		if s.Op == "kv.get" {
 			read, show = asking(seats.Get(s.Partition, s.Key))
+		} else if s.Op == "timer.get" {
+			read, show = asking(seats.Timer(s.Partition, s.Key))
 		} else if s.Op == "doc.get" {
 			read, show = asking(orders.Get(s.Partition, s.Key))
 		}
@@ -230,6 +243,12 @@ func shown(found any) any {
 		return answer{"key": it.Key, "text": it.Text, "version": it.Version}
 	case ledgerline.Document:
 		return answer{"key": it.Key, "body": string(it.Body), "version": it.Version}
+	case ledgerline.Timer:
+		said := answer{"due_ms": it.Due.UnixMilli(), "version": it.Version, "reason": "", "op": -1}
+		if it.Failure != nil {
+			said["reason"], said["op"] = it.Failure.Reason, it.Failure.Op
+		}
+		return said
 	case ledgerline.Entry:
 		return []any{it.Transaction, it.Timestamp, fmt.Sprint(it.Amount), it.Counterparty, it.Memo}
 	}
@@ -239,15 +258,28 @@ func shown(found any) any {
 func scan[T any](
 	ctx context.Context, client *ledgerline.Client, r request, scan ledgerline.Scan[T],
 ) (answer, error) {
-	items := []any{}
-	for item, err := range scan.Limit(r.Reads[0].Limit).All(ctx, client) {
+	items, s := []any{}, r.Reads[0]
+	if s.After != "" {
+		scan = scan.After(s.After)
+	}
+	if s.Before != "" {
+		scan = scan.Before(s.Before)
+	}
+	if s.Reverse {
+		scan = scan.Reverse()
+	}
+	for item, err := range scan.Limit(s.Limit).All(ctx, client) {
 		if err == nil && len(items) == 0 && len(r.Ops) > 0 {
 			_, err = client.Commit(ctx, ops(r)...)
 		}
 		if err != nil {
 			return nil, err
 		}
-		items = append(items, shown(item))
+		if entry, isEntry := any(item).(ledgerline.Entry); isEntry && s.Dated {
+			items = append(items, []any{entry.Memo, entry.Time.UnixMilli(), entry.App})
+		} else {
+			items = append(items, shown(item))
+		}
 	}
 	return answer{"results": items}, nil
 }

@@ -33,6 +33,7 @@ from ._stores import (
     Op,
     Page,
     Read,
+    Timer,
     Version,
 )
 from ._sync import Client, Transaction
@@ -64,6 +65,7 @@ __all__ = [
     "Reason",
     "Rejected",
     "Results",
+    "Timer",
     "Transaction",
     "Unavailable",
     "Unresolvable",

@@ -3,6 +3,7 @@
 import asyncio
 import os
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from datetime import datetime
 from typing import Any, TypeVar, cast, overload
 
 from ._calls import Call, Cluster, Interactive, Pages, Results, Retries
@@ -82,6 +83,8 @@ class AsyncClient:
             page = await self._run(self._cluster.changes(after, stores))
             after = page.through
             yield page
+    async def timestamp_at(self, date: datetime) -> str:
+        return await self._run(self._cluster.timestamp_at(date))
 
     async def lookup(self, id: str) -> Committed:
         return await self._ask(self._cluster.lookup(id))

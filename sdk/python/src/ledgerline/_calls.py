@@ -9,6 +9,7 @@ import random
 import time
 from collections.abc import Generator, Sequence
 from dataclasses import dataclass, replace
+from datetime import datetime, timezone
 from typing import Any, Generic, NoReturn, TypeAlias, TypeVar
 from urllib.parse import quote, urlencode
 
@@ -24,6 +25,7 @@ from ._tls import trusting
 
 T = TypeVar("T")
 
+TIMESTAMPS_PATH = "/v1/timestamps"
 # How long one coordinator has before the next is asked.
 PATIENCE = 1.0
 # In bytes a second. A large commit has the time that it would take at this rate, too.
@@ -133,6 +135,8 @@ class Exchange:
             return self.id is None and len(body["results"]) == self.results
         if "through" in body:
             return self.path.startswith(CHANGES_PATH)
+        if "timestamp" in body:
+            return self.path.startswith(TIMESTAMPS_PATH)
         return "detail" in body and status >= 400 and status != ABORTED
 
     def rejection(self) -> Rejected | None:
@@ -273,6 +277,12 @@ class Cluster:
         page = exchange.body
         heard = [Change(it["id"], it["timestamp"], it["ops"]) for it in page["transactions"]]
         return Changes(heard, page["through"])
+    def timestamp_at(self, date: datetime) -> Call[str]:
+        path = f"{TIMESTAMPS_PATH}?at={quote(date.astimezone(timezone.utc).isoformat())}"
+        exchange = yield from self._exchange("GET", path, None, None)
+        if exchange.status != 200:
+            raise exchange.rejection() or Unavailable(exchange.failure)
+        return str(exchange.body["timestamp"])
 
     def _exchange(
         self, method: str, path: str, body: str | None, id: str | None, results: int = 0
@@ -347,7 +357,8 @@ class Pages(Generic[T]):
     def next(self) -> Call[list[T]]:
         results = yield from self._cluster.read([self._read], self._snapshot)
         page: Page[T] = results[0]
-        self._read = replace(self._read, json={**self._read.json, "after": page.next})
+        bound = "before" if self._read.json.get("reverse") else "after"
+        self._read = replace(self._read, json={**self._read.json, bound: page.next})
         self._snapshot, self.more = results.snapshot, page.next is not None
         return page.items
 

@@ -9,6 +9,7 @@ Reason = Literal[
     "out_of_bounds",
     "unknown_account",
     "wrong_type",
+    "wrong_currency",
     "conflict",
     "busy",
     "unavailable",

@@ -1,11 +1,15 @@
 """Descriptions of operations and reads. Nothing here talks to a cluster."""
 
+import math
 from collections.abc import Callable, Mapping
 from copy import deepcopy
 from dataclasses import dataclass
+from datetime import datetime
+from functools import lru_cache
 from typing import Any, Generic, Literal, TypeAlias, TypeVar
 
 from ._json import Json, decode, encode
+from ._outcomes import Reason
 
 T = TypeVar("T")
 
@@ -41,18 +45,33 @@ class Item(Generic[T]):
 
 @dataclass(frozen=True)
 class Entry:
-    """One line of an account's history. A debit's amount is negative."""
+    """One line of an account's history. A debit's amount is negative.
+
+    `time` is the second of its commit, and `app` the application that sent it.
+    """
 
     transaction: str
     timestamp: str
     amount: int
     counterparty: str
     memo: str | None
+    time: datetime | None = None
+    app: str | None = None
+
+
+@dataclass(frozen=True)
+class Timer:
+    """It has a `failure` if its transaction was refused. `op` is among its own operations."""
+
+    due: datetime
+    version: str
+    failure: Reason | None
+    op: int | None
 
 
 @dataclass(frozen=True)
 class Page(Generic[T]):
-    """Pass `next` as `after` to go on. A short page may still have one; the last has none."""
+    """Pass `next` as `after` to go on, or in reverse as `before`. Only the last page has none."""
 
     items: list[T]
     next: str | None
@@ -91,6 +110,9 @@ class _Store:
         given = {name: value for name, value in fields.items() if value is not None}
         return {"op": op, "store": self.name, **given}
 
+    def _scan(self, op: str, reverse: bool, **fields: Json) -> dict[str, Json]:
+        return self._json(op, reverse=reverse or None, **fields)
+
     def _change(self, op: str, partition: str, key: str, if_: Condition | None, **rest: Json) -> Op:
         json = {"op": op, "store": self.name, "partition": partition, "key": key, **rest}
         if isinstance(if_, Equals):
@@ -100,6 +122,21 @@ class _Store:
         elif if_ is not None:
             json["if"] = if_
         return Op(json)
+
+
+@lru_cache
+def _date(text: str) -> datetime:
+    fraction = ".%f" if "." in text else ""
+    return datetime.strptime(text, f"%Y-%m-%dT%H:%M:%S{fraction}%z")
+
+
+def _timer(it: Json) -> Timer | None:
+    return Timer(_date(it["due"]), it["version"], it["reason"], it["op"]) if it["state"] else None
+
+
+def _entry(it: Json) -> Entry:
+    fields = ("transaction", "timestamp", "amount", "counterparty", "memo", "app")
+    return Entry(**{name: it[name] for name in fields}, time=it["time"] and _date(it["time"]))
 
 
 def _item(key: str, field: str) -> Callable[[Json], Item[Any] | None]:
@@ -145,18 +182,53 @@ class Kv(_Store):
         return Read(self._json("kv.get", partition=partition, key=key), _item(key, "value"))
 
     def scan(
-        self, partition: str, *, after: str | None = None, limit: int | None = None
+        self,
+        partition: str,
+        *,
+        after: str | None = None,
+        before: str | None = None,
+        reverse: bool = False,
+        limit: int | None = None,
     ) -> Read[Page[Item[str | int]]]:
-        json = self._json("kv.scan", partition=partition, after=after, limit=limit)
+        json = self._scan(
+            "kv.scan", reverse, partition=partition, after=after, before=before, limit=limit
+        )
         return Read(json, _items("value"))
+
+    def set_timer(self, partition: str, key: str, *ops: Op, seconds: float) -> Op:
+        """Commits `ops` later, all or nothing, unless it is cancelled.
+
+        `seconds` count from the date in the transaction's id. Fails if the key has a timer.
+        """
+        later, after_ms = [op.json for op in ops], math.ceil(round(1000 * seconds, 3))
+        return self._change("timer.set", partition, key, None, after_ms=after_ms, ops=later)
+
+    def cancel_timer(self, partition: str, key: str) -> Op:
+        """Fails if the timer has fired, or there is none."""
+        return self._change("timer.cancel", partition, key, None)
+
+    def timer(self, partition: str, key: str) -> Read[Timer | None]:
+        """None if it has fired, was cancelled, or was never set."""
+        return Read(self._json("timer.get", partition=partition, key=key), _timer)
 
 
 class Ledger(_Store):
     """A ledger: accounts, and transfers that never change once made."""
 
-    def open(self, account: str, *, overdraft: bool = False) -> Op:
-        """Fails if the account exists. Money enters from accounts that may overdraw."""
-        return Op(self._json("ledger.open", account=account, overdraft=overdraft))
+    def open(
+        self,
+        account: str,
+        *,
+        overdraft: bool = False,
+        currency: str | None = None,
+        exist_ok: bool = False,
+    ) -> Op:
+        """Money enters from accounts that may overdraw, and moves only within one currency.
+
+        Fails if the account exists, or with `exist_ok`, if it exists on other terms.
+        """
+        terms = {"overdraft": overdraft, "currency": currency, "exist_ok": exist_ok or None}
+        return Op(self._json("ledger.open", account=account, **terms))
 
     def transfer(self, from_: str, to: str, amount: int, *, memo: str | None = None) -> Op:
         return Op(self._json("ledger.transfer", to=to, amount=amount, memo=memo) | {"from": from_})
@@ -166,17 +238,19 @@ class Ledger(_Store):
         return Read(self._json("ledger.balance", account=account), lambda it: it["balance"])
 
     def entries(
-        self, account: str, *, after: str | None = None, limit: int | None = None
+        self,
+        account: str,
+        *,
+        after: str | None = None,
+        before: str | None = None,
+        reverse: bool = False,
+        limit: int | None = None,
     ) -> Read[Page[Entry]]:
-        """The account's history, oldest first."""
-
-        def entry(it: Json) -> Entry:
-            return Entry(
-                it["transaction"], it["timestamp"], it["amount"], it["counterparty"], it["memo"]
-            )
-
-        json = self._json("ledger.entries", account=account, after=after, limit=limit)
-        return Read(json, _page(entry))
+        """The account's history, oldest first. `after` and `before` may be timestamps."""
+        json = self._scan(
+            "ledger.entries", reverse, account=account, after=after, before=before, limit=limit
+        )
+        return Read(json, _page(_entry))
 
 
 class Documents(_Store):
@@ -205,8 +279,18 @@ class Documents(_Store):
         *,
         where: Mapping[str, Json] | None = None,
         after: str | None = None,
+        before: str | None = None,
+        reverse: bool = False,
         limit: int | None = None,
     ) -> Read[Page[Item[Json]]]:
         """A document matches `where` if each of those top-level fields is equal in it."""
-        json = self._json("doc.scan", partition=partition, where=where, after=after, limit=limit)
+        json = self._scan(
+            "doc.scan",
+            reverse,
+            partition=partition,
+            where=where,
+            after=after,
+            before=before,
+            limit=limit,
+        )
         return Read(deepcopy(json), _items("body"))

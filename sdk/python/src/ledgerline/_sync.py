@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import closing
+from datetime import datetime
 from typing import Any, TypeVar, cast, overload
 
 from ._calls import Call, Cluster, Interactive, Pages, Results, Retries
@@ -105,6 +106,9 @@ class Client:
             page = self._run(self._cluster.changes(after, stores))
             after = page.through
             yield page
+    def timestamp_at(self, date: datetime) -> str:
+        """Above every commit before that second, and below every other. It must have passed."""
+        return self._run(self._cluster.timestamp_at(date))
 
     def lookup(self, id: str) -> Committed:
         """Changes nothing. Raises `Aborted`, or `OutcomeUnknown` if in flight or never seen."""

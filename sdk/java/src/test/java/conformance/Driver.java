@@ -8,6 +8,7 @@ import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
 import com.google.gson.annotations.SerializedName;
 import dev.ledgerline.AbortedException;
+import dev.ledgerline.AccountTerms;
 import dev.ledgerline.Committed;
 import dev.ledgerline.Condition;
 import dev.ledgerline.Documents;
@@ -23,14 +24,17 @@ import dev.ledgerline.Reader;
 import dev.ledgerline.RejectedException;
 import dev.ledgerline.Results;
 import dev.ledgerline.Scan;
+import dev.ledgerline.Timer;
 import dev.ledgerline.Timestamp;
 import dev.ledgerline.Transaction;
 import dev.ledgerline.UnavailableException;
 import dev.ledgerline.Value;
+import dev.ledgerline.v1.Reason;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.io.PrintStream;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -71,6 +75,14 @@ public final class Driver {
       long min,
       long max,
       boolean overdraft,
+      String currency,
+      boolean existOk,
+      String after,
+      String before,
+      boolean reverse,
+      boolean dated,
+      long afterMs,
+      List<Step> ops,
       int limit) {}
 
   record Request(
@@ -84,6 +96,7 @@ public final class Driver {
       String key,
       String sale,
       long most,
+      long unixMs,
       int callers,
       long forMs,
       long timeoutMs,
@@ -141,6 +154,9 @@ public final class Driver {
       case "lookup" -> outcome(client.lookup(request.id()));
       case "resolve" -> outcome(client.resolve(request.id()));
       case "read" -> read(client, request);
+      case "timestamp_at" ->
+          Map.of(
+              "timestamp", client.timestampAt(Instant.ofEpochMilli(request.unixMs())).toString());
       case "scan" -> scan(client, request.reads().get(0), ops);
       case "changes" -> changes(client, request);
       case "count" -> count(client, request, ops);
@@ -173,7 +189,7 @@ public final class Driver {
   private static Map<String, ?> failure(Throwable failure) {
     String detail = String.valueOf(failure.getMessage());
     if (failure instanceof AbortedException abort) {
-      String reason = abort.reason().name().replace("REASON_", "").toLowerCase(Locale.ROOT);
+      String reason = named(abort.reason());
       return Map.of("outcome", "aborted", "reason", reason, "op", abort.op().orElse(-1));
     } else if (failure instanceof RejectedException rejection) {
       return Map.of("outcome", "rejected", "field", rejection.field());
@@ -183,6 +199,10 @@ public final class Driver {
       return Map.of("outcome", "unavailable", "detail", detail);
     }
     return Map.of("outcome", detail);
+  }
+
+  private static String named(Reason reason) {
+    return reason.name().replace("REASON_", "").toLowerCase(Locale.ROOT);
   }
 
   private static Op op(Step step) {
@@ -198,15 +218,30 @@ public final class Driver {
           case "doc.patch" -> ORDERS.patch(partition, key, step.body());
           case "doc.delete" -> ORDERS.delete(partition, key);
           case "doc.check" -> ORDERS.check(partition, key, condition(step));
-          case "ledger.open" ->
-              step.overdraft()
-                  ? PAYMENTS.openWithOverdraft(step.account())
-                  : PAYMENTS.open(step.account());
+          case "ledger.open" -> open(step);
+          case "timer.set" ->
+              SEATS.setTimer(
+                  partition,
+                  key,
+                  Duration.ofMillis(step.afterMs()),
+                  step.ops().stream().map(Driver::op).toList());
+          case "timer.cancel" -> SEATS.cancelTimer(partition, key);
           default -> PAYMENTS.transfer(step.from(), step.to(), step.amount(), step.memo());
         };
     return step.condition() == null || step.op().endsWith("check")
         ? op
         : op.onlyIf(condition(step));
+  }
+
+  private static Op open(Step step) {
+    if (step.currency() == null) {
+      return step.overdraft()
+          ? PAYMENTS.openWithOverdraft(step.account())
+          : PAYMENTS.open(step.account());
+    }
+    AccountTerms terms = AccountTerms.PLAIN.withCurrency(step.currency());
+    terms = step.overdraft() ? terms.withOverdraft() : terms;
+    return PAYMENTS.open(step.account(), step.existOk() ? terms.orExisting() : terms);
   }
 
   private static Condition condition(Step step) {
@@ -225,6 +260,7 @@ public final class Driver {
       reads.add(
           switch (step.op()) {
             case "kv.get" -> SEATS.get(step.partition(), step.key());
+            case "timer.get" -> SEATS.timer(step.partition(), step.key());
             case "doc.get" -> ORDERS.get(step.partition(), step.key());
             default -> PAYMENTS.balance(step.account());
           });
@@ -244,6 +280,12 @@ public final class Driver {
       return optional.map(Driver::shown).orElse(null);
     } else if (found instanceof OptionalLong balance) {
       return balance.isPresent() ? Long.toString(balance.getAsLong()) : null;
+    } else if (found instanceof Timer timer) {
+      String reason = timer.failure().map(it -> named(it.getReason())).orElse("");
+      int op = timer.failure().map(it -> it.getOp()).orElse(-1);
+      String version = timer.version().toString();
+      return Map.of(
+          "due_ms", timer.due().toEpochMilli(), "version", version, "reason", reason, "op", op);
     } else if (found instanceof Entry entry) {
       return Stream.of(
               entry.transaction(),
@@ -275,9 +317,20 @@ public final class Driver {
           case "doc.scan" -> ORDERS.scan(step.partition(), step.where());
           default -> PAYMENTS.entries(step.account());
         };
+    scan = step.after() == null ? scan : scan.after(step.after());
+    scan = step.before() == null ? scan : scan.before(step.before());
+    scan = step.reverse() ? scan.reverse() : scan;
     Stream<?> items = client.scan(scan.limit(step.limit()));
     commitOnce(client, meanwhile);
-    return Map.of("results", items.map(Driver::shown).toList());
+    return Map.of(
+        "results", items.map(it -> step.dated() ? dated((Entry) it) : shown(it)).toList());
+  }
+
+  private static Object dated(Entry entry) {
+    return List.of(
+        entry.memo().orElseThrow(),
+        entry.time().orElseThrow().toEpochMilli(),
+        entry.app().orElse(""));
   }
 
   private static Map<String, ?> count(LedgerlineClient client, Request request, List<Op> meanwhile)

@@ -55,9 +55,11 @@ public record Documents(String name) {
 
   private Scan<Item<String>> scanning(DocScan all) {
     return new Scan<>(
-        (after, limit) -> {
-          DocScan.Builder scan = all.toBuilder().setLimit(limit);
-          after.ifPresent(scan::setAfter);
+        range -> {
+          DocScan.Builder scan = all.toBuilder();
+          scan.setLimit(range.limit()).setReverse(range.reverse());
+          range.after().ifPresent(scan::setAfter);
+          range.before().ifPresent(scan::setBefore);
           return new Read<>(
               Read.in(name).setDocScan(scan).build(),
               answer -> Item.page(answer.getDocScan(), value -> value.getText()));

@@ -6,6 +6,9 @@ import dev.ledgerline.v1.Empty;
 import dev.ledgerline.v1.Get;
 import dev.ledgerline.v1.KvAdd;
 import dev.ledgerline.v1.KvOp;
+import dev.ledgerline.v1.TimerSet;
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 
 /** A key-value store: strings and bounded counters, ordered by key within a partition. */
@@ -41,23 +44,53 @@ public record Kv(String name) {
 
   /** Asks for a key. */
   public Read<Optional<Item<Value>>> get(String partition, String key) {
-    Get.Builder get = Get.newBuilder().setPartition(whole(partition)).setKey(whole(key));
     return new Read<>(
-        Read.in(name).setKvGet(get).build(),
+        Read.in(name).setKvGet(place(partition, key)).build(),
         answer -> Item.ifPresent(key, answer.getKvGet(), Kv::valueOf));
   }
 
   /** Asks for a partition's keys, in order. */
   public Scan<Item<Value>> scan(String partition) {
     return new Scan<>(
-        (after, limit) -> {
-          var scan =
-              dev.ledgerline.v1.Scan.newBuilder().setPartition(whole(partition)).setLimit(limit);
-          after.ifPresent(scan::setAfter);
+        range -> {
+          var scan = dev.ledgerline.v1.Scan.newBuilder().setPartition(whole(partition));
+          scan.setLimit(range.limit()).setReverse(range.reverse());
+          range.after().ifPresent(scan::setAfter);
+          range.before().ifPresent(scan::setBefore);
           return new Read<>(
               Read.in(name).setKvScan(scan).build(),
               answer -> Item.page(answer.getKvScan(), Kv::valueOf));
         });
+  }
+
+  /**
+   * Commits the operations later, all or nothing, unless it is cancelled. The wait counts from the
+   * date in the transaction's id. It fails if the key has a timer.
+   */
+  public Op setTimer(String partition, String key, Duration after, List<Op> ops) {
+    if (after.isNegative()) {
+      throw new IllegalArgumentException("a timer's wait must not be negative");
+    }
+    TimerSet.Builder set = TimerSet.newBuilder().setPartition(whole(partition)).setKey(whole(key));
+    ops.forEach(op -> set.addOps(op.message()));
+    return new Op(
+        Op.in(name).setTimerSet(set.setAfterMs(after.plusNanos(999_999).toMillis())).build());
+  }
+
+  /** Removes a timer. It fails if the timer has fired, or there is none. */
+  public Op cancelTimer(String partition, String key) {
+    return new Op(Op.in(name).setTimerCancel(place(partition, key)).build());
+  }
+
+  /** Asks for a timer. The answer is empty if it has fired, was cancelled, or was never set. */
+  public Read<Optional<Timer>> timer(String partition, String key) {
+    return new Read<>(
+        Read.in(name).setTimerGet(place(partition, key)).build(),
+        answer -> Timer.of(answer.getTimer()));
+  }
+
+  private static Get.Builder place(String partition, String key) {
+    return Get.newBuilder().setPartition(whole(partition)).setKey(whole(key));
   }
 
   private Op op(String partition, String key, KvOp.Builder change) {

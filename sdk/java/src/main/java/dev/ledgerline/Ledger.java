@@ -11,14 +11,22 @@ import java.util.OptionalLong;
 public record Ledger(String name) {
   /** Opens an account at 0. It fails if the account exists. */
   public Op open(String account) {
-    return opening(account, LedgerOpen.newBuilder());
+    return open(account, AccountTerms.PLAIN);
+  }
+
+  /** Opens an account at 0, on these terms. */
+  public Op open(String account, AccountTerms terms) {
+    LedgerOpen.Builder open = LedgerOpen.newBuilder().setAccount(whole(account));
+    open.setOverdraft(terms.overdraft()).setExistOk(terms.existOk());
+    terms.currency().map(Texts::whole).ifPresent(open::setCurrency);
+    return new Op(Op.in(name).setOpen(open).build());
   }
 
   /**
    * Opens an account whose balance may fall below 0. Money enters the ledger from such accounts.
    */
   public Op openWithOverdraft(String account) {
-    return opening(account, LedgerOpen.newBuilder().setOverdraft(true));
+    return open(account, AccountTerms.PLAIN.withOverdraft());
   }
 
   /** Moves a positive amount from one account to another. */
@@ -44,9 +52,11 @@ public record Ledger(String name) {
   /** Asks for an account's history, oldest first. */
   public Scan<Entry> entries(String account) {
     return new Scan<>(
-        (after, limit) -> {
-          Entries.Builder scan = Entries.newBuilder().setAccount(whole(account)).setLimit(limit);
-          after.ifPresent(scan::setAfter);
+        range -> {
+          Entries.Builder scan = Entries.newBuilder().setAccount(whole(account));
+          scan.setLimit(range.limit()).setReverse(range.reverse());
+          range.after().ifPresent(scan::setAfter);
+          range.before().ifPresent(scan::setBefore);
           return new Read<>(
               Read.in(name).setEntries(scan).build(),
               answer ->
@@ -55,10 +65,6 @@ public record Ledger(String name) {
                       Entry::of,
                       answer.getEntries().getNext()));
         });
-  }
-
-  private Op opening(String account, LedgerOpen.Builder open) {
-    return new Op(Op.in(name).setOpen(open.setAccount(whole(account))).build());
   }
 
   private Op moving(String from, String to, LedgerTransfer.Builder transfer) {

@@ -3,6 +3,7 @@ package dev.ledgerline;
 import dev.ledgerline.v1.Rejection;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -114,6 +115,12 @@ public final class LedgerlineClient extends Reader implements AutoCloseable {
   /** Does {@link #readAll} without blocking. */
   public CompletableFuture<Results> readAllAsync(List<? extends Read<?>> reads) {
     return async(requests -> requests.read(Optional.empty(), reads));
+  }
+
+  /** Returns a timestamp above every commit before that second, and below every other. */
+  public Timestamp timestampAt(Instant date) {
+    Requests requests = blocking();
+    return requests.await(requests.timestampAt(date)).snapshot();
   }
 
   /** Returns a reader at an earlier read's snapshot, or a commit's. It lasts for about a minute. */

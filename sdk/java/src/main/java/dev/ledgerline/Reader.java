@@ -24,7 +24,7 @@ public abstract class Reader {
     return Stream.iterate(
             results.get(first),
             Objects::nonNull,
-            page -> page.next().map(next -> rest.read(scan.after(next).page())).orElse(null))
+            page -> page.next().map(next -> rest.read(scan.from(next).page())).orElse(null))
         .flatMap(page -> page.items().stream());
   }
 

@@ -8,6 +8,7 @@ import dev.ledgerline.v1.Outcome;
 import dev.ledgerline.v1.ReadRequest;
 import dev.ledgerline.v1.Rejection;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -99,6 +100,15 @@ final class Requests {
     ReadRequest.Builder request = ReadRequest.newBuilder();
     snapshot.ifPresent(at -> request.setSnapshot(at.bits()));
     reads.forEach(read -> request.addReads(read.message()));
+    return sendRead(request, reads);
+  }
+
+  CompletableFuture<Results> timestampAt(Instant date) {
+    return sendRead(
+        ReadRequest.newBuilder().setTimestampAtMs(Math.max(date.toEpochMilli(), 0)), List.of());
+  }
+
+  private CompletableFuture<Results> sendRead(ReadRequest.Builder request, List<Read<?>> reads) {
     return send(
         Call.newBuilder().setRead(request),
         ByteString.EMPTY,

@@ -8,37 +8,53 @@ import java.util.Optional;
 public final class Scan<T> {
   private static final int DEFAULT_LIMIT = 100;
 
+  record Range(Optional<String> after, Optional<String> before, boolean reverse, int limit) {}
+
   /** Asks for one page. */
   interface Pager<T> {
-    Read<Page<T>> page(Optional<String> after, int limit);
+    Read<Page<T>> page(Range range);
   }
 
   private final Pager<T> pager;
-  private final Optional<String> after;
-  private final int limit;
+  private final Range range;
 
   Scan(Pager<T> pager) {
-    this(pager, Optional.empty(), DEFAULT_LIMIT);
+    this(pager, new Range(Optional.empty(), Optional.empty(), false, DEFAULT_LIMIT));
   }
 
-  private Scan(Pager<T> pager, Optional<String> after, int limit) {
+  private Scan(Pager<T> pager, Range range) {
     this.pager = pager;
-    this.after = after;
-    this.limit = limit;
+    this.range = range;
   }
 
   /** Returns the scan from after a key, or after an earlier page's {@link Page#next}. */
   public Scan<T> after(String next) {
-    return new Scan<>(pager, Optional.of(whole(next)), limit);
+    return new Scan<>(
+        pager, new Range(Optional.of(whole(next)), range.before, range.reverse, range.limit));
+  }
+
+  /** Returns the scan up to before a key. For entries, either bound may be a timestamp's text. */
+  public Scan<T> before(String key) {
+    return new Scan<>(
+        pager, new Range(range.after, Optional.of(whole(key)), range.reverse, range.limit));
+  }
+
+  /** Returns the scan from its end to its start. A page's next is then for {@link #before}. */
+  public Scan<T> reverse() {
+    return new Scan<>(pager, new Range(range.after, range.before, true, range.limit));
   }
 
   /** Returns the scan with at most so many items in each page. The default is 100. */
   public Scan<T> limit(int items) {
-    return new Scan<>(pager, after, items);
+    return new Scan<>(pager, new Range(range.after, range.before, range.reverse, items));
   }
 
   /** Asks for the scan's first page. */
   public Read<Page<T>> page() {
-    return pager.page(after, limit);
+    return pager.page(range);
+  }
+
+  Scan<T> from(String next) {
+    return range.reverse ? before(next) : after(next);
   }
 }
