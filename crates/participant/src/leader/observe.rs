@@ -38,6 +38,7 @@ impl Leader {
         let age_ms = |since| (now - since).as_millis() as u64;
         let holders = self.holders.iter().k_smallest_by_key(limit, |it| it.since).map(|holder| {
             let held = holder.intent.effects().filter(|e| !matches!(e.kind, Kind::Append(..)));
+            let held = held.filter(|effect| !key::is_hidden(effect.key));
             let mut keys: Vec<_> = held.take(KEYS_SHOWN).map(|effect| name(effect.key)).collect();
             keys.dedup();
             let in_doubt = now - holder.since >= IN_DOUBT_AFTER;

@@ -80,6 +80,10 @@ pub fn split(key: &[u8]) -> (&[u8], &[u8]) {
     key[10..].split_at(usize::from(u16::from_be_bytes([key[8], key[9]])))
 }
 
+pub fn is_hidden(key: &[u8]) -> bool {
+    split(key).0.ends_with(&[0xff])
+}
+
 /// What the rows of a shard's schedule of timers begin with. They must lie together in order of deadline,
 /// so they share a family, and each ends with the hash of its timer's partition.
 pub const SCHEDULE: [u8; 11] = [0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0xff];

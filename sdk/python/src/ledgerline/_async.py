@@ -83,6 +83,7 @@ class AsyncClient:
             page = await self._run(self._cluster.changes(after, stores))
             after = page.through
             yield page
+
     async def timestamp_at(self, date: datetime) -> str:
         return await self._run(self._cluster.timestamp_at(date))
 

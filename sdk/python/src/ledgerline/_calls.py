@@ -277,6 +277,7 @@ class Cluster:
         page = exchange.body
         heard = [Change(it["id"], it["timestamp"], it["ops"]) for it in page["transactions"]]
         return Changes(heard, page["through"])
+
     def timestamp_at(self, date: datetime) -> Call[str]:
         path = f"{TIMESTAMPS_PATH}?at={quote(date.astimezone(timezone.utc).isoformat())}"
         exchange = yield from self._exchange("GET", path, None, None)

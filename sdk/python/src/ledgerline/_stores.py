@@ -3,7 +3,7 @@
 import math
 from collections.abc import Callable, Mapping
 from copy import deepcopy
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import datetime
 from functools import lru_cache
 from typing import Any, Generic, Literal, TypeAlias, TypeVar
@@ -55,8 +55,8 @@ class Entry:
     amount: int
     counterparty: str
     memo: str | None
-    time: datetime | None = None
-    app: str | None = None
+    time: datetime | None = field(default=None, compare=False)
+    app: str | None = field(default=None, compare=False)
 
 
 @dataclass(frozen=True)

@@ -106,6 +106,7 @@ class Client:
             page = self._run(self._cluster.changes(after, stores))
             after = page.through
             yield page
+
     def timestamp_at(self, date: datetime) -> str:
         """Above every commit before that second, and below every other. It must have passed."""
         return self._run(self._cluster.timestamp_at(date))

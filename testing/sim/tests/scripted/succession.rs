@@ -4,7 +4,7 @@ use anyhow::{Context, Result, bail, ensure};
 use ledgerline_history::Ask;
 use ledgerline_model::layout::Stage;
 use ledgerline_model::status::Halt;
-use ledgerline_model::{GroupId, NodeId, Op, ReadRequest, Timestamp, Topology, kv};
+use ledgerline_model::{Answer, GroupId, NodeId, Op, ReadRequest, Timestamp, Topology, kv};
 use ledgerline_node::Message;
 use ledgerline_protocol::{
     self as protocol, AboutSuccession, HeirReport, Response, Scanned, Supply, ToShard, Tuning,
@@ -157,6 +157,37 @@ fn a_split_ends_though_a_node_is_destroyed_at_any_stage() -> Result<()> {
         }
     }
     Ok(())
+}
+
+#[test]
+fn timers_follow_a_split_and_a_merge() -> Result<()> {
+    let mut script = Script::steady_and_ready_to_split()?;
+    for (round, parents) in [&[PARENT][..], &HEIRS].into_iter().enumerate() {
+        let name = format!("cart-{round}");
+        let set = |it| {
+            let undo = vec![ops::add(&block((it + 1) % BLOCKS), "sold", -1, None, None)];
+            ops::set_timer(&block(it), &name, 20_000, undo, &format!("{name}-{it}"))
+        };
+        let pending = |script: &mut Script| {
+            let reads = (0..BLOCKS).map(|it| ops::get_timer(&block(it), &name)).collect();
+            match script.call(C1, Ask::Read(ReadRequest { snapshot: None, reads }), ms(2_000)) {
+                Some(Response::Read(read)) => {
+                    Ok(read.results.iter().filter(|it| **it != Answer::Timer(None)).count())
+                }
+                other => bail!("expected a read, not {other:?}"),
+            }
+        };
+        let due = script.now() + ms(20_000);
+        script.commit(C0, (0..BLOCKS).map(set).collect())?;
+        script.replace(parents)?;
+        script.commit(C0, vec![ops::cancel_timer(&block(0), &name)])?;
+        ensure!(pending(&mut script)? == BLOCKS - 1, "a timer is lost or early");
+        let left = due - script.now();
+        script.run_for(left + ms(1_000));
+        ensure!(pending(&mut script)? == 0, "a timer has not fired");
+        script.snapshot_of_counts(C0, None)?;
+    }
+    script.finish()
 }
 
 #[test]

@@ -1,0 +1,25 @@
+# Timers that a store node cannot forge
+
+A timer is a row in a shard, set and cancelled under the ordinary locks. Firing is an ordinary transaction that removes that row, so
+"at most once" and "never after a cancellation" need no new protocol. The shard offers what is due, and a coordinator runs it.
+
+But a store node is trusted only with its own shard, and a timer moves money in others. Who says that an offer is real?
+
+| Option | Why not |
+|---|---|
+| Keep timers in the decision groups | Their state is in memory, and would grow with the number of open carts |
+| Check the offer against the setter's digest | Outcomes expire after a day, so a longer timer would need renewing |
+| Sign it with a secret, and derive the firing's id from it | A restored cluster has new keys. And once the derived id expires, nothing remembers that it fired |
+| **Pledges** | Chosen |
+
+The transaction that sets a timer also writes a *pledge*, a hash of the whole timer, in each partition that it will touch. Firing must remove each
+pledge. So every shard that is affected has agreed beforehand to exactly these operations and this deadline, once. Pledges are rows, so they move with
+a split, and need no secret and no memory of ids. The price is a small row in each such partition, and a batched transaction that clears them after a cancellation.
+Until then, a shard that has been taken over can hide the cancellation of a timer that it keeps.
+
+**Never early.** A coordinator fires only once a majority of clocks have *said* a date past the deadline. Running their readings on by its own
+monotonic clock would be more punctual, but that clock can leap. Clocks are exchanged four times a second, which is most of a timer's usual lateness.
+The shard reads no wall clock, and a due timer stays visible until its firing commits.
+
+`testing/carts.py` opens a million carts, kills leaders while half of them lapse, and audits each. On twelve cores, with 10,000 lapses a second and four
+leaders killed, every cart was wholly bought or wholly undone. Half of the lapses were under 0.2 s late, 99% under 0.34 s, and the worst 2.1 s.
