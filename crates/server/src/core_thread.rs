@@ -41,7 +41,7 @@ impl CoreThread {
         edge: Edge,
         sleeper: Sleeper,
     ) -> Self {
-        let stopwatch = Stopwatch::new(os::monotonic(), os::cpu_time());
+        let stopwatch = Stopwatch::new(os::cpu_time());
         Self { node, site, network, lanes, edge, sleeper, stopwatch, output: Output::default() }
     }
 
