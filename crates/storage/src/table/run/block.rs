@@ -27,8 +27,15 @@ pub enum Aim {
 const SMALL_ROW_BYTES: usize = 256;
 /// A tight block of large rows is this many times the usual size. That saves a quarter of the time to make it.
 const LARGE_FACTOR: usize = 4;
+/// A lookup copies and unpacks a whole block for one row. Less than this would take much more memory for indexes.
+const LOOKUP_BYTES: usize = 2 << 10;
 
 impl BlockSpec {
+    /// Whether to end a block early, since another family begins. A scan of a large family still gets full ones.
+    pub fn ends_between_families(self, bytes: usize) -> bool {
+        self.aim == Aim::Lookups && bytes >= LOOKUP_BYTES
+    }
+
     pub fn is_full(self, bytes: usize, rows: usize) -> bool {
         bytes
             >= match self.aim {

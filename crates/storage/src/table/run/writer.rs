@@ -68,7 +68,8 @@ impl Writer {
     pub fn push(&mut self, key: &[u8], value: &[u8]) -> io::Result<()> {
         // A large value gets a block of its own, so that no lookup of a neighbour decompresses it.
         let is_alone = value.len() >= self.blocks.usual_bytes;
-        if is_alone {
+        let is_new_family = self.last_key.first_chunk::<8>() != key.first_chunk();
+        if is_alone || is_new_family && self.blocks.ends_between_families(self.rows.len()) {
             self.close_block()?;
         }
         let order = key.cmp(&self.last_key);
@@ -77,7 +78,7 @@ impl Writer {
             if self.last_key.is_empty() {
                 self.first_family = family_of(key);
             }
-            if !self.last_key.starts_with(&key[..8]) {
+            if is_new_family {
                 self.hashes.push(filter::hash(&key[..8]));
             }
             self.hashes.push(filter::hash(key));
