@@ -15,8 +15,8 @@ const ALIGNMENT: usize = 16;
 /// Enough for a table's block, or a page of a scan.
 const LARGEST_BYTES: usize = 8 << 10;
 const CLASSES: usize = Class::of_size(LARGEST_BYTES).0 + 1;
-/// About two waves' branches. A thread keeps 1.6 MiB at the very most.
-const BLOCKS_PER_CLASS: usize = 32;
+/// As many as a frame has branches. A thread keeps 3.3 MiB at the very most.
+const BLOCKS_PER_CLASS: usize = 64;
 
 pub struct Allocator;
 

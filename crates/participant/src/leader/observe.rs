@@ -3,6 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, mem, time::Duration};
 
 use itertools::Itertools;
+use ledgerline_model::Text;
 use ledgerline_model::status::{LockHolder, LockState, ShardStats};
 use ledgerline_protocol::Moment;
 use ledgerline_protocol::timing::IN_DOUBT_AFTER;
@@ -66,9 +67,9 @@ const SAMPLES_PER_GAP: u64 = 16;
 #[derive(Default)]
 pub struct Heat {
     window_began: Moment,
-    counts: BTreeMap<String, u64>,
-    last_window: BTreeMap<String, u64>,
-    samples: u64,
+    /// Each sample, with the number of branches that it stands for. They are added up only when asked for.
+    counts: Vec<(Text, u64)>,
+    last_window: Vec<(Text, u64)>,
     passed_over: u64,
 }
 
@@ -76,13 +77,12 @@ impl Heat {
     pub fn sample(&mut self, partition: &str, now: Moment) {
         if now - self.window_began >= WINDOW {
             let recent = now - self.window_began < 2 * WINDOW;
-            let last_window = if recent { mem::take(&mut self.counts) } else { BTreeMap::new() };
+            let last_window = if recent { mem::take(&mut self.counts) } else { Vec::new() };
             *self = Self { window_began: now, last_window, ..Self::default() };
         }
         self.passed_over += 1;
-        if self.passed_over > self.samples / SAMPLES_PER_GAP {
-            *self.counts.entry(partition.into()).or_default() += mem::take(&mut self.passed_over);
-            self.samples += 1;
+        if self.passed_over > self.counts.len() as u64 / SAMPLES_PER_GAP {
+            self.counts.push((partition.into(), mem::take(&mut self.passed_over)));
         }
     }
 
@@ -92,8 +92,10 @@ impl Heat {
             ..2.0 => &self.counts,
             _ => return Vec::new(),
         };
-        let mut hottest: Vec<_> = counts.iter().collect();
-        hottest.sort_by_key(|(_, count)| Reverse(**count));
-        hottest.into_iter().take(5).map(|(name, count)| (name.clone(), *count)).collect()
+        let mut totals = BTreeMap::<&str, u64>::new();
+        counts.iter().for_each(|(name, count)| *totals.entry(name).or_default() += count);
+        let hottest =
+            totals.into_iter().k_smallest_by_key(5, |&(name, count)| (Reverse(count), name));
+        hottest.map(|(name, count)| (name.into(), count)).collect()
     }
 }

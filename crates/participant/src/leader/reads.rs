@@ -184,7 +184,9 @@ impl Leader {
 
     /// The branch with this ticket has released its keys.
     pub(super) fn unblock_reads(&mut self, blocker: Ticket, now: Moment) {
-        while let Some((flow, ticket)) = self.reads.unblock(blocker, now) {
+        while !self.reads.blocked.is_empty()
+            && let Some((flow, ticket)) = self.reads.unblock(blocker, now)
+        {
             self.make_ready(flow, ticket);
         }
     }

@@ -1,7 +1,7 @@
 //! Where a partition's keys lie in the table: together, and in order.
 
 use std::borrow::Borrow;
-use std::ops::Deref;
+use std::{cmp::Ordering, fmt, ops::Deref};
 
 use ledgerline_model::{Date, layout::SLOTS, partition_hash, timer::Seal};
 use ledgerline_storage::table::family_of;
@@ -9,25 +9,26 @@ use smallvec::SmallVec;
 
 /// The partition's hash, the length of its name, its name, and then the name within it, which
 /// must not begin with `0xff`. UTF-8 never does.
-#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Key(SmallVec<[u8; 64]>);
+#[derive(Clone)]
+pub struct Key(KeyBytes);
 
-/// The derived one would copy byte by byte.
-impl Clone for Key {
-    fn clone(&self) -> Self {
-        Self::from_bytes(self)
-    }
+/// A branch copies each of its keys several times. A short one is copied whole, without a call or a loop.
+#[derive(Clone)]
+enum KeyBytes {
+    Short(u8, [u8; SHORT_BYTES]),
+    Long(Vec<u8>),
 }
+
+/// With the length and the tag, that makes a cache line.
+const SHORT_BYTES: usize = 62;
 
 impl Key {
     pub fn new(partition: &str, name: impl AsRef<[u8]>) -> Self {
-        let mut head = [0; 10];
-        head[..8].copy_from_slice(&partition_hash(partition).to_be_bytes());
-        head[8..].copy_from_slice(&(partition.len() as u16).to_be_bytes());
-        let mut key = SmallVec::from_slice(&head);
-        key.extend_from_slice(partition.as_bytes());
-        key.extend_from_slice(name.as_ref());
-        Self(key)
+        let mut key = Self::from_bytes(&partition_hash(partition).to_be_bytes());
+        key.extend(&(partition.len() as u16).to_be_bytes());
+        key.extend(partition.as_bytes());
+        key.extend(name.as_ref());
+        key
     }
 
     /// The lowest key that the partition could have after `name`, or without a name at all.
@@ -51,21 +52,70 @@ impl Key {
         key.then(&seal.0).then(&partition_hash(partition).to_be_bytes())
     }
 
+    #[inline]
     pub(crate) fn from_bytes(bytes: &[u8]) -> Self {
-        Self(SmallVec::from_slice(bytes))
+        Self(KeyBytes::Short(0, [0; SHORT_BYTES])).then(bytes)
     }
 
+    #[inline]
     pub fn then(mut self, suffix: &[u8]) -> Self {
-        self.0.extend_from_slice(suffix);
+        self.extend(suffix);
         self
+    }
+
+    #[inline]
+    fn extend(&mut self, suffix: &[u8]) {
+        if let KeyBytes::Short(length, bytes) = &mut self.0
+            && let Some(room) = bytes[usize::from(*length)..].get_mut(..suffix.len())
+        {
+            room.copy_from_slice(suffix);
+            *length += suffix.len() as u8;
+        } else {
+            self.extend_on_the_heap(suffix);
+        }
+    }
+
+    #[inline(never)]
+    fn extend_on_the_heap(&mut self, suffix: &[u8]) {
+        self.0 = KeyBytes::Long([&self[..], suffix].concat());
     }
 }
 
 impl Deref for Key {
     type Target = [u8];
 
+    #[inline]
     fn deref(&self) -> &[u8] {
-        &self.0
+        match &self.0 {
+            KeyBytes::Short(length, bytes) => &bytes[..usize::from(*length).min(SHORT_BYTES)],
+            KeyBytes::Long(bytes) => bytes,
+        }
+    }
+}
+
+impl PartialEq for Key {
+    fn eq(&self, other: &Self) -> bool {
+        self[..] == other[..]
+    }
+}
+
+impl Eq for Key {}
+
+impl PartialOrd for Key {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Ord for Key {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self[..].cmp(&other[..])
+    }
+}
+
+impl fmt::Debug for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Key({})", self.escape_ascii())
     }
 }
 
@@ -154,5 +204,22 @@ impl<V: Default> FewKeys<V> {
 
     fn search(&self, key: &[u8]) -> Result<usize, usize> {
         self.order.binary_search_by(|&at| self.entries[at as usize].0[..].cmp(key))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_has_the_same_bytes_and_order_however_it_was_put_together() {
+        let bytes = Vec::from_iter(0..2 * SHORT_BYTES as u8);
+        for end in 1..=bytes.len() {
+            for (start, rest) in (0..=end).map(|cut| bytes[..end].split_at(cut)) {
+                let key = Key::from_bytes(start).then(rest);
+                assert_eq!(key[..], bytes[..end]);
+                assert!(Key::from_bytes(&bytes[..end - 1]) < key && key < Key::from_bytes(&[1]));
+            }
+        }
     }
 }

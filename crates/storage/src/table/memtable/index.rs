@@ -4,7 +4,7 @@
 //! No step costs more than a logarithm of the keys in the family or of the rows of the key. The
 //! usual family has a key or two with one row each, and takes one cache miss and no allocation.
 
-use std::{num::NonZeroU32, ops::Range, slice};
+use std::{collections::hash_map::Entry, num::NonZeroU32, ops::Range, slice};
 
 use ledgerline_protocol::{HashMap, prefetch, work};
 use smallvec::{SmallVec, smallvec};
@@ -85,11 +85,15 @@ impl Stripe {
     fn add(&mut self, buffer: &[u8], key: &[u8], at: Offset) {
         let is_full = self.families.len() == self.families.capacity();
         let moved = if is_full { self.families.len() as u64 } else { 0 };
-        let keys = self.families.entry(family_of(key)).or_insert_with(|| {
-            work::charge(moved * cost::ROW);
-            Keys::default()
-        });
         work::charge(cost::FAMILY);
+        let keys = match self.families.entry(family_of(key)) {
+            Entry::Occupied(keys) => keys.into_mut(),
+            // The bucket is cold, so it is only written.
+            Entry::Vacant(bucket) => {
+                bucket.insert(Keys::of_one(key, at));
+                return work::charge(moved * cost::ROW);
+            }
+        };
         let Some(slot) = keys.find_or_insert(buffer, key, at) else { return };
         match slot.history {
             Some(number) => self.histories[number.get() as usize - 1].push(at),

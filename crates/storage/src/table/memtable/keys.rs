@@ -64,6 +64,13 @@ impl<'a> Iterator for Slots<'a> {
 }
 
 impl Keys {
+    /// Of a family whose only row is the one at `at`.
+    pub fn of_one(key: &[u8], at: Offset) -> Self {
+        let mut first = Leaf::default();
+        first.find_or_insert(&[], key, at);
+        Self { first, later: None }
+    }
+
     /// The key's slot, if it had one already. Otherwise it gets one with the row at `at`.
     pub fn find_or_insert(&mut self, buffer: &[u8], key: &[u8], at: Offset) -> Option<&mut Slot> {
         if self.leaf(key).slots.len() == LEAF_KEYS {
@@ -198,11 +205,7 @@ impl Leaf {
     fn search(&self, buffer: &[u8], key: &[u8]) -> Result<usize, usize> {
         let abbreviated = abbreviate(key, self.shared_bytes as usize);
         work::charge(cost::PROBE);
-        // Each step of a binary search would wait for a cache miss. These loads do not wait for each other.
-        let is_below = |slot: &&Slot| slot.abbreviated < abbreviated;
-        let strides = self.slots.as_chunks::<STRIDE>().0.iter();
-        let near = STRIDE * strides.map(|it| &it[STRIDE - 1]).filter(is_below).count();
-        let first = near + self.slots[near..].iter().take(STRIDE).filter(is_below).count();
+        let first = self.count_abbreviated_below(abbreviated);
         let rest = &self.slots[first..];
         let ties = &rest[..rest.iter().take_while(|it| it.abbreviated == abbreviated).count()];
         // Keys that end in a timestamp all tie beside a shorter one, and mostly come in order.
@@ -211,6 +214,19 @@ impl Leaf {
         }
         let place = ties.binary_search_by(|it| it.key(buffer).cmp(key));
         place.map(|at| first + at).map_err(|at| first + at)
+    }
+
+    fn count_abbreviated_below(&self, abbreviated: u32) -> usize {
+        let is_below = |slot: &Slot| slot.abbreviated < abbreviated;
+        if !self.slots.first().is_some_and(is_below) {
+            return 0;
+        } else if self.slots.last().is_some_and(is_below) {
+            return self.slots.len();
+        }
+        // Each step of a binary search would wait for a cache miss. These loads do not wait for each other.
+        let strides = self.slots.as_chunks::<STRIDE>().0.iter();
+        let near = STRIDE * strides.filter(|it| is_below(&it[STRIDE - 1])).count();
+        near + self.slots[near..].iter().take(STRIDE).filter(|it| is_below(it)).count()
     }
 
     fn count_below(&self, buffer: &[u8], key: &[u8]) -> usize {
