@@ -39,9 +39,32 @@ Our first mistake: a branch that was sent before the decision group had applied 
 A busy counter has more versions than a stretch holds, so a cursor can lie within a key. If that key is deleted and its deletion expires before the next stretch, the heir would
 keep the old versions. The scan then makes up a deletion. If no replica has the log since the cursor, the catalog cancels the change, because a table cannot be emptied.
 
+## Pacing
+
+The first version copied as fast as it could. `testing/drills/split.py` showed what that costs where shards share machines. It ran on a cluster that f7c2f21 had made, with 15,000 checkouts a second.
+All nodes and the generator shared six cores, and the disk also served other people's builds. So these are single, noisy runs, and not an alternated comparison.
+
+| copy | p99 of the 10 s phases before | p99 of those with a change | longest wait | split of payments |
+|---|---|---|---|---|
+| Unpaced | 18, 23 ms | 132, 160, 256, 227 ms | 785 ms | 3.8 s for 83 MiB on disk |
+| 12 MB/s for each heir | 49, 30 ms | 48, 58, 50, 76, 471, 43, 65 ms | 747 ms | 14.1 s for 95 MiB |
+| The same again | 33, 20 ms | 54, 53, 211, 39, 159, 128, 99, 48, 36, 49 ms | 404 ms | 14.2 s for 95 MiB |
+
+Nobody gave up, and every audit passed. We did not find the cause of the worst phases. The one of 471 ms had no switch in it. Pacing is on, since it halves the usual p99 of a copy. An idle parent is copied unpaced after 10 s.
+In eight unpaced switches, the catalog took 22 to 137 ms from sealing to committing. Nothing here was measured at the peak, or on a large table.
+
+An earlier run was lost: f7c2f21's own benchmark panicked in its report, because it takes a group's number for its position in `/v1/status`. That answer now has an `id` for each.
+
 ## Stale plans
 
 The design had gateways split waiting plans again. The decision leader does it instead, where the attempt is, so a waiting checkout needs no resend. Gateways do it only for reads.
 Retired shards stay in the layout for good, at about 300 bytes each.
 
 ## Evidence
+
+**The `split` story.** Two of its first 284 runs failed, both because a replica that was closed left an archiver's request unanswered. After that fix, 472 runs passed, of which 269 had fresh seeds.
+Half of the seeds are archived and restored across their changes, and in a third the members change hands too. No seed combines such moves with harmed disks.
+
+**Planted bugs.** The model's seven broken variants and three more were caught, each switched on alone in one build. Five of the seven end in an heir that halts, and not in a wrong answer.
+
+**Not built.** The slots are always halved, whatever their load. If a spare dies before the heirs have formed, an operator must cancel the change. A copy that the catalog cancels is not begun again by itself.

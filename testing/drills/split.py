@@ -2,7 +2,7 @@
 """Splits each store's only shard under load, merges two halves, and reports what buyers saw.
 
 With --made-by, that earlier build makes and fills the cluster first.
-It takes two minutes, and wants a release build and six quiet cores.
+It takes three minutes, and wants a release build and six quiet cores.
 """
 
 import argparse
@@ -38,7 +38,7 @@ def drill(cluster: Cluster, binary: Path, rate: int) -> dict[str, Any]:
     for host in hosts:
         cluster.run("host", "add", host, "--spares=4")
     cluster.start()
-    load, start = cluster.bench(binary, rate, 9, False), time.monotonic()
+    load, start = cluster.bench(binary, rate, 12, False), time.monotonic()
     time.sleep(25)
     for change in CHANGES:
         files = cluster.directory.glob(f"*/{change.split()[1]}/run-*")
