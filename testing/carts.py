@@ -48,6 +48,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--shape", default="groups=2,seats=3,payments=2,orders=1")
     parser.add_argument("--gap", type=int, default=12, help="seconds between kills")
+    parser.add_argument("--freeze", type=int, default=0, help="seconds of silence before each kill")
     options, load_options = parser.parse_known_args()
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory())) / "cluster"
@@ -63,8 +64,10 @@ def main() -> None:
         for number, group in enumerate(VICTIMS):
             time.sleep(max(0, first_deadline + (number + 0.4) * options.gap - time.time()))
             node = nodes[leader_of(group, directory)]
-            os.kill(node["pid"], signal.SIGKILL)
+            os.kill(node["pid"], signal.SIGSTOP)
             kills.append(int(time.time()))
+            time.sleep(options.freeze)
+            os.kill(node["pid"], signal.SIGKILL)
             time.sleep(1)
             node["pid"] = start(stack, *node["command"], log=log).pid
         printed = load.stdout.read()

@@ -156,7 +156,7 @@ impl Caller {
         }
         let (widest, right) = (right.widest().as_str(), right.as_str());
         let mut problem = format!("needs the permission `{widest}:{store}`");
-        if !name.is_empty() {
+        if !name.is_empty() && self.has(|it| matches!(it, Permission::Within { .. })) {
             problem += &format!(", or `{right}:{store}:PREFIX` with a prefix of `{name:.64}`");
         }
         Err(Invalid::new("store", problem))
