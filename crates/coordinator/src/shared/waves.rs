@@ -160,6 +160,10 @@ impl Waves {
     pub fn note_reply(&mut self, from: NodeId) {
         if let Some(at) = self.voters.iter().position(|&voter| voter == from) {
             self.voters.swap_remove(at);
+            // Those who have missed the tick's entry get a second, or they would wait for a whole tick.
+            if self.voters.is_empty() {
+                self.phase = Phase::Stamping;
+            }
         }
     }
 
@@ -383,6 +387,27 @@ mod tests {
             assert_eq!(waves.due(), Some(end + wait));
             assert!(waves.grant_batch_to_readers(end + wait));
             assert_eq!(release(&mut waves, end + wait), [7]);
+        }
+    }
+
+    #[test]
+    fn late_votes_share_one_more_entry() {
+        let (mut waves, mut last) = (after_a_wave(99), TickNumber::default());
+        waves.voters = vec![NodeId(0), NodeId(1), NodeId(2)];
+        let entries = [0, 1, 2, 2].map(|voter| {
+            waves.note_reply(NodeId(voter));
+            waves.advance(Demand::None, false, START + LONGEST_TICK / 2);
+            waves.grant_entry(&mut last, START + LONGEST_TICK / 2)
+        });
+        assert_eq!(entries, [true, false, true, false]);
+    }
+
+    #[test]
+    fn a_busy_node_writes_early_only_for_a_crowd() {
+        let mut waves = after_a_wave(BUSY_MESSAGES as u16);
+        for count in 1..=2 * WORTH_A_WRITE {
+            waves.hold(NodeId(1), finish(Decision::Abort, true));
+            assert_eq!(release(&mut waves, START).len(), usize::from(count % WORTH_A_WRITE == 0));
         }
     }
 
