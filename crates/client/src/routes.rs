@@ -144,13 +144,15 @@ impl Routes {
 
     /// A group whose window is full does not count, so a surge spills over before any coordinator has
     /// measured it. Nor does one with the leader of an earlier group, since the two would stop together.
+    /// It spills over at most as many again: if the shards or the machine are the limit, each group only adds load.
     fn open_groups(&self, outstanding: &ByGroup<usize>) -> &[GroupId] {
-        let mut counted = (0..self.fit.len()).filter(|&at| {
-            let target = self.targets[self.fit[at]];
-            outstanding[self.fit[at]] < self.windows[target]
-                && self.fit[..at].iter().all(|&earlier| self.targets[earlier] != target)
-        });
-        let last = self.needed.iter().max().and_then(|needed| counted.nth(needed.checked_sub(1)?));
+        let Some(&needed @ 1..) = self.needed.iter().max() else { return &self.fit };
+        let target = |at: usize| self.targets[self.fit[at]];
+        let mut apart =
+            (0..self.fit.len()).filter(|&at| (0..at).all(|it| target(it) != target(at)));
+        let has_room = |&at: &usize| outstanding[self.fit[at]] < self.windows[target(at)];
+        let last = apart.clone().take(2 * needed).filter(has_room).nth(needed - 1);
+        let last = last.or_else(|| apart.nth(2 * needed - 1));
         last.map_or(&self.fit, |last| &self.fit[..=last])
     }
 
@@ -304,6 +306,24 @@ pub mod tests {
         assert_eq!(last_open(&routes), 2);
         routes.set_view(2, led_by([3, 1, 1, 2, 3]));
         assert_eq!(last_open(&routes), 3, "two have one leader");
+    }
+
+    #[test]
+    fn a_surge_spills_over_no_more_groups_than_are_open() {
+        let mut file = topology().file().clone();
+        let group = |first: usize| {
+            (0..3).map(|seat: usize| file.nodes[(first + seat) % 4].name.clone()).collect()
+        };
+        file.decision_groups = (0..4).map(group).collect();
+        let guide = guide();
+        let mut routes = Routes::new(Arc::new(Topology::new(file).unwrap()), guide.clone());
+        routes.set_view(2, [3, 0, 1, 2, 3].map(|node| Some(NodeId(node))).into());
+        (0..4).for_each(|coordinator| routes.set_window(coordinator, 1));
+        for (needed, last) in [(1, 2), (2, 4), (3, 4)] {
+            routes.set_needed(2, needed);
+            routes.steer(&vec![0, 9, 8, 7, 6].into());
+            assert_eq!(guide.borrow().next.0, last);
+        }
     }
 
     #[test]
