@@ -41,3 +41,12 @@ seconds. The next step is to log each part of the load at the peak. Under a ligh
 
 **The price.** The Go, TypeScript and Java clients and the server draw evenly among the open groups. They leave a failed leader no later than before, but until then it gets up
 to half of their new ids, where it got an eleventh. The failure of any other leader now costs them nothing. The Python client's own ids still go to every group that has a leader.
+
+## Why all eleven stayed open
+
+Each part of the load was then logged, at 0.6 of the peak on 12 cores. The first leader used 20 to 25% of a core, yet spent most of each period in "long turns": a turn that sends a
+wave takes 3 ms of CPU, it waits for a core in between its writes, and its whole length was counted. The capacity fell from 0.4 to its least, 0.025, in 1.6 s. Each new group
+crowded the machine further, so nothing ever closed. A shut window of the log, seen at one instant by any of eleven leaders, also doubled the count.
+
+Now only CPU time counts, in turns that are longer than a tick, and a full queue counts only if it is full at the ends of three periods in a row. The peak then had five groups, five and
+all eleven, two seconds after a ramp of five, and six and seven in later runs. That is still too many: [three are best](frames.md). So a leader is trusted with 0.75 of its time in metered work, not 0.4.
