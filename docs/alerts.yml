@@ -179,6 +179,12 @@ groups:
         annotations:
           summary: "New connections to {{ $labels.instance }} fail in {{ $value | humanizeDuration }}, when its {{ $labels.certificate }} certificate expires."
 
+      - alert: LedgerlineArchiveStalled
+        expr: max(ledgerline_archive_age_seconds) >= 180
+        labels: {severity: page}
+        annotations:
+          summary: "An archive has stood still for {{ $value | humanizeDuration }}. See docs/backup.md."
+
       - alert: LedgerlineLogLinesDropped
         expr: increase(ledgerline_stderr_dropped_lines_total[10m]) > 0
         labels: {severity: ticket}

@@ -39,6 +39,8 @@ enum Catcher {
     Seeds(u64),
     /// The same for its `rush` story, which `Seeds` leaves out.
     RushSeeds(u64),
+    /// And for `archive`.
+    ArchiveSeeds(u64),
     /// The simulator's scripted test of this name.
     Test(String),
     /// The opening of the cluster of this name in `testing/saved`, such as `f7c2f21-killed`.
@@ -139,6 +141,9 @@ impl Catcher {
             Self::RushSeeds(count) => {
                 ("run", format!("-- --first 0 --seeds {count} --failures 1 --story rush"))
             }
+            Self::ArchiveSeeds(count) => {
+                ("run", format!("-- --first 0 --seeds {count} --failures 1 --story archive"))
+            }
             Self::Test(name) => ("test", format!("--test scripted -- --exact {name}")),
             Self::Saved(name) => return open_saved(tree, name),
         };
@@ -153,7 +158,7 @@ impl Catcher {
         let printed = String::from_utf8_lossy(&output.stdout);
         let between = |start, end| printed.split_once(start)?.1.split(end).next();
         let failure = match self {
-            Self::Seeds(_) | Self::RushSeeds(_) => {
+            Self::Seeds(_) | Self::RushSeeds(_) | Self::ArchiveSeeds(_) => {
                 between("\nseed ", "\n\n").map(|it| format!("seed {it}"))
             }
             Self::Test(name) | Self::Saved(name) => {

@@ -51,7 +51,7 @@ pub use process::{Count, Process};
 pub mod json {
     pub use crate::http::changes::Change;
     pub use crate::http::requests::{Draft, commit, reads};
-    pub use crate::http::responses::{Outcome, ReadResults};
+    pub use crate::http::responses::{Item, Outcome, ReadResults};
 }
 
 /// Why an id has no outcome to tell.

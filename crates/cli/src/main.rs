@@ -10,6 +10,7 @@ mod changes;
 mod cluster;
 mod demo;
 mod dev;
+mod export;
 mod host;
 mod init;
 mod locks;
@@ -54,6 +55,7 @@ enum Command {
     /// Give an id's final outcome, cancelling it if it has none
     Resolve(send::IdArgs),
     Changes(changes::Args),
+    Export(export::Args),
     Locks(locks::Args),
     Init(init::Args),
     Node(node::Args),
@@ -108,6 +110,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Host(args) => host::run(args),
         Command::Store(args) => store::run(args),
         Command::Changes(args) => changes::run(args),
+        Command::Export(args) => export::run(args),
         Command::Backup(args) => archive::backup(args),
         Command::Archive(args) => archive::run(args),
         Command::Restore(args) => restore::run(args),

@@ -164,6 +164,7 @@ fn show((answer, flag): (Answer, &str)) -> String {
                 [[version.to_string(), due.to_string(), state]].into_iter(),
             )
         }
+        Answer::Rows(_) => unreachable!("only `export` scans a whole store"),
         Answer::Balance(None) => "no such account".into(),
         Answer::Balance(Some(balance)) => format!("balance {balance}"),
         Answer::Values(values) => page(["KEY", "VERSION", "VALUE"], values, flag, |item| {

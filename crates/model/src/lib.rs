@@ -9,6 +9,7 @@ pub mod cluster;
 mod date;
 mod digest;
 pub mod doc;
+pub mod export;
 pub mod form;
 mod id;
 pub mod json;

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::digest::Content;
+use crate::export::{Row, StoreScan};
 use crate::form::Checked;
 use crate::{Json, Limits, Question, Scan, StoreKind, Text, Timestamp, doc, kv, ledger, timer};
 
@@ -27,18 +28,21 @@ pub enum Query {
     Timer(timer::Get),
     /// A scan with `before` or `reverse`.
     Range(Box<Scan>),
+    Store(Box<StoreScan>),
 }
 
 impl Query {
+    /// A scan of a whole store suits every type, whatever this says.
     pub fn kind(&self) -> StoreKind {
         match self {
-            Self::Kv(_) | Self::Timer(_) => StoreKind::Kv,
+            Self::Kv(_) | Self::Timer(_) | Self::Store(_) => StoreKind::Kv,
             Self::Range(scan) => scan.kind,
             Self::Ledger(_) => StoreKind::Ledger,
             Self::Doc(_) => StoreKind::Documents,
         }
     }
 
+    /// The empty one stands for the whole store.
     pub fn partition(&self) -> &str {
         match self {
             Self::Kv(kv::Query::Get { partition, .. } | kv::Query::Scan { partition, .. })
@@ -50,6 +54,7 @@ impl Query {
             ) => account,
             Self::Timer(get) => &get.partition,
             Self::Range(scan) => &scan.partition,
+            Self::Store(_) => "",
         }
     }
 }
@@ -63,6 +68,7 @@ macro_rules! with_question {
             Query::Doc($it) => $result,
             Query::Timer($it) => $result,
             Query::Range($it) => $result,
+            Query::Store($it) => $result,
         }
     };
 }
@@ -101,6 +107,7 @@ pub enum Answer {
     Balance(Option<i64>),
     Entries(Page<ledger::Entry>),
     Timer(Option<Versioned<timer::State>>),
+    Rows(Page<Row>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

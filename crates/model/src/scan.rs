@@ -53,13 +53,14 @@ impl Scan<&Text, &Json> {
 }
 
 impl Query {
-    /// `None` if it is not answered with a page.
+    /// `None` if it is not answered with a page of one partition.
     pub fn as_scan(&self) -> Option<Scan<&Text, &Json>> {
         let (partition, after, limit, filter) = match self {
             Self::Kv(kv::Query::Get { .. })
             | Self::Doc(doc::Query::Get { .. })
             | Self::Ledger(ledger::Query::Balance { .. })
-            | Self::Timer(_) => return None,
+            | Self::Timer(_)
+            | Self::Store(_) => return None,
             Self::Kv(kv::Query::Scan { partition, after, limit })
             | Self::Ledger(ledger::Query::Entries { account: partition, after, limit }) => {
                 (partition, after, limit, &None)

@@ -71,7 +71,17 @@ pub fn partition_hash(partition: &str) -> u64 {
 
 impl Store {
     pub fn shard_of(&self, partition: &str) -> GroupId {
-        let slot = (partition_hash(partition) % u64::from(SLOTS)) as u16;
+        self.shard_at((partition_hash(partition) % u64::from(SLOTS)) as u16)
+    }
+
+    pub fn shard_for(&self, query: &crate::Query) -> GroupId {
+        match query {
+            crate::Query::Store(scan) => self.shard_at(scan.cursor().slot()),
+            query => self.shard_of(query.partition()),
+        }
+    }
+
+    fn shard_at(&self, slot: u16) -> GroupId {
         self.shards[self.ends.partition_point(|&end| end <= slot)]
     }
 }

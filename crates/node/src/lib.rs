@@ -459,7 +459,10 @@ impl Node {
                 let answer = self.layout_news.handle(from, message, &self.topology, self.now);
                 self.outbox.extend(answer.map(|it| (from, Layout(it))));
             }
-            (Census(AboutCensus::Ask(round)), role) if self.topology.is_coordinator(from) => {
+            (Census(AboutCensus::Ask(round, pin)), role) if self.topology.is_coordinator(from) => {
+                if let Role::Store(shard) = role {
+                    shard.pin(pin);
+                }
                 let replicas = role.report();
                 let report = NodeReport { layout: self.topology.version(), replicas };
                 self.outbox.push((from, Census(AboutCensus::Answer(round, report))));

@@ -1,6 +1,6 @@
 //! What a type of store must say about itself.
 
-use ledgerline_model::{Answer, Query, Reason, TxnId};
+use ledgerline_model::{Answer, Query, Reason, TxnId, export::Row};
 use ledgerline_protocol::Step;
 use ledgerline_storage::{Fault, Miss};
 
@@ -32,6 +32,23 @@ pub trait Store: Sync {
 
     /// Notes in a page that there is more after the row of this name.
     fn continue_after(&self, answer: &mut Answer, name: &[u8]);
+
+    /// What a row of this name is to a scan of the whole store.
+    fn role_in_export(&self, _name: &[u8]) -> Exported {
+        Exported::AsItem
+    }
+
+    /// Puts a row into a page of the whole store.
+    fn export(&self, items: &mut Vec<Row>, partition: &str, name: &[u8], found: Found);
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Exported {
+    AsItem,
+    /// As more of the item before it.
+    AsDetail,
+    /// And neither is the rest of its partition.
+    Not,
 }
 
 pub enum Selection {

@@ -5,6 +5,7 @@
 
 mod change;
 pub mod codec;
+mod export;
 mod inline;
 mod outcome;
 pub mod page;

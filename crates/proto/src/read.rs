@@ -35,6 +35,7 @@ impl From<Read> for pb::Read {
                 read::Query::TimerGet(pb::Get { partition, key })
             }
             Query::Ledger(ledger::Query::Balance { account }) => read::Query::Balance(account),
+            Query::Store(scan) => read::Query::StoreScan((*scan).into()),
             Query::Kv(kv::Query::Scan { .. })
             | Query::Doc(doc::Query::Scan { .. })
             | Query::Ledger(ledger::Query::Entries { .. })
@@ -76,6 +77,7 @@ impl TryFrom<pb::Read> for Read {
             read::Query::TimerGet(pb::Get { partition, key }) => {
                 Query::Timer(timer::Get { partition, key })
             }
+            read::Query::StoreScan(scan) => Query::Store(Box::new(scan.into())),
             read::Query::Balance(account) => Query::Ledger(ledger::Query::Balance { account }),
             read::Query::KvScan(pb::Scan { partition, after, limit, before, reverse }) => {
                 Scan { before, reverse, ..scan(StoreKind::Kv, partition, after, limit) }.into()
@@ -126,6 +128,9 @@ impl From<Answer> for pb::Answer {
                 answer::Kind::DocScan(Page { items, next }.into())
             }
             Answer::Timer(found) => answer::Kind::Timer(found.map(Into::into).unwrap_or_default()),
+            Answer::Rows(Page { items, next }) => {
+                answer::Kind::StoreScan(pb::RowPage { items: convert_all(items), next })
+            }
             Answer::Balance(balance) => answer::Kind::Balance(pb::Balance { balance }),
             Answer::Entries(Page { items, next }) => {
                 answer::Kind::Entries(pb::EntryPage { items: convert_all(items), next })
@@ -152,6 +157,9 @@ impl TryFrom<pb::Answer> for Answer {
                 let failure = failure.map(TryInto::try_into).transpose()?;
                 let state = due_ms.map(|due_ms| timer::State { due: Date(due_ms), failure });
                 Self::Timer(state.map(|value| Versioned { value, version: Timestamp(version) }))
+            }
+            answer::Kind::StoreScan(pb::RowPage { items, next }) => {
+                Self::Rows(Page { items: try_all("items", items)?, next })
             }
             answer::Kind::Balance(pb::Balance { balance }) => Self::Balance(balance),
             answer::Kind::Entries(pb::EntryPage { items, next }) => {

@@ -10,7 +10,8 @@ use crate::Nonce;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum AboutCensus {
-    Ask(CensusRound),
+    /// With it goes the oldest snapshot that is pinned.
+    Ask(CensusRound, Option<Timestamp>),
     Answer(CensusRound, NodeReport),
 }
 

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use ledgerline_model::form::{Checked, length, require};
 use ledgerline_model::{
-    Invalid, Limits, Op, Operation, Question, Read, Store, StoreKind, Topology,
+    Invalid, Limits, Op, Operation, Query, Question, Read, Store, StoreKind, Topology,
 };
 
 pub fn op<'a>(topology: &'a Topology, op: &Op) -> Checked<&'a Store> {
@@ -14,8 +14,17 @@ pub fn op<'a>(topology: &'a Topology, op: &Op) -> Checked<&'a Store> {
 }
 
 pub fn read<'a>(topology: &'a Topology, read: &Read) -> Checked<&'a Store> {
-    let store = store(topology, &read.store, Some(read.query.kind()))?;
+    let kind = (!matches!(read.query, Query::Store(_))).then(|| read.query.kind());
+    let store = store(topology, &read.store, kind)?;
     read.query.check(topology.limits()).map(|()| store)
+}
+
+pub fn basis(read: &Read) -> Checked {
+    require(
+        !matches!(read.query, Query::Store(_)),
+        "op",
+        "a transaction cannot depend on a whole store",
+    )
 }
 
 /// Shards merge and compare documents without parsing them, so every JSON text must be canonical.

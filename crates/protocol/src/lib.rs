@@ -16,6 +16,7 @@ mod lag;
 mod layout;
 pub mod lending;
 mod message;
+mod pin;
 mod plan;
 mod prefetch;
 pub mod probe;
@@ -43,6 +44,7 @@ pub use message::{
     AttemptId, Decision, Detour, Finish, Inquiry, Leader, Links, Message, Nonce, Outbox, Prepare,
     ReadFailure, Readings, Reply, ShardMemory, ShardRead, Stamps, ToCoordinator, ToShard, Vote,
 };
+pub use pin::PinOrder;
 pub use plan::{Branch, BranchBody, CommitPlan, ReadPart, ReadPlan, Step, TxnKey};
 pub use prefetch::{prefetch, prefetch_range};
 pub use request::{

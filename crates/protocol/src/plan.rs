@@ -96,6 +96,7 @@ impl CommitPlan {
         }
         for (index, read) in reads.iter().enumerate() {
             let shard = shard_of(topology, read, index)?;
+            check::basis(read).map_err(|bad| bad.within("reads", index))?;
             let (body, riskiest) = bodies.entry(shard, empty);
             body.reads.push(&read.query);
             riskiest.consider(Risk::Stale, read.query.partition());
@@ -193,7 +194,7 @@ impl ReadPlan {
 
 fn shard_of(topology: &Topology, read: &Read, index: usize) -> Result<GroupId, Invalid> {
     let store = check::read(topology, read).map_err(|bad| bad.within("reads", index))?;
-    Ok(store.shard_of(read.query.partition()))
+    Ok(store.shard_for(&read.query))
 }
 
 /// A sorted map, for the handful of shards that a request touches.

@@ -8,7 +8,11 @@ use crate::plan::{ByShard, Riskiest, encode_together};
 use crate::{BranchBody, CommitPlan, ReadPart, ReadPlan, Risk, Step, codec, probe, work};
 
 fn owner(topology: &Topology, former: GroupId, partition: &str) -> GroupId {
-    topology.stores()[topology.group(former).store().expect("a shard")].shard_of(partition)
+    store_of(topology, former).shard_of(partition)
+}
+
+fn store_of(topology: &Topology, shard: GroupId) -> &ledgerline_model::Store {
+    &topology.stores()[topology.group(shard).store().expect("a shard")]
 }
 
 impl CommitPlan {
@@ -63,7 +67,7 @@ impl ReadPlan {
             work::charge(4 * queries.len() as u64);
             let queries: Vec<Query> = codec::decode(&queries).expect("this node encoded it");
             for (index, query) in indexes.into_iter().zip(queries) {
-                let heir = owner(topology, shard, query.partition());
+                let heir = store_of(topology, shard).shard_for(&query);
                 let (indexes, queries) = parts.entry(heir, Default::default);
                 indexes.push(index);
                 queries.push(query);

@@ -55,6 +55,8 @@ pub enum Request {
     Date(DateQuestion),
     /// Answered with [`Response::Done`] once the leader has heard it.
     Follow(Follow),
+    /// Answered with a [`Response::Read`] that has only the snapshot, once that is replicated.
+    Pin(Box<crate::PinOrder>),
 }
 
 impl Request {

@@ -2,7 +2,7 @@
 
 use ledgerline_model::doc::{self, Change, Item};
 use ledgerline_model::json::{Canonical, Filter};
-use ledgerline_model::{Action, Answer, Json, Query, Reason, TxnId, Versioned};
+use ledgerline_model::{Action, Answer, Json, Query, Reason, TxnId, Versioned, export::Row};
 use ledgerline_participant::{Draft, Found, Key, RowFilter, Selection, Span, Stop, Store, Value};
 use ledgerline_protocol::Step;
 use ledgerline_protocol::work::{self, Work};
@@ -65,6 +65,11 @@ impl Store for Documents {
             Answer::Documents(page) => page.items.push(Item { key: text(name), body, version }),
             _ => unreachable!("{OWN_ANSWER}"),
         }
+    }
+
+    fn export(&self, items: &mut Vec<Row>, partition: &str, name: &[u8], found: Found) {
+        let item = Item { key: text(name), body: decode(found.value), version: found.version };
+        items.push(Row::Document { partition: partition.into(), item });
     }
 
     fn shows_versions(&self) -> bool {

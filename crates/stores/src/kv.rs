@@ -1,7 +1,7 @@
 //! Key-value: a string is stored as its bytes, and a counter as a counter.
 
 use ledgerline_model::kv::{self, Change, Item};
-use ledgerline_model::{Action, Answer, Query, Reason, TxnId, Versioned};
+use ledgerline_model::{Action, Answer, Query, Reason, TxnId, Versioned, export::Row};
 use ledgerline_participant::{Bounds, Draft, Found, Key, Selection, Span, Stop, Store, Value};
 use ledgerline_protocol::Step;
 
@@ -56,6 +56,11 @@ impl Store for Kv {
             Answer::Values(page) => page.items.push(Item { key: text(name), value, version }),
             _ => unreachable!("{OWN_ANSWER}"),
         }
+    }
+
+    fn export(&self, items: &mut Vec<Row>, partition: &str, name: &[u8], found: Found) {
+        let item = Item { key: text(name), value: decode(found.value), version: found.version };
+        items.push(Row::Value { partition: partition.into(), item });
     }
 
     fn shows_versions(&self) -> bool {

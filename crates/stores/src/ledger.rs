@@ -5,9 +5,9 @@
 //! everyone, whatever order the commits reached the shard in.
 
 use ledgerline_model::ledger::{Entry, Op, Opening};
-use ledgerline_model::{Action, Answer, AppId, Query, Reason, Text, Timestamp, TxnId};
+use ledgerline_model::{Action, Answer, AppId, Query, Reason, Text, Timestamp, TxnId, export::Row};
 use ledgerline_participant::{
-    Bounds, Draft, Found, Key, PageSelection, Selection, Span, Stop, Store, Value,
+    Bounds, Draft, Exported, Found, Key, PageSelection, Selection, Span, Stop, Store, Value,
 };
 use ledgerline_protocol::{Step, codec};
 use serde::{Deserialize, Serialize};
@@ -103,6 +103,27 @@ impl Store for Ledger {
                 page.items.push(entry(&record, version))
             }
             _ => unreachable!("a balance is a counter, and an entry is a blob"),
+        }
+    }
+
+    fn role_in_export(&self, name: &[u8]) -> Exported {
+        match str::from_utf8(name) {
+            Ok(BALANCE) => Exported::AsItem,
+            Ok(CURRENCY) => Exported::AsDetail,
+            _ => Exported::Not,
+        }
+    }
+
+    fn export(&self, items: &mut Vec<Row>, account: &str, _: &[u8], found: Found) {
+        match (found.value, items.last_mut()) {
+            (Value::Counter { total: balance, tag }, _) => {
+                let (account, overdraft) = (account.into(), tag & MAY_OVERDRAW != 0);
+                items.push(Row::Account { account, balance, overdraft, currency: None });
+            }
+            (Value::Blob(name), Some(Row::Account { currency, .. })) => {
+                *currency = Some(text(name))
+            }
+            (Value::Blob(_), _) => {}
         }
     }
 

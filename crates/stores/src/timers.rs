@@ -4,8 +4,8 @@
 //! all of it. Cancelling moves the second to the schedule's front, until a coordinator has released its pledges.
 
 use ledgerline_model::timer::{self, Change, Seal, State};
-use ledgerline_model::{Action, Answer, Query, Reason, TxnId, Versioned};
-use ledgerline_participant::{Draft, Found, Key, Selection, Span, Stop, Store, Value};
+use ledgerline_model::{Action, Answer, Query, Reason, TxnId, Versioned, export};
+use ledgerline_participant::{Draft, Exported, Found, Key, Selection, Span, Stop, Store, Value};
 use ledgerline_protocol::{Step, Timer, codec};
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +44,14 @@ impl<S: Store> Store for WithTimers<S> {
     fn collect(&self, answer: &mut Answer, name: &[u8], found: Found) {
         let Answer::Timer(timer) = answer else { return self.0.collect(answer, name, found) };
         *timer = Some(Versioned { value: decode(&found.value).state, version: found.version });
+    }
+
+    fn role_in_export(&self, name: &[u8]) -> Exported {
+        self.0.role_in_export(name)
+    }
+
+    fn export(&self, items: &mut Vec<export::Row>, partition: &str, name: &[u8], found: Found) {
+        self.0.export(items, partition, name, found);
     }
 
     fn shows_versions(&self) -> bool {

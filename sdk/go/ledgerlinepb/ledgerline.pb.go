@@ -212,7 +212,7 @@ func (x Leaders_Place) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Leaders_Place.Descriptor instead.
 func (Leaders_Place) EnumDescriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{35, 0}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{39, 0}
 }
 
 type Rejection_Kind int32
@@ -274,7 +274,7 @@ func (x Rejection_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Rejection_Kind.Descriptor instead.
 func (Rejection_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{36, 0}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{40, 0}
 }
 
 type ChangesRequest struct {
@@ -1711,6 +1711,9 @@ type ReadRequest struct {
 	// A date in Unix milliseconds, in place of a snapshot and reads. The response's `snapshot` is then
 	// above every commit before that second, and below every other.
 	TimestampAtMs *uint64 `protobuf:"varint,4,opt,name=timestamp_at_ms,json=timestampAtMs,proto3,oneof" json:"timestamp_at_ms,omitempty"`
+	// In place of reads. The response's `snapshot` stays readable: the one given, or else that of the pin
+	// with this name, or else the present.
+	Pin           *Pin `protobuf:"bytes,5,opt,name=pin,proto3" json:"pin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1773,6 +1776,66 @@ func (x *ReadRequest) GetTimestampAtMs() uint64 {
 	return 0
 }
 
+func (x *ReadRequest) GetPin() *Pin {
+	if x != nil {
+		return x.Pin
+	}
+	return nil
+}
+
+type Pin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// 0 releases it.
+	TtlS          uint32 `protobuf:"varint,2,opt,name=ttl_s,json=ttlS,proto3" json:"ttl_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pin) Reset() {
+	*x = Pin{}
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pin) ProtoMessage() {}
+
+func (x *Pin) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pin.ProtoReflect.Descriptor instead.
+func (*Pin) Descriptor() ([]byte, []int) {
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Pin) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Pin) GetTtlS() uint32 {
+	if x != nil {
+		return x.TtlS
+	}
+	return 0
+}
+
 type Read struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Store string                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
@@ -1785,6 +1848,7 @@ type Read struct {
 	//	*Read_Balance
 	//	*Read_Entries
 	//	*Read_TimerGet
+	//	*Read_StoreScan
 	Query         isRead_Query `protobuf_oneof:"query"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1792,7 +1856,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[18]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1868,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[18]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +1881,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{18}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Read) GetStore() string {
@@ -1897,6 +1961,15 @@ func (x *Read) GetTimerGet() *Get {
 	return nil
 }
 
+func (x *Read) GetStoreScan() *StoreScan {
+	if x != nil {
+		if x, ok := x.Query.(*Read_StoreScan); ok {
+			return x.StoreScan
+		}
+	}
+	return nil
+}
+
 type isRead_Query interface {
 	isRead_Query()
 }
@@ -1930,6 +2003,10 @@ type Read_TimerGet struct {
 	TimerGet *Get `protobuf:"bytes,8,opt,name=timer_get,json=timerGet,proto3,oneof"`
 }
 
+type Read_StoreScan struct {
+	StoreScan *StoreScan `protobuf:"bytes,9,opt,name=store_scan,json=storeScan,proto3,oneof"`
+}
+
 func (*Read_KvGet) isRead_Query() {}
 
 func (*Read_KvScan) isRead_Query() {}
@@ -1944,6 +2021,78 @@ func (*Read_Entries) isRead_Query() {}
 
 func (*Read_TimerGet) isRead_Query() {}
 
+func (*Read_StoreScan) isRead_Query() {}
+
+// A page of one of a store's `parts`, which can be read side by side.
+type StoreScan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Part  uint32                 `protobuf:"varint,1,opt,name=part,proto3" json:"part,omitempty"`
+	// 0 means 1.
+	Parts         uint32  `protobuf:"varint,2,opt,name=parts,proto3" json:"parts,omitempty"`
+	After         *string `protobuf:"bytes,3,opt,name=after,proto3,oneof" json:"after,omitempty"`
+	Limit         *uint32 `protobuf:"varint,4,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreScan) Reset() {
+	*x = StoreScan{}
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreScan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreScan) ProtoMessage() {}
+
+func (x *StoreScan) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreScan.ProtoReflect.Descriptor instead.
+func (*StoreScan) Descriptor() ([]byte, []int) {
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *StoreScan) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *StoreScan) GetParts() uint32 {
+	if x != nil {
+		return x.Parts
+	}
+	return 0
+}
+
+func (x *StoreScan) GetAfter() string {
+	if x != nil && x.After != nil {
+		return *x.After
+	}
+	return ""
+}
+
+func (x *StoreScan) GetLimit() uint32 {
+	if x != nil && x.Limit != nil {
+		return *x.Limit
+	}
+	return 0
+}
+
 type Get struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Partition     string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
@@ -1954,7 +2103,7 @@ type Get struct {
 
 func (x *Get) Reset() {
 	*x = Get{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[19]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2115,7 @@ func (x *Get) String() string {
 func (*Get) ProtoMessage() {}
 
 func (x *Get) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[19]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2128,7 @@ func (x *Get) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Get.ProtoReflect.Descriptor instead.
 func (*Get) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{19}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Get) GetPartition() string {
@@ -2012,7 +2161,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[20]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2024,7 +2173,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[20]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2037,7 +2186,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{20}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Scan) GetPartition() string {
@@ -2090,7 +2239,7 @@ type DocScan struct {
 
 func (x *DocScan) Reset() {
 	*x = DocScan{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[21]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2251,7 @@ func (x *DocScan) String() string {
 func (*DocScan) ProtoMessage() {}
 
 func (x *DocScan) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[21]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2264,7 @@ func (x *DocScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocScan.ProtoReflect.Descriptor instead.
 func (*DocScan) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{21}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DocScan) GetPartition() string {
@@ -2173,7 +2322,7 @@ type Entries struct {
 
 func (x *Entries) Reset() {
 	*x = Entries{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[22]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2185,7 +2334,7 @@ func (x *Entries) String() string {
 func (*Entries) ProtoMessage() {}
 
 func (x *Entries) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[22]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2198,7 +2347,7 @@ func (x *Entries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entries.ProtoReflect.Descriptor instead.
 func (*Entries) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{22}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Entries) GetAccount() string {
@@ -2249,7 +2398,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[23]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2261,7 +2410,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[23]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2274,7 +2423,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{23}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReadResponse) GetSnapshot() uint64 {
@@ -2309,6 +2458,7 @@ type Answer struct {
 	//	*Answer_Balance
 	//	*Answer_Entries
 	//	*Answer_Timer
+	//	*Answer_StoreScan
 	Kind          isAnswer_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2316,7 +2466,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[24]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2478,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[24]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2491,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{24}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Answer) GetKind() isAnswer_Kind {
@@ -2414,6 +2564,15 @@ func (x *Answer) GetTimer() *Timer {
 	return nil
 }
 
+func (x *Answer) GetStoreScan() *RowPage {
+	if x != nil {
+		if x, ok := x.Kind.(*Answer_StoreScan); ok {
+			return x.StoreScan
+		}
+	}
+	return nil
+}
+
 type isAnswer_Kind interface {
 	isAnswer_Kind()
 }
@@ -2446,6 +2605,10 @@ type Answer_Timer struct {
 	Timer *Timer `protobuf:"bytes,7,opt,name=timer,proto3,oneof"`
 }
 
+type Answer_StoreScan struct {
+	StoreScan *RowPage `protobuf:"bytes,8,opt,name=store_scan,json=storeScan,proto3,oneof"`
+}
+
 func (*Answer_KvGet) isAnswer_Kind() {}
 
 func (*Answer_KvScan) isAnswer_Kind() {}
@@ -2459,6 +2622,199 @@ func (*Answer_Balance) isAnswer_Kind() {}
 func (*Answer_Entries) isAnswer_Kind() {}
 
 func (*Answer_Timer) isAnswer_Kind() {}
+
+func (*Answer_StoreScan) isAnswer_Kind() {}
+
+type RowPage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Items         []*Row                 `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	Next          *string                `protobuf:"bytes,2,opt,name=next,proto3,oneof" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RowPage) Reset() {
+	*x = RowPage{}
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RowPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RowPage) ProtoMessage() {}
+
+func (x *RowPage) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RowPage.ProtoReflect.Descriptor instead.
+func (*RowPage) Descriptor() ([]byte, []int) {
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *RowPage) GetItems() []*Row {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+func (x *RowPage) GetNext() string {
+	if x != nil && x.Next != nil {
+		return *x.Next
+	}
+	return ""
+}
+
+type Row struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Or the account.
+	Partition string `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Key       string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Version   uint64 `protobuf:"fixed64,3,opt,name=version,proto3" json:"version,omitempty"`
+	// Types that are valid to be assigned to Content:
+	//
+	//	*Row_Value
+	//	*Row_Body
+	//	*Row_Balance
+	Content       isRow_Content `protobuf_oneof:"content"`
+	Overdraft     bool          `protobuf:"varint,7,opt,name=overdraft,proto3" json:"overdraft,omitempty"`
+	Currency      *string       `protobuf:"bytes,8,opt,name=currency,proto3,oneof" json:"currency,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Row) Reset() {
+	*x = Row{}
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Row) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Row) ProtoMessage() {}
+
+func (x *Row) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Row.ProtoReflect.Descriptor instead.
+func (*Row) Descriptor() ([]byte, []int) {
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Row) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
+func (x *Row) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Row) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Row) GetContent() isRow_Content {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+func (x *Row) GetValue() *Value {
+	if x != nil {
+		if x, ok := x.Content.(*Row_Value); ok {
+			return x.Value
+		}
+	}
+	return nil
+}
+
+func (x *Row) GetBody() string {
+	if x != nil {
+		if x, ok := x.Content.(*Row_Body); ok {
+			return x.Body
+		}
+	}
+	return ""
+}
+
+func (x *Row) GetBalance() int64 {
+	if x != nil {
+		if x, ok := x.Content.(*Row_Balance); ok {
+			return x.Balance
+		}
+	}
+	return 0
+}
+
+func (x *Row) GetOverdraft() bool {
+	if x != nil {
+		return x.Overdraft
+	}
+	return false
+}
+
+func (x *Row) GetCurrency() string {
+	if x != nil && x.Currency != nil {
+		return *x.Currency
+	}
+	return ""
+}
+
+type isRow_Content interface {
+	isRow_Content()
+}
+
+type Row_Value struct {
+	Value *Value `protobuf:"bytes,4,opt,name=value,proto3,oneof"`
+}
+
+type Row_Body struct {
+	Body string `protobuf:"bytes,5,opt,name=body,proto3,oneof"`
+}
+
+type Row_Balance struct {
+	Balance int64 `protobuf:"zigzag64,6,opt,name=balance,proto3,oneof"`
+}
+
+func (*Row_Value) isRow_Content() {}
+
+func (*Row_Body) isRow_Content() {}
+
+func (*Row_Balance) isRow_Content() {}
 
 type Item struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2474,7 +2830,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[25]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2486,7 +2842,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[25]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2499,7 +2855,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{25}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Item) GetKey() string {
@@ -2534,7 +2890,7 @@ type ItemPage struct {
 
 func (x *ItemPage) Reset() {
 	*x = ItemPage{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[26]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2902,7 @@ func (x *ItemPage) String() string {
 func (*ItemPage) ProtoMessage() {}
 
 func (x *ItemPage) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[26]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2915,7 @@ func (x *ItemPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemPage.ProtoReflect.Descriptor instead.
 func (*ItemPage) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{26}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ItemPage) GetItems() []*Item {
@@ -2586,7 +2942,7 @@ type Balance struct {
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[27]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2598,7 +2954,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[27]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2611,7 +2967,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{27}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Balance) GetBalance() int64 {
@@ -2639,7 +2995,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[28]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2651,7 +3007,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[28]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2664,7 +3020,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{28}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Entry) GetTransaction() []byte {
@@ -2726,7 +3082,7 @@ type EntryPage struct {
 
 func (x *EntryPage) Reset() {
 	*x = EntryPage{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[29]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2738,7 +3094,7 @@ func (x *EntryPage) String() string {
 func (*EntryPage) ProtoMessage() {}
 
 func (x *EntryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[29]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2751,7 +3107,7 @@ func (x *EntryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryPage.ProtoReflect.Descriptor instead.
 func (*EntryPage) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{29}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *EntryPage) GetItems() []*Entry {
@@ -2781,7 +3137,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[30]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2793,7 +3149,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[30]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2806,7 +3162,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{30}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Timer) GetDueMs() uint64 {
@@ -2840,7 +3196,7 @@ type Calls struct {
 
 func (x *Calls) Reset() {
 	*x = Calls{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[31]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2852,7 +3208,7 @@ func (x *Calls) String() string {
 func (*Calls) ProtoMessage() {}
 
 func (x *Calls) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[31]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2865,7 +3221,7 @@ func (x *Calls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Calls.ProtoReflect.Descriptor instead.
 func (*Calls) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{31}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Calls) GetCalls() []*Call {
@@ -2896,7 +3252,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[32]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +3264,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[32]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +3277,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{32}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Call) GetTag() uint64 {
@@ -3038,7 +3394,7 @@ type Replies struct {
 
 func (x *Replies) Reset() {
 	*x = Replies{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[33]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3050,7 +3406,7 @@ func (x *Replies) String() string {
 func (*Replies) ProtoMessage() {}
 
 func (x *Replies) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[33]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3063,7 +3419,7 @@ func (x *Replies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replies.ProtoReflect.Descriptor instead.
 func (*Replies) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{33}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Replies) GetReplies() []*Reply {
@@ -3097,7 +3453,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[34]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3109,7 +3465,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[34]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3122,7 +3478,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{34}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Reply) GetTag() uint64 {
@@ -3239,7 +3595,7 @@ type Leaders struct {
 
 func (x *Leaders) Reset() {
 	*x = Leaders{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[35]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3251,7 +3607,7 @@ func (x *Leaders) String() string {
 func (*Leaders) ProtoMessage() {}
 
 func (x *Leaders) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[35]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3264,7 +3620,7 @@ func (x *Leaders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leaders.ProtoReflect.Descriptor instead.
 func (*Leaders) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{35}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Leaders) GetNodes() []int32 {
@@ -3300,7 +3656,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[36]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3312,7 +3668,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[36]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3325,7 +3681,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{36}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Rejection) GetKind() Rejection_Kind {
@@ -3363,7 +3719,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[37]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3375,7 +3731,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[37]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3388,7 +3744,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{37}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Cluster) GetFile() string {
@@ -3507,15 +3863,19 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\aAborted\x12-\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x15.ledgerline.v1.ReasonR\x06reason\x12\x13\n" +
 	"\x02op\x18\x02 \x01(\rH\x00R\x02op\x88\x01\x01B\x05\n" +
-	"\x03_op\"\xc6\x01\n" +
+	"\x03_op\"\xec\x01\n" +
 	"\vReadRequest\x12\x1f\n" +
 	"\bsnapshot\x18\x01 \x01(\x06H\x00R\bsnapshot\x88\x01\x01\x12)\n" +
 	"\x05reads\x18\x02 \x03(\v2\x13.ledgerline.v1.ReadR\x05reads\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12+\n" +
-	"\x0ftimestamp_at_ms\x18\x04 \x01(\x04H\x01R\rtimestampAtMs\x88\x01\x01B\v\n" +
+	"\x0ftimestamp_at_ms\x18\x04 \x01(\x04H\x01R\rtimestampAtMs\x88\x01\x01\x12$\n" +
+	"\x03pin\x18\x05 \x01(\v2\x12.ledgerline.v1.PinR\x03pinB\v\n" +
 	"\t_snapshotB\x12\n" +
-	"\x10_timestamp_at_ms\"\xe9\x02\n" +
+	"\x10_timestamp_at_ms\".\n" +
+	"\x03Pin\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x13\n" +
+	"\x05ttl_s\x18\x02 \x01(\rR\x04ttlS\"\xa4\x03\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12+\n" +
 	"\x06kv_get\x18\x02 \x01(\v2\x12.ledgerline.v1.GetH\x00R\x05kvGet\x12.\n" +
@@ -3524,8 +3884,17 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\bdoc_scan\x18\x05 \x01(\v2\x16.ledgerline.v1.DocScanH\x00R\adocScan\x12\x1a\n" +
 	"\abalance\x18\x06 \x01(\tH\x00R\abalance\x122\n" +
 	"\aentries\x18\a \x01(\v2\x16.ledgerline.v1.EntriesH\x00R\aentries\x121\n" +
-	"\ttimer_get\x18\b \x01(\v2\x12.ledgerline.v1.GetH\x00R\btimerGetB\a\n" +
-	"\x05query\"5\n" +
+	"\ttimer_get\x18\b \x01(\v2\x12.ledgerline.v1.GetH\x00R\btimerGet\x129\n" +
+	"\n" +
+	"store_scan\x18\t \x01(\v2\x18.ledgerline.v1.StoreScanH\x00R\tstoreScanB\a\n" +
+	"\x05query\"\x7f\n" +
+	"\tStoreScan\x12\x12\n" +
+	"\x04part\x18\x01 \x01(\rR\x04part\x12\x14\n" +
+	"\x05parts\x18\x02 \x01(\rR\x05parts\x12\x19\n" +
+	"\x05after\x18\x03 \x01(\tH\x00R\x05after\x88\x01\x01\x12\x19\n" +
+	"\x05limit\x18\x04 \x01(\rH\x01R\x05limit\x88\x01\x01B\b\n" +
+	"\x06_afterB\b\n" +
+	"\x06_limit\"5\n" +
 	"\x03Get\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\"\xb0\x01\n" +
@@ -3561,7 +3930,7 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\fReadResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x06R\bsnapshot\x12/\n" +
 	"\aresults\x18\x02 \x03(\v2\x15.ledgerline.v1.AnswerR\aresults\x12\x14\n" +
-	"\x05stale\x18\x03 \x01(\bR\x05stale\"\xf0\x02\n" +
+	"\x05stale\x18\x03 \x01(\bR\x05stale\"\xa9\x03\n" +
 	"\x06Answer\x12,\n" +
 	"\x06kv_get\x18\x01 \x01(\v2\x13.ledgerline.v1.ItemH\x00R\x05kvGet\x122\n" +
 	"\akv_scan\x18\x02 \x01(\v2\x17.ledgerline.v1.ItemPageH\x00R\x06kvScan\x12.\n" +
@@ -3569,8 +3938,25 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\bdoc_scan\x18\x04 \x01(\v2\x17.ledgerline.v1.ItemPageH\x00R\adocScan\x122\n" +
 	"\abalance\x18\x05 \x01(\v2\x16.ledgerline.v1.BalanceH\x00R\abalance\x124\n" +
 	"\aentries\x18\x06 \x01(\v2\x18.ledgerline.v1.EntryPageH\x00R\aentries\x12,\n" +
-	"\x05timer\x18\a \x01(\v2\x14.ledgerline.v1.TimerH\x00R\x05timerB\x06\n" +
-	"\x04kind\"^\n" +
+	"\x05timer\x18\a \x01(\v2\x14.ledgerline.v1.TimerH\x00R\x05timer\x127\n" +
+	"\n" +
+	"store_scan\x18\b \x01(\v2\x16.ledgerline.v1.RowPageH\x00R\tstoreScanB\x06\n" +
+	"\x04kind\"U\n" +
+	"\aRowPage\x12(\n" +
+	"\x05items\x18\x01 \x03(\v2\x12.ledgerline.v1.RowR\x05items\x12\x17\n" +
+	"\x04next\x18\x02 \x01(\tH\x00R\x04next\x88\x01\x01B\a\n" +
+	"\x05_next\"\x86\x02\n" +
+	"\x03Row\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x06R\aversion\x12,\n" +
+	"\x05value\x18\x04 \x01(\v2\x14.ledgerline.v1.ValueH\x00R\x05value\x12\x14\n" +
+	"\x04body\x18\x05 \x01(\tH\x00R\x04body\x12\x1a\n" +
+	"\abalance\x18\x06 \x01(\x12H\x00R\abalance\x12\x1c\n" +
+	"\toverdraft\x18\a \x01(\bR\toverdraft\x12\x1f\n" +
+	"\bcurrency\x18\b \x01(\tH\x01R\bcurrency\x88\x01\x01B\t\n" +
+	"\acontentB\v\n" +
+	"\t_currency\"^\n" +
 	"\x04Item\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.ledgerline.v1.ValueR\x05value\x12\x18\n" +
@@ -3696,7 +4082,7 @@ func file_ledgerline_v1_ledgerline_proto_rawDescGZIP() []byte {
 }
 
 var file_ledgerline_v1_ledgerline_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ledgerline_v1_ledgerline_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_ledgerline_v1_ledgerline_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_ledgerline_v1_ledgerline_proto_goTypes = []any{
 	(Reason)(0),            // 0: ledgerline.v1.Reason
 	(Unavailable)(0),       // 1: ledgerline.v1.Unavailable
@@ -3720,38 +4106,42 @@ var file_ledgerline_v1_ledgerline_proto_goTypes = []any{
 	(*Outcome)(nil),        // 19: ledgerline.v1.Outcome
 	(*Aborted)(nil),        // 20: ledgerline.v1.Aborted
 	(*ReadRequest)(nil),    // 21: ledgerline.v1.ReadRequest
-	(*Read)(nil),           // 22: ledgerline.v1.Read
-	(*Get)(nil),            // 23: ledgerline.v1.Get
-	(*Scan)(nil),           // 24: ledgerline.v1.Scan
-	(*DocScan)(nil),        // 25: ledgerline.v1.DocScan
-	(*Entries)(nil),        // 26: ledgerline.v1.Entries
-	(*ReadResponse)(nil),   // 27: ledgerline.v1.ReadResponse
-	(*Answer)(nil),         // 28: ledgerline.v1.Answer
-	(*Item)(nil),           // 29: ledgerline.v1.Item
-	(*ItemPage)(nil),       // 30: ledgerline.v1.ItemPage
-	(*Balance)(nil),        // 31: ledgerline.v1.Balance
-	(*Entry)(nil),          // 32: ledgerline.v1.Entry
-	(*EntryPage)(nil),      // 33: ledgerline.v1.EntryPage
-	(*Timer)(nil),          // 34: ledgerline.v1.Timer
-	(*Calls)(nil),          // 35: ledgerline.v1.Calls
-	(*Call)(nil),           // 36: ledgerline.v1.Call
-	(*Replies)(nil),        // 37: ledgerline.v1.Replies
-	(*Reply)(nil),          // 38: ledgerline.v1.Reply
-	(*Leaders)(nil),        // 39: ledgerline.v1.Leaders
-	(*Rejection)(nil),      // 40: ledgerline.v1.Rejection
-	(*Cluster)(nil),        // 41: ledgerline.v1.Cluster
+	(*Pin)(nil),            // 22: ledgerline.v1.Pin
+	(*Read)(nil),           // 23: ledgerline.v1.Read
+	(*StoreScan)(nil),      // 24: ledgerline.v1.StoreScan
+	(*Get)(nil),            // 25: ledgerline.v1.Get
+	(*Scan)(nil),           // 26: ledgerline.v1.Scan
+	(*DocScan)(nil),        // 27: ledgerline.v1.DocScan
+	(*Entries)(nil),        // 28: ledgerline.v1.Entries
+	(*ReadResponse)(nil),   // 29: ledgerline.v1.ReadResponse
+	(*Answer)(nil),         // 30: ledgerline.v1.Answer
+	(*RowPage)(nil),        // 31: ledgerline.v1.RowPage
+	(*Row)(nil),            // 32: ledgerline.v1.Row
+	(*Item)(nil),           // 33: ledgerline.v1.Item
+	(*ItemPage)(nil),       // 34: ledgerline.v1.ItemPage
+	(*Balance)(nil),        // 35: ledgerline.v1.Balance
+	(*Entry)(nil),          // 36: ledgerline.v1.Entry
+	(*EntryPage)(nil),      // 37: ledgerline.v1.EntryPage
+	(*Timer)(nil),          // 38: ledgerline.v1.Timer
+	(*Calls)(nil),          // 39: ledgerline.v1.Calls
+	(*Call)(nil),           // 40: ledgerline.v1.Call
+	(*Replies)(nil),        // 41: ledgerline.v1.Replies
+	(*Reply)(nil),          // 42: ledgerline.v1.Reply
+	(*Leaders)(nil),        // 43: ledgerline.v1.Leaders
+	(*Rejection)(nil),      // 44: ledgerline.v1.Rejection
+	(*Cluster)(nil),        // 45: ledgerline.v1.Cluster
 }
 var file_ledgerline_v1_ledgerline_proto_depIdxs = []int32{
 	6,  // 0: ledgerline.v1.ChangePage.transactions:type_name -> ledgerline.v1.Change
 	9,  // 1: ledgerline.v1.Change.ops:type_name -> ledgerline.v1.Op
 	9,  // 2: ledgerline.v1.CommitRequest.ops:type_name -> ledgerline.v1.Op
-	22, // 3: ledgerline.v1.CommitRequest.reads:type_name -> ledgerline.v1.Read
+	23, // 3: ledgerline.v1.CommitRequest.reads:type_name -> ledgerline.v1.Read
 	10, // 4: ledgerline.v1.Op.kv:type_name -> ledgerline.v1.KvOp
 	12, // 5: ledgerline.v1.Op.open:type_name -> ledgerline.v1.LedgerOpen
 	13, // 6: ledgerline.v1.Op.transfer:type_name -> ledgerline.v1.LedgerTransfer
 	14, // 7: ledgerline.v1.Op.doc:type_name -> ledgerline.v1.DocOp
 	15, // 8: ledgerline.v1.Op.timer_set:type_name -> ledgerline.v1.TimerSet
-	23, // 9: ledgerline.v1.Op.timer_cancel:type_name -> ledgerline.v1.Get
+	25, // 9: ledgerline.v1.Op.timer_cancel:type_name -> ledgerline.v1.Get
 	16, // 10: ledgerline.v1.KvOp.condition:type_name -> ledgerline.v1.Condition
 	7,  // 11: ledgerline.v1.KvOp.delete:type_name -> ledgerline.v1.Empty
 	7,  // 12: ledgerline.v1.KvOp.check:type_name -> ledgerline.v1.Empty
@@ -3765,58 +4155,63 @@ var file_ledgerline_v1_ledgerline_proto_depIdxs = []int32{
 	17, // 20: ledgerline.v1.Condition.equals:type_name -> ledgerline.v1.Value
 	20, // 21: ledgerline.v1.Outcome.aborted:type_name -> ledgerline.v1.Aborted
 	0,  // 22: ledgerline.v1.Aborted.reason:type_name -> ledgerline.v1.Reason
-	22, // 23: ledgerline.v1.ReadRequest.reads:type_name -> ledgerline.v1.Read
-	23, // 24: ledgerline.v1.Read.kv_get:type_name -> ledgerline.v1.Get
-	24, // 25: ledgerline.v1.Read.kv_scan:type_name -> ledgerline.v1.Scan
-	23, // 26: ledgerline.v1.Read.doc_get:type_name -> ledgerline.v1.Get
-	25, // 27: ledgerline.v1.Read.doc_scan:type_name -> ledgerline.v1.DocScan
-	26, // 28: ledgerline.v1.Read.entries:type_name -> ledgerline.v1.Entries
-	23, // 29: ledgerline.v1.Read.timer_get:type_name -> ledgerline.v1.Get
-	28, // 30: ledgerline.v1.ReadResponse.results:type_name -> ledgerline.v1.Answer
-	29, // 31: ledgerline.v1.Answer.kv_get:type_name -> ledgerline.v1.Item
-	30, // 32: ledgerline.v1.Answer.kv_scan:type_name -> ledgerline.v1.ItemPage
-	29, // 33: ledgerline.v1.Answer.doc_get:type_name -> ledgerline.v1.Item
-	30, // 34: ledgerline.v1.Answer.doc_scan:type_name -> ledgerline.v1.ItemPage
-	31, // 35: ledgerline.v1.Answer.balance:type_name -> ledgerline.v1.Balance
-	33, // 36: ledgerline.v1.Answer.entries:type_name -> ledgerline.v1.EntryPage
-	34, // 37: ledgerline.v1.Answer.timer:type_name -> ledgerline.v1.Timer
-	17, // 38: ledgerline.v1.Item.value:type_name -> ledgerline.v1.Value
-	29, // 39: ledgerline.v1.ItemPage.items:type_name -> ledgerline.v1.Item
-	32, // 40: ledgerline.v1.EntryPage.items:type_name -> ledgerline.v1.Entry
-	20, // 41: ledgerline.v1.Timer.failure:type_name -> ledgerline.v1.Aborted
-	36, // 42: ledgerline.v1.Calls.calls:type_name -> ledgerline.v1.Call
-	8,  // 43: ledgerline.v1.Call.commit:type_name -> ledgerline.v1.CommitRequest
-	21, // 44: ledgerline.v1.Call.read:type_name -> ledgerline.v1.ReadRequest
-	18, // 45: ledgerline.v1.Call.lookup:type_name -> ledgerline.v1.IdRequest
-	18, // 46: ledgerline.v1.Call.resolve:type_name -> ledgerline.v1.IdRequest
-	7,  // 47: ledgerline.v1.Call.leaders:type_name -> ledgerline.v1.Empty
-	38, // 48: ledgerline.v1.Replies.replies:type_name -> ledgerline.v1.Reply
-	19, // 49: ledgerline.v1.Reply.outcome:type_name -> ledgerline.v1.Outcome
-	27, // 50: ledgerline.v1.Reply.read:type_name -> ledgerline.v1.ReadResponse
-	39, // 51: ledgerline.v1.Reply.leaders:type_name -> ledgerline.v1.Leaders
-	40, // 52: ledgerline.v1.Reply.rejected:type_name -> ledgerline.v1.Rejection
-	1,  // 53: ledgerline.v1.Reply.unavailable:type_name -> ledgerline.v1.Unavailable
-	2,  // 54: ledgerline.v1.Leaders.decision_groups:type_name -> ledgerline.v1.Leaders.Place
-	3,  // 55: ledgerline.v1.Rejection.kind:type_name -> ledgerline.v1.Rejection.Kind
-	8,  // 56: ledgerline.v1.Ledgerline.Commit:input_type -> ledgerline.v1.CommitRequest
-	21, // 57: ledgerline.v1.Ledgerline.Read:input_type -> ledgerline.v1.ReadRequest
-	18, // 58: ledgerline.v1.Ledgerline.Lookup:input_type -> ledgerline.v1.IdRequest
-	18, // 59: ledgerline.v1.Ledgerline.Resolve:input_type -> ledgerline.v1.IdRequest
-	35, // 60: ledgerline.v1.Ledgerline.Stream:input_type -> ledgerline.v1.Calls
-	7,  // 61: ledgerline.v1.Ledgerline.Describe:input_type -> ledgerline.v1.Empty
-	4,  // 62: ledgerline.v1.Ledgerline.Changes:input_type -> ledgerline.v1.ChangesRequest
-	19, // 63: ledgerline.v1.Ledgerline.Commit:output_type -> ledgerline.v1.Outcome
-	27, // 64: ledgerline.v1.Ledgerline.Read:output_type -> ledgerline.v1.ReadResponse
-	19, // 65: ledgerline.v1.Ledgerline.Lookup:output_type -> ledgerline.v1.Outcome
-	19, // 66: ledgerline.v1.Ledgerline.Resolve:output_type -> ledgerline.v1.Outcome
-	37, // 67: ledgerline.v1.Ledgerline.Stream:output_type -> ledgerline.v1.Replies
-	41, // 68: ledgerline.v1.Ledgerline.Describe:output_type -> ledgerline.v1.Cluster
-	5,  // 69: ledgerline.v1.Ledgerline.Changes:output_type -> ledgerline.v1.ChangePage
-	63, // [63:70] is the sub-list for method output_type
-	56, // [56:63] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	23, // 23: ledgerline.v1.ReadRequest.reads:type_name -> ledgerline.v1.Read
+	22, // 24: ledgerline.v1.ReadRequest.pin:type_name -> ledgerline.v1.Pin
+	25, // 25: ledgerline.v1.Read.kv_get:type_name -> ledgerline.v1.Get
+	26, // 26: ledgerline.v1.Read.kv_scan:type_name -> ledgerline.v1.Scan
+	25, // 27: ledgerline.v1.Read.doc_get:type_name -> ledgerline.v1.Get
+	27, // 28: ledgerline.v1.Read.doc_scan:type_name -> ledgerline.v1.DocScan
+	28, // 29: ledgerline.v1.Read.entries:type_name -> ledgerline.v1.Entries
+	25, // 30: ledgerline.v1.Read.timer_get:type_name -> ledgerline.v1.Get
+	24, // 31: ledgerline.v1.Read.store_scan:type_name -> ledgerline.v1.StoreScan
+	30, // 32: ledgerline.v1.ReadResponse.results:type_name -> ledgerline.v1.Answer
+	33, // 33: ledgerline.v1.Answer.kv_get:type_name -> ledgerline.v1.Item
+	34, // 34: ledgerline.v1.Answer.kv_scan:type_name -> ledgerline.v1.ItemPage
+	33, // 35: ledgerline.v1.Answer.doc_get:type_name -> ledgerline.v1.Item
+	34, // 36: ledgerline.v1.Answer.doc_scan:type_name -> ledgerline.v1.ItemPage
+	35, // 37: ledgerline.v1.Answer.balance:type_name -> ledgerline.v1.Balance
+	37, // 38: ledgerline.v1.Answer.entries:type_name -> ledgerline.v1.EntryPage
+	38, // 39: ledgerline.v1.Answer.timer:type_name -> ledgerline.v1.Timer
+	31, // 40: ledgerline.v1.Answer.store_scan:type_name -> ledgerline.v1.RowPage
+	32, // 41: ledgerline.v1.RowPage.items:type_name -> ledgerline.v1.Row
+	17, // 42: ledgerline.v1.Row.value:type_name -> ledgerline.v1.Value
+	17, // 43: ledgerline.v1.Item.value:type_name -> ledgerline.v1.Value
+	33, // 44: ledgerline.v1.ItemPage.items:type_name -> ledgerline.v1.Item
+	36, // 45: ledgerline.v1.EntryPage.items:type_name -> ledgerline.v1.Entry
+	20, // 46: ledgerline.v1.Timer.failure:type_name -> ledgerline.v1.Aborted
+	40, // 47: ledgerline.v1.Calls.calls:type_name -> ledgerline.v1.Call
+	8,  // 48: ledgerline.v1.Call.commit:type_name -> ledgerline.v1.CommitRequest
+	21, // 49: ledgerline.v1.Call.read:type_name -> ledgerline.v1.ReadRequest
+	18, // 50: ledgerline.v1.Call.lookup:type_name -> ledgerline.v1.IdRequest
+	18, // 51: ledgerline.v1.Call.resolve:type_name -> ledgerline.v1.IdRequest
+	7,  // 52: ledgerline.v1.Call.leaders:type_name -> ledgerline.v1.Empty
+	42, // 53: ledgerline.v1.Replies.replies:type_name -> ledgerline.v1.Reply
+	19, // 54: ledgerline.v1.Reply.outcome:type_name -> ledgerline.v1.Outcome
+	29, // 55: ledgerline.v1.Reply.read:type_name -> ledgerline.v1.ReadResponse
+	43, // 56: ledgerline.v1.Reply.leaders:type_name -> ledgerline.v1.Leaders
+	44, // 57: ledgerline.v1.Reply.rejected:type_name -> ledgerline.v1.Rejection
+	1,  // 58: ledgerline.v1.Reply.unavailable:type_name -> ledgerline.v1.Unavailable
+	2,  // 59: ledgerline.v1.Leaders.decision_groups:type_name -> ledgerline.v1.Leaders.Place
+	3,  // 60: ledgerline.v1.Rejection.kind:type_name -> ledgerline.v1.Rejection.Kind
+	8,  // 61: ledgerline.v1.Ledgerline.Commit:input_type -> ledgerline.v1.CommitRequest
+	21, // 62: ledgerline.v1.Ledgerline.Read:input_type -> ledgerline.v1.ReadRequest
+	18, // 63: ledgerline.v1.Ledgerline.Lookup:input_type -> ledgerline.v1.IdRequest
+	18, // 64: ledgerline.v1.Ledgerline.Resolve:input_type -> ledgerline.v1.IdRequest
+	39, // 65: ledgerline.v1.Ledgerline.Stream:input_type -> ledgerline.v1.Calls
+	7,  // 66: ledgerline.v1.Ledgerline.Describe:input_type -> ledgerline.v1.Empty
+	4,  // 67: ledgerline.v1.Ledgerline.Changes:input_type -> ledgerline.v1.ChangesRequest
+	19, // 68: ledgerline.v1.Ledgerline.Commit:output_type -> ledgerline.v1.Outcome
+	29, // 69: ledgerline.v1.Ledgerline.Read:output_type -> ledgerline.v1.ReadResponse
+	19, // 70: ledgerline.v1.Ledgerline.Lookup:output_type -> ledgerline.v1.Outcome
+	19, // 71: ledgerline.v1.Ledgerline.Resolve:output_type -> ledgerline.v1.Outcome
+	41, // 72: ledgerline.v1.Ledgerline.Stream:output_type -> ledgerline.v1.Replies
+	45, // 73: ledgerline.v1.Ledgerline.Describe:output_type -> ledgerline.v1.Cluster
+	5,  // 74: ledgerline.v1.Ledgerline.Changes:output_type -> ledgerline.v1.ChangePage
+	68, // [68:75] is the sub-list for method output_type
+	61, // [61:68] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_ledgerline_v1_ledgerline_proto_init() }
@@ -3865,7 +4260,7 @@ func file_ledgerline_v1_ledgerline_proto_init() {
 	}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[16].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[17].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[18].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[19].OneofWrappers = []any{
 		(*Read_KvGet)(nil),
 		(*Read_KvScan)(nil),
 		(*Read_DocGet)(nil),
@@ -3873,11 +4268,13 @@ func file_ledgerline_v1_ledgerline_proto_init() {
 		(*Read_Balance)(nil),
 		(*Read_Entries)(nil),
 		(*Read_TimerGet)(nil),
+		(*Read_StoreScan)(nil),
 	}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[20].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[21].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[22].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[24].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[23].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[24].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[26].OneofWrappers = []any{
 		(*Answer_KvGet)(nil),
 		(*Answer_KvScan)(nil),
 		(*Answer_DocGet)(nil),
@@ -3885,20 +4282,27 @@ func file_ledgerline_v1_ledgerline_proto_init() {
 		(*Answer_Balance)(nil),
 		(*Answer_Entries)(nil),
 		(*Answer_Timer)(nil),
+		(*Answer_StoreScan)(nil),
 	}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[26].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[27].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[28].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[29].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[28].OneofWrappers = []any{
+		(*Row_Value)(nil),
+		(*Row_Body)(nil),
+		(*Row_Balance)(nil),
+	}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[30].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[32].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[31].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[32].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[33].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[34].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[36].OneofWrappers = []any{
 		(*Call_Commit)(nil),
 		(*Call_Read)(nil),
 		(*Call_Lookup)(nil),
 		(*Call_Resolve)(nil),
 		(*Call_Leaders)(nil),
 	}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[34].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[38].OneofWrappers = []any{
 		(*Reply_Outcome)(nil),
 		(*Reply_Read)(nil),
 		(*Reply_Leaders)(nil),
@@ -3911,7 +4315,7 @@ func file_ledgerline_v1_ledgerline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerline_v1_ledgerline_proto_rawDesc), len(file_ledgerline_v1_ledgerline_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   38,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

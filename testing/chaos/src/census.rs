@@ -84,7 +84,11 @@ fn next_page(mut read: Read, answer: &Answer) -> Option<Read> {
         Answer::Entries(page) => {
             page.next.as_ref().and(page.items.last()).map(|last| last.timestamp.to_string().into())
         }
-        Answer::Value(_) | Answer::Document(_) | Answer::Balance(_) | Answer::Timer(_) => None,
+        Answer::Value(_)
+        | Answer::Document(_)
+        | Answer::Balance(_)
+        | Answer::Timer(_)
+        | Answer::Rows(_) => None,
     }?;
     let (Query::Kv(kv::Query::Scan { after, .. })
     | Query::Doc(doc::Query::Scan { after, .. })

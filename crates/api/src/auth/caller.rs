@@ -5,12 +5,12 @@ use std::{sync::Arc, time::Duration};
 
 use ledgerline_model::access::{Permission, Right};
 use ledgerline_model::{
-    AppId, Date, Invalid, Op, Operation, Read, ReadRequest, Rejection, Topology, Transaction,
-    TxnId, limits,
+    AppId, Date, Invalid, Op, Operation, Read, ReadRequest, Rejection, Timestamp, Topology,
+    Transaction, TxnId, limits,
 };
 use ledgerline_protocol::{
-    CommitPlan, Credential, DateQuestion, MissingStore, ReadPlan, Request, Response, TxnKey,
-    Unavailable,
+    CommitPlan, Credential, DateQuestion, MissingStore, PinOrder, ReadPlan, Request, Response,
+    TxnKey, Unavailable,
 };
 use tokio::time::Instant;
 
@@ -83,6 +83,18 @@ impl Caller {
         };
         self.may_read(&request.reads)?;
         self.is_verified().map(|()| Request::Read(plan))
+    }
+
+    pub fn pin(
+        &self,
+        name: String,
+        ttl_s: u32,
+        snapshot: Option<Timestamp>,
+    ) -> Result<Request, Denial> {
+        self.may(Need::Read)?;
+        let order = PinOrder { app: self.app, name, ttl_s, snapshot };
+        order.check()?;
+        self.is_verified().map(|()| Request::Pin(order.into()))
     }
 
     pub fn timestamp_at(&self, date: Date) -> Result<Request, Denial> {

@@ -11,6 +11,7 @@ mod lending;
 mod metrics;
 mod openapi;
 mod operate;
+mod pins;
 mod portable;
 mod problem;
 pub(crate) mod requests;
@@ -22,7 +23,7 @@ use std::{sync::Arc, time::Duration};
 
 use axum::body::HttpBody;
 use axum::extract::{Extension, State};
-use axum::routing::{delete, get, post};
+use axum::routing::{delete, get, post, put};
 use axum::{Json, Router, http::StatusCode, response::IntoResponse};
 use axum::{body::Bytes, http::header::CONTENT_TYPE};
 use ledgerline_model::{Invalid, TxnId, limits};
@@ -78,6 +79,9 @@ pub fn routes(api: &Api) -> Vec<Route> {
                 .with_query(&["at", "timeout_ms"]),
             Route::new(Need::Read, "/v1/changes", get(changes::changes))
                 .with_query(&["after", "wait_ms", "stores", "limit"]),
+            Route::new(Need::Read, "/v1/pins/{name}", put(pins::pin).delete(pins::unpin))
+                .with_query(&["timeout_ms"])
+                .with_body(),
             Route::new(Need::Root, "/v1/archive/holds", post(lending::hold)).with_body(),
             Route::new(Monitor, "/v1/status", get(operate::status)),
             Route::new(Monitor, "/v1/locks", get(operate::locks)).with_query(&["limit"]),

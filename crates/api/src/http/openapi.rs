@@ -19,6 +19,8 @@ use super::{batch, metrics, operate, portable, problem, tokens};
         super::resolve,
         super::read,
         super::dates::timestamp_at,
+        super::pins::pin,
+        super::pins::unpin,
         super::changes::changes,
         operate::status,
         operate::locks,

@@ -185,6 +185,18 @@ pub enum Read {
         #[schema(value_type = Option<Object>)]
         r#where: Option<Document>,
     },
+    /// A page of a whole store, in no order: its keys, its documents or its accounts.
+    #[serde(rename = "store.scan")]
+    StoreScan {
+        store: String,
+        /// Which of the parts, counted from 0.
+        part: Option<u32>,
+        /// Into how many parts the store is cut, to be read side by side. 1 if it is not given.
+        #[schema(minimum = 1, maximum = 1024)]
+        parts: Option<u32>,
+        after: Option<String>,
+        limit: Option<Limit>,
+    },
     #[serde(rename = "timer.get")]
     TimerGet { store: String, partition: Name, key: Name },
     #[serde(rename = "ledger.balance")]
@@ -353,6 +365,12 @@ impl Read {
             }
             Self::TimerGet { store, partition: Name(partition), key: Name(key) } => {
                 (store, Query::Timer(timer::Get { partition, key }))
+            }
+            Self::StoreScan { store, part, parts, after, limit } => {
+                let (part, parts, after) =
+                    (part.unwrap_or(0), parts.unwrap_or(1), after.map(Text::from));
+                let limit = limit.map_or(limits::PAGE_ITEMS_DEFAULT, |limit| limit.0);
+                (store, Query::Store(model::export::StoreScan { part, parts, after, limit }.into()))
             }
             Self::LedgerBalance { store, account: Name(account) } => {
                 (store, Query::Ledger(ledger::Query::Balance { account }))

@@ -1,7 +1,7 @@
 //! The JSON of responses. These types are the encoder, and also the source of `/openapi.json`.
 
 use ledgerline_model::{
-    Answer, Json, Page, ReadResponse, Reason, Timestamp, TxnId, doc, kv, ledger,
+    Answer, Json, Page, ReadResponse, Reason, Timestamp, TxnId, doc, export, kv, ledger,
 };
 use serde::Serialize;
 use serde_json::value::RawValue;
@@ -89,7 +89,7 @@ enum ReadResult {
         /// The index of the operation to blame, among the timer's own.
         op: Option<u16>,
     },
-    /// Of `kv.scan`, `doc.scan` and `ledger.entries`.
+    /// Of `kv.scan`, `doc.scan`, `ledger.entries` and `store.scan`.
     Page {
         items: Vec<Item>,
         /// Pass it as `after` to go on, or in reverse as `before`. A short page may still have one; the last page has none.
@@ -100,8 +100,11 @@ enum ReadResult {
 
 #[derive(Serialize, ToSchema)]
 #[serde(untagged)]
-enum Item {
+pub enum Item {
     Value {
+        /// Only in a scan of a whole store.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        partition: Option<String>,
         key: String,
         value: KvValue,
         /// Only for a counter.
@@ -111,10 +114,20 @@ enum Item {
         version: Timestamp,
     },
     Document {
+        /// Only in a scan of a whole store.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        partition: Option<String>,
         key: String,
         body: Document,
         #[schema(value_type = schemas::Timestamp)]
         version: Timestamp,
+    },
+    Account {
+        account: String,
+        balance: i64,
+        balance_text: Digits,
+        overdraft: bool,
+        currency: Option<String>,
     },
     Entry {
         #[schema(value_type = schemas::Id)]
@@ -135,7 +148,7 @@ enum Item {
 
 #[derive(Serialize, ToSchema)]
 #[serde(untagged)]
-enum KvValue {
+pub enum KvValue {
     Text(String),
     Counter(i64),
 }
@@ -175,6 +188,7 @@ impl From<Answer> for ReadResult {
             Answer::Values(page) => page.into(),
             Answer::Documents(page) => page.into(),
             Answer::Entries(page) => page.into(),
+            Answer::Rows(page) => page.into(),
         }
     }
 }
@@ -188,13 +202,42 @@ impl<T: Into<Item>> From<Page<T>> for ReadResult {
 
 impl From<kv::Item> for Item {
     fn from(kv::Item { key, value, version }: kv::Item) -> Self {
-        Self::Value { key: key.into(), value_text: digits(&value), value: value.into(), version }
+        Self::Value {
+            partition: None,
+            key: key.into(),
+            value_text: digits(&value),
+            value: value.into(),
+            version,
+        }
     }
 }
 
 impl From<doc::Item> for Item {
     fn from(doc::Item { key, body, version }: doc::Item) -> Self {
-        Self::Document { key: key.into(), body: body.into(), version }
+        Self::Document { partition: None, key: key.into(), body: body.into(), version }
+    }
+}
+
+impl From<export::Row> for Item {
+    fn from(row: export::Row) -> Self {
+        let (name, mut item) = match row {
+            export::Row::Value { partition, item } => (partition, Self::from(item)),
+            export::Row::Document { partition, item } => (partition, Self::from(item)),
+            export::Row::Account { account, balance, overdraft, currency } => {
+                let (account, currency) = (account.into(), currency.map(Into::into));
+                return Self::Account {
+                    account,
+                    balance,
+                    balance_text: Digits(balance),
+                    overdraft,
+                    currency,
+                };
+            }
+        };
+        if let Self::Value { partition, .. } | Self::Document { partition, .. } = &mut item {
+            *partition = Some(name.into());
+        }
+        item
     }
 }
 

@@ -29,7 +29,7 @@ const KINDS: &str = "rwsSmaR0?";
 const ANYONE: &str = KINDS;
 
 /// Who may call what. It is written out, and not derived from the code, so that it can disagree.
-const RULES: [(&str, &str); 48] = [
+const RULES: [(&str, &str); 50] = [
     ("GET /", ANYONE),
     ("GET /console.css", ANYONE),
     ("GET /console.js", ANYONE),
@@ -54,6 +54,8 @@ const RULES: [(&str, &str); 48] = [
     ("POST /grpc.reflection.v1.ServerReflection/{method}", "rwmaR"),
     ("POST /grpc.reflection.v1alpha.ServerReflection/{method}", "rwmaR"),
     ("GET /v1/changes", "rR"),
+    ("PUT /v1/pins/{name}", "rR"),
+    ("DELETE /v1/pins/{name}", "rR"),
     ("POST /ledgerline.v1.Ledgerline/Changes", "rR"),
     ("POST /v1/archive/holds", "R"),
     ("POST /v1/node/groups/{group}/borrow", "R"),

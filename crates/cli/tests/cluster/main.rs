@@ -12,6 +12,7 @@ mod commands;
 mod connections;
 mod content;
 mod directories;
+mod exports;
 mod faults;
 mod full_disks;
 mod generation_id;

@@ -26,6 +26,8 @@ pub struct Census {
     nodes: ByNode<Answered>,
     /// By member: its holder's tenure, and the last round with any sign of that replica, or else the first to ask.
     sightings: ByGroup<Vec<(Timestamp, u64)>>,
+    /// What the last round said was pinned. All nodes hear of a change at once.
+    pin: Option<Timestamp>,
 }
 
 #[derive(Default)]
@@ -51,11 +53,18 @@ impl Census {
             round,
             nodes: ByNode::default(),
             sightings: ByGroup::default(),
+            pin: None,
         }
     }
 
     /// Returns whether a round has begun.
-    pub fn turn(&mut self, topology: &Topology, now: Moment, out: &mut Outbox) -> bool {
+    pub fn turn(
+        &mut self,
+        topology: &Topology,
+        pin: Option<Timestamp>,
+        now: Moment,
+        out: &mut Outbox,
+    ) -> bool {
         if !self.rounds.is_due(now) {
             return false;
         }
@@ -74,12 +83,14 @@ impl Census {
         let is_last = self.round.number % ROUNDS_APART >= ROUNDS_APART - LAST_ROUNDS;
         let watched = topology.groups().iter().filter(|it| is_last && self.may_move(topology, it));
         let watched = BTreeSet::from_iter(watched.flat_map(|group| group.members));
+        let is_news = mem::replace(&mut self.pin, pin) != pin;
         let asked = topology.nodes().filter(|&node| {
-            watched.contains(&node)
+            is_news
+                || watched.contains(&node)
                 || (self.round.number + u64::from(node.0)).is_multiple_of(ROUNDS_APART)
                 || self.report(node).is_some_and(|it| it.replicas.iter().any(is_troubled))
         });
-        out.extend(asked.map(|node| (node, Message::Census(AboutCensus::Ask(self.round)))));
+        out.extend(asked.map(|node| (node, Message::Census(AboutCensus::Ask(self.round, pin)))));
         true
     }
 

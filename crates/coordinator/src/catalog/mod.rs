@@ -10,6 +10,7 @@ pub mod calendar;
 pub mod census;
 mod closing;
 mod dating;
+mod pins;
 mod planner;
 mod reshaping;
 pub mod restored;
@@ -39,6 +40,7 @@ use crate::catalog::calendar::{Calendar, DateMark};
 use crate::catalog::census::Census;
 use crate::catalog::closing::{Closer, Closing, Closings};
 use crate::catalog::dating::Dating;
+use crate::catalog::pins::{Pinning, Pins, Present};
 use crate::catalog::planner::View;
 use crate::catalog::reshaping::Reshaping;
 use crate::catalog::roll_call::Confirmation;
@@ -56,6 +58,7 @@ pub struct Catalog {
     layout: EncodedLayout,
     calendar: Calendar,
     closings: Closings,
+    pins: Pins,
     reign: Option<Reign>,
     timestamps: u64,
 }
@@ -83,6 +86,7 @@ enum Tail {
     /// After a state.
     Calendar(Calendar),
     Closings(ByGroup<Closing>),
+    Pins(Pins),
 }
 
 /// As in [`Request::Register`].
@@ -114,6 +118,7 @@ struct Reign {
     is_plan_due: bool,
     dating: Dating,
     closer: Closer,
+    pinning: Pinning,
     /// The version that it last proposed, which a follower may apply sooner.
     layout: Timestamp,
     recalled: ByGroup<Term>,
@@ -173,6 +178,7 @@ impl Catalog {
             layout: EncodedLayout::default(),
             calendar: Calendar::default(),
             closings: Closings::default(),
+            pins: Pins::default(),
             reign: None,
             timestamps: 0,
         }
@@ -315,7 +321,9 @@ impl Catalog {
 
     pub fn handle(&mut self, caller: Caller, request: Request, shared: &mut Shared) {
         let Some(reign) = &mut self.reign else { return };
-        if reign.changes.len() + reign.readers.len() >= PENDING_REQUESTS {
+        if reign.changes.len() + reign.readers.len() + reign.pinning.orders.len()
+            >= PENDING_REQUESTS
+        {
             return shared.respond(caller, Response::Unavailable(Unavailable::Overloaded));
         }
         match request {
@@ -330,6 +338,7 @@ impl Catalog {
                 reign.changes.push((caller, Change { name, value, removals, by }));
             }
             Request::Date(it) => reign.dating.ask(caller, it, self.replica.confirm(), shared),
+            Request::Pin(order) => reign.pinning.orders.push((caller, *order)),
             Request::Reshape(change) => reign.reshaping.push(caller, *change, shared),
             _ => reign.readers.push_back((self.replica.confirm(), caller)),
         }
@@ -339,11 +348,13 @@ impl Catalog {
         self.follow_log(shared);
         self.open_if_confirmed(shared);
         if let Some(Reign { census, is_plan_due, .. }) = &mut self.reign {
-            *is_plan_due |= census.turn(&shared.topology, shared.clock.now, &mut shared.out);
+            let pin = self.pins.oldest(self.calendar.latest().unwrap_or_default().unix_s);
+            *is_plan_due |= census.turn(&shared.topology, pin, shared.clock.now, &mut shared.out);
         }
         self.mark_date(shared);
         self.tend_closings(shared);
         let layout = self.next_layout(shared);
+        let pins = self.next_pins(shared)?;
         let Some(reign) = &mut self.reign else { return Ok(()) };
         reign.dating.answer(&self.calendar, &mut self.replica, shared)?;
         let confirmed = self.replica.confirmed();
@@ -351,6 +362,7 @@ impl Catalog {
             shared.respond(caller, Response::Registry(self.state.registry.clone()));
         }
         let has_news = layout.is_some()
+            || pins.is_some()
             || reign.dating.has_news()
             || reign.closer.has_news()
             || !reign.changes.is_empty()
@@ -364,10 +376,33 @@ impl Catalog {
             let dates = reign.dating.propose().into_iter().map(Tail::Date);
             let tail = layout.map(Tail::Layout).into_iter().chain(dates);
             let tail = tail.chain(reign.closer.propose().map(Tail::Closings));
+            let tail = tail.chain(pins.map(Tail::Pins));
             self.replica.propose(with_tail(&Entry { changes, fences, recalled }, tail));
             self.follow_log(shared);
         }
         Ok(())
+    }
+
+    /// The pins to propose now, if any have been ordered.
+    fn next_pins(&mut self, shared: &Shared) -> Result<Option<Pins>, Fault> {
+        let is_ready = |it: &&mut Reign| it.proposed.is_none() && !it.pinning.orders.is_empty();
+        if let Some(reign) = self.reign.as_mut().filter(is_ready)
+            && self.replica.is_in_use()
+            && self.replica.can_propose()
+            && let Some(unix_ms) = shared.dates.present_ms()
+            && let Some(fresh) = reign.issue()
+        {
+            let unix_s = self.calendar.latest().unwrap_or_default().unix_s.max(unix_ms / 1_000);
+            let safe_s = unix_s.saturating_sub(shared.topology.file().retention.versions_s / 2);
+            let oldest_safe = match self.calendar.timestamp_at(safe_s, self.replica.table()) {
+                Err(Fault::Miss(_)) => fresh,
+                found => found?.unwrap_or(fresh),
+            };
+            return Ok(Some(
+                reign.pinning.propose(&self.pins, Present { unix_s, fresh, oldest_safe }),
+            ));
+        }
+        Ok(None)
     }
 
     /// On full disks the date stands still, so that entries can still be read with theirs.
@@ -436,6 +471,7 @@ impl Catalog {
                 Tail::Date(mark) => self.calendar.apply(mark, self.replica.table_mut()),
                 Tail::Closings(latest) => self.closings = Closings::new(latest),
                 Tail::Calendar(calendar) => self.calendar = calendar,
+                Tail::Pins(pins) => self.pins = pins,
             }
         }
         head
@@ -450,7 +486,7 @@ impl Catalog {
     }
 
     pub fn digest(&self) -> u64 {
-        let parts = (&self.state, &self.layout, &self.calendar, &self.closings.latest);
+        let parts = (&self.state, &self.layout, &self.calendar, &self.closings.latest, &self.pins);
         partition_hash(&format!("{parts:?}"))
     }
 
@@ -463,6 +499,7 @@ impl Catalog {
         roll_call::raise(&mut self.state.fences, &recalled);
         self.reign.iter_mut().for_each(|reign| reign.is_plan_due = true);
         self.reign.iter_mut().for_each(|reign| reign.dating.note_applied());
+        self.reign.iter_mut().for_each(|reign| reign.pinning.note_applied(shared));
         if let Some(callers) = self.reign.as_mut().and_then(|reign| reign.proposed.take()) {
             callers.into_iter().zip(responses).for_each(|(caller, it)| shared.respond(caller, it));
             fences.into_iter().for_each(|fence| self.answer_fence(fence, shared));
@@ -480,7 +517,7 @@ impl Catalog {
         while let Some(event) = self.replica.poll() {
             match event {
                 Event::Restore(state) => {
-                    (self.layout, self.calendar, self.closings) = Default::default();
+                    (self.layout, self.calendar, self.closings, self.pins) = Default::default();
                     self.state = self.decode(&state);
                 }
                 Event::Apply(_, entry) => self.apply(&entry, shared),
@@ -510,6 +547,7 @@ impl Catalog {
                     let calendar = Tail::Calendar(self.calendar.clone());
                     let tail = layout.map(Tail::Layout).into_iter().chain([calendar]);
                     let tail = tail.chain([Tail::Closings(self.closings.latest.clone())]);
+                    let tail = tail.chain([Tail::Pins(self.pins.clone())]);
                     self.replica.checkpoint(with_tail(&self.state, tail), retention);
                 }
             }

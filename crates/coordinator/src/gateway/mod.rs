@@ -102,9 +102,11 @@ pub fn group_for(request: &Request, topology: &Topology) -> Option<GroupId> {
         Request::Lookup(txn) | Request::Resolve(txn, _) | Request::ResolveAsAdmin(txn, _) => {
             Some(topology.decision_group_of(txn.id))
         }
-        Request::Registry | Request::Register { .. } | Request::Reshape(_) | Request::Date(_) => {
-            Some(Topology::CATALOG)
-        }
+        Request::Registry
+        | Request::Register { .. }
+        | Request::Reshape(_)
+        | Request::Date(_)
+        | Request::Pin(_) => Some(Topology::CATALOG),
         Request::Follow(follow) => Some(follow.group),
         Request::Read(_) | Request::Leaders | Request::Admin(..) | Request::MissingStore(_) => None,
     }

@@ -129,6 +129,8 @@ impl Leader {
         cx.stats.reads += 1;
         self.issued = self.issued.max(now);
         let flow = Flow::of_reads(queries.first().map_or("", Query::partition));
+        let slots = cx.setup.topology.find_group(cx.replica.group()).map(|it| it.slots.clone());
+        let Some(slots) = slots else { return Ok(()) };
         let read = Read {
             ticket: self.take_ticket(),
             sender,
@@ -139,7 +141,7 @@ impl Leader {
             pins: Pins::default(),
             pins_share: Share::empty(Flow::PinsOfReads),
             state: State::Queued(cx.now),
-            inner: SnapshotRead::new(queries, snapshot, now, cx.setup.topology.limits()),
+            inner: SnapshotRead::new(queries, snapshot, now, slots, cx.setup.topology.limits()),
         };
         if self.can_run_at_once(flow, cx) {
             return self.run_read(read, cx);

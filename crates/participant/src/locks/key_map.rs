@@ -59,6 +59,10 @@ impl<V> KeyMap<V> {
         }
     }
 
+    pub fn values(&self) -> impl Iterator<Item = &V> {
+        self.records.iter().flat_map(|keys| keys.iter_from::<[u8]>(&[])).map(|(_, value)| value)
+    }
+
     /// The entries from `start` to the end of its partition.
     pub fn iter_from<'a>(&'a self, start: &'a [u8]) -> impl Iterator<Item = (&'a Key, &'a V)> {
         let keys = self.record_of(start).into_iter().flat_map(|keys| keys.iter_from(start));

@@ -124,6 +124,12 @@ impl Locks {
         }
     }
 
+    /// The same for any key at all.
+    pub fn last_of_all_owners_before(&self, at: Timestamp) -> Option<Owner> {
+        let changers = self.changers.values().inspect(|_| work::charge(GLANCE_WORK));
+        changers.filter_map(|it| it.last_owner_before(at)).max()
+    }
+
     /// Whether no branch has any claim on the key.
     pub fn is_free(&self, key: &Key) -> bool {
         self.changer(key).is_none() && !self.is_checked(key, Owner::REPLAY)

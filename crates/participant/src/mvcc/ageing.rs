@@ -17,17 +17,31 @@ pub struct Ageing {
     /// Each commit with the moment at which it becomes the horizon.
     marks: VecDeque<(Moment, Timestamp)>,
     marking: Every,
+    /// The horizon stops here.
+    pin: Timestamp,
 }
 
 pub type Ages = Vec<(Duration, Timestamp)>;
 
 impl Ageing {
     pub fn new(retention: Duration) -> Self {
-        Self { retention, marks: VecDeque::new(), marking: Every::new(retention / MARKS) }
+        Self {
+            retention,
+            marks: VecDeque::new(),
+            marking: Every::new(retention / MARKS),
+            pin: Timestamp::MAX,
+        }
+    }
+
+    /// What a pin has kept ages only from when it goes. So a restart, or a word from a deposed catalog, does no harm.
+    pub fn pin(&mut self, snapshot: Option<Timestamp>) {
+        self.pin = snapshot.unwrap_or(Timestamp::MAX);
+        self.marks.iter_mut().for_each(|(_, commit)| *commit = self.pin.min(*commit));
     }
 
     /// Returns the newest commit that has just become old enough, if any has.
     pub fn advance(&mut self, now: Moment, newest: Timestamp) -> Option<Timestamp> {
+        let newest = newest.min(self.pin);
         if self.marking.is_due(now) && self.marks.back().is_none_or(|(_, last)| *last != newest) {
             self.marks.push_back((now + self.retention, newest));
         }

@@ -7,6 +7,9 @@
 //! a successor votes for will commit above `now`.
 
 pub mod query;
+mod store_scan;
+
+use std::ops::Range;
 
 use ledgerline_model::{Limits, Query, StoreKind, Timestamp};
 use ledgerline_protocol::work::{self, Work};
@@ -16,6 +19,7 @@ use ledgerline_storage::{Fault, Miss};
 use crate::locks::{Locks, Ticket};
 use crate::mvcc::view::{Tally, View};
 use crate::read::query::Comparison;
+use crate::read::store_scan::StorePage;
 use crate::{Key, Selection, Stop};
 
 /// A read that misses the cache looks so far ahead. Guessed: so many misses take about a slice.
@@ -35,6 +39,9 @@ pub struct SnapshotRead {
     settled_until: Option<Key>,
     answered: usize,
     answering: Option<Comparison>,
+    exporting: Option<Box<StorePage>>,
+    /// The shard's.
+    slots: Range<u16>,
     /// The queries before this one have been found to begin with rows that are cached.
     looked_ahead: usize,
     answers: Vec<u8>,
@@ -53,7 +60,13 @@ pub enum Progress {
 }
 
 impl SnapshotRead {
-    pub fn new(queries: Vec<Query>, snapshot: Timestamp, now: Timestamp, limits: &Limits) -> Self {
+    pub fn new(
+        queries: Vec<Query>,
+        snapshot: Timestamp,
+        now: Timestamp,
+        slots: Range<u16>,
+        limits: &Limits,
+    ) -> Self {
         Self {
             queries,
             snapshot,
@@ -62,6 +75,8 @@ impl SnapshotRead {
             settled_until: None,
             answered: 0,
             answering: None,
+            exporting: None,
+            slots,
             looked_ahead: 0,
             answers: Vec::new(),
             is_stale: false,
@@ -103,7 +118,8 @@ impl SnapshotRead {
     /// About how much memory it holds, apart from the text of its queries.
     pub fn bytes(&self) -> usize {
         let answering = self.answering.as_ref().map_or(0, Comparison::bytes);
-        size_of_val(&self.queries[..]) + self.answers.len() + answering
+        let exporting = self.exporting.as_ref().map_or(0, |it| it.bytes());
+        size_of_val(&self.queries[..]) + self.answers.len() + answering + exporting
     }
 
     /// One query has missed the cache, so the next ones probably will. This finds what they need, so
@@ -113,6 +129,9 @@ impl SnapshotRead {
         self.looked_ahead = self.looked_ahead.max(self.answered + 1);
         let end = self.queries.len().min(self.answered + 1 + QUERIES_AHEAD);
         for next in self.looked_ahead..end {
+            if matches!(self.queries[next], Query::Store(_)) {
+                break;
+            }
             let found = miss.absorb(match view.setup.store.select(&self.queries[next]).0 {
                 Selection::Key(key) => view.newest(&key, |_| ()).map(drop),
                 Selection::Page(page) => view.table.seek(&page.start).map(drop),
@@ -126,8 +145,11 @@ impl SnapshotRead {
     fn find_blocker(&mut self, view: &View, locks: &Locks) -> Result<Option<Ticket>, Stop> {
         while let Some(query) = self.queries.get(self.settled) {
             work::charge(SPAN_WORK);
-            let (span, from) = (view.setup.store.span(query), self.settled_until.as_ref());
-            let (blocker, rest) = locks.last_owner_before(self.now, &span, from);
+            let from = self.settled_until.as_ref();
+            let (blocker, rest) = match query {
+                Query::Store(_) => (locks.last_of_all_owners_before(self.snapshot), None),
+                query => locks.last_owner_before(self.now, &view.setup.store.span(query), from),
+            };
             if let Some(owner) = blocker {
                 return Ok(Some(owner.ticket));
             }
@@ -140,6 +162,17 @@ impl SnapshotRead {
 
     fn answer(&mut self, view: &mut View) -> Result<Result<Readings, ReadFailure>, Stop> {
         while let Some(query) = self.queries.get(self.answered) {
+            if let Query::Store(scan) = query {
+                let begin = || Box::new(StorePage::new(scan, self.snapshot, &self.slots));
+                let page = self.exporting.get_or_insert_with(begin);
+                codec::encode_into(&page.answer(view, &mut self.tally)?, &mut self.answers);
+                self.returned_bytes += page.returned_bytes;
+                if self.returned_bytes > view.setup.topology.limits().answer_bytes {
+                    return Ok(Err(ReadFailure::AnswerTooLarge));
+                }
+                (self.exporting, self.answered) = (None, self.answered + 1);
+                continue;
+            }
             let begin = || Comparison::new(view.setup.store, query, self.snapshot);
             let comparison = self.answering.get_or_insert_with(begin);
             comparison.answer(view, &mut self.tally)?;

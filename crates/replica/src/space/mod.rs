@@ -347,7 +347,7 @@ impl Replica {
         self.room.space.free_bytes.saturating_add(self.log.reusable_bytes())
     }
 
-    fn has_plenty_of_room(&self) -> bool {
+    pub fn has_plenty_of_room(&self) -> bool {
         self.room.is_ample() && self.room.fits(self.tuning.log_bytes as u64)
     }
 

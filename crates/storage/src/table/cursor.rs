@@ -16,6 +16,7 @@ pub struct Cursor<'a> {
 
 pub(super) enum Source<'a> {
     Indexed(memtable::Rows<'a>),
+    Across(super::across::Rows<'a>),
     Sorted(memtable::Sorted<'a>),
     Layer(layer::Rows<'a>),
 }
@@ -24,6 +25,7 @@ impl Source<'_> {
     fn row(&self) -> Option<Row<'_>> {
         match self {
             Self::Indexed(rows) => rows.row(),
+            Self::Across(rows) => rows.row(),
             Self::Sorted(rows) => rows.row(),
             Self::Layer(rows) => rows.row(),
         }
@@ -32,6 +34,7 @@ impl Source<'_> {
     fn advance(&mut self) -> Result<(), Fault> {
         match self {
             Self::Indexed(rows) => rows.advance(),
+            Self::Across(rows) => rows.step(memtable::Rows::advance),
             Self::Sorted(rows) => rows.advance(),
             Self::Layer(rows) => rows.step(|run| run.advance())?,
         }
@@ -42,6 +45,7 @@ impl Source<'_> {
     fn skip_key(&mut self, key: &[u8]) -> Result<(), Fault> {
         match self {
             Self::Indexed(rows) => rows.skip_key(),
+            Self::Across(rows) => rows.step(memtable::Rows::skip_key),
             Self::Sorted(_) => self.skip_values(key, |_| true)?,
             Self::Layer(rows) => rows.step(|run| run.skip_key(key))?,
         }
@@ -52,6 +56,7 @@ impl Source<'_> {
     fn skip_values(&mut self, key: &[u8], skip: impl Fn(&[u8]) -> bool) -> Result<(), Fault> {
         match self {
             Self::Indexed(rows) => rows.skip_values(skip),
+            Self::Across(rows) => rows.step(|it| it.skip_values(skip)),
             // Whoever had the rows sorted has paid more than this walk costs.
             Self::Sorted(rows) => {
                 while rows.row().is_some_and(|(next, value)| next == key && skip(value)) {
@@ -120,7 +125,7 @@ impl<'a> Cursor<'a> {
     pub fn into_bookmark(self, key: &[u8]) -> Bookmark {
         let layers = self.sources.into_iter().filter_map(|source| match source {
             Source::Layer(rows) => Some(rows),
-            Source::Indexed(_) | Source::Sorted(_) => None,
+            Source::Indexed(_) | Source::Across(_) | Source::Sorted(_) => None,
         });
         Bookmark::new(key, layers.collect())
     }

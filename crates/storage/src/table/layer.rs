@@ -107,7 +107,12 @@ impl Layer {
     }
 
     pub fn all(&self) -> Result<Option<Rows<'_>>, Fault> {
-        let start = self.start(LOWEST_KEY);
+        self.onwards(LOWEST_KEY)
+    }
+
+    /// The rows from `from` on, of all families.
+    pub fn onwards(&self, from: &[u8]) -> Result<Option<Rows<'_>>, Fault> {
+        let start = self.start(from);
         let [run, rest @ ..] = self.reaching(start) else { return Ok(None) };
         Ok(Some(Rows { current: run::Rows::seek(run, start)?, rest }))
     }

@@ -9,6 +9,7 @@
 //! A key's first eight bytes are its *family*. Keys of one family lie together, and a scan stays
 //! within one, which lets it skip every layer that does not have the family.
 
+mod across;
 mod bookmark;
 mod cost;
 mod cursor;

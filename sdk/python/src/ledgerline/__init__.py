@@ -10,6 +10,8 @@ from ._calls import Results
 from ._changes import Change, Changes
 from ._ids import new_id
 from ._json import Json, Number
+from ._json import decode as loads
+from ._json import encode as dumps
 from ._outcomes import (
     Aborted,
     Committed,
@@ -70,5 +72,7 @@ __all__ = [
     "Unavailable",
     "Unresolvable",
     "Version",
+    "dumps",
+    "loads",
     "new_id",
 ]

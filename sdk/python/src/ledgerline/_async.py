@@ -87,6 +87,13 @@ class AsyncClient:
     async def timestamp_at(self, date: datetime) -> str:
         return await self._run(self._cluster.timestamp_at(date))
 
+    async def pin(self, name: str, *, seconds: int, snapshot: str | None = None) -> str:
+        """Keeps a snapshot readable: the one given, or else this pin's, or else the present."""
+        return await self._run(self._cluster.pin(name, {"ttl_s": seconds, "snapshot": snapshot}))
+
+    async def unpin(self, name: str) -> None:
+        await self._run(self._cluster.pin(name, None))
+
     async def lookup(self, id: str) -> Committed:
         return await self._ask(self._cluster.lookup(id))
 

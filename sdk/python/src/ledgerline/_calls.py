@@ -38,6 +38,7 @@ LONGEST_SERVER_TIMEOUT = 60.0
 # The cluster gets this share of the time that is left, so that its last word can still arrive.
 SERVER_SHARE = 0.9
 CHANGES_PATH = "/v1/changes?"
+PINS_PATH = "/v1/pins/"
 ABORTED = 409
 EXPIRED = 410
 ID_REUSED = 422
@@ -131,6 +132,8 @@ class Exchange:
         # In a batch, a commit whose id cannot be read is rejected under none.
         if "outcome" in body and (body["outcome"], body.get("id")) != ("rejected", None):
             return self.id is not None and is_same_id(body.get("id"), self.id)
+        if status == 200 and self.path.startswith(PINS_PATH):
+            return body.keys() <= {"snapshot"}
         if "results" in body:
             return self.id is None and len(body["results"]) == self.results
         if "through" in body:
@@ -266,6 +269,15 @@ class Cluster:
         results = Results(read.decode(answer) for read, answer in answers)
         results.snapshot, results.stale = exchange.body["snapshot"], exchange.body["stale"]
         return results
+
+    def pin(self, name: str, order: Json) -> Call[str]:
+        """Without an order, it releases the pin."""
+        method, body = ("PUT", encode(order)) if order else ("DELETE", None)
+        path = PINS_PATH + quote(name, safe="").replace(".", "%2E")
+        exchange = yield from self._exchange(method, path, body, None)
+        if exchange.status != 200:
+            raise exchange.rejection() or Unavailable(exchange.failure)
+        return str(exchange.body.get("snapshot"))
 
     def changes(self, after: str | None, stores: Sequence[str]) -> Call[Changes]:
         query = {"wait_ms": str(int(PATIENCE * 500))}

@@ -106,6 +106,13 @@ class _Store:
     def __init__(self, name: str) -> None:
         self.name = name
 
+    def rows(
+        self, *, part: int = 0, parts: int = 1, after: str | None = None, limit: int | None = None
+    ) -> Read[Page[dict[str, Json]]]:
+        """A page of the whole store, in no order. Its `parts` can be read side by side."""
+        json = self._json("store.scan", part=part, parts=parts, after=after, limit=limit)
+        return Read(json, _page(dict))
+
     def _json(self, op: str, **fields: Json) -> dict[str, Json]:
         given = {name: value for name, value in fields.items() if value is not None}
         return {"op": op, "store": self.name, **given}

@@ -111,6 +111,13 @@ class Client:
         """Above every commit before that second, and below every other. It must have passed."""
         return self._run(self._cluster.timestamp_at(date))
 
+    def pin(self, name: str, *, seconds: int, snapshot: str | None = None) -> str:
+        """Keeps a snapshot readable: the one given, or else this pin's, or else the present."""
+        return self._run(self._cluster.pin(name, {"ttl_s": seconds, "snapshot": snapshot}))
+
+    def unpin(self, name: str) -> None:
+        self._run(self._cluster.pin(name, None))
+
     def lookup(self, id: str) -> Committed:
         """Changes nothing. Raises `Aborted`, or `OutcomeUnknown` if in flight or never seen."""
         return self._run(self._cluster.lookup(id))

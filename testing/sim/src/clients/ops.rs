@@ -85,7 +85,11 @@ pub fn next_pages(reads: &[Read], answers: &[Answer]) -> Vec<Read> {
             Answer::Values(page) => page.next.clone(),
             Answer::Documents(page) => page.next.clone(),
             Answer::Entries(page) => page.next.clone(),
-            Answer::Value(_) | Answer::Document(_) | Answer::Balance(_) | Answer::Timer(_) => None,
+            Answer::Value(_)
+            | Answer::Document(_)
+            | Answer::Balance(_)
+            | Answer::Timer(_)
+            | Answer::Rows(_) => None,
         };
         let mut scan = read.query.as_scan()?.cloned();
         *if scan.reverse { &mut scan.before } else { &mut scan.after } = Some(next?);

@@ -1,9 +1,10 @@
 //! The story in which archivers and a consumer of the change feed follow a cluster through one of the other stories.
 //!
 //! Archivers are killed at random, two may run at once, and their shelf fails. In the end the feed must
-//! equal the committed history, and restores to random instants must equal the model.
+//! equal the committed history, and exports and restores to random instants must equal the model.
 
 mod consumer;
+mod exporter;
 mod restoring;
 mod shelf;
 mod tasks;
@@ -18,6 +19,7 @@ use ledgerline_history::check::{order, outcomes};
 use ledgerline_model::Timestamp;
 
 pub use self::consumer::Consumer;
+use self::exporter::Exporter;
 pub use self::restoring::{at_once, restore_and_check};
 pub use self::shelf::Shelf;
 pub use self::tasks::{Tasks, World};
@@ -26,6 +28,7 @@ use crate::{Dice, Sim, ms};
 pub struct Readers {
     pub consumer: Consumer,
     pub shelf: Shelf,
+    exporter: Exporter,
     has_consumer: bool,
     dice: Dice,
 }
@@ -70,7 +73,9 @@ impl Readers {
         for _ in 0..dice.pick(&[1, 1, 1, 2]) {
             tasks.spawn(keep_restarting_an_archiver(tasks.world.clone(), shelf.clone()));
         }
-        Self { consumer, shelf, has_consumer, dice }
+        let exporter = Exporter::default();
+        tasks.spawn(exporter.clone().keep_exporting(tasks.world.clone()));
+        Self { consumer, shelf, exporter, has_consumer, dice }
     }
 
     /// For a run that has finished.
@@ -79,6 +84,7 @@ impl Readers {
             self.consumer.check(sim).context("the change feed")?;
         }
         sim.tasks().kill_all();
+        self.exporter.check(sim).context("exporting")?;
         self.shelf.failure_percent.set(0);
         sim.archive_to(&self.shelf).context("archiving the end")?;
         let reaches = at_once(async { self.shelf.archive().await?.verify(&|_| ()).await })?;

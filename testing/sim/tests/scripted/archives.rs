@@ -2,13 +2,13 @@
 
 use anyhow::{Result, ensure};
 use ledgerline_archive::restore::Instant;
-use ledgerline_model::status::Work;
+use ledgerline_model::{Rejection, Timestamp, status::Work};
 use ledgerline_protocol::Tuning;
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::readers::{Consumer, Shelf, at_once, restore_and_check};
 use ledgerline_sim::{Dice, Setup, Shape, ms};
 
-use crate::{C0, C1, C2, Script};
+use crate::{C0, C1, C2, SEATS, Script};
 
 impl Script {
     /// A few commits make a checkpoint, and memory keeps next to nothing of the log before it.
@@ -114,4 +114,57 @@ fn a_disk_that_fills_gives_up_the_log_of_an_absent_archiver_which_then_takes_a_n
     }
     ensure!(script.finish_archive(&shelf)? == 2);
     restore_and_check(&script, &shelf, Instant::At(early), &mut Dice::new(2)).map(drop)
+}
+
+impl Script {
+    fn pin(&mut self, ttl_s: u32, snapshot: Option<Timestamp>) -> Result<Timestamp> {
+        let world = self.tasks().world.clone();
+        self.complete(async move { world.pin(ttl_s, snapshot).await })?
+    }
+
+    /// `None` if the snapshot has expired.
+    fn count_seats(&mut self, snapshot: Timestamp) -> Result<Option<usize>> {
+        let world = self.tasks().world.clone();
+        match self.complete(async move { world.export(0, snapshot).await })? {
+            Err(error) if error.downcast_ref() == Some(&Rejection::SnapshotExpired) => Ok(None),
+            export => Ok(Some(export?.rows.len())),
+        }
+    }
+
+    /// Pins a snapshot that has one seat, and sells a second.
+    fn with_a_pin(ttl_s: u32) -> Result<(Self, Timestamp)> {
+        let mut script = Self::forgetful(3);
+        script.commit(C0, vec![ops::put("gala", "1", "ann")])?;
+        let snapshot = script.pin(ttl_s, None)?;
+        script.commit(C0, vec![ops::put("gala", "1", "bo"), ops::put("gala", "2", "bo")])?;
+        script.run_for(ms(10_000));
+        ensure!(script.count_seats(snapshot)? == Some(1));
+        Ok((script, snapshot))
+    }
+}
+
+#[test]
+fn a_pin_outlasts_power_cuts_and_then_lapses() -> Result<()> {
+    let (mut script, snapshot) = Script::with_a_pin(40)?;
+    script.reboot_coordinators();
+    SEATS.into_iter().for_each(|node| script.cluster.cut_power(node));
+    SEATS.into_iter().for_each(|node| script.cluster.start(node));
+    script.run_for(ms(15_000));
+    ensure!(script.count_seats(snapshot)? == Some(1));
+    script.run_for(ms(20_000));
+    ensure!(script.count_seats(snapshot)?.is_none() && script.pin(40, Some(snapshot)).is_err());
+    Ok(())
+}
+
+#[test]
+fn a_disk_that_fills_breaks_a_pin() -> Result<()> {
+    let (mut script, snapshot) = Script::with_a_pin(600)?;
+    for node in SEATS {
+        let mut drive = script.cluster.host(node).drive.state();
+        let used: usize = drive.directories.values().map(|it| it.bytes()).sum();
+        drive.capacity_bytes = Some(used as u64 * 100 / 83);
+    }
+    script.run_for(ms(6_000));
+    ensure!(script.count_seats(snapshot)?.is_none());
+    Ok(())
 }

@@ -15,7 +15,7 @@ use super::keys::{Keys, Slot, Slots};
 
 /// A hash table moves all of its entries when it grows, which for a whole memtable would take tens
 /// of milliseconds. The index is this many tables, which grow at different moments.
-const STRIPES: usize = 64;
+pub const STRIPES: usize = 64;
 
 #[derive(Default)]
 pub struct Index {
@@ -141,6 +141,10 @@ impl<'a> Indexed<'a> {
             bytes = bytes.saturating_sub(key.len() + value.len());
             (bytes == 0).then_some(key)
         })
+    }
+
+    pub fn families(self, stripe: usize) -> impl Iterator<Item = u64> + 'a {
+        self.index.stripes.get(stripe).into_iter().flat_map(|it| it.families.keys().copied())
     }
 
     /// The rest of `from`'s family, unless there is no such family here.

@@ -25,7 +25,7 @@ use ledgerline_protocol::work::{self, Allowance};
 
 pub use self::buffer::{Row, push as push_row, rows_in};
 use self::index::Index;
-pub use self::index::{Indexed, Rows};
+pub use self::index::{Indexed, Rows, STRIPES};
 pub use self::sorted::Sorted;
 use super::cost;
 

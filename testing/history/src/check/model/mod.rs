@@ -10,6 +10,7 @@ mod table;
 
 use std::collections::BTreeMap;
 
+use ledgerline_model::export::Row;
 use ledgerline_model::limits::COUNTER_BYTES;
 use ledgerline_model::{
     Action, Json, Limits, Op, Query, Reason, StoreKind, Text, Timestamp, Transaction, doc, kv,
@@ -95,6 +96,26 @@ impl Model {
         failures
     }
 
+    pub fn export(&self, kind: StoreKind, at: Timestamp) -> Vec<Row> {
+        let values = self.values.all(at).map(|(partition, (key, it))| Row::Value {
+            partition,
+            item: kv::Item { key, value: it.value, version: it.version },
+        });
+        let documents = self.documents.all(at).map(|(partition, (key, it))| Row::Document {
+            partition,
+            item: doc::Item { key, body: it.value, version: it.version },
+        });
+        let accounts = self.accounts.all(at).map(|(account, (_, it))| {
+            let Account { balance, overdraft, currency } = it.value;
+            Row::Account { account, balance, overdraft, currency }
+        });
+        match kind {
+            StoreKind::Kv => values.collect(),
+            StoreKind::Documents => documents.collect(),
+            StoreKind::Ledger => accounts.collect(),
+        }
+    }
+
     /// Whether a transaction of these operations would have failed so, in some state since `start`.
     fn would_have_failed(&self, ops: &[Op], failure: timer::Failure, start: Timestamp) -> bool {
         let mut states = self.commits.iter().rev().take_while(|state| **state >= start);
@@ -113,7 +134,7 @@ impl Model {
             | Query::Timer(timer::Get { key, .. }) => written == key,
             Query::Kv(kv::Query::Scan { after, .. })
             | Query::Doc(doc::Query::Scan { after, .. }) => Some(written) > after.as_ref(),
-            Query::Ledger(_) => true,
+            Query::Ledger(_) | Query::Store(_) => true,
             Query::Range(scan) => {
                 scan.kind == StoreKind::Ledger
                     || Some(written) > scan.after.as_ref()

@@ -77,6 +77,7 @@ impl Model {
                 Reading::of_one(Answer::Document(found), bytes)
             }
             Query::Ledger(ledger::Query::Balance { account }) => self.balance(account, at),
+            Query::Store(_) => unreachable!("an export is checked whole, not page by page"),
             Query::Timer(timer::Get { partition, key }) => {
                 let found = self.timers.get(partition, key, at);
                 let found =

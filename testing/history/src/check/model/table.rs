@@ -37,6 +37,11 @@ impl<V: Clone> Table<V> {
         keys.filter_map(move |(key, _)| Some((key.clone(), self.get(partition, key, at)?)))
     }
 
+    /// Each with its partition and its key.
+    pub fn all(&self, at: Timestamp) -> impl Iterator<Item = (Text, (Text, Versioned<V>))> {
+        self.0.keys().flat_map(move |name| self.scan(name, &None, at).map(|it| (name.clone(), it)))
+    }
+
     pub fn written(
         &self,
         partition: &str,

@@ -1,0 +1,85 @@
+//! Pins, scans of whole stores, and `export`.
+
+use std::collections::BTreeSet;
+
+use serde_json::{Value, json};
+
+use crate::harness::*;
+use crate::sales::{Load, PRICE};
+
+fn body(response: Result<ureq::http::Response<ureq::Body>, ureq::Error>) -> Value {
+    serde_json::from_str(&response.unwrap().body_mut().read_to_string().unwrap()).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn three_stores_exported_during_sales_and_across_a_split_agree() {
+    let cluster = Cluster::launch(ledgerline_local::Shape::Small, |it| it.with_spares(6)).await;
+    let load = Load::start(&cluster).await;
+    load.sell(1_500).await;
+    let snapshot = cluster.client.pin("audit", PATIENCE, None).await.unwrap().to_string();
+    until("the spares to join", async || cluster.run(&["shard", "split", "orders-0"]).is_ok())
+        .await;
+    cluster.kill(cluster.roles(cluster.group("payments-0")).await[0]);
+    let [seats, accounts, orders] = ["seats", "payments", "orders"].map(|store| {
+        let printed = cluster.run(&["export", store, "--snapshot", &snapshot]).unwrap();
+        Vec::from_iter(printed.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()))
+    });
+    load.stop().await;
+    let keys = |rows: &[Value]| BTreeSet::from_iter(rows.iter().map(|it| it["key"].to_string()));
+    assert!(seats.len() >= 1_500 && seats.len() == orders.len() && keys(&seats) == keys(&orders));
+    assert_eq!(accounts.iter().map(|it| it["balance"].as_i64().unwrap()).sum::<i64>(), 0);
+    let gala = accounts.iter().find(|it| it["account"] == "gala").unwrap();
+    assert_eq!(gala["balance"], PRICE * seats.len() as i64);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_store_is_paged_over_http_at_a_pin() {
+    let cluster = Cluster::small().await;
+    let url = cluster.url(cluster.topology().coordinators()[1]);
+    let post = |path, it: Value| ureq::post(format!("{url}/v1/{path}")).send(it.to_string());
+    let pin = |it: Value| ureq::put(format!("{url}/v1/pins/a%20b")).send(it.to_string());
+    let open = |n| json!({"op": "ledger.open", "store": "payments", "account": format!("é{n}"), "currency": "EUR"});
+    // More accounts are in memory than a page lists.
+    for first in (0..2_500).step_by(500) {
+        post("transactions", json!({"ops": Vec::from_iter((first..first + 500).map(open))}))
+            .unwrap();
+    }
+    let snapshot = body(pin(json!({"ttl_s": 60})))["snapshot"].take();
+    post("transactions", json!({"ops": [open(2_500)]})).unwrap();
+    assert_eq!(body(pin(json!({"ttl_s": 90})))["snapshot"], snapshot);
+
+    let (mut scan, mut names) = (json!({"op": "store.scan", "store": "payments"}), BTreeSet::new());
+    while names.is_empty() || !scan["after"].is_null() {
+        let page = body(post("reads", json!({"snapshot": snapshot, "reads": [scan]})))["results"]
+            [0]
+        .take();
+        for item in page["items"].as_array().unwrap() {
+            assert!(names.insert(item["account"].to_string()) && item["currency"] == "EUR");
+        }
+        scan["after"] = page["next"].clone();
+    }
+    assert_eq!(names.len(), 2_500);
+
+    let is_refused = |it| matches!(it, Err(ureq::Error::StatusCode(400)));
+    assert!(is_refused(post(
+        "transactions",
+        json!({"snapshot": snapshot, "reads": [scan], "ops": [open(9_999)]})
+    )));
+    for (field, value) in
+        [("part", json!(1)), ("parts", json!(0)), ("after", json!("é1")), ("limit", json!(0))]
+    {
+        let mut bad = scan.clone();
+        bad[field] = value;
+        assert!(is_refused(post("reads", json!({"reads": [bad]}))), "{field}");
+    }
+    for bad in [
+        json!({}),
+        json!({"ttl_s": 0}),
+        json!({"ttl_s": 86_401}),
+        json!({"ttl_s": 1, "snapshot": "f".repeat(16)}),
+    ] {
+        assert!(is_refused(pin(bad.clone())), "{bad}");
+    }
+    ureq::delete(format!("{url}/v1/pins/a%20b")).call().unwrap();
+    assert_ne!(body(pin(json!({"ttl_s": 1})))["snapshot"], snapshot);
+}

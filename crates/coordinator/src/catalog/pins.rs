@@ -1,0 +1,81 @@
+//! The snapshots that are to stay readable. The census tells every shard's replicas of the oldest.
+//!
+//! No answer depends on their hearing it: a replica that has dropped the versions says that the snapshot has expired.
+
+use std::collections::BTreeMap;
+
+use ledgerline_model::{AppId, Invalid, ReadResponse, Rejection, Timestamp};
+use ledgerline_protocol::{PinOrder, Response};
+use serde::{Deserialize, Serialize};
+
+use crate::{Caller, Shared};
+
+const PINS: usize = 1_024;
+const PINS_OF_AN_APP: usize = 64;
+
+/// Each has its snapshot, and the last second of the calendar in which it holds.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Pins(BTreeMap<(AppId, String), (Timestamp, u64)>);
+
+/// The leader's part.
+#[derive(Default)]
+pub struct Pinning {
+    pub orders: Vec<(Caller, PinOrder)>,
+    proposed: Vec<(Caller, Response)>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Present {
+    pub unix_s: u64,
+    pub fresh: Timestamp,
+    /// The shards keep this snapshot for long enough to hear of a pin.
+    pub oldest_safe: Timestamp,
+}
+
+impl Pins {
+    pub fn oldest(&self, unix_s: u64) -> Option<Timestamp> {
+        self.0.values().filter(|(_, until_s)| *until_s >= unix_s).map(|it| it.0).min()
+    }
+
+    fn obey(&mut self, order: PinOrder, present: Present) -> Result<Timestamp, Rejection> {
+        let (PinOrder { app, name, ttl_s, snapshot }, Present { unix_s, fresh, .. }) =
+            (order, present);
+        let key = (app, name);
+        let held = self.0.get(&key).map(|it| it.0);
+        let snapshot = snapshot.or(held).unwrap_or(fresh);
+        let of_the_app = self.0.keys().filter(|it| it.0 == app).count();
+        if ttl_s == 0 {
+            self.0.remove(&key);
+        } else if snapshot > fresh {
+            return Err(Invalid::new("snapshot", "has not been issued yet").into());
+        } else if snapshot < present.oldest_safe.min(self.oldest(unix_s).unwrap_or(fresh)) {
+            return Err(Rejection::SnapshotExpired);
+        } else if held.is_none() && (of_the_app >= PINS_OF_AN_APP || self.0.len() >= PINS) {
+            let problem =
+                format!("an application may have {PINS_OF_AN_APP} pins, and a cluster {PINS}");
+            return Err(Invalid::new("name", problem).into());
+        } else {
+            self.0.insert(key, (snapshot, unix_s + u64::from(ttl_s)));
+        }
+        Ok(snapshot)
+    }
+}
+
+impl Pinning {
+    /// The pins for an entry that is about to be proposed, when no other is under way.
+    pub fn propose(&mut self, pins: &Pins, present: Present) -> Pins {
+        let mut pins = pins.clone();
+        pins.0.retain(|_, (_, until_s)| *until_s >= present.unix_s);
+        let done =
+            |snapshot| Response::Read(ReadResponse { snapshot, results: Vec::new(), stale: false });
+        for (caller, order) in self.orders.drain(..) {
+            self.proposed
+                .push((caller, pins.obey(order, present).map_or_else(Response::Rejected, done)));
+        }
+        pins
+    }
+
+    pub fn note_applied(&mut self, shared: &mut Shared) {
+        self.proposed.drain(..).for_each(|(caller, response)| shared.respond(caller, response));
+    }
+}

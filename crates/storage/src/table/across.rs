@@ -1,0 +1,63 @@
+//! Reading on from one family into the next. A memtable's families are in no order, so the reader lists them first.
+
+use ledgerline_protocol::work;
+
+use super::memtable::{self, Indexed, Row};
+use super::{Cursor, Miss, Source, Table, cost, family_of};
+use crate::Fault;
+
+impl Table {
+    /// One share of the families that are in memory, or `None` past the last. A family may come twice.
+    pub fn families_in_memory(&self, share: usize) -> Option<impl Iterator<Item = u64>> {
+        let families = self.memtables().flat_map(move |it| it.families(share));
+        (share < memtable::STRIPES).then(|| families.inspect(|_| work::charge(cost::ROW / 4)))
+    }
+
+    /// A cursor at the first key not below `from`. It sees all that is on the disk, and of what is in memory
+    /// these families, which must be in order.
+    pub fn seek_across<'a>(
+        &'a self,
+        from: &[u8],
+        families: &'a [u64],
+    ) -> Result<Cursor<'a>, Fault> {
+        let families = &families[families.partition_point(|it| *it < family_of(from))..];
+        let in_memory = self.memtables().map(|memtable| {
+            let mut rows = Rows { memtable, families, current: None };
+            rows.settle(from);
+            Source::Across(rows)
+        });
+        let (mut sources, mut miss) = (Vec::from_iter(in_memory), Miss::default());
+        for layer in self.layers.iter().rev() {
+            sources.extend(miss.absorb(layer.onwards(from))?.flatten().map(Source::Layer));
+        }
+        if miss.is_empty() { Ok(Cursor::new(sources)) } else { Err(Fault::Miss(miss)) }
+    }
+}
+
+pub struct Rows<'a> {
+    memtable: Indexed<'a>,
+    families: &'a [u64],
+    current: Option<memtable::Rows<'a>>,
+}
+
+impl<'a> Rows<'a> {
+    pub fn row(&self) -> Option<Row<'a>> {
+        self.current.as_ref()?.row()
+    }
+
+    /// Moves within the present family, and goes on to the next if that reaches its end.
+    pub fn step(&mut self, step: impl FnOnce(&mut memtable::Rows<'a>)) {
+        if let Some(rows) = &mut self.current {
+            step(rows);
+        }
+        self.settle(&[]);
+    }
+
+    fn settle(&mut self, from: &[u8]) {
+        while self.row().is_none()
+            && let Some(family) = self.families.split_off_first()
+        {
+            self.current = self.memtable.seek(from.max(&family.to_be_bytes()[..]));
+        }
+    }
+}

@@ -1,0 +1,113 @@
+"""Keeps a copy of the seats, payments and orders in PostgreSQL, for SQL reports.
+
+    pip install 'psycopg[binary]'
+    LEDGERLINE_URLS=http://... python mirror_to_postgres.py postgresql://localhost/reports
+
+Each page of changes is committed together with its cursor. So the tables are always as of one
+instant, and each change is applied exactly once, however often this program is killed.
+"""
+
+import sys
+import time
+from typing import Any
+
+import psycopg
+
+from ledgerline import Client, Documents, Json, Kv, Ledger, Unavailable, dumps, loads
+
+Connection = psycopg.Connection[Any]
+STORES = [Kv("seats"), Ledger("payments"), Documents("orders")]
+NAMES = [store.name for store in STORES]
+PIN_S = 600
+TABLES = """
+CREATE TABLE IF NOT EXISTS seats (partition text, key text, value text, UNIQUE (partition, key));
+CREATE TABLE IF NOT EXISTS payments (account text PRIMARY KEY, balance bigint);
+CREATE TABLE IF NOT EXISTS orders (partition text, key text, body json, UNIQUE (partition, key));
+CREATE TABLE IF NOT EXISTS mirrored (through text)
+"""
+PUT_SEAT = "INSERT INTO seats VALUES (%s, %s, %s) ON CONFLICT (partition, key) DO UPDATE SET "
+PUT_ORDER = "INSERT INTO orders VALUES (%s, %s, %s) ON CONFLICT (partition, key) DO UPDATE SET "
+AT = " WHERE partition = %s AND key = %s"
+
+
+def text(value: object) -> str:
+    """PostgreSQL's text cannot hold a NUL, so that and the backslash are escaped."""
+    return str(value).replace("\\", "\\\\").replace("\0", "\\0")
+
+
+def merged(target: Json, patch: Json) -> Json:
+    """RFC 7396."""
+    if not isinstance(patch, dict):
+        return patch
+    old = target if isinstance(target, dict) else {}
+    new = {name: merged(old.get(name), it) for name, it in patch.items() if it is not None}
+    return {name: it for name, it in old.items() if name not in patch} | new
+
+
+def apply(db: Connection, op: dict[str, Json]) -> None:
+    place = [text(op.get("partition")), text(op.get("key"))]
+    match op["op"]:
+        case "kv.put":
+            db.execute(PUT_SEAT + "value = excluded.value", [*place, text(op["value"])])
+        case "kv.add":
+            total = "value = seats.value::bigint + excluded.value::bigint"
+            db.execute(PUT_SEAT + total, [*place, text(op["delta"])])
+        case "kv.delete":
+            db.execute("DELETE FROM seats" + AT, place)
+        case "ledger.open":
+            row = [text(op["account"]), op.get("balance", 0)]
+            db.execute("INSERT INTO payments VALUES (%s, %s) ON CONFLICT DO NOTHING", row)
+        case "ledger.transfer":
+            move = "UPDATE payments SET balance = balance + %s WHERE account = %s"
+            db.execute(move, [-op["amount"], text(op["from"])])
+            db.execute(move, [op["amount"], text(op["to"])])
+        case "doc.put":
+            db.execute(PUT_ORDER + "body = excluded.body", [*place, dumps(op["body"])])
+        case "doc.patch":
+            old = db.execute("SELECT body::text FROM orders" + AT, place).fetchone()
+            body = merged(old and loads(old[0].encode()), op["body"])
+            apply(db, op | {"op": "doc.put", "body": body})
+        case "doc.delete":
+            db.execute("DELETE FROM orders" + AT, place)
+
+
+def copy(db: Connection, client: Client) -> str:
+    """Fills the empty tables, and returns the instant that they are of."""
+    # Reading the feed has the cluster keep it from now on.
+    next(client.changes("now", stores=NAMES))
+    client.unpin("mirror")
+    snapshot, pinned = client.pin("mirror", seconds=PIN_S), time.monotonic()
+    for store, op in zip(STORES, ["kv.put", "ledger.open", "doc.put"], strict=True):
+        for row in client.scan(store.rows(limit=1_000), snapshot=snapshot):
+            apply(db, row | {"op": op})
+            if time.monotonic() > pinned + PIN_S / 2:
+                client.pin("mirror", seconds=PIN_S, snapshot=snapshot)
+                pinned = time.monotonic()
+    client.unpin("mirror")
+    db.execute("INSERT INTO mirrored VALUES (%s)", [snapshot])
+    return snapshot
+
+
+def mirror(db: Connection, client: Client) -> None:
+    # A second mirror waits here until the first has gone.
+    db.execute("SELECT pg_advisory_lock(hashtext('ledgerline mirror'))")
+    db.execute(TABLES)
+    with db.pipeline(), db.transaction():
+        saved = db.execute("SELECT through FROM mirrored").fetchone()
+        through = saved[0] if saved else copy(db, client)
+    while True:
+        try:
+            for page in client.changes(through, stores=NAMES):
+                with db.pipeline(), db.transaction():
+                    for transaction in page.transactions:
+                        for op in transaction.ops:
+                            apply(db, op)
+                    db.execute("UPDATE mirrored SET through = %s", [page.through])
+                through = page.through
+        except Unavailable as failure:
+            print(f"{failure}. Trying again.", file=sys.stderr)
+
+
+if __name__ == "__main__":
+    with psycopg.connect(sys.argv[1], autocommit=True) as connection, Client() as ledgerline:
+        mirror(connection, ledgerline)

@@ -1,0 +1,125 @@
+"""docs/backup.md's recovery from a mass deletion, and its mirror in a real PostgreSQL."""
+
+import glob
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from harness import PATIENCE, ROOT, dev, eventually, orders, payments, running, seats, tool
+from ledgerline import Client, Rejected
+
+NOBODY = 65_534
+
+
+def ledgerline(cluster, *words):
+    return subprocess.check_output(["ledgerline", *words], env=cluster.env, text=True)
+
+
+def lines(text):
+    return [json.loads(line) for line in text.splitlines()]
+
+
+def sell(client, n):
+    return client.commit(
+        seats.put("gala", f"{n}\0'", "ann"),
+        seats.delete("gala", f"{n - 5}\0'"),
+        seats.add("gala", "sold", 1),
+        payments.transfer("ann", "gala", 45),
+        orders.put("ann", str(n), {"seat": n}),
+        orders.patch("ann", "all", {str(n): {"paid": True}, str(n - 2): None}),
+    )
+
+
+def open_shop(client):
+    client.commit(payments.open("ann", overdraft=True), payments.open("gala"))
+    return [sell(client, n) for n in range(10)]
+
+
+def test_a_mass_deletion_is_undone_as_the_manual_says(tmp_path):
+    place = str(tmp_path / "archive")
+    with dev(tmp_path / "old", "--archive", place) as old, Client(old.urls, timeout=PATIENCE) as it:
+        sales = open_shop(it)
+        it.commit(seats.set_timer("gala", "cart", payments.transfer("ann", "gala", 1), seconds=900))
+        deletion = it.commit(*(orders.delete("ann", str(n)) for n in range(10)))
+        later = sell(it, 10)
+        *_, good, bad, _ = lines(ledgerline(old, "changes", "--after", sales[0].timestamp))
+        assert bad["id"] == deletion.id
+        ledgerline(old, "backup", "--to", place)
+    restoring = ["--restore-from", place, "--at", good["timestamp"]]
+    with dev(tmp_path / "new", *restoring) as new, Client(new.urls, timeout=PATIENCE) as it:
+        keys = {row["key"] for row in lines(ledgerline(new, "export", "orders"))}
+        assert keys == {"all", *map(str, range(10))}
+        assert it.resolve(sales[3].id) == sales[3]
+        with pytest.raises(Rejected):
+            it.resolve(later.id)
+        it.commit(seats.cancel_timer("gala", "cart"))
+    undone = lines((tmp_path / "new/undone.jsonl").read_text())
+    assert [it["id"] for it in undone] == [deletion.id, later.id]
+
+
+@pytest.fixture
+def postgres():
+    initdb = tool(*glob.glob("/usr/lib/postgresql/*/bin/initdb"), "initdb")
+    with tempfile.TemporaryDirectory() as directory:
+        options = {"cwd": directory, "user": None if os.geteuid() else NOBODY}
+        if options["user"]:
+            shutil.chown(directory, NOBODY)
+        setup = [initdb, "-D", "data", "-U", "test", "-E", "UTF8", "--no-locale", "--no-sync"]
+        subprocess.run(setup, check=True, capture_output=True, **options)
+        server = [os.path.join(os.path.dirname(initdb), "postgres"), "-D", "data", "-F"]
+        with running([*server, "-h", "", "-k", directory], **options):
+            address = f"host={directory} user=test dbname=postgres"
+
+            def connect():
+                try:
+                    return psycopg.connect(address, autocommit=True)
+                except psycopg.OperationalError:
+                    return None
+
+            with eventually("PostgreSQL to start", connect) as db:
+                yield address, db
+
+
+def test_the_mirror_applies_each_change_once_though_it_is_killed(cluster, client, postgres):
+    address, db = postgres
+    command = [sys.executable, ROOT / "sdk/python/examples/mirror_to_postgres.py", address]
+    sales, stop = open_shop(client), []
+
+    def keep_selling():
+        while not stop:
+            sales.append(sell(client, len(sales)))
+
+    def mirrored():
+        if not db.execute("SELECT to_regclass('mirrored')").fetchone()[0]:
+            return 0
+        sold, paid, rows = db.execute(
+            """SELECT (SELECT value::int FROM seats WHERE key = 'sold'),
+            (SELECT balance FROM payments WHERE account = 'gala'), (SELECT count(*) FROM orders)"""
+        ).fetchone()
+        assert (paid, rows) == ((45 * sold, sold + 1) if sold else (None, 0))
+        return sold or 0
+
+    with ThreadPoolExecutor() as pool:
+        selling = pool.submit(keep_selling)
+        try:
+            for victims in [[], [cluster.leader("decision-0")], []]:
+                with running(command, env=cluster.env) as mirror:
+                    cluster.kill(*victims)
+                    goal = len(sales) + 20
+                    eventually("the mirror to advance", lambda goal=goal: mirrored() > goal)
+                    mirror.kill()
+        finally:
+            stop.append(True)
+        selling.result()
+    with running(command, env=cluster.env):
+        eventually("the mirror to catch up", lambda: mirrored() == len(sales))
+    bodies = {it["key"]: it["body"] for it in client.scan(orders.rows())}
+    assert dict(db.execute("SELECT key, body FROM orders")) == bodies
+    assert db.execute("SELECT count(*) FROM seats").fetchone() == (6,)
