@@ -34,13 +34,25 @@ class Cluster:
         return subprocess.check_output([self.binary, *words], cwd=self.directory, text=True)
 
     def nodes(self, host: str = ".*") -> list[str]:
-        return re.findall(f'name = "(.*)"\npeer = "{host}:', (self.directory / "cluster.toml").read_text())
+        return re.findall(
+            f'name = "(.*)"\npeer = "{host}:', (self.directory / "cluster.toml").read_text()
+        )
 
     def start(self, host: str = ".*") -> None:
         for name in set(self.nodes(host)) - set(self.children):
-            command = [str(self.binary), "node", "--name", name, "--data-dir", name, "--exit-with-stdin"]
+            command = [
+                str(self.binary),
+                "node",
+                "--name",
+                name,
+                "--data-dir",
+                name,
+                "--exit-with-stdin",
+            ]
             with open(self.directory / f"{name}.log", "a") as log:
-                self.children[name] = subprocess.Popen(command, cwd=self.directory, stdin=subprocess.PIPE, stderr=log)
+                self.children[name] = subprocess.Popen(
+                    command, cwd=self.directory, stdin=subprocess.PIPE, stderr=log
+                )
 
     def kill(self, names: list[str]) -> None:
         children = [self.children.pop(name) for name in names]
@@ -63,15 +75,27 @@ class Cluster:
     def is_whole_without(self, names: list[str]) -> bool:
         asked = subprocess.run([self.binary, "status", "--json"], capture_output=True, check=False)
         groups = json.loads(asked.stdout)["groups"]
-        members = [it for group in groups for it in zip(group["members"], group["standings"], strict=True)]
+        members = [
+            it for group in groups for it in zip(group["members"], group["standings"], strict=True)
+        ]
         return all(name not in names and standing == "sound" for name, standing in members)
 
-    def bench(self, binary: Path, rate: int, phases: int, is_earlier: bool) -> subprocess.Popen[bytes]:
+    def bench(
+        self, binary: Path, rate: int, phases: int, is_earlier: bool
+    ) -> subprocess.Popen[bytes]:
         phase = f"[[phase]]\nseconds = {PHASE_S}\nrate = {rate}\nreads = {rate // 10}\n"
         peak = (ROOT / "workloads/peak.toml").read_text().split("[[phase]]")[0]
         (self.directory / "report.json").unlink(missing_ok=True)
         (self.directory / "load.toml").write_text(peak + phase * phases)
-        command = [str(binary), "bench", "load.toml", "--cluster", "first.toml", "--json", "report.json"]
+        command = [
+            str(binary),
+            "bench",
+            "load.toml",
+            "--cluster",
+            "first.toml",
+            "--json",
+            "report.json",
+        ]
         command += ["--accounts", "300000"] + (["--yes"] if not is_earlier else [])
         return subprocess.Popen(command, cwd=self.directory, stdout=subprocess.DEVNULL)
 
@@ -80,7 +104,14 @@ def drill(cluster: Cluster, binary: Path, rate: int) -> dict[str, Any]:
     network, maker = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}", cluster.binary
     hosts = [f"{network}.{number}" for number in range(1, 9)]
     stores = ["--store=seats:kv:2", "--store=payments:ledger:2", "--store=orders:documents:2"]
-    cluster.run("init", "--hosts", ",".join(hosts[:7]), "--coordinators=5", "--coordinator-replicas=5", *stores)
+    cluster.run(
+        "init",
+        "--hosts",
+        ",".join(hosts[:7]),
+        "--coordinators=5",
+        "--coordinator-replicas=5",
+        *stores,
+    )
     # Applications keep the file that they were given.
     shutil.copy(cluster.directory / "cluster.toml", cluster.directory / "first.toml")
     cluster.start()
@@ -124,7 +155,9 @@ def main() -> None:
             cluster.kill(list(cluster.children))
     for number, phase in enumerate(report["phases"]):
         p99, worst = phase["p99_ms"]["bought"], phase["worst_second_p99_ms"]
-        print(f"{number * PHASE_S:4} s: p99 {p99:.1f} ms, worst second {worst:.1f} ms, {phase['gave_up']} gave up")
+        print(
+            f"{number * PHASE_S:4} s: p99 {p99:.1f} ms, worst second {worst:.1f} ms, {phase['gave_up']} gave up"
+        )
     print(f"The audit {report['audit']}.")
     sys.exit(report["audit"] != "passed" or any(phase["gave_up"] for phase in report["phases"]))
 
