@@ -31,7 +31,7 @@ The catalog's leader asks each node for a report once a second. The planner is a
 - **A newcomer's answer could help to lower a floor.** The design argued that it counts like any other once it has a floor. Of five, one move and two old disks then lose a commit.
   100,000 random walks of the model missed that. A search that begins just after a move found it.
 - **A store node was known by its number.** Once it was reused for another shard, a coordinator with a stale layout read a sold seat as free. Messages to and from shards now name the shard.
-- **Reports of a second ago were good enough.** In 3 of 269 runs a disk was harmed just before a move, and its group waited. The planner now needs answers from the last 0.3 s, which narrows that window and cannot close it.
+- **Reports of a second ago were good enough.** A disk that is harmed just before a move can leave its group waiting. The planner now needs answers from the last 0.3 s, which narrows that window and cannot close it.
 - **A leader could be moved like any member.** That cost an election. A leaving node now hands over first.
 - **A group had to be serving.** The heir of a split serves only after a handover that needs all of its members, so its lost node was never replaced.
 - **A node's own report showed that its replica was there.** A newcomer that could not reach its group would have kept its place for ever.
@@ -43,6 +43,7 @@ Three wrong rules break it. Its former holders stop at once. The full searches o
 
 **The `heal` story** moves members all through a storm, with a wait of 1.5 to 3 s, and then destroys two nodes. Three of its first 81 runs failed because the story checked
 the whole history of a group that rightly waited. One of the next 81 found the leader's move. The 269 after that passed. Later it found that a released replica kept its trail.
+With that fixed, 337 more passed. In 4 of those, and 3 of the 269, a move and other faults left a group waiting with too few good disks.
 All ten planted bugs were caught, each switched on alone in one scratch build.
 
 **A thousand simulated nodes** lost a zone of 334. With a wait of 1.5 s, and so of 30 s before a zone is doubled up, every group was whole after 32.2 s. That is one run, idle and nearly empty.

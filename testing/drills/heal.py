@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""Destroys two of seven hosts under load, replaces a third, and reports how long each took and what buyers saw.
+"""Destroys two of seven hosts under load, and replaces a third.
 
-The hosts are loopback addresses. With --made-by, that earlier build makes and fills the cluster first.
+It reports how long each took and what buyers saw. The hosts are loopback addresses.
+With --made-by, that earlier build makes and fills the cluster first.
 It takes three minutes, and wants a release build and six quiet cores.
 """
 
@@ -156,7 +157,8 @@ def main() -> None:
     for number, phase in enumerate(report["phases"]):
         p99, worst = phase["p99_ms"]["bought"], phase["worst_second_p99_ms"]
         print(
-            f"{number * PHASE_S:4} s: p99 {p99:.1f} ms, worst second {worst:.1f} ms, {phase['gave_up']} gave up"
+            f"{number * PHASE_S:4} s: p99 {p99:.1f} ms, worst second {worst:.1f} ms, "
+            f"{phase['gave_up']} gave up"
         )
     print(f"The audit {report['audit']}.")
     sys.exit(report["audit"] != "passed" or any(phase["gave_up"] for phase in report["phases"]))
