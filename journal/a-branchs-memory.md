@@ -58,7 +58,7 @@ The medians differ by 2%, which is within the earlier build's range.
 
 ## The choice
 
-Only the benchmark is in the product. The first three changes are in [a-branchs-memory.patch](a-branchs-memory.patch), since their gain is unproven
+[A later attempt](a-cold-leader.md) took up the first and the third, and redid the other two. At the time, only the benchmark went into the product. The first three changes are in [a-branchs-memory.patch](a-branchs-memory.patch), since their gain is unproven
 and the simulator's gate has not been run to its end on them. They pass the 506 scripted tests. With the fourth, they passed the unit tests too, and seed 0
 caught the patch's planted bug. They still need the gate, the older planted bugs, a review of three unit tests that follow a renamed method or type, and a
 second profile of a real leader, to see whether the index and allocation have shrunk there.

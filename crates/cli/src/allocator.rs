@@ -52,6 +52,7 @@ struct Cache {
     blocks: [[Cell<*mut u8>; BLOCKS_PER_CLASS]; CLASSES],
 }
 
+// Since Rust 1.93, an allocator may have a thread-local value with a destructor.
 thread_local! {
     static CACHE: Cache = const {
         Cache {
