@@ -13,7 +13,7 @@ import psycopg
 import pytest
 
 from harness import PATIENCE, ROOT, dev, eventually, orders, payments, running, seats, tool
-from ledgerline import Client, Rejected
+from ledgerline import Client, Unresolvable
 
 NOBODY = 65_534
 
@@ -57,7 +57,7 @@ def test_a_mass_deletion_is_undone_as_the_manual_says(tmp_path):
         keys = {row["key"] for row in lines(ledgerline(new, "export", "orders"))}
         assert keys == {"all", *map(str, range(10))}
         assert it.resolve(sales[3].id) == sales[3]
-        with pytest.raises(Rejected):
+        with pytest.raises(Unresolvable, match="no longer known"):
             it.resolve(later.id)
         it.commit(seats.cancel_timer("gala", "cart"))
     undone = lines((tmp_path / "new/undone.jsonl").read_text())
