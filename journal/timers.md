@@ -23,3 +23,4 @@ The shard reads no wall clock, and a due timer stays visible until its firing co
 
 `testing/carts.py` opens a million carts, kills leaders while half of them lapse, and audits each. On twelve cores, with 10,000 lapses a second and four
 leaders killed, every cart was wholly bought or wholly undone. Half of the lapses were under 0.2 s late, 99% under 0.34 s, and the worst 2.1 s.
+With each leader frozen for three seconds before its kill, 99% of the lapses around those faults were under 0.51 s late, and the worst 0.8 s.
