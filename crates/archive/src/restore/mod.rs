@@ -188,6 +188,7 @@ impl<P: Place> Restore<'_, P> {
         let mut missing = MissingBranches::new(base, &layout)?;
         let (catalog, _) = self.parts_for(topology.group(Topology::CATALOG), &layout);
         report(Progress::Step("Replaying the log", segments.end - segments.start));
+        let (mut undone, end) = (Vec::new(), segments.end);
         let mut segments = pin!(archive.segments(segments.clone()));
         while let Some(Segment { summary, logs }) = segments.try_next().await? {
             if summary.layout > layout.version {
@@ -215,14 +216,17 @@ impl<P: Place> Restore<'_, P> {
                     }
                     match decision.committed_at() {
                         Some(at) if at <= through && is_own => missing.add(group, id, at, branches),
-                        Some(at) => {
-                            let branches =
-                                branches.iter().map(|it| (it.0, it.1[..].into())).collect();
-                            destination.note_undone(&LoggedCommit { id, at, branches }, &layout)?;
-                        }
+                        Some(at) => undone.push((at, id, branches)),
                         None => {}
                     }
                 }
+            }
+            undone.sort_by_key(|it| it.0);
+            let is_last = summary.number + 1 == end;
+            let settled = undone.partition_point(|it| is_last || it.0 <= summary.resolved);
+            for (at, id, branches) in undone.drain(..settled) {
+                let branches = branches.iter().map(|it| (it.0, it.1[..].into())).collect();
+                destination.note_undone(&LoggedCommit { id, at, branches }, &layout)?;
             }
             for (shard, commit) in missing.take_through(summary.resolved) {
                 let unknown = || format!("{} has a shard that its layout lacks", name());
