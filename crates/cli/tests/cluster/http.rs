@@ -186,8 +186,12 @@ async fn accounts_and_transfers() {
     assert_eq!(balance("nobody"), json!({"balance": null}));
 
     let entries = op("ledger.entries", json!({"account": "ann", "limit": 1}));
+    let time = http.read(entries.clone())["items"][0]["time"].clone();
+    let date: ledgerline_model::Date = time.as_str().unwrap().parse().unwrap();
+    let id: ledgerline_model::TxnId = funded["id"].as_str().unwrap().parse().unwrap();
+    assert!(date.0.abs_diff(id.unix_ms()) < 10_000, "{time} is not the date of {id}");
     let first = json!({
-        "transaction": funded["id"], "timestamp": funded["timestamp"],
+        "transaction": funded["id"], "timestamp": funded["timestamp"], "time": time, "app": null,
         "amount": 100, "amount_text": "100", "counterparty": "bank", "memo": "why",
     });
     assert_eq!(http.read(entries.clone())["items"], json!([first]));
