@@ -50,3 +50,7 @@ crowded the machine further, so nothing ever closed. A shut window of the log, s
 
 Now only CPU time counts, in turns that are longer than a tick, and a full queue counts only if it is full at the ends of three periods in a row. The peak then had five groups, five and
 all eleven, two seconds after a ramp of five, and six and seven in later runs. That is still too many: [three are best](frames.md). So a leader is trusted with 0.75 of its time in metered work, not 0.4.
+
+**A machine that is overloaded as a whole still ends up using many groups.** The Rust client's surge now spills over at most as many groups again as are open. At 0.6 of the peak on 12 cores,
+in turns, that gave 43,700 and 39,100 commits a second, against 37,900 and 39,100, which proves nothing. The later groups were busy in both. Clients also leave a leader that lags behind the idle ones,
+and a gateway names all groups while one is silent for 100 ms. Which of these it was is not known.
