@@ -127,6 +127,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [merges-take-all-the-room](merges-take-all-the-room.md): A merge took nearly all of a cramped disk
 - [last-replica-is-hollow](last-replica-is-hollow.md): A group whose last replica was still copying could not go on
 - [owed-receipt-mutes-a-peer](owed-receipt-mutes-a-peer.md): A receipt that was owed left a peer mute
+- [overruled-era-is-never-given-up](overruled-era-is-never-given-up.md): A replica of an overruled era refused its leader for ever
 
 **Fixed: hangs**
 

@@ -83,13 +83,16 @@ impl Replica {
             return true;
         }
         let entry_ids = raft.entry_ids_through(self.last_index()).chain(announced);
-        let is_other =
-            |it: &EntryId| self.differs_from(*it) || self.has_replicated_another(it.position);
+        let is_its_leader = raft.term() >= self.raft.term() && !raft.is_about_votes();
+        let replaces_replicated = |it: EntryId| {
+            self.has_replicated_another(it.position) || is_its_leader && self.contradicts(it)
+        };
+        let is_other = |it: &EntryId| self.differs_from(*it) || replaces_replicated(*it);
         let Some(other) = { entry_ids }.find(is_other) else { return false };
         // Within one term there is no telling which of the two is right.
         let is_later_leader = raft.term() > other.position.term;
-        let is_overruled = (is_of_a_later_era || self.marks.has_accepted_a_loss())
-            && self.has_replicated_another(other.position);
+        let is_overruled =
+            (is_of_a_later_era || self.marks.has_accepted_a_loss()) && replaces_replicated(other);
         let is_false = is_later_leader && self.has_a_false_entry_at(other);
         if raft.term() >= self.raft.term() && (is_overruled || is_false) {
             self.discard_log();
@@ -232,6 +235,14 @@ impl Replica {
     fn has_replicated_another(&self, entry: Position) -> bool {
         let log = self.raft.log();
         entry.index <= log.committed && log.term(log.committed).is_ok_and(|term| term < entry.term)
+    }
+
+    /// Whether the log has any other replicated entry at that index. A founder, or a replica that has been vouched
+    /// for, may have missed whole terms, so its entry there can be the older of the two.
+    fn contradicts(&self, entry: EntryId) -> bool {
+        let (log, Position { term, index }) = (self.raft.log(), entry.position);
+        let is_of_another_term = log.term(index).is_ok_and(|own| own != 0 && own != term);
+        index <= log.committed && (is_of_another_term || self.differs_from(entry))
     }
 
     /// Whether the log has another entry at that very position.

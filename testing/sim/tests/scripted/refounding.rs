@@ -321,3 +321,38 @@ fn a_power_cut_between_the_fence_and_the_founding_needs_no_operator() -> Result<
     script.sell_seat("2")?;
     script.finish()
 }
+
+/// Where B has replicated the entry that founded its era, A has an older one that it never replicated.
+#[test]
+fn a_replica_gives_up_a_whole_era_for_a_later_founder_that_never_had_it() -> Result<()> {
+    let mut script = Script::new();
+    script.sell_seat("1")?;
+    script.cut(&[A], &[B, C]);
+    script.commit_unlogged(C0, vec![ops::take("block", "2", "ann")])?;
+    script.run_for(ms(100));
+    script.cluster.crash(A);
+    script.reboot_on(C, Directory::default());
+    script.hold(|(from, _), it| {
+        from == B && it.contains("MsgAppend, term: 1000001, position: Position { term: 1000001")
+    });
+    script.until(script.now() + ms(4_000), "B has founded", |it| !it.cluster.held.is_empty())?;
+    script.run_for(ms(50));
+    script.lose_held();
+
+    script.cut(&[B], &[C]);
+    script.cluster.network.mend(&[(A, C), (C, A)]);
+    script.reboot_on(C, Directory::default());
+    script.cluster.start(A);
+    script.hold(|(from, _), message| from == A && message.contains("MsgAppend,"));
+    script.until(script.now() + ms(4_000), "A leads", |it| !it.cluster.held.is_empty())?;
+    let [a, b] = [A, B].map(|it| script.cluster.replica(it, SHARD));
+    let (a, b) = a.zip(b).context(LOST_TRACK)?;
+    ensure!((a.applied_index + 1..a.last_index).contains(&b.applied_index), "{LOST_TRACK}");
+
+    script.cluster.crash(C);
+    script.lose_held();
+    script.cluster.network.heal();
+    script.sell_seat("3")?;
+    script.finds_sold(&["1", "2", "3"])?;
+    script.finish()
+}
