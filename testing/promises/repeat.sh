@@ -1,8 +1,8 @@
 #!/bin/bash
-# repeat.sh LEDGERLINE quick|grow|full|peak: the repeat check of promises.md. It goes on after a failure, and ends with each run's verdict.
+# repeat.sh LEDGERLINE quick|grow|change|full|peak: the repeat check of promises.md. It goes on after a failure, and ends with each run's verdict.
 # It exits with 1 if any run did, or else 2, or else 3, or else 0. README.md says what those mean.
 here=$(dirname "$(realpath "$0")")
-binary=$(realpath "${1:?usage: repeat.sh LEDGERLINE quick|grow|full|peak}")
+binary=$(realpath "${1:?usage: repeat.sh LEDGERLINE quick|grow|change|full|peak}")
 verdicts=$(mktemp) worst=0
 trap 'rm -f "$verdicts" "$verdicts.out"' EXIT
 
@@ -28,6 +28,9 @@ quick) # 16 cores
 grow) # 16 cores
     load 23 DISK=16G REPLICAS=3 GROW=10 FAULTS='^((kill|pause|isolate|churn):catalog|kill:(coordinators|stores)|storm|freeze|power:|old-rebooted|whole-old)'
     ;;
+change) # 16 cores
+    load 24 DISK=16G REPLICAS=3 RATE=0.1 CHANGE=true SKIP='^reshape'
+    ;;
 full) # 16 cores
     step "$here/surface.py" "$binary"
     load 11 REPLICAS=3
@@ -35,6 +38,7 @@ full) # 16 cores
     load 14 REPLICAS=5 FAULTS='^trap-two-old'
     load 15 REPLICAS=5 FAULTS='^trap-two-old:catalog' # 14 never reaches it if its first fault halts the cluster.
     load 16 REPLICAS=5 LAYOUT=init FAULTS='^(outage|blackout|power|one-link|flood|thin|starve|two-|literal|trap-two-empty|race|storm)'
+    load 17 REPLICAS=3 CHANGE=true FAULTS='^reshape'
     ;;
 peak) # 32 cores
     faults='^(kill:every|term|race|pause:every|isolate:(every|coord)|storm|old-rebooted|empty|power:|two-(killed:leaders|emptied))'
@@ -44,7 +48,7 @@ peak) # 32 cores
     # Overloaded on purpose: `resumes` cannot hold, and every answer must still be right.
     load 34 RATE=1.0 REPLICAS=3 FAULTS='^(kill:every-leader|race|pause:every-leader|isolate:every-leader|old-rebooted|empty:decision|power:)'
     ;;
-*) echo "usage: repeat.sh LEDGERLINE quick|grow|full|peak" && exit 2 ;;
+*) echo "usage: repeat.sh LEDGERLINE quick|grow|change|full|peak" && exit 2 ;;
 esac
 printf '\n%s\n' "$(cat "$verdicts")"
 exit $worst

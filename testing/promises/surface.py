@@ -756,6 +756,128 @@ def growing(_):
         expect("its data, after every `layout` file was damaged or lost", eventually(lambda: only(c.read(look), "value"), {"value": 1}), {"value": 1})
 
 
+def timer(verb, partition, **more):
+    return op("timer", "seats", verb, partition, "t", more)
+
+
+def statements(c):
+    def divide():
+        time.sleep(2.1)
+        date = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
+        time.sleep(2.1)
+        return date
+
+    def amounts(**bounds):
+        return [e["amount"] for e in c.read(ledger("entries", "29b", **bounds))["items"]]
+
+    c.commit(ledger("open", "29a", overdraft=True, currency="EUR"), ledger("open", "29b", currency="EUR"), ledger("open", "29c", currency="USD"), ledger("open", "29d", overdraft=True))
+    expect("mixed currencies", [c.commit(pay(*pair, 1)) for pair in [("29a", "29c"), ("29a", "29d"), ("29d", "29a")]], ["wrong_currency"] * 3)
+    dates, stamps = [], []
+    for amount in 1, 2, 3:
+        dates += [divide()] if stamps else []
+        c.commit(pay("29a", "29b", amount), token=c.token("till", "write:payments"))
+        stamps.append(c.last["timestamp"])
+    terms = [{"currency": "EUR"}, {"currency": "USD"}, {}, {"currency": "EUR", "overdraft": True}]
+    expect("exist_ok", [c.commit(ledger("open", "29b", exist_ok=True, **it)) for it in terms], ["committed"] + ["condition_failed"] * 3)
+    expect("it keeps the balance", c.read(ledger("balance", "29b"))["balance"], 6)
+    after, before = (c.call("GET", f"/v1/timestamps?at={date}")[1]["timestamp"] for date in dates)
+    expect("a statement", [amounts(after=after, before=before), amounts(after=stamps[0], before=stamps[2]), amounts(reverse=True, before=before)], [[2], [2], [2, 1]])
+    entry = c.read(ledger("entries", "29b"))["items"][1]
+    expect("an entry's time and application", (dates[0] <= entry["time"] < dates[1], entry["app"]), (True, "till"))
+    c.commit(*(kv("put", "29", key, value="x") for key in "abcde"), kv("delete", "29", "c"))
+    page = c.read(kv("scan", "29", reverse=True, before="e", limit=2))
+    rest = c.read(kv("scan", "29", reverse=True, before=page["next"]))
+    expect("pages in reverse", [[it["key"] for it in p["items"]] for p in (page, rest)], [["d", "b"], ["a"]])
+
+
+def prefixes(c):
+    start = c.call("GET", "/v1/changes?after=now")[1]["through"]
+    c.commit(ledger("open", "30bank", overdraft=True), ledger("open", "30buyer-1"), ledger("open", "30shop"), pay("30bank", "30buyer-1", 9), kv("put", "30a", "k", value="x"))
+    seats = c.token("seats", "debit:payments:30buyer-", "credit:payments:30shop", "read:seats:30a", "write:seats:30a")
+    expect("a charge", c.commit(pay("30buyer-1", "30shop", 1), kv("put", "30ab", "k", value="x", if_="absent"), token=seats), "committed")
+    for it in pay("30bank", "30shop", 1), pay("30shop", "30buyer-1", 1), pay("30buyer-1", "30bank", 1), ledger("open", "30buyer-2"), kv("put", "30", "ak", value="x"):
+        expect(f"{it}, also in a timer", [c.commit(it, token=seats), c.commit(timer("set", "30a", after_ms=1, ops=[it]), token=seats)], [403, 403])
+    expect("beyond the prefix", [c.read(kv("scan", "30"), token=seats), c.read(timer("get", "30b"), token=seats), c.commit(timer("cancel", "30b"), token=seats)], [403] * 3)
+    expect("the feed of a store that it reads in part", c.call("GET", f"/v1/changes?after={start}&stores=seats", token=seats)[0], 403)
+    expect("and with no store named", c.call("GET", f"/v1/changes?after={start}", token=seats)[1].get("transactions"), None, [])
+    page = c.call("GET", f"/v1/changes?after={start}&wait_ms=5000", token=c.token("mirror", "read:seats"))[1]
+    expect("the feed of one store", {it["store"] for t in page["transactions"] for it in t["ops"]}, {"seats"})
+
+
+def failed_timers(c):
+    doomed = timer("set", "31", after_ms=100, ops=[doc("put", "31", "k", body=1), pay("31nobody", "31else", 1)])
+    expect("setting it, and again", [c.commit(doomed), c.commit(doomed)], ["committed", "condition_failed"])
+    failed = {"state": "failed", "reason": "unknown_account", "op": 1}
+    expect("it fails", eventually(lambda: only(c.read(timer("get", "31")), *failed), failed), failed)
+    c.commit(ledger("open", "31nobody", overdraft=True), ledger("open", "31else"))
+    time.sleep(2)
+    expect("and stays so, with no effect", [c.read(timer("get", "31"))["state"], c.read(doc("get", "31", "k"))["body"]], ["failed", None])
+    expect("cancelling it, and again", [c.commit(timer("cancel", "31")) for _ in range(2)], ["committed", "condition_failed"])
+    expect("a timer in a timer", c.commit(timer("set", "31", after_ms=1, ops=[timer("cancel", "31")])), 400)
+
+
+def reshaping(shared):
+    before = shared.call("GET", "/v1/layout")
+    for argv in ("shard", "split", "seats-0"), ("host", "remove", "seats-0a"), ("shard", "merge", "seats-0", "orders-0"):
+        expect(f"{argv} without spares", [shared.command(*argv).returncode != 0, shared.call("GET", "/v1/layout")], [True, before])
+    with cluster("--secure", "--spares", "6") as c:
+        adds, id = [kv("add", f"32-{n}", "n", delta=1) for n in range(32)], new_id()
+        gets = [kv("get", it["partition"], "n") for it in adds]
+        c.commit(*adds, id=id)
+        first = c.last["timestamp"]
+        for total, argv in enumerate([("split", "seats-0"), ("merge", "seats-1", "seats-2")], 2):
+            expect(f"{argv}, twice", [c.command("shard", *argv).returncode for _ in range(2)], [0, 0])
+            expect("a new id and a resend", [c.commit(*adds), c.commit(*adds, id=id), c.last["timestamp"]], ["committed", "committed", first])
+            for at, wanted in ({}, total), ({"snapshot": first}, 1):
+                c.read(*gets, **at)
+                expect(f"the counters at {at}", {it["value"] for it in c.last["results"]}, {wanted})
+
+
+def damaged_backups(_):
+    with cluster() as c:
+        place, target = c.dir.parent / "backup", c.dir.parent / "restored"
+        c.commit(kv("add", "33", "n", delta=1))
+        expect("a backup", c.command("backup", "--to", place).returncode, 0)
+        for file in [p for p in place.rglob("*") if p.is_file()]:
+            whole = file.read_bytes()
+            half = len(whole) // 2
+            for harm, content in {"flipped": whole[:half] + bytes([whole[half] ^ 1]) + whole[half + 1:], "truncated": whole[:half], "missing": None}.items():
+                file.unlink() if content is None else file.write_bytes(content)
+                done = subprocess.run([BINARY, "restore", "--from", place, "--dir", target], capture_output=True, text=True, timeout=60)
+                if done.returncode:
+                    expect(f"the refusal names {file.relative_to(place)}, {harm}: {done.stderr[-200:]}", file.name in done.stderr, True)
+                else:  # It may not have needed that file.
+                    with contextlib.ExitStack() as stack:
+                        stack.callback((restored := Cluster(target)).stop)
+                        expect(f"a restore with {file.relative_to(place)} {harm}", restored.read(kv("get", "33", "n"))["value"], 1)
+                for folder in target, f"{target}-witnesses":
+                    shutil.rmtree(folder, ignore_errors=True)
+            file.write_bytes(whole)
+
+
+def pins(_):
+    with cluster("--spares", "6") as c:
+        c.stop()
+        file = c.dir / "cluster.toml"
+        file.write_text(file.read_text().replace("versions_s = 60", "versions_s = 2"))
+        c.start()
+        names = [f"34-{n}" for n in range(40)]
+        payments = [pay("34", name, 1) for name in names]
+        c.commit(ledger("open", "34", overdraft=True), *(ledger("open", name) for name in names), *payments)
+        pinned = c.call("PUT", "/v1/pins/books", {"ttl_s": 600})[1]["snapshot"]
+        c.commit(*payments)
+        expect("a split", c.command("shard", "split", "payments-0").returncode, 0)
+        c.stop()
+        c.start()
+        for _ in range(6):
+            time.sleep(1)
+            expect("a later commit", c.commit(*payments), "committed")
+        c.read(*(ledger("balance", name) for name in names), snapshot=pinned)
+        expect("the pinned balances", [it["balance"] for it in c.last.get("results", [])] or c.last, [1] * 40)
+        rows = map(json.loads, c.command("export", "payments").stdout.splitlines())
+        expect("an export", sorted((it["account"], it["balance"]) for it in rows), sorted([("34", -320), *((name, 8) for name in names)]))
+
+
 @contextlib.contextmanager
 def cluster(*options):
     with tempfile.TemporaryDirectory(prefix="surface-") as folder:
@@ -769,6 +891,7 @@ def cluster(*options):
 CASES = [order_and_conditions, spellings, bounds, ids, expiry, rejections, limits, sending, directories, placing,
          strangers, permissions, applications, revocation, secrets, browsers, draining, rekeying, leaving]
 CASES += [batches, keys_in_headers, nothing_ignored, large_numbers, restarting, losses, generations, zones, growing]
+CASES += [statements, prefixes, failed_timers, reshaping, damaged_backups, pins]
 
 broken, failed = [], []
 with cluster("--secure") as shared:
