@@ -395,6 +395,9 @@ def permissions(c):
         if (method, path) == ("GET", "/v1/layout"):
             status, text, _ = c.raw(method, path, token=writer)
             expect("a writer gets the layout, with no secret in it", (status, [s for s in (c.root, metrics, admin, "secret-", "PRIVATE KEY") if s.encode() in text]), (200, []))
+        elif (method, path) == ("GET", "/v1/timestamps"):
+            status, body = c.call(method, f"{path}?at=2020-01-01T00:00:00Z", token=writer)
+            expect("a writer gets a date's timestamp, and nothing else", (status, list(body)), (200, ["timestamp"]))
         elif not path.startswith(("/v1/transactions", "/v1/batch", "/v1/reads")):
             expect(f"{method} {path} by a writer", c.raw(method, path, b"{}" if method == "POST" else None, writer)[0], 403)
         if path != "/metrics":
@@ -641,7 +644,7 @@ def by_hand(*options):
 def all_sound(c):
     def look():
         groups = json.loads(c.command("status", "--json").stdout or "{}").get("groups", [])
-        return bool(groups) and all(g["leader"] and set(g["standings"]) == {"sound"} for g in groups)
+        return bool(groups) and all(g["leader"] and set(map(str, g["standings"])) == {"sound"} for g in groups)
 
     return eventually(look, True)
 
@@ -726,7 +729,7 @@ def zones(c):
         hosts = ",".join(f"127.0.3.{i + 1}@{zone}" for i, zone in enumerate(letters))
         done = subprocess.run([BINARY, "init", "--insecure", "--out", file, "--store", "a:kv:5", "--store", "b:ledger:2", "--hosts", hosts, *options], capture_output=True, text=True, check=True)
         zone_of = {name: letters[int(i) - 1] for name, i in re.findall(r'name = "(.*)"\npeer = "127.0.3.(\d+):', file.read_text())}
-        groups = [[zone_of[name] for name in json.loads(g)] for g in re.findall(r'\["[^\[\]]*"\]', file.read_text())]
+        groups = [[zone_of[name] for name in json.loads(g)] for g in re.findall(r'(?<!spare_coordinators = )\["[^\[\]]*"\]', file.read_text())]
         expect(f"groups that need one of the zones {letters}", [g for g in groups if 2 * max(map(g.count, g)) >= len(g)] if len(groups) > 8 else "too few", [])
         expect("it says so", all(f"Everything survives the loss of zone {zone}" in done.stdout + done.stderr for zone in letters), True)
 
