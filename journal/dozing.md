@@ -48,7 +48,7 @@ The waits did not measurably change. Decision leaders' threads set them.
 
 ## What went wrong
 
-- **Every batch waited 250 ms at first**, and nine scripts that give a lone commit 100 or 200 ms failed or lost their way. Hence the rule of 16 commits.
+- **Every batch waited 250 ms at first**, and nine scripts failed or lost their way. A lone commit gains nothing by waiting, hence the rule of 16 commits.
 - **A follower's disk seemed to read faster than its leader's**, when all three stalled alike. This is why [the earlier try](small-savings.md) moved a leader sixteen times.
   A leader reads all the time, and meets the whole of each stall. A follower tries one read in a round, and meets only what is left of one. It now goes by the worst of four.
 - **A follower counted as fit in the instant between two syncs of 1.8 s**, and was handed the group. It now stays unfit for a second after a slow one.
