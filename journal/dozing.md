@@ -46,6 +46,30 @@ Real processes on six cores of a crowded machine, one run each, from `/proc`. Th
 
 The waits did not measurably change. Decision leaders' threads set them.
 
+## With the later changes
+
+With all five decisions and [bundles](bundling.md), the idle cluster used 0.89 cores and woke 6,857 times a second. Followers' core threads took 8.1 µs on six shards. Each is one run.
+
+On `medium` at 8,100 a second, two leaders were killed and two paused in each run. The worst second's p99 was 328, 375 and 528 ms, against 357, 512 and 345 for `c21f9bf5`. Every audit passed. This was not tried at the peak.
+
+On 32 cores the later changes were timed only together with other work, in `6b976471`. It took turns with the same code built with `lto = "fat"` and `codegen-units = 1`. Every audit passed.
+
+| | `6b976471` | as one unit |
+|---|---|---|
+| The host took | 5%, 14%, none | 3%, 1%, none |
+| All servers, µs | 240, 201, 194 | 196, 178, 175 |
+| Shards' followers, log threads, flushes and merges | 60, 36, 31 | 31, 31, 30 |
+| Coordinators' log threads | 4.7, 6.3, 6.9 | 7.4, 6.3, 6.3 |
+| Bytes | 9,895, 10,174, 8,886 | 9,050, 8,266, 8,192 |
+| Bought: median, ms | 172, 59, 20 | 23, 19, 17 |
+| Bought: p99 | 698, 205, 289 | 123, 137, 146 |
+| The build, with both at once, s | 286 | 550 |
+
+One unit saves about a tenth of the CPU, and doubles the build's time.
+
+**Bytes and the p99 were worse here than in the first table, and the cause was not found.** The logs still wrote 388 MB/s, and coordinators' background jobs took longer.
+That would fit a surge in which most groups opened and filled new files with zeros.
+
 ## What went wrong
 
 - **Every batch waited 250 ms at first**, and nine scripts failed or lost their way. A lone commit gains nothing by waiting, hence the rule of 16 commits.
