@@ -1,6 +1,6 @@
 # Example alert rules for Prometheus. They expect a job named `ledgerline` that scrapes /metrics
-# on every node, with keys/metrics.token as its bearer token if the cluster is secure.
-# The thresholds are starting points. docs/guide.md, operations.md and recovery.md say what to do about each.
+# on every node, spares included, with keys/metrics.token as its bearer token if the cluster is secure.
+# The thresholds are starting points. docs/guide.md, operations.md, backup.md and recovery.md say what to do about each.
 groups:
   - name: ledgerline
     rules:
@@ -100,7 +100,7 @@ groups:
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} is down. Its groups have one replica less to spare."
+          summary: "{{ $labels.instance }} is down. `ledgerline status` shows whether its replicas have moved to spares."
 
       - alert: LedgerlineReplicaNotSound
         expr: ledgerline_sound == 0

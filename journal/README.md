@@ -47,8 +47,8 @@ Read in this order, they explain the system.
 - [Reads without a confirmation](reads-without-a-confirmation.md)
 - [Interactive transactions keep nothing on the servers](interactive-transactions.md)
 - [Telling an interactive buyer "taken" at once](conditions-first.md)
-- [How many decision groups](decision-groups.md), and [a fixed topology](a-fixed-topology.md)
-- [A layout in the catalog](a-layout-in-the-catalog.md)
+- [How many decision groups](decision-groups.md)
+- [A layout in the catalog](a-layout-in-the-catalog.md), which replaced [a fixed topology](a-fixed-topology.md)
 - [Healing](healing.md)
 - [Splitting a shard](splitting-a-shard.md)
 

@@ -32,7 +32,7 @@ p50 from 62 to 22 ms, in one short run of each on a busy host.
 **What it costs.**
 
 - A shard that changes leader needs *every* decision group. With one of them down, that shard cannot be
-  read or written, where before only its keys in doubt were held. The brief's promises still hold, but the
+  read or written, where before only its keys in doubt were held. The requirements are still met, but the
   simulator had demanded more, and [that demand had to go](corrected-checks/README.md). We found no way round it:
   the new leader cannot know which keys the missing group's commits touched. [An attempt to log that](bugs/shard-waits-for-unrelated-group.md) when a group falls silent was undone.
 - Every write crosses the disks three more times. Before compression, the logs went from 322 to 487 MB/s.

@@ -100,3 +100,14 @@ In the four runs with an election that it examined, the generator had 1.9 to 2.5
 That cores of its own would shield a run from the rest of the machine. They do not shield it from the machine's host. While
 other work kept all 32 virtual cores busy, the host withheld 25 to 40% of their time, a run got about two cores of its four, and 24
 runs of 24 failed. So each run now reports the time stolen from it. That is for the reader, and excuses nothing.
+
+## What a seed draws
+
+| drawn | from |
+|---|---|
+| skew | over 1 to 300 events, over blocks and over payers, from none to nearly everybody on one |
+| stock | seats or counters, in blocks of 8 to 1,500. The top event runs out during the run, and may be replaced |
+| reads | none, or up to three seat maps for each buyer, and up to twelve in the burst |
+| orders | about 500 bytes, or in one run of four up to 60 KB |
+| buyers | up to 30% interactive, 80% colliding, 40% refunded and 30% short of funds; retries, duplicates and races |
+| load | 3 s at 15 to 35% of what the cores should carry, 1.5 to 3.5 s at two to four times it, and 9 s as at first |

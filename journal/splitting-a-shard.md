@@ -42,7 +42,7 @@ keep the old versions. The scan then makes up a deletion. If no replica has the 
 ## Pacing
 
 The first version copied as fast as it could. `testing/drills/split.py` showed what that costs where shards share machines. It ran on a cluster that f7c2f21 had made, with 15,000 checkouts a second.
-All nodes and the generator shared six cores, and the disk also served other people's builds. So these are single, noisy runs, and not an alternated comparison.
+All nodes and the generator shared six cores, and the disk was busy with other work. So these are single, noisy runs, and not an alternated comparison.
 
 | copy | p99 of the 10 s phases before | p99 of those with a change | longest wait | split of payments |
 |---|---|---|---|---|

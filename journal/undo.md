@@ -4,7 +4,7 @@
 
 **Options.** Only the last was built, so there are no figures for the others.
 
-1. *Write in place, and restore a before-image.* This is the clobbering that the brief describes.
+1. *Write in place, and restore a before-image.* This is the clobbering that the requirements describe.
    Comparing values first misses a change and its reversal, and cannot work for a counter that others
    have added to.
 2. *The same, with the owner's name in the row.* Safe, but each abort is a logged write, rows double in

@@ -19,7 +19,7 @@ lock is excused. At least seven of those ids committed, 6 to 13 s after their 50
 
 **The takeover.** The logs show 15 of the 16 orders shards handing back to their preferred replicas
 within 140 ms of the fault's start, and every later commit to that store was `unavailable` for 7 s.
-They changed leader, so the documented limit covers them, and the brief allows refusals while machines
+They changed leader, so the documented limit covers them, and the requirements allow refusals while machines
 are cut off. The check wrongly assumed that a shard keeps its leader if it is not killed.
 
 But the system chose that handover, and the old leaders could have gone on serving. It has a guard

@@ -45,7 +45,7 @@ of the time. The cluster averaged 14,000 commits a second, and went on serving t
 
 | promise | checked by | the runs above |
 |---|---|---|
-| **The brief** | | |
+| **The requirements** | | |
 | All or nothing, and no reader sees a part | `whole_transactions`, `exact_reads` | held |
 | No seat is sold twice | `seats_sold_once`, `serial_commits` | held |
 | An acknowledged commit is in every store, and survives any crash or restart of processes | `commits_survive`, `exact_reads`, `nothing_skipped` | held |
