@@ -3,7 +3,7 @@
 //! Its holds name only what the archive has, so it may be killed at any moment.
 
 use std::cell::{Cell, RefCell};
-use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, convert::Infallible, pin::pin, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::{Either, join_all, select};
@@ -15,7 +15,7 @@ use ledgerline_replica::lending::cursor_after;
 
 use crate::base::BaseTaker;
 use crate::files::{Archive, Base, Head, Segment, Summary, base_name, segment_name};
-use crate::{Place, Progress, Report, Source};
+use crate::{Place, Progress, Report, Source, dates};
 
 /// Between two segments. About this much is lost with the cluster.
 const PERIOD: Duration = Duration::from_millis(400);
@@ -23,6 +23,7 @@ const PERIOD: Duration = Duration::from_millis(400);
 const IDLE_PERIOD: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(25);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+const LEAST_TRIES: usize = 3;
 /// For one replica to apply a watermark.
 const PATIENCE: Duration = Duration::from_millis(150);
 /// A segment takes no more of a group's log once it has so much.
@@ -120,7 +121,21 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
 
     /// Tries until it has added a base, and the log up to then. Returns the resolved timestamp.
     pub async fn take_base(&self) -> Timestamp {
-        self.persist(async || self.try_base().await).await
+        let checked = RefCell::default();
+        self.persist(async || self.try_base(&checked).await).await
+    }
+
+    /// The same, but it gives up once several tries have failed, over so long a time.
+    pub async fn take_base_or_give_up(&self, patience: Duration) -> Result<Timestamp> {
+        let (checked, failures) = (RefCell::default(), RefCell::new(Vec::new()));
+        self.persist(async || {
+            let result = self.try_base(&checked).await;
+            let (now, mut failures) = (self.source.now(), failures.borrow_mut());
+            failures.push(now);
+            let is_last = failures.len() >= LEAST_TRIES && now.abs_diff(failures[0]) >= patience;
+            if is_last { Ok(result) } else { result.map(Ok) }
+        })
+        .await
     }
 
     /// Whether the log that is being copied follows on from no base.
@@ -173,18 +188,20 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
         }
     }
 
+    /// A damaged one counts as none, so that another is taken.
     async fn newest_base(&self) -> Result<Option<Base>> {
-        match self.archive.base_numbers().await?.pop() {
-            Some(number) => self.archive.base(number).await.map(Some),
-            None => Ok(None),
-        }
+        let Some(number) = self.archive.base_numbers().await?.pop() else { return Ok(None) };
+        self.bases.update(|bases| bases.max(number + 1));
+        self.archive.base_if_intact(number).await
     }
 
-    async fn try_base(&self) -> Result<Timestamp> {
+    async fn try_base(&self, checked: &RefCell<BTreeSet<String>>) -> Result<Timestamp> {
         let (start, earlier) = (self.caught_up().await, self.newest_base().await?);
-        let number = self.bases.get().max(earlier.as_ref().map_or(0, |it| it.number + 1));
+        let number = self.bases.get();
         let Self { source, archive, report, .. } = *self;
-        let taker = BaseTaker::new(source, archive, report, self.reader(), number, earlier).await?;
+        let taker =
+            BaseTaker::new(source, archive, report, (self.reader(), number), earlier, checked)
+                .await?;
         let mut base = taker.take(&start).await?;
         // The log then reaches every checkpoint, and shows that it is of the same history.
         let end = self.caught_up().await;
@@ -327,6 +344,7 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
         });
         let cursors = join_all(ends).await.into_iter().collect::<Result<Vec<_>>>()?;
         let (number, dates) = tail.map_or_else(Default::default, |it| (it.number + 1, it.dates));
+        let dates = dates::after_a_gap(&dates);
         let (resolved, layout) = (lowest_mark(&cursors), layout.version);
         let summary = Summary { number, chain: number, resolved, layout, cursors, dates };
         self.append(&Segment { summary, logs: Vec::new() }).await.map(drop)

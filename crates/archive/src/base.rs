@@ -4,7 +4,7 @@
 //! by then, and so in any later checkpoint of that shard. All others are in the archive.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::{cell::RefCell, pin::pin, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -17,7 +17,7 @@ use ledgerline_protocol::{FeedOffset, codec};
 use ledgerline_replica::lending::image::Image;
 use ledgerline_storage::table::FileHash;
 
-use crate::files::{Archive, Base, PIECE_BYTES, Part, StoredRun, Summary};
+use crate::files::{Archive, Base, PIECE_BYTES, Part, StoredRun, Summary, base_of_piece};
 use crate::{Place, Progress, Report, Source};
 
 const GROUPS_AT_ONCE: usize = 4;
@@ -32,23 +32,40 @@ pub struct BaseTaker<'a, S, P> {
     number: u64,
     /// The runs of the base before, by group and hash, each with the base that stored it. No pruning removes those.
     inherited: BTreeMap<(GroupId, u64), u64>,
-    /// The files that earlier tries at this base have left.
-    left: BTreeSet<String>,
+    /// The pieces that this base may rely on: those of the base before, and what earlier tries have left.
+    intact: BTreeSet<String>,
 }
 
 impl<'a, S: Source, P: Place> BaseTaker<'a, S, P> {
+    /// `checked` has the files that earlier tries have found intact.
     pub async fn new(
         source: &'a S,
         archive: &'a Archive<P>,
         report: Report<'a>,
-        reader: u64,
-        number: u64,
+        (reader, number): (u64, u64),
         earlier: Option<Base>,
+        checked: &RefCell<BTreeSet<String>>,
     ) -> Result<Self> {
         let runs = earlier.iter().flat_map(|base| &base.parts).flat_map(Part::runs);
         let inherited = runs.map(|run| ((run.group, run.info.hash), run.base)).collect();
-        let left = archive.place.list(&format!("runs/{number:06}")).await?.into_iter().collect();
-        Ok(Self { source, archive, report, reader, number, inherited, left })
+        let left = archive.place.list(&format!("runs/{number:06}")).await?.into_iter();
+        let left = left.filter(|it| base_of_piece(it).is_some());
+        let pieces = BTreeSet::from_iter(left.chain(earlier.iter().flat_map(Base::pieces)));
+        // Or one damaged file would spoil every later base, and pruning would leave only those.
+        let unread = &pieces - &checked.borrow();
+        if !unread.is_empty() {
+            report(Progress::Step("Checking the earlier files", unread.len() as u64));
+        }
+        let mut reads = pin!(archive.check(unread));
+        while let Some(result) = reads.next().await {
+            match result {
+                Ok(name) => _ = checked.borrow_mut().insert(name),
+                Err(error) => report(Progress::Setback(&error.context("a copy cannot be reused"))),
+            }
+            report(Progress::Done(1));
+        }
+        let intact = &pieces & &checked.borrow();
+        Ok(Self { source, archive, report, reader, number, inherited, intact })
     }
 
     /// `start` is the archive's last segment.
@@ -147,13 +164,15 @@ impl<'a, S: Source, P: Place> BaseTaker<'a, S, P> {
         };
         let image: Image = codec::decode(&image)?;
         check(&image)?;
-        let base_of = |hash| self.inherited.get(&(group.id, hash)).copied().unwrap_or(self.number);
-        let stored_by = image.runs.iter().map(|run| base_of(run.hash)).collect();
-        let part = Part { group: group.id, image, stored_by };
-        for run in part.runs().filter(|run| run.base == self.number) {
-            if run.pieces().next_back().is_some_and(|last| !self.left.contains(&last)) {
-                self.copy_run(run, group, lenders).await?;
-            }
+        let is_stored = |run: StoredRun| run.pieces().all(|it| self.intact.contains(&it));
+        let stored_by = image.runs.iter().map(|&info| {
+            let base = self.inherited.get(&(group.id, info.hash)).copied();
+            let base = base.filter(|&base| is_stored(StoredRun { base, group: group.id, info }));
+            base.unwrap_or(self.number)
+        });
+        let part = Part { group: group.id, stored_by: stored_by.collect(), image };
+        for run in part.runs().filter(|&run| !is_stored(run)) {
+            self.copy_run(run, group, lenders).await?;
         }
         Ok(part)
     }

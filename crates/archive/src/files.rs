@@ -12,6 +12,8 @@
 //! Only `head` ever changes. Each file ends in a hash that also covers its name and the archive's random id,
 //! so none can pass for another. A segment is written only if its number is free, so archivers cannot disagree.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, stream};
@@ -27,7 +29,7 @@ use crate::Place;
 
 const FORMAT: u32 = 1;
 const IDENTITY: &str = "identity";
-const HEAD: &str = "head";
+pub const HEAD: &str = "head";
 /// A run is stored in pieces of this size, so that memory does not grow with it.
 pub const PIECE_BYTES: u64 = 8 << 20;
 /// How many files are read at once.
@@ -71,7 +73,7 @@ pub struct Summary {
     /// Of the catalog, and of each decision group.
     pub cursors: Vec<(GroupId, LogCursor)>,
     /// The seconds that began in its part of the catalog's log, or else the last one before, each with the
-    /// timestamp that had been reached by then.
+    /// timestamp that had been reached by then. See [`dates`](crate::dates).
     pub dates: Vec<(u64, Timestamp)>,
 }
 
@@ -105,6 +107,10 @@ pub struct StoredRun {
     pub info: RunInfo,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("{0} is damaged, cut short, or from another archive")]
+struct Damaged(String);
+
 pub fn segment_name(number: u64) -> String {
     format!("log/{number:012}")
 }
@@ -113,9 +119,36 @@ pub fn base_name(number: u64) -> String {
     format!("bases/{number:06}")
 }
 
+pub fn segment_number(name: &str) -> Option<u64> {
+    number_in(name).filter(|&it| segment_name(it) == name)
+}
+
+pub fn base_number(name: &str) -> Option<u64> {
+    number_in(name).filter(|&it| base_name(it) == name)
+}
+
+/// `None` unless it is exactly the name of a piece.
+pub fn base_of_piece(name: &str) -> Option<u64> {
+    let fields = Vec::from_iter(name.rsplit('/').next()?.split('-'));
+    let [group, hash, bytes, piece] = fields[..] else { return None };
+    let (group, hash) = (GroupId(group.parse().ok()?), u64::from_str_radix(hash, 16).ok()?);
+    let (bytes, piece) = (bytes.parse().ok()?, piece.parse().ok()?);
+    number_in(name).filter(|&base| piece_name(base, group, hash, bytes, piece) == name)
+}
+
+fn piece_name(base: u64, group: GroupId, hash: u64, bytes: u64, piece: u64) -> String {
+    format!("runs/{base:06}/{group}-{hash:016x}-{bytes}-{piece}")
+}
+
 /// The number that follows a name's first directory.
-pub fn number_in(name: &str) -> Option<u64> {
+fn number_in(name: &str) -> Option<u64> {
     name.split('/').nth(1)?.parse().ok()
+}
+
+impl Base {
+    pub fn pieces(&self) -> impl Iterator<Item = String> {
+        self.parts.iter().flat_map(Part::runs).flat_map(StoredRun::pieces)
+    }
 }
 
 impl Part {
@@ -129,7 +162,7 @@ impl StoredRun {
     /// The last is written last, and only once the run has matched its hash.
     pub fn pieces(self) -> impl DoubleEndedIterator<Item = String> {
         let Self { base, group, info: RunInfo { hash, bytes, .. } } = self;
-        let name = move |piece| format!("runs/{base:06}/{group}-{hash:016x}-{bytes}-{piece}");
+        let name = move |piece| piece_name(base, group, hash, bytes, piece);
         (0..bytes.div_ceil(PIECE_BYTES)).map(name)
     }
 }
@@ -167,6 +200,14 @@ impl<P: Place> Archive<P> {
         Ok(Head { bases: head.bases.max(bases), ..head })
     }
 
+    /// As the other files show it. Nothing then tells whether the last ones are missing.
+    pub(crate) async fn listed_head(&self) -> Result<Head> {
+        let after = |last: Option<u64>| last.map_or(0, |it| it + 1);
+        let segments = self.place.list("log").await?;
+        let segments = after(segments.iter().filter_map(|it| segment_number(it)).max());
+        Ok(Head { segments, bases: after(self.base_numbers().await?.pop()) })
+    }
+
     pub(crate) async fn put_head(&self, head: Head) -> Result<()> {
         self.put(HEAD, codec::encode(&head)).await
     }
@@ -174,8 +215,7 @@ impl<P: Place> Archive<P> {
     /// In order.
     pub(crate) async fn base_numbers(&self) -> Result<Vec<u64>> {
         let names = self.place.list("bases").await?;
-        let number = |name: &String| number_in(name).filter(|&it| base_name(it) == *name);
-        let mut numbers = Vec::from_iter(names.iter().filter_map(number));
+        let mut numbers = Vec::from_iter(names.iter().filter_map(|it| base_number(it)));
         numbers.sort_unstable();
         Ok(numbers)
     }
@@ -190,6 +230,13 @@ impl<P: Place> Archive<P> {
         self.read(&base_name(number)).await
     }
 
+    pub(crate) async fn base_if_intact(&self, number: u64) -> Result<Option<Base>> {
+        match self.base(number).await {
+            Err(error) if error.is::<Damaged>() => Ok(None),
+            base => base.map(Some),
+        }
+    }
+
     pub(crate) async fn summary(&self, number: u64) -> Result<Summary> {
         self.read(&segment_name(number)).await
     }
@@ -200,6 +247,12 @@ impl<P: Place> Archive<P> {
     ) -> impl Stream<Item = Result<Segment>> {
         let read = move |number| async move { self.read(&segment_name(number)).await };
         stream::iter(numbers).map(read).buffered(READ_AHEAD)
+    }
+
+    /// Reads the files, and gives the name of each that is intact.
+    pub(crate) fn check(&self, names: BTreeSet<String>) -> impl Stream<Item = Result<String>> {
+        let read = move |name: String| async move { self.content(&name).await.map(|_| name) };
+        stream::iter(names).map(read).buffered(READ_AHEAD)
     }
 
     /// The first of these segments of which `is_past` holds, as it must of all later ones.
@@ -267,6 +320,6 @@ fn seal(id: u64, name: &str, mut content: Vec<u8>) -> Bytes {
 fn unseal(id: u64, name: &str, file: Bytes) -> Result<Bytes> {
     match file.split_last_chunk() {
         Some((content, sum)) if *sum == hash(id, name, content) => Ok(file.slice_ref(content)),
-        _ => bail!("{name} is damaged, cut short, or from another archive"),
+        _ => bail!(Damaged(name.into())),
     }
 }

@@ -14,6 +14,7 @@
 
 mod archiver;
 mod base;
+mod dates;
 mod files;
 pub mod restore;
 mod upkeep;

@@ -3,12 +3,12 @@
 use std::{collections::BTreeSet, pin::pin};
 
 use anyhow::{Context, Result, ensure};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::TryStreamExt;
 use ledgerline_coordinator::history;
 use ledgerline_model::{Timestamp, Topology};
 
-use crate::files::{Archive, Part, READ_AHEAD, Segment, StoredRun};
-use crate::files::{base_name, number_in, segment_name};
+use crate::files::{Archive, Segment};
+use crate::files::{base_name, base_of_piece, segment_name, segment_number};
 use crate::{Place, Progress, Report};
 
 /// The instants that one chain can be restored to. Each end has a second that is within it, if any is.
@@ -27,7 +27,7 @@ impl<P: Place> Archive<P> {
         let (mut chains, mut first_segment) = (Vec::<(u64, Reach)>::new(), head.segments);
         for number in self.expected_bases(head).await? {
             let base = self.base(number).await?;
-            pieces.extend(base.parts.iter().flat_map(Part::runs).flat_map(StoredRun::pieces));
+            pieces.extend(base.pieces());
             layouts.insert(base.layout);
             first_segment = first_segment.min(base.segment);
             let reach = Reach { earliest: base.earliest, latest: base.earliest, seconds: None };
@@ -36,7 +36,7 @@ impl<P: Place> Archive<P> {
         chains.dedup_by_key(|(chain, _)| *chain);
 
         report(Progress::Step("Reading the bases", pieces.len() as u64));
-        let mut reads = stream::iter(&pieces).map(|it| self.content(it)).buffered(READ_AHEAD);
+        let mut reads = pin!(self.check(pieces));
         while reads.try_next().await?.is_some() {
             report(Progress::Done(1));
         }
@@ -72,16 +72,26 @@ impl<P: Place> Archive<P> {
     }
 
     /// Removes what only a restore to before this date could need, and returns how many files that was.
-    /// The newest base always stays. An archiver may be running.
+    /// The newest base always stays, as does any file that is not the archive's. An archiver may be running.
     pub async fn prune(&self, before_unix_ms: u64) -> Result<usize> {
         let mut numbers = self.base_numbers().await?;
         let newest = *numbers.last().context("the archive has no complete base yet")?;
         let (mut pieces, mut first_segment) = (BTreeSet::new(), u64::MAX);
         while let Some(number) = numbers.pop() {
             let base = self.base(number).await?;
-            pieces.extend(base.parts.iter().flat_map(Part::runs).flat_map(StoredRun::pieces));
+            pieces.extend(base.pieces());
             first_segment = first_segment.min(base.segment);
             if base.unix_ms <= before_unix_ms {
+                if !numbers.is_empty() {
+                    // The older ones may be the last that can be restored.
+                    let reads = self.check(base.pieces().collect());
+                    let whole = reads.try_for_each(async |_| Ok(())).await;
+                    let whole = whole.and(self.layout(base.layout).await);
+                    let whole = whole.and(self.summary(base.segment).await);
+                    whole.context(
+                        "nothing is removed, since the oldest base to keep is not whole",
+                    )?;
+                }
                 break;
             }
         }
@@ -90,9 +100,9 @@ impl<P: Place> Archive<P> {
             self.place.remove(vec![base_name(number)]).await?;
         }
         let mut names = self.place.list("runs").await?;
-        names.retain(|it| number_in(it).is_some_and(|it| it <= newest) && !pieces.contains(it));
+        names.retain(|it| base_of_piece(it).is_some_and(|it| it <= newest) && !pieces.contains(it));
         let segments = self.place.list("log").await?.into_iter();
-        names.extend(segments.filter(|it| number_in(it).is_some_and(|it| it < first_segment)));
+        names.extend(segments.filter(|it| segment_number(it).is_some_and(|it| it < first_segment)));
         let count = numbers.len() + names.len();
         self.place.remove(names).await.map(|()| count)
     }

@@ -55,7 +55,8 @@ pub fn run(Args { cluster, after, follow, stores }: Args) -> Result<()> {
                 page => page?,
             };
             for transaction in page.transactions {
-                serde_json::to_writer(&mut out, &Change::from(transaction))?;
+                serde_json::to_writer(&mut out, &Change::from(transaction))
+                    .map_err(io::Error::from)?;
                 writeln!(out)?;
             }
             out.flush()?;

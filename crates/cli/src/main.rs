@@ -109,8 +109,8 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Bootstrap(args) => bootstrap::run(args),
         Command::Host(args) => host::run(args),
         Command::Store(args) => store::run(args),
-        Command::Changes(args) => changes::run(args),
-        Command::Export(args) => export::run(args),
+        Command::Changes(args) => changes::run(args).or_else(unless_the_reader_has_left),
+        Command::Export(args) => export::run(args).or_else(unless_the_reader_has_left),
         Command::Backup(args) => archive::backup(args),
         Command::Archive(args) => archive::run(args),
         Command::Restore(args) => restore::run(args),
@@ -124,6 +124,12 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Completions { shell } => completions(shell),
     };
     result.map(|()| ExitCode::SUCCESS)
+}
+
+/// A reader such as `head` wants no more, which is no failure.
+fn unless_the_reader_has_left(error: anyhow::Error) -> Result<()> {
+    let kind = error.downcast_ref().map(std::io::Error::kind);
+    if kind == Some(std::io::ErrorKind::BrokenPipe) { Ok(()) } else { Err(error) }
 }
 
 fn completions(shell: clap_complete::Shell) -> Result<()> {

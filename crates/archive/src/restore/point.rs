@@ -2,11 +2,11 @@
 
 use std::ops::Range;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail, ensure};
 use ledgerline_model::{Timestamp, layout::Layout};
 
-use crate::Place;
-use crate::files::{Archive, Base, base_name, number_in, segment_name};
+use crate::files::{Archive, Base, HEAD, Summary, base_number, segment_number};
+use crate::{Place, dates};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub enum Instant {
@@ -32,57 +32,83 @@ pub struct Point {
 }
 
 impl Point {
-    /// It does `without` those bases, and takes the log to end before any of those segments.
+    /// It does `without` the head and those bases, and takes the log to end before any of those segments.
     pub async fn find(
         archive: &Archive<impl Place>,
         instant: Instant,
         without: &[String],
     ) -> Result<Self> {
-        let head = archive.head().await?;
+        let head = match without.iter().any(|it| it == HEAD) {
+            true => archive.listed_head().await?,
+            false => archive.head().await?,
+        };
         let (mut numbers, mut end) =
             (Vec::from_iter(archive.expected_bases(head).await?), head.segments);
-        for name in without {
-            match number_in(name) {
-                Some(number) if *name == segment_name(number) => end = end.min(number),
-                Some(number) if *name == base_name(number) => numbers.retain(|&it| it != number),
-                _ => bail!("`{name}` is not the name of a file in `log` or in `bases`"),
+        for name in without.iter().filter(|it| *it != HEAD) {
+            match (segment_number(name), base_number(name)) {
+                (Some(number), _) => end = end.min(number),
+                (_, Some(number)) => numbers.retain(|&it| it != number),
+                _ => bail!("`{name}` is neither `head` nor the name of a file in `log` or `bases`"),
             }
         }
-        // Each with its first segment, and the instants that it reaches.
-        let mut bases = Vec::new();
-        let mut chain_end = None;
-        for number in numbers {
-            let Base { chain, segment, earliest, .. } = archive.base(number).await?;
-            if segment < end && chain_end.is_none_or(|(known, _)| known != chain) {
-                let next = archive.search(segment + 1..end, |it| it.chain != chain).await?;
-                chain_end = Some((chain, archive.summary(next - 1).await?.resolved));
+        // From the newest back, so that no damage to older files can stand in the way.
+        let (mut reaches, mut newest_base, mut chain_end) = (Vec::new(), None, None);
+        while let Some(number) = numbers.pop() {
+            let base = archive.base(number).await?;
+            let Base { chain, segment, earliest, .. } = base;
+            if segment >= end {
+                continue;
             }
-            if let Some((_, latest)) = chain_end.filter(|it| it.0 == chain && it.1 >= earliest) {
-                bases.push((number, segment, earliest..=latest));
+            let latest = match chain_end {
+                Some((known, latest)) if known == chain => latest,
+                _ => {
+                    let next = archive.search(segment + 1..end, |it| it.chain != chain).await?;
+                    archive.summary(next - 1).await?.resolved
+                }
+            };
+            chain_end = Some((chain, latest));
+            if latest < earliest {
+                continue;
             }
+            let newest_base = *newest_base.get_or_insert(number);
+            let through = match instant {
+                Instant::Latest => Some(latest),
+                Instant::At(timestamp) => Some(timestamp),
+                Instant::Second(second) => timestamp_at(archive, second, segment..end).await?,
+            };
+            if let Some(through) = through.filter(|it| (earliest..=latest).contains(it)) {
+                return Self::at(archive, through, base, newest_base, end).await;
+            }
+            reaches.pop_if(|(_, known)| *known == latest);
+            reaches.push((earliest, latest));
         }
-        let (Some((_, start, _)), Some((newest_base, _, newest))) = (bases.first(), bases.last())
-        else {
-            bail!("no base is left that the log reaches");
+        ensure!(!reaches.is_empty(), "no base is left that the log reaches");
+        let Instant::At(through) = instant else {
+            bail!(
+                "the archive does not reach that date. `ledgerline archive verify` shows those \
+                 that it does, and without --at, all of it is restored"
+            );
         };
-        let through = match instant {
-            Instant::Latest => *newest.end(),
-            Instant::At(timestamp) => timestamp,
-            Instant::Second(second) => timestamp_at(archive, second, *start..end).await?,
-        };
-        let Some(&(number, segment, _)) = bases.iter().rfind(|it| it.2.contains(&through)) else {
-            bases.dedup_by_key(|it| *it.2.end());
-            let reaches = bases.iter().map(|(.., it)| format!("{} to {}", it.start(), it.end()));
-            let reaches = Vec::from_iter(reaches).join(", and from ");
-            bail!("the archive does not reach {through}. It can be restored from {reaches}");
-        };
+        let reaches = reaches.iter().rev().map(|(first, last)| format!("{first} to {last}"));
+        let reaches = Vec::from_iter(reaches).join(", and from ");
+        bail!("the archive does not reach {through}. It can be restored from {reaches}")
+    }
+
+    async fn at(
+        archive: &Archive<impl Place>,
+        through: Timestamp,
+        base: Base,
+        newest_base: u64,
+        end: u64,
+    ) -> Result<Self> {
+        let segment = base.segment;
         let last = archive.search(segment..end, |it| it.resolved >= through).await?;
         let cursors = archive.summary(end - 1).await?.cursors;
         Ok(Self {
             through,
             layout: archive.layout(archive.summary(last).await?.layout).await?,
-            base: archive.base(number).await?,
-            newest_base: archive.base(*newest_base).await?,
+            base,
+            newest_base: archive.base(newest_base).await?,
             segments: segment..end,
             newest: cursors.iter().map(|(_, it)| it.mark).fold(through, Timestamp::max),
         })
@@ -93,9 +119,8 @@ async fn timestamp_at(
     archive: &Archive<impl Place>,
     second: u64,
     segments: Range<u64>,
-) -> Result<Timestamp> {
-    let find = |dates: &[(u64, Timestamp)]| dates.iter().find(|it| it.0 >= second).map(|it| it.1);
-    let number = archive.search(segments.clone(), |it| find(&it.dates).is_some()).await?;
-    let dates = archive.summary(number.min(segments.end - 1)).await?.dates;
-    find(&dates).context("the archive ends before that date. Without --at, all of it is restored")
+) -> Result<Option<Timestamp>> {
+    let is_past = |it: &Summary| it.dates.last().is_some_and(|it| it.0 >= second);
+    let number = archive.search(segments.clone(), is_past).await?;
+    Ok(dates::timestamp_at(&archive.summary(number.min(segments.end - 1)).await?.dates, second))
 }

@@ -19,7 +19,7 @@ use self::place::{Address, Objects};
 use self::source::Nodes;
 use crate::cluster::ClusterArg;
 
-/// A backup gives up once it has made no progress for so long.
+/// A backup gives up once it has made no progress, or has kept failing, for so long.
 const PATIENCE: Duration = Duration::from_secs(60);
 /// For the last commits, when an archiver is told to stop.
 const FAREWELL: Duration = Duration::from_secs(3);
@@ -96,7 +96,7 @@ pub fn backup(BackupArgs { cluster, to }: BackupArgs) -> Result<()> {
         let report = |progress: Progress| narrator.tell(progress);
         let archiver = Archiver::new(&nodes, &archive, false, &report).await?;
         let result = tokio::select! {
-            through = archiver.copy_logs_during(archiver.take_base()) => Ok(through),
+            through = archiver.copy_logs_during(archiver.take_base_or_give_up(PATIENCE)) => through,
             stall = narrator.stalled_for(PATIENCE) => Err(stall),
         };
         // The hold would lapse anyway.

@@ -1,4 +1,4 @@
-//! The directories that a restore writes. Until it is complete they are all under `restoring`, where no node looks.
+//! The directories that a restore writes. Until it is complete they are all under [`UNFINISHED`], where no node looks.
 
 use std::fs::{self, DirBuilder, OpenOptions};
 use std::io::{self, BufWriter, Write};
@@ -13,7 +13,7 @@ use ledgerline_model::{Committed, Group, NodeId, Topology, layout::Layout};
 use ledgerline_protocol::changes::LoggedCommit;
 use ledgerline_storage::{Access, Disk, File, Space};
 
-pub const UNFINISHED: &str = "restoring";
+pub const UNFINISHED: &str = "unfinished-restore";
 pub const DATA: &str = "data";
 pub const UNDONE: &str = "undone.jsonl";
 
@@ -78,8 +78,12 @@ impl Destination for Directories {
     }
 
     fn note_undone(&mut self, commit: &LoggedCommit, layout: &Layout) -> io::Result<()> {
-        let bare = || Committed { id: commit.id, timestamp: commit.at, ops: Vec::new() };
-        let change = Change::from(commit.assemble(layout, |_| true).unwrap_or_else(bare));
+        let change = Change::from(match commit.assemble(layout, |_| true) {
+            // It only cleared up after a timer, so the feed does not have it either.
+            Some(whole) if whole.ops.is_empty() => return Ok(()),
+            Some(whole) => whole,
+            None => Committed { id: commit.id, timestamp: commit.at, ops: Vec::new() },
+        });
         self.undone_count += 1;
         serde_json::to_writer(&mut self.undone, &change)?;
         writeln!(self.undone)

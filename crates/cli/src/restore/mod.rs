@@ -5,7 +5,7 @@ mod directories;
 use std::path::{Path, PathBuf};
 use std::{fs, time::SystemTime};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use ledgerline_archive::Archive;
 use ledgerline_archive::restore::{Instant, Point, Restore};
 use ledgerline_local::{Layout, LocalCluster, Shape, StoreLayout, note, say};
@@ -17,6 +17,11 @@ use self::directories::{DATA, Directories, UNDONE, UNFINISHED};
 use crate::archive::narrator::Narrator;
 use crate::archive::place::{Address, Objects};
 use crate::cluster;
+
+/// What a local cluster writes in its directory, besides its data and logs.
+const LOCAL_FILES: [&str; 5] = ["cluster.toml", "keys", "lock", "unformed", "env"];
+/// Among an unfinished restore's files, it shows that those are the restore's own.
+const LOCAL: &str = "local";
 
 /// Make a new cluster that has exactly an archive's commits up to some instant
 ///
@@ -38,7 +43,7 @@ pub struct Args {
     /// cluster on this machine, for `dev --dir DIR`]
     #[arg(long, value_name = "FILE")]
     into: Option<PathBuf>,
-    /// Do without a damaged base, as in bases/000003, or without the log from a damaged file on
+    /// Do without a damaged base, as in bases/000003, without `head`, or without the log from a damaged file on
     #[arg(long, value_name = "FILE")]
     without: Vec<String>,
 }
@@ -81,8 +86,12 @@ pub fn is_unfinished(dir: &Path) -> bool {
 pub fn restore_locally(origin: &Origin, dir: &Path, shape: Option<&Shape>) -> Result<()> {
     crate::block_on(async {
         let (archive, point) = find(origin, dir).await?;
+        let own = dir.join(UNFINISHED).join(LOCAL);
+        if !own.exists() {
+            leave_alone(dir, &LOCAL_FILES)?;
+        }
         let (binary, shape) = (std::env::current_exe()?, shape_for(&point.layout, shape));
-        fs::create_dir_all(dir.join(UNFINISHED))?;
+        fs::create_dir_all(own)?;
         let local = LocalCluster::prepare(&binary, Some(dir), &shape)?;
         let local = if archive.identity.is_secure { local.secure()? } else { local };
         let (path, retention) = (local.cluster_file(), archive.identity.retention);
@@ -92,12 +101,22 @@ pub fn restore_locally(origin: &Origin, dir: &Path, shape: Option<&Shape>) -> Re
     })
 }
 
+fn leave_alone(dir: &Path, names: &[&str]) -> Result<()> {
+    match names.iter().map(|it| dir.join(it)).find(|it| it.symlink_metadata().is_ok()) {
+        Some(path) => bail!("{} would be replaced. Restore to another --dir", path.display()),
+        None => Ok(()),
+    }
+}
+
 async fn find(origin: &Origin, dir: &Path) -> Result<(Archive<Objects>, Point)> {
     ensure!(
         !dir.join(DATA).exists(),
         "{0} already has a cluster. Restore to another directory, or start that one: ledgerline dev --dir {0}",
         dir.display()
     );
+    if !is_unfinished(dir) {
+        leave_alone(dir, &[UNDONE])?;
+    }
     let archive = origin.from.open().await?;
     let point = Point::find(&archive, origin.at.unwrap_or_default(), &origin.without).await;
     Ok((archive, point.with_context(|| origin.from.to_string())?))

@@ -140,8 +140,7 @@ async fn a_date_is_restored_and_a_damaged_cut_or_foreign_file_is_refused_by_its_
 
     let restore = format!("restore --from {{}} --dir {{}} --at {date}");
     let last_in =
-        |directory: PathBuf| fs::read_dir(directory).unwrap().map(|it| it.unwrap().path());
-    let last_in = |it| last_in(it).filter(|it| !it.to_string_lossy().contains('#')).max().unwrap();
+        |it: PathBuf| files_in(&it).filter(|it| !it.to_string_lossy().contains('#')).max().unwrap();
     let files = ["log", "bases", "runs/000000"].map(|it| last_in(place.join(it)));
     for file in files.into_iter().chain([place.join("head")]) {
         let name = file.strip_prefix(&place).unwrap().to_str().unwrap();
@@ -161,6 +160,122 @@ async fn a_date_is_restored_and_a_damaged_cut_or_foreign_file_is_refused_by_its_
     assert_eq!(text(&cluster.get(seats().get("A", "1")).await), Some("in the log"));
     let backup = cluster.run(&["backup", "--to", place.to_str().unwrap()]).unwrap_err();
     assert!(backup.to_string().contains("this archive is of cluster"), "{backup}");
+}
+
+fn files_in(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    fs::read_dir(directory).unwrap().map(|it| it.unwrap().path())
+}
+
+fn prune(place: &Path) -> Result<String, String> {
+    outcome(&mut ledgerline("archive prune {} --before 2999-01-01T00:00:00Z", &[place]))
+}
+
+fn back_up(cluster: &Cluster, place: &Path) {
+    outcome(&mut ledgerline("backup --cluster {} --to {}", &[&cluster.cluster_file(), place]))
+        .unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_date_before_the_archive_is_refused_and_undone_commits_are_as_in_the_feed() {
+    let (cluster, dir) = (Cluster::small().await, tempfile::tempdir().unwrap());
+    let [place, restored] = ["archive", "restored"].map(|it| dir.path().join(it));
+    let date = Date::from(SystemTime::now());
+    cluster.commit(vec![seats().put("A", "1", "a mistake").into()]).await;
+    // The base is then complete before the first second that the archive has.
+    let into_second_ms = Date::from(SystemTime::now()).0 % 1_000;
+    tokio::time::sleep(Duration::from_millis(1_100 - into_second_ms)).await;
+    let running = archiver(&cluster, &place);
+    let mark = cluster.commit(vec![seats().put("mark", "1", "").into()]).await;
+    let lapse = vec![seats().delete("A", "1").into()];
+    cluster.commit(vec![seats().set_timer("carts", "1", Duration::from_secs(600), lapse)]).await;
+    cluster.commit(vec![seats().cancel_timer("carts", "1")]).await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let feed = cluster.run(&["changes", "--after", &mark.to_string()]).unwrap();
+    drop((running, archiver(&cluster, &place), cluster));
+
+    let restore = |at: String| {
+        outcome(ledgerline("restore --from {} --dir {} --at", &[&place, &restored]).arg(at))
+    };
+    let complaint = restore(date.to_string()).unwrap_err();
+    assert!(complaint.contains("does not reach that date"), "{complaint}");
+    restore(mark.to_string()).unwrap();
+    assert_eq!(fs::read_to_string(restored.join("undone.jsonl")).unwrap().trim(), feed.trim());
+    assert_eq!(feed.lines().count(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_depends_on_no_damaged_file_of_an_earlier_one() {
+    let (cluster, dir) = (Cluster::small().await, tempfile::tempdir().unwrap());
+    cluster.commit(vec![seats().put("A", "1", "sold").into()]).await;
+    for harm in ["damaged runs", "missing runs", "damaged bases", "interrupted"] {
+        let (place, restored) = (dir.path().join(harm), dir.path().join(format!("from {harm}")));
+        back_up(&cluster, &place);
+        let directory = if harm.ends_with("bases") { "bases" } else { "runs/000000" };
+        for file in files_in(&place.join(directory)) {
+            match harm {
+                "missing runs" => fs::remove_file(file).unwrap(),
+                _ => fs::write(file, "damaged").unwrap(),
+            }
+        }
+        if harm == "interrupted" {
+            fs::remove_file(place.join("bases/000000")).unwrap();
+            fs::remove_file(place.join("head")).unwrap();
+        }
+        back_up(&cluster, &place);
+        outcome(&mut ledgerline("restore --from {} --dir {}", &[&place, &restored])).unwrap();
+        prune(&place).unwrap();
+        outcome(&mut ledgerline("archive verify {}", &[&place])).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn pruning_keeps_the_last_whole_base_and_a_restore_can_do_without_damaged_files() {
+    let (cluster, dir) = (Cluster::small().await, tempfile::tempdir().unwrap());
+    let [place, restored] = ["archive", "restored"].map(|it| dir.path().join(it));
+    back_up(&cluster, &place);
+    cluster.commit(vec![seats().put("A", "1", "sold").into()]).await;
+    back_up(&cluster, &place);
+    drop(cluster);
+    files_in(&place.join("runs/000001")).for_each(|it| fs::write(it, "damaged").unwrap());
+    assert!(prune(&place).unwrap_err().contains("runs/000001/"));
+    fs::write(place.join("head"), "damaged").unwrap();
+    let restore = "restore --from {} --dir {} --without head --without bases/000001";
+    outcome(&mut ledgerline(restore, &[&place, &restored])).unwrap();
+    assert!(!restored.join("unfinished-restore").exists() && restored.join("data").exists());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn pruning_and_restoring_leave_the_users_own_files_alone() {
+    let (cluster, dir) = (Cluster::small().await, tempfile::tempdir().unwrap());
+    let place = dir.path();
+    let own =
+        ["log/0/shop.log", "log/1", "runs/1/results.csv", "runs/000000/a-b-c-d", "cluster.toml"];
+    let content = fs::read_to_string(cluster.cluster_file()).unwrap();
+    for path in own.map(|it| place.join(it)) {
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, &content).unwrap();
+    }
+    (0..2).for_each(|_| back_up(&cluster, place));
+    let unused = place.join("runs/000001/7-00000000000000ff-9-0");
+    fs::create_dir_all(unused.parent().unwrap()).unwrap();
+    fs::write(&unused, "of a failed try").unwrap();
+    prune(place).unwrap();
+    assert!(!unused.exists() && !place.join("log/000000000000").exists());
+    let restore = |dir| outcome(&mut ledgerline("restore --from {} --dir {}", &[place, dir]));
+    assert!(restore(place).unwrap_err().contains("cluster.toml would be replaced"));
+    // As a restore `--into` that file leaves it, if it is interrupted.
+    fs::create_dir(place.join("unfinished-restore")).unwrap();
+    assert!(restore(place).unwrap_err().contains("cluster.toml would be replaced"));
+    for name in own {
+        assert!(fs::read_to_string(place.join(name)).is_ok_and(|it| it == content), "{name}");
+    }
+    let others = ["undone.jsonl", "keys", "lock", "env"].map(|it| (place.join("in").join(it), it));
+    for (dir, name) in &others {
+        fs::create_dir_all(dir).unwrap();
+        fs::write(dir.join(name), "mine").unwrap();
+        assert!(restore(dir).unwrap_err().contains(&format!("{name} would be replaced")));
+        assert_eq!(files_in(dir).count(), 1);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

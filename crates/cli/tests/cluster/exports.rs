@@ -83,3 +83,16 @@ async fn a_store_is_paged_over_http_at_a_pin() {
     ureq::delete(format!("{url}/v1/pins/a%20b")).call().unwrap();
     assert_ne!(body(pin(json!({"ttl_s": 1})))["snapshot"], snapshot);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn export_and_changes_end_quietly_once_nobody_reads_them() {
+    let cluster = Cluster::small().await;
+    cluster.commit(vec![seats().put("A", "1", "sold").into()]).await;
+    for words in [["export", "seats"], ["changes", "--stores=seats"]] {
+        let (_, unread) = std::io::pipe().unwrap();
+        let mut command = std::process::Command::new(BINARY);
+        command.args(words).arg("--cluster").arg(cluster.cluster_file()).stdout(unread);
+        let output = tokio::task::block_in_place(|| command.output()).unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+}
