@@ -1,7 +1,7 @@
 # Past runs
 
-Each page records runs as they went, failures included, with the commit and the machine. None describes today's build:
-[the benchmarks](../../docs/benchmarks.md) and [testing](../../docs/testing.md) do.
+Each page records runs as they went, failures included, with the commit and the machine. Newer pages come later.
+[The benchmarks](../../docs/benchmarks.md) have the current figures, and [testing](../../docs/testing.md) describes the suites.
 
 - [The fault tests, up to `06bf9c3`](fault-tests.md)
 - [The independent check, up to `8b13f67`](independent-check.md)
@@ -12,6 +12,7 @@ Each page records runs as they went, failures included, with the commit and the 
 - [Every test and every script, on `2ffd258`](everything-together.md)
 - [The check of the promises, after `f7c2f21`](promises-after-the-release.md)
 - [Reading the changes to the commit path and the layout](reading-the-commit-path.md)
+- [The check of the promises, while the system changes](promises-while-the-system-changes.md)
 
 Three of their results have not been explained or cured:
 
