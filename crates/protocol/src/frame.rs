@@ -16,6 +16,8 @@ use crate::{AttemptId, Finish, Message, Outbox, Prepare, Reply, ToCoordinator, T
 /// A turn takes whole messages, so none may stand for much work.
 const MOST_PARTS: usize = 64;
 const MOST_BYTES: usize = 32 << 10;
+/// A vote with more joins no other replies, because a coordinator refuses a store's message that is long to decode.
+const MOST_CURRENCIES: usize = 64;
 
 /// Encoded parts, end to end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,7 +91,8 @@ impl<Body> Prepare<Body> {
 
 /// Sends the reply together with those just before it, if they are for the same node.
 pub fn send_reply(out: &mut Outbox, to: NodeId, attempt: AttemptId, reply: Reply) {
-    match out.last_mut() {
+    let is_small = !matches!(&reply, Reply::Voted(it) if it.currencies.len() > MOST_CURRENCIES);
+    match out.last_mut().filter(|_| is_small) {
         Some((node, Message::Replies(replies))) if *node == to && replies.len() < MOST_PARTS => {
             replies.push((attempt, reply));
         }

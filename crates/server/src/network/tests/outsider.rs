@@ -2,9 +2,11 @@
 
 use ledgerline_model::cluster::StoreEntry;
 use ledgerline_model::status::{LockHolder, LockState};
-use ledgerline_model::{StoreKind, TxnId, limits};
+use ledgerline_model::{GroupId, Limits, StoreKind, Term, Timestamp, TxnId, limits};
 use ledgerline_node::Message;
-use ledgerline_protocol::{self as protocol, RequestId, Response};
+use ledgerline_protocol::{
+    self as protocol, AttemptId, Outbox, Reply, RequestId, Response, Vote, WritesHash, send_reply,
+};
 
 use super::*;
 
@@ -68,6 +70,28 @@ fn only_its_own_shard_takes_a_message_that_is_larger_or_denser_than_a_store_need
     assert!(crosses(&locks(1_000, 16, &longest), A), "the most that an operator can ask for");
     for hostile in [locks(1, 100_000, ""), locks(1, 1, &"x".repeat(11 << 20))] {
         assert_eq!([A, RIVAL, COLLEAGUE].map(|to| crosses(&hostile, to)), [false, false, true]);
+    }
+}
+
+#[test]
+fn a_shards_own_votes_are_never_too_dense_however_many_it_sends_in_one_turn() {
+    let attempt = AttemptId { group: GroupId(1), term: Term(u64::MAX), sequence: u64::MAX };
+    for transfers in [1, 32, 500, Limits::default().ops as u16] {
+        let vote = Vote {
+            writes: WritesHash([0; 8]),
+            above: Timestamp::MAX,
+            arrival: u64::MAX,
+            observer: u64::MAX,
+            has_rewritten_reads: false,
+            currencies: (0..2 * transfers).map(|leg| (leg / 2, "GBP".into())).collect(),
+        };
+        let mut out = Outbox::new();
+        (0..100).for_each(|_| send_reply(&mut out, A, attempt, Reply::Voted(vote.clone())));
+        for (_, message) in out {
+            let (bytes, mut intake) = (codec::encode(&Message::Protocol(message)), Intake::TURN);
+            let taken = crate::network::outsider::decode::<Message>(&bytes, &mut intake);
+            assert!(taken.is_ok(), "votes for {transfers} transfers each are refused");
+        }
     }
 }
 
