@@ -2,7 +2,8 @@
 //! no other may be rejected for its form.
 
 use ledgerline_model::{
-    Action, Condition, Json, Limits, Query, Read, StoreKind, Text, Transaction, doc, kv, ledger,
+    Action, Condition, Json, Limits, Query, Read, Scan, StoreKind, Text, Transaction, doc, kv,
+    ledger,
     limits::{CURRENCY_BYTES, TIMER_MS},
     timer,
 };
@@ -99,19 +100,37 @@ fn of_query(limits: &Limits, query: &Query) -> Form {
     {
         of_name(limits, key)?;
     }
-    let Some(scan) = query.as_scan() else { return Ok(()) };
-    if let Some(filter) = scan.filter {
+    let Some(scan) = scan_of(query) else { return Ok(()) };
+    if let Some(filter) = &scan.filter {
         of_document(limits, filter)?;
         require(filter.as_str().trim_start().starts_with('{'), Flaw::Nonsense)?;
     }
     let is_cursor = |it: &Text| {
         [16, 20].contains(&it.len()) && it.chars().all(|digit| digit.is_ascii_hexdigit())
     };
-    for bound in scan.after.into_iter().chain(scan.before) {
+    for bound in scan.after.iter().chain(&scan.before) {
         require(scan.kind != StoreKind::Ledger || is_cursor(bound), Flaw::Nonsense)?;
         require(bound.len() <= limits.name_bytes, Flaw::LongName)?;
     }
     require((1..=limits.page_items).contains(&scan.limit), Flaw::PageItems)
+}
+
+/// Not [`Query::as_scan`], which the shards use: a mistake in it would then be on both sides.
+pub fn scan_of(query: &Query) -> Option<Scan> {
+    let (kind, partition, after, limit, filter) = match query.clone() {
+        Query::Kv(kv::Query::Scan { partition, after, limit }) => {
+            (StoreKind::Kv, partition, after, limit, None)
+        }
+        Query::Doc(doc::Query::Scan { partition, after, limit, filter }) => {
+            (StoreKind::Documents, partition, after, limit, filter)
+        }
+        Query::Ledger(ledger::Query::Entries { account, after, limit }) => {
+            (StoreKind::Ledger, account, after, limit, None)
+        }
+        Query::Range(scan) => return Some(*scan),
+        _ => return None,
+    };
+    Some(Scan { kind, partition, after, before: None, reverse: false, limit, filter })
 }
 
 fn of_document(limits: &Limits, json: &Json) -> Form {

@@ -7,6 +7,7 @@ use ledgerline_model::{
 use ledgerline_protocol::codec;
 
 use super::{Model, document, value_bytes};
+use crate::check::form::scan_of;
 
 /// An entry's key is a letter, a timestamp and an operation's index.
 const ENTRY_KEY_BYTES: usize = 1 + 8 + 2;
@@ -93,7 +94,7 @@ impl Model {
             Query::Kv(kv::Query::Scan { .. })
             | Query::Doc(doc::Query::Scan { .. })
             | Query::Ledger(ledger::Query::Entries { .. })
-            | Query::Range(_) => self.scan(&query.as_scan().expect("it is one").cloned(), at),
+            | Query::Range(_) => self.scan(&scan_of(query).expect("it is one"), at),
         }
     }
 
