@@ -42,16 +42,16 @@ fn under_way(topology: &Topology) -> Vec<Succession> {
     topology.layout().successions.iter().filter(|it| it.stage != Stage::Done).cloned().collect()
 }
 
-pub(crate) fn tell(seed: u64) -> Result<Sim> {
+pub(crate) fn tell(story: Story, seed: u64) -> Result<Sim> {
     let mut dice = (0..Story::Split as u8).fold(Dice::new(seed), |mut dice, _| dice.fork());
     let mut setup =
         Setup::random(&mut dice, group_size(seed)).with_spares(dice.pick(&[6, 9, 12]), 0);
-    let heals = seed.is_multiple_of(3);
+    let heals = story == Story::Split && seed.is_multiple_of(3);
     if heals {
         setup.tuning.replace_after = ms(1_500);
     }
     let mut sim = Sim::formed(setup, dice.fork()).context("forming the cluster")?;
-    sim.cluster.run = Some((Story::Split, seed));
+    sim.cluster.run = Some((story, seed));
     let readers =
         seed.is_multiple_of(2).then(|| Story::Archive.start_readers(&mut sim, seed)).flatten();
     spread_out(&mut sim, &mut dice);

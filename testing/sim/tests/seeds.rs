@@ -78,3 +78,16 @@ fn ordinary_seeds_are_followed_archived_and_restored() {
 fn ordinary_seeds_pass_while_shards_are_split_and_merged() {
     assert_all_pass(&seeds_of_all_sizes(1_000_000..1_000_020), &[Story::Split]);
 }
+
+/// These are the seeds in which `split` heals, and so asks less.
+#[test]
+fn the_same_seeds_meet_the_five_seconds_without_healing() {
+    let mut seeds = seeds_of_all_sizes(1_000_000..1_000_020);
+    seeds.retain(|seed| seed.is_multiple_of(3));
+    assert_all_pass(&seeds, &[Story::SplitAlone]);
+}
+
+#[test]
+fn ordinary_seeds_pass_with_whole_frames() {
+    assert_all_pass(&seeds_of_all_sizes(1_000_000..1_000_030), &[Story::Frames]);
+}

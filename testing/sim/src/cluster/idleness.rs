@@ -62,7 +62,8 @@ impl Idleness {
         if arrives.is_none_or(|at| at > now + PROMPT) {
             self.note_trouble(link, arrives.unwrap_or(now));
         }
-        if let Some(protocol::Message::Shard(ToShard::Prepare(prepare))) = message.protocol() {
+        for part in parts_of(message) {
+            let protocol::Message::Shard(ToShard::Prepare(prepare)) = part else { continue };
             let (key, sent) =
                 ((prepare.attempt.group, shard_of(topology, link.1)), prepare.attempt);
             if self.newest.get(&key).is_none_or(|(newest, _)| *newest < sent) {
@@ -84,12 +85,14 @@ impl Idleness {
     }
 
     pub fn note_arrived(&mut self, topology: &Topology, from: NodeId, message: &Message) {
-        if let Some(protocol::Message::Coordinator(message)) = message.protocol()
-            && let ToCoordinator::Reply(attempt, reply) = message
-            && !matches!(reply, Reply::Freed | Reply::Probed)
-            && let Some(newest) = self.newest.get_mut(&(attempt.group, shard_of(topology, from)))
-        {
-            newest.1 |= newest.0 == *attempt;
+        for part in parts_of(message) {
+            if let protocol::Message::Coordinator(ToCoordinator::Reply(attempt, reply)) = part
+                && !matches!(reply, Reply::Freed | Reply::Probed)
+                && let Some(newest) =
+                    self.newest.get_mut(&(attempt.group, shard_of(topology, from)))
+            {
+                newest.1 |= newest.0 == attempt;
+            }
         }
     }
 
@@ -167,6 +170,20 @@ impl Idleness {
                     && is_in_touch(it.node, leader.node)
                     && is_in_touch(it.node, asker)
             })
+    }
+}
+
+/// Those of a message that can hold branches or replies.
+fn parts_of(message: &Message) -> Vec<protocol::Message> {
+    use protocol::Message::{Coordinator, Frame, Replies, Shard};
+    match message.protocol() {
+        Some(
+            it @ (Frame(_)
+            | Replies(_)
+            | Shard(ToShard::Prepare(_))
+            | Coordinator(ToCoordinator::Reply(..))),
+        ) => it.clone().parts(),
+        _ => Vec::new(),
     }
 }
 

@@ -58,6 +58,8 @@ pub struct Cluster {
     /// Whether every turn must keep to [`growth::most_work`]. With tiny files it cannot, because
     /// one lookup may then have hundreds of them to search.
     pub checks_turns: bool,
+    /// Otherwise each part of a frame is a message of its own, with its own fate.
+    pub keeps_frames_whole: bool,
     /// Groups whose replicas' messages to each other are lost.
     pub silenced: BTreeSet<GroupId>,
     /// Messages that it picks go to [`held`](Self::held) instead of the network.
@@ -123,6 +125,7 @@ impl Cluster {
             clocks_put_ahead: BTreeSet::new(),
             urgent_checkpoints: 0,
             checks_turns: false,
+            keeps_frames_whole: false,
             hold: None,
             held: Vec::new(),
             run: None,
@@ -321,7 +324,9 @@ impl Cluster {
         if output.wants_new_connections {
             self.ask_for_receipts(node);
         }
-        output.take_frames_apart();
+        if !self.keeps_frames_whole {
+            output.take_frames_apart();
+        }
         for (to, message) in output.messages.drain(..) {
             assert_ne!(to, node, "a node sends nothing to itself");
             self.send((node, to), &message, done_at);
