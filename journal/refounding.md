@@ -41,10 +41,10 @@ The bounds are small: one feed, at most two eras, two sales and two elections. M
 - **A laggard overruled a peer that was up.** In one of 404 later runs the furthest log was held up by that rule, and a shorter one founded beside an empty disk. Nothing was lost, but the shard was left with one table. A log that is not the furthest now needs the votes of an ordinary election.
 - **Founders duelled.** Three replicas that were deposed together used three eras in 25 ms. They now wait two ticks for each other's reports, and say at once when they fence.
 
-## What is less safe than before
+## What was less safe than before
 
 Suppose that a decision group has silently lost commits though one of its nodes kept running, and that two replicas of a shard have lost the same ones. The shard used to wait for its third replica, which would have exposed both.
-Now it is refounded, and the third sets its files aside. That takes old disks in a majority of two groups at once, which [no rule survives in general](bugs/unnoticed-old-majority.md).
+At first it was refounded, and we accepted that. An independent check then [sold a seat twice that way](bugs/laggard-speaks-for-restored-groups.md), and the shard waits again.
 
 ## Not built
 

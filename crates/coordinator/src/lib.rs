@@ -287,9 +287,9 @@ impl Coordinator {
 
     pub fn handle_leads(&mut self, group: GroupId, leader: Leader) {
         if let Some(decision_replica) = find(&mut self.decision_replicas, group) {
-            decision_replica.handle_leads(leader);
+            decision_replica.handle_leads(leader, &mut self.shared);
         }
-        if self.shared.directory.learn(group, leader) {
+        if self.shared.directory.learn(group, leader, self.shared.clock.now) {
             self.gateway.handle_new_leader(group);
             if group == Topology::CATALOG {
                 self.shared.timestamp_client.handle_new_leader(self.shared.clock.now);

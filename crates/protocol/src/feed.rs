@@ -141,7 +141,8 @@ pub struct Extent {
     pub dropped: FeedOffset,
     /// ...and up to this one.
     pub end: FeedOffset,
-    /// The shard has had a leader since the sender started. Otherwise both groups may be from one backup.
+    /// Only for a glance: the shard has had a leader since a majority of the sender's group last started. Otherwise
+    /// both groups may be from one backup.
     pub has_known_a_leader: bool,
     /// Zero unless it answers [`PageSize::Reopened`].
     pub reopened: Timestamp,

@@ -7,6 +7,7 @@ pub mod horizon;
 pub mod leader;
 pub mod outcomes;
 pub mod questions;
+mod restarts;
 pub mod roll_call;
 
 use std::{collections::BTreeSet, time::Duration};
@@ -27,6 +28,7 @@ use crate::Shared;
 use crate::decision::leader::{Context, DecisionLeader};
 use crate::decision::outcomes::{Applied, Decided, State};
 use crate::decision::questions::{Question, Questions};
+use crate::decision::restarts::{Life, Restarts};
 use crate::decision::roll_call::{RollCall, Trust};
 
 /// Clients go by what most coordinators believe. One that has missed the news of a leader, and has no
@@ -49,7 +51,8 @@ pub struct DecisionReplica {
     roll_call: Option<RollCall>,
     trust: Trust,
     /// As of when a leader was last heard to serve.
-    lives: Vec<(u32, u16)>,
+    lives: Vec<Life>,
+    restarts: Restarts,
     /// The highest timestamp that shards have named. Only a read may have had it.
     issued: Timestamp,
     /// The shards that have named a later term of this group while it was in use. Each is believed
@@ -73,6 +76,7 @@ impl DecisionReplica {
         Self {
             trust: Trust::Unknown,
             lives: Vec::new(),
+            restarts: Restarts::default(),
             issued: Timestamp::default(),
             believed: BTreeSet::new(),
             later_term: None,
@@ -132,7 +136,8 @@ impl DecisionReplica {
     }
 
     /// A leader, perhaps this one, says that it serves.
-    pub fn handle_leads(&mut self, leader: Leader) {
+    pub fn handle_leads(&mut self, leader: Leader, shared: &mut Shared) {
+        self.note_restarts(shared);
         if self.replica.term() == Some(leader.term) {
             self.learn(Trust::InUse);
             self.lives = self.lives();
@@ -412,8 +417,20 @@ impl DecisionReplica {
     }
 
     /// Of each member. It changes when that replica restarts, or finds that it has lost data.
-    fn lives(&self) -> Vec<(u32, u16)> {
+    fn lives(&self) -> Vec<Life> {
         self.replica.seen().iter().map(|it| (it.generation, it.life)).collect()
+    }
+
+    /// The shards' leaders are asked to speak again, so that restarts do not add up over time.
+    fn note_restarts(&mut self, shared: &mut Shared) {
+        if self.restarts.note(&self.lives(), shared.clock.now) {
+            shared.topology.shards().iter().for_each(|shard| shared.directory.doubt(shard.id));
+        }
+    }
+
+    fn has_outlasted_a_leader_of(&mut self, shard: GroupId, shared: &mut Shared) -> bool {
+        self.note_restarts(shared);
+        shared.directory.last_led(shard).is_some_and(|it| !self.restarts.has_a_majority_since(it))
     }
 
     fn is_serving(&self, now: Moment) -> bool {
@@ -436,14 +453,16 @@ impl DecisionReplica {
     }
 
     fn send_page(&mut self, from: NodeId, fence: Fence, shared: &mut Shared) {
+        let has_known_a_leader =
+            fence.size == PageSize::Glance && self.has_outlasted_a_leader_of(fence.shard, shared);
         let (feed, as_of) = (self.state.feeds.of(fence.shard), self.replica.applied_term());
         let answer = match fence.size {
             PageSize::Small | PageSize::Full => {
                 feed.answer(fence, as_of, shared.tuning.chunk_bytes)
             }
-            PageSize::Extent | PageSize::Glance => ToShard::Extent(
-                feed.extent(fence, shared.directory.has_known_a_leader(fence.shard)),
-            ),
+            PageSize::Extent | PageSize::Glance => {
+                ToShard::Extent(feed.extent(fence, has_known_a_leader))
+            }
             PageSize::Reopened(closing) => {
                 let leader = self.decision_leader.as_mut();
                 let Some(reopened) = leader.and_then(|it| it.reopening_for(&fence, closing)) else {

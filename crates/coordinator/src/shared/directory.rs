@@ -23,7 +23,7 @@ const LOSSES_COUNT: u32 = 4;
 
 pub struct Directory {
     leaders: ByGroup<Option<Leader>>,
-    was_led: ByGroup<bool>,
+    last_led: ByGroup<Option<Moment>>,
     /// The rounds since a decision leader last spoke. They are counted rather than
     /// timed, so that a node that was stalled blames nobody for it.
     silences: ByGroup<u32>,
@@ -38,7 +38,7 @@ pub struct Directory {
 impl Directory {
     pub fn new() -> Self {
         Self {
-            was_led: ByGroup::default(),
+            last_led: ByGroup::default(),
             silences: ByGroup::default(),
             unanswered: ByGroup::default(),
             leaders: ByGroup::default(),
@@ -57,9 +57,9 @@ impl Directory {
         ROUND * self.silences[group]
     }
 
-    /// Since this node started.
-    pub fn has_known_a_leader(&self, group: GroupId) -> bool {
-        self.was_led[group]
+    /// When the group's leader last spoke as such.
+    pub fn last_led(&self, group: GroupId) -> Option<Moment> {
+        self.last_led[group]
     }
 
     /// For clients, who choose their new ids by it. Requests still go to a leader that is silent.
@@ -84,7 +84,7 @@ impl Directory {
     }
 
     /// Returns whether that is news.
-    pub fn learn(&mut self, group: GroupId, leader: Leader) -> bool {
+    pub fn learn(&mut self, group: GroupId, leader: Leader, now: Moment) -> bool {
         let known = &mut self.leaders[group];
         let is_gone = self.silences[group] >= GONE_ROUNDS;
         // A term has a second leader only if the whole group has gone back to old disks.
@@ -92,10 +92,10 @@ impl Directory {
             known.is_none_or(|known| (known.term <= leader.term || is_gone) && known != leader);
         if is_news {
             *known = Some(leader);
-            self.was_led[group] = true;
             self.lags[group] = Lag::default();
         }
         if *known == Some(leader) {
+            self.last_led[group] = Some(now);
             self.silences[group] = 0;
             self.unanswered[group] = 0;
         }

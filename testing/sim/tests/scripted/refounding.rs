@@ -1,7 +1,7 @@
 //! Too few of a shard's replicas can trust their disks, and the decision groups speak for one of their logs.
 
 use anyhow::{Context, Result, ensure};
-use ledgerline_model::status::Standing;
+use ledgerline_model::status::{Standing, Work};
 use ledgerline_model::{GroupId, NodeId, Term};
 use ledgerline_protocol::Admin;
 use ledgerline_sim::cluster::{Cluster, platter::Directory};
@@ -240,6 +240,52 @@ fn coordinators_that_have_rebooted_with_the_shard_do_not_speak_for_it() -> Resul
     script.elects_nobody(&[B, C])?;
     script.vouch_for_rebooted(&[B, C]);
     script.sell_seat("2")?;
+    script.finish()
+}
+
+/// The third has run all along, but has heard nothing from its group since the backup.
+#[test]
+fn nor_does_one_that_ran_on_while_most_of_its_group_rebooted() -> Result<()> {
+    let (mut script, decisions) = (Script::new(), GroupId(1));
+    let [first, second, third] = script.setup.topology.group(decisions).members.three();
+    script.sell_seat("1")?;
+    script.run_for(ms(500));
+    let ([firsts, seconds, _], [_, b, c]) = (script.back_up(decisions), script.back_up(SHARD));
+    script.cut(&[third], &[first, second]);
+    script.commit(first, vec![ops::take("block", "2", "ann")])?;
+    script.run_for(ms(500));
+    script.cluster.has_lost_data = true;
+    script.cluster.crash(A);
+    for (node, group, files) in
+        [(first, decisions, firsts), (second, decisions, seconds), (B, SHARD, b), (C, SHARD, c)]
+    {
+        script.cluster.cut_power(node);
+        script.cluster.swap_files(node, group, files);
+    }
+    script.cluster.network.heal();
+    [first, second, B, C].into_iter().for_each(|node| script.cluster.start(node));
+    script.run_for(ms(5_000));
+    let resale = script.commit(first, vec![ops::take("block", "2", "eve")]);
+    ensure!(resale.is_err(), "the seat has been sold twice");
+    script.elects_nobody(&[B, C])?;
+    script.cluster.start(A);
+    script.until(script.now() + ms(5_000), "A has exposed the decision group", |it| {
+        let mut replicas =
+            [C0, C1, C2].into_iter().flat_map(|at| it.cluster.replica(at, decisions));
+        replicas.any(|it| matches!(it.work, Work::Decision(stats) if stats.is_contradicted))
+    })
+}
+
+#[test]
+fn restarts_of_coordinators_that_the_shards_leader_has_outlasted_do_not_count() -> Result<()> {
+    let mut script = Script::new();
+    for node in [C0, C1, C2, C0] {
+        script.power_cycle(node);
+        script.run_for(ms(3_000));
+    }
+    script.cluster.crash(A);
+    [B, C0].into_iter().for_each(|node| script.power_cycle(node));
+    script.sell_seat("1")?;
     script.finish()
 }
 
