@@ -11,6 +11,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [erased-last-frame](erased-last-frame.md): A last frame that is erased without a trace, and then vouched for
 - [coordinator-majority-is-not-enough](coordinator-majority-is-not-enough.md): A majority of the coordinators is not enough
 - [group-and-leader-fail-together](group-and-leader-fail-together.md): A shard waits for a decision group that failed together with its leader
+- [lying-store-fires-a-cancelled-timer](lying-store-fires-a-cancelled-timer.md): A store that lies can fire a timer that was cancelled
 - [lying-store-halts-decisions](lying-store-halts-decisions.md): A store that lies can halt every decision group
 - [silent-store-holds-up-rebooted-groups](silent-store-holds-up-rebooted-groups.md): A store that is taken over can hold up a decision group that has rebooted
 - [rebooted-replica-waits](rebooted-replica-waits.md): A group cannot trust a rebooted replica while another is away
@@ -175,3 +176,4 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [brief-lives-stop-a-group](brief-lives-stop-a-group.md): A follower that restarted every few round trips stopped its group
 - [slow-link-aborts-every-commit](../links-that-half-work.md): A slow link aborted every commit to a shard
 - [merges-take-the-logs-last-room](merges-take-the-logs-last-room.md): Merges took the last room of a log that could not be cut
+- [laggard-speaks-for-restored-groups](laggard-speaks-for-restored-groups.md): A coordinator that had been cut off let a restored shard be refounded

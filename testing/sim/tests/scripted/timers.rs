@@ -3,7 +3,9 @@
 use anyhow::{Result, bail, ensure};
 use ledgerline_history::{Ask, check::firings};
 use ledgerline_model::timer::{Failure, State};
-use ledgerline_model::{Answer, NodeId, Outcome, Query, Read, ReadRequest, Reason, TxnId, ledger};
+use ledgerline_model::{
+    Answer, Condition, NodeId, Outcome, Query, Read, ReadRequest, Reason, TxnId, doc, ledger,
+};
 use ledgerline_node::Message;
 use ledgerline_protocol::{self as protocol, Response, Timer, TimerOffer, ToCoordinator, codec};
 use ledgerline_sim::{Setup, Shape, clients::ops, ms};
@@ -200,6 +202,40 @@ fn a_store_node_cannot_invent_change_or_replay_a_timer() -> Result<()> {
     script.finish_with_timers()
 }
 
+/// The timer's shard keeps a cancellation to itself, and fires the timer all the same.
+fn stays_paid_though_its_shard_lies(is_guarded: bool) -> Result<()> {
+    let mut script = Script::with_a_buyer()?;
+    let order = |change, condition| ops::doc("ann", "order", change, condition);
+    let mut undo = vec![ops::transfer("held", "ann", 30, None)];
+    undo.extend(is_guarded.then(|| order(doc::Change::Check, Some(Condition::Absent))));
+    let set = ops::set_timer("ann", "cart", 1_000, undo, "cart");
+    let later = set.action.later().to_vec();
+    let ask = script.transaction(vec![set, ops::transfer("ann", "held", 30, None)]);
+    let (set_by, partition, key) = ((ask.id().expect(LOST_TRACK), 0), "ann".into(), "cart".into());
+    let timer = Timer { set_by, partition, key, after_ms: 1_000, ops: later };
+    script.decide(C2, ask)?;
+
+    script.hold(|_, sent| sent.contains("is_cancelled: true"));
+    let paid = order(doc::Change::Put(serde_json::json!({}).into()), None);
+    script.commit(C2, vec![ops::cancel_timer("ann", "cart"), paid])?;
+    script.run_for(ms(1_500));
+    ensure!(!script.lose_held().is_empty(), LOST_TRACK);
+    ensure!(fire_with_a_false_vote(&mut script, &timer)? > 0 || is_guarded, LOST_TRACK);
+    script.ann_has_after(0, 70)
+}
+
+// Known issue: lying-store-fires-a-cancelled-timer
+#[test]
+#[should_panic(expected = "Ann has Balance(Some(100)), not 70")]
+fn a_store_node_cannot_fire_a_timer_that_has_been_cancelled() {
+    stays_paid_though_its_shard_lies(false).unwrap();
+}
+
+#[test]
+fn nor_can_it_if_the_timer_checks_a_key_in_another_store_that_the_payment_writes() -> Result<()> {
+    stays_paid_though_its_shard_lies(true)
+}
+
 /// The seats' shard offers the timer, and each of its refusals is turned into a vote.
 /// Returns how many, which is none if another shard was asked first, and refused.
 fn fire_with_a_false_vote(script: &mut Script, timer: &Timer) -> Result<usize> {
@@ -233,8 +269,7 @@ fn fire_with_a_false_vote(script: &mut Script, timer: &Timer) -> Result<usize> {
 fn timers_that_wait_for_one_store_hold_up_no_others() -> Result<()> {
     let mut script = Script::with_a_buyer()?;
     let stuck = |number: u32| {
-        let order =
-            ops::doc("ann", &number.to_string(), ledgerline_model::doc::Change::Delete, None);
+        let order = ops::doc("ann", &number.to_string(), doc::Change::Delete, None);
         ops::set_timer("others", &number.to_string(), 1_000, vec![order], &number.to_string())
     };
     for batch in 0..3 {
