@@ -187,8 +187,11 @@ fn word_of_an_earlier_reopening_takes_no_group_back() -> Result<()> {
     script.revive_the_group()?;
     script.close_the_group();
     script.release();
+    // The catalog's next word would have it park the group again.
+    script.hold(|_, message| message.is_word_of_closings());
     script.run_for(ms(15));
     ensure!(script.seats()?.parked == [CLOSED], "it has taken back a group that is closed");
+    script.cluster.hold = None;
     script.finish()
 }
 
