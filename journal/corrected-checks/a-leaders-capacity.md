@@ -9,4 +9,5 @@ Four planted edits followed the code. `feed-index-not-rebuilt` could no longer d
 
 **Is it as strict?** The ratios that are asserted are the same.
 
-**Review.** Pending.
+**An independent check** found the capacity's tests as strict: a tenth of 0.4 and three sixteenths of 0.75 are the same share.
+Taking frames apart was less strict, because no simulated node then received what a real one does. The story `frames` now keeps them whole, for 30 seeds and their larger groups in `cargo xtask test`.

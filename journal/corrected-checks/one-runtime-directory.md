@@ -4,3 +4,4 @@
 
 **An independent check** found the flips as strict, but the change did more than this page said. The same list of files serves for copying a disk, so old disks
 came back without the record, which no real snapshot does. Copies are whole again, and only the flips leave the record out.
+A second independent check read that change, and agrees.

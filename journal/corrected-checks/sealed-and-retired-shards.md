@@ -9,4 +9,7 @@
 
 **As strict?** Where no shard is split or merged, neither change has any effect. A sealed shard must still answer reads, and the five seconds still demand a commit in every slot's owner.
 
-**Review.** None yet.
+**An independent check** found both as strict. The first excuse has no limit of time, but the demand for a commit in every owner has.
+
+It also found a change that had no page. `f98b7d10` let members change hands in a third of the seeds of `split`, and those seeds lost their harmed disks and the five seconds.
+The story `split-alone` tells them as they were, and `cargo xtask test` has both. Still no seed of `split` has moves and harmed disks together.

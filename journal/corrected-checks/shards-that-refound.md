@@ -1,7 +1,5 @@
 # Checks that expected a shard to wait
 
-**Review: pending.** Nobody but the author has checked these changes.
-
 [Refounding](../refounding.md) lets a shard go on where it used to wait for an operator. Five checks assumed that wait.
 
 | check | change | is it as strict? |
@@ -13,3 +11,7 @@
 | The simulator's operator, and the 5 seconds that it excuses | A shard gets a vouch only if a replica that has lost nothing is hollow, or one awaits a decision group. | Stricter. |
 
 Storms also gained a fault, with dice of its own, so a seed's other faults are planned as before.
+
+**An independent check** found the table true. The old checks were not wrong, but demanded a wait that refounding ends on purpose, and each still demands it where no decision group speaks.
+The new excuse needs a harmed disk and a new era, and is used up once. But no check had old disks in a shard and in most of a decision group while one coordinator ran on.
+There the old wait was needed, and [a seat was sold twice](../bugs/laggard-speaks-for-restored-groups.md). That is fixed, and has a script.

@@ -13,4 +13,5 @@
 
 No limit, timing, workload or seed has changed.
 
-**Review:** pending.
+**An independent check** found these as strict. With `--spares 0` the recorder no longer has the layout that `init` makes by default, but it has the one that it had.
+Two small changes are not in the table: the check for idleness accepts a node that has no shard, and a node that has left the layout may open again. Neither can happen in an older story.

@@ -6,3 +6,5 @@ from 4 MiB to 256 KiB, no line of the test changed, but its long frame became a 
 **An independent check** found that a little less strict. The frame still crosses the end of a window. But the same change made the window double within a long
 frame, and no frame in the test was long enough for that. `damage_is_found_in_and_behind_a_frame_of_many_windows` now has the old sizes and offsets, and one
 offset more. It passes.
+
+A second independent check read the new test, and found that it only adds to the old one.

@@ -4,7 +4,7 @@ An independent check added N31 to N55 to [the promises](../../testing/promises/p
 
 ## Changes to existing checks
 
-**None of these has been reviewed yet.** No limit, fault or seed changed.
+No limit, fault or seed changed. A second independent check read all four, and found the old ones wrong and the new ones as strict.
 
 | what | why it was wrong | now |
 |---|---|---|
