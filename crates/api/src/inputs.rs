@@ -15,7 +15,7 @@ use ledgerline_model::{Invalid, TxnId};
 use ledgerline_security::APP_HEADER;
 
 use crate::auth::guard;
-use crate::http::Problem;
+use crate::problem::Problem;
 
 const ID_HEADER: &str = "idempotency-key";
 /// All that the guards and the routes look at, each with whether a second value would make it ambiguous.

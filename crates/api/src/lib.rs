@@ -21,8 +21,10 @@ mod ids;
 mod inputs;
 mod latest;
 mod limits;
+mod problem;
 mod process;
 mod reads;
+mod route;
 mod routes;
 #[cfg(test)]
 mod tests;
@@ -36,7 +38,8 @@ use ledgerline_protocol::{Admin, Request, Response};
 use tokio::time::Instant;
 use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
 
-use self::auth::caller::{Caller, Denial};
+use self::auth::caller::Caller;
+use self::auth::denial::Denial;
 use self::auth::keyring::Keyring;
 use self::ids::Ids;
 use self::latest::Latest;

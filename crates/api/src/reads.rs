@@ -10,7 +10,7 @@ use ledgerline_protocol::{DateQuestion, Request, Response};
 use tokio::time::Instant;
 
 use crate::Api;
-use crate::auth::caller::Denial;
+use crate::auth::denial::Denial;
 
 /// So many timestamps go into one question to the catalog.
 const STAMPS_AT_ONCE: usize = 4_096;

@@ -5,11 +5,11 @@ use std::io::{self, Write};
 use anyhow::{Context, Result, bail};
 use ledgerline_client::Client;
 use ledgerline_local::{note, say};
-use ledgerline_model::overview::{ClusterStatus, GroupStatus, LossReport};
-use time::OffsetDateTime;
+use ledgerline_model::overview::ClusterStatus;
 
 use crate::cluster::ClusterArg;
 use crate::status::Survey;
+use crate::status::losses::{all, report};
 
 /// List the losses that groups have gone on from, or clear those that you have dealt with
 ///
@@ -40,20 +40,6 @@ pub fn run(Args { cluster, clear: ids }: Args) -> Result<()> {
     })
 }
 
-/// A line for each loss and one of advice, if there are any.
-pub fn report(status: &ClusterStatus) -> Option<String> {
-    let ids = Vec::from_iter(all(status).map(|(_, it)| it.loss.id.to_string())).join(",");
-    let lines = String::from_iter(all(status).map(|(group, LossReport { loss, detail })| {
-        format!("LOSS {}, {}: {} {detail}.\n", loss.id, date(loss.unix_ms), group.name)
-    }));
-    (!ids.is_empty()).then(|| {
-        format!(
-            "{lines}Transactions may be missing or partial. Compare the stores and repair them, and \
-             then run `ledgerline losses --clear {ids}`."
-        )
-    })
-}
-
 async fn clear(client: &Client, status: &ClusterStatus, ids: &[u32]) -> Result<()> {
     if let Some(id) = ids.iter().find(|&&id| all(status).all(|(_, it)| it.loss.id != id)) {
         bail!("no node reports a loss {id}, so nothing was changed. See `ledgerline losses`");
@@ -73,17 +59,4 @@ async fn clear(client: &Client, status: &ClusterStatus, ids: &[u32]) -> Result<(
         say!("Cleared loss {} of {}.", it.loss.id, group.name);
     }
     Ok(())
-}
-
-fn all(status: &ClusterStatus) -> impl Iterator<Item = (&GroupStatus, &LossReport)> {
-    status.groups.iter().flat_map(|group| group.losses.iter().map(move |loss| (group, loss)))
-}
-
-fn date(unix_ms: u64) -> String {
-    match OffsetDateTime::from_unix_timestamp((unix_ms / 1_000) as i64) {
-        Ok(at) => {
-            format!("{} {:02}:{:02}:{:02} UTC", at.date(), at.hour(), at.minute(), at.second())
-        }
-        Err(_) => "date unknown".into(),
-    }
 }

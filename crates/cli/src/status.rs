@@ -2,7 +2,7 @@
 
 mod generation_ids;
 mod hosts;
-
+pub mod losses;
 mod restart;
 
 use std::{io::Write, process::ExitCode, time::Duration};
@@ -162,7 +162,7 @@ impl View<'_> {
                  deals with every group at once. Without --yes it only says what that risks."
             ));
         }
-        lines.extend(crate::losses::report(self.status));
+        lines.extend(losses::report(self.status));
         lines.join("\n")
     }
 

@@ -14,8 +14,7 @@ use ledgerline_model::{Answer, Query, Read, ReadRequest, StoreKind, doc, kv, led
 use ledgerline_protocol::codec;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::recorder::{Recorder, Way};
-use crate::recovery::PATIENCE;
+use crate::recorder::{PATIENCE, Recorder, Way};
 
 const PAGE_ITEMS: u32 = 2_000;
 const AT_ONCE: usize = 64;

@@ -16,6 +16,9 @@ use ledgerline_model::{NodeId, Outcome, ReadRequest, ReadResponse, Topology, Tra
 use ledgerline_protocol::{Response, Unavailable};
 use serde_json::json;
 
+/// For things that are promised, but not by any time.
+pub const PATIENCE: Duration = Duration::from_secs(120);
+
 pub struct Recorder {
     client: Client,
     started: Instant,

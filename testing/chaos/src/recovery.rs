@@ -12,12 +12,10 @@ use ledgerline_model::{Group, NodeId, Outcome, Transaction, TxnId};
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use crate::machines::Machines;
-use crate::recorder::{self, Way};
+use crate::recorder::{self, PATIENCE, Way};
 use crate::{say, workload::Workload};
 
 pub const BOUND: Duration = Duration::from_secs(5);
-/// For things that are promised, but not by any time.
-pub const PATIENCE: Duration = Duration::from_secs(120);
 const RETRY: Duration = Duration::from_millis(200);
 /// The most that a node will list.
 const LOCKS: u32 = 1_000;

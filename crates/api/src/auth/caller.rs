@@ -9,13 +9,12 @@ use ledgerline_model::{
     Transaction, TxnId, limits,
 };
 use ledgerline_protocol::{
-    CommitPlan, Credential, DateQuestion, MissingStore, PinOrder, ReadPlan, Request, Response,
-    TxnKey, Unavailable,
+    CommitPlan, Credential, DateQuestion, MissingStore, PinOrder, ReadPlan, Request, TxnKey,
 };
 use tokio::time::Instant;
 
+use crate::auth::denial::Denial;
 use crate::auth::lease::Lease;
-use crate::limits::costly::NoRoom;
 
 /// The default is every caller of a cluster without authentication.
 #[derive(Clone, Debug, Default)]
@@ -50,14 +49,6 @@ pub enum Need {
     Admin,
     /// No permission will do. It is for changes that would outlast the revoking of a token.
     Root,
-}
-
-/// Why a request was not passed to the node.
-#[derive(Clone, Debug)]
-pub enum Denial {
-    Rejected(Rejection),
-    Unverified,
-    Overloaded,
 }
 
 impl Caller {
@@ -204,34 +195,6 @@ impl Need {
             Self::Resolve => "needs a permission on a store, or `admin`",
             Self::Monitor => "needs the permission `monitor`",
             Self::Admin => "needs the permission `admin`",
-        }
-    }
-}
-
-impl From<Rejection> for Denial {
-    fn from(rejection: Rejection) -> Self {
-        Self::Rejected(rejection)
-    }
-}
-
-impl From<Invalid> for Denial {
-    fn from(invalid: Invalid) -> Self {
-        Self::Rejected(invalid.into())
-    }
-}
-
-impl From<NoRoom> for Denial {
-    fn from(_: NoRoom) -> Self {
-        Self::Overloaded
-    }
-}
-
-impl From<Denial> for Response {
-    fn from(denial: Denial) -> Self {
-        match denial {
-            Denial::Rejected(rejection) => Self::Rejected(rejection),
-            Denial::Unverified => Self::Unavailable(Unavailable::Unverified),
-            Denial::Overloaded => Self::Unavailable(Unavailable::Overloaded),
         }
     }
 }

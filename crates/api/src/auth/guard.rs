@@ -12,12 +12,13 @@ use http_body_util::BodyExt;
 use ledgerline_model::{Invalid, Rejection};
 
 use crate::Api;
-use crate::auth::caller::{Denial, Need};
+use crate::auth::caller::Need;
+use crate::auth::denial::Denial;
 use crate::auth::keyring::Bearer;
 use crate::channel::Multiplexed;
-use crate::http::Problem;
 use crate::limits::unread::Inflow;
 use crate::limits::uploads::Framing;
+use crate::problem::Problem;
 
 /// Enough for a gRPC health check.
 const OPEN_BODY_BYTES: usize = 1_024;

@@ -18,7 +18,8 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
 use crate::NodeHandle;
-use crate::auth::caller::{Caller, Denial, Need};
+use crate::auth::caller::{Caller, Need};
+use crate::auth::denial::Denial;
 use crate::auth::lease::Lease;
 
 /// In the registry, a token's hash follows this, and the value is its [`Grant`] in JSON.

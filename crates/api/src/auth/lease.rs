@@ -8,7 +8,7 @@ use std::{future::pending, sync::Arc};
 use ledgerline_model::Rejection;
 use tokio::{sync::watch, time::Instant};
 
-use crate::auth::caller::Denial;
+use crate::auth::denial::Denial;
 
 /// The default never ends. It is that of the cluster file's tokens, and of the node's own requests.
 #[derive(Clone, Debug, Default)]

@@ -9,7 +9,7 @@ use ledgerline_model::Topology;
 
 use super::window::{Counted, Kind, Window, is_served};
 use super::{Delivery, Letter, Mailbox, NodeHandle, OwnMailbox, Shed};
-use crate::auth::caller::Denial;
+use crate::auth::denial::Denial;
 use crate::limits::batched::Excess;
 
 /// So many may be unanswered even when other streams have swamped the node. Few streams can keep them

@@ -17,11 +17,12 @@ use prost::Message;
 use tonic::{Code, Status, Streaming};
 use tonic_health::pb::{FILE_DESCRIPTOR_SET as HEALTH_DESCRIPTORS, health_server::HealthServer};
 
-use crate::auth::caller::{self, Caller, Denial, Need};
+use crate::auth::caller::{self, Caller, Need};
+use crate::auth::denial::Denial;
 use crate::changes::Subscription;
 use crate::inputs::HeaderId;
 use crate::limits::uploads::Framing;
-use crate::routes::Route;
+use crate::route::Route;
 use crate::{Api, UNDECIDED, ids};
 
 type Served<T> = Result<tonic::Response<T>, Status>;

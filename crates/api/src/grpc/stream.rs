@@ -29,7 +29,8 @@ use tokio::task::JoinSet;
 use tonic::Status;
 
 use super::timeout;
-use crate::auth::caller::{Caller, Denial};
+use crate::auth::caller::Caller;
+use crate::auth::denial::Denial;
 use crate::channel::window::{Counted, Kind};
 use crate::channel::{Delivery, Intake, Letter, Mailbox};
 use crate::limits::answers::Charge;

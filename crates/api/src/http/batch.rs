@@ -21,10 +21,12 @@ use utoipa::ToSchema;
 
 use super::decode::{self, Body};
 use super::requests::{Commit, Draft};
-use super::{Problem, openapi::schemas};
-use crate::auth::caller::{self, Caller, Denial};
+use super::schemas;
+use crate::auth::caller::{self, Caller};
+use crate::auth::denial::Denial;
 use crate::channel::{GRACE, Intake, Letter, window::Kind};
 use crate::limits::batched::Excess;
+use crate::problem::Problem;
 use crate::{Api, ids};
 
 const LINES: &str = "application/x-ndjson";

@@ -9,10 +9,11 @@ use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::decode::{in_query, number_in_query};
-use super::{Problem, openapi::schemas, requests, sent_op::SentOp};
+use super::{requests, schemas, sent_op::SentOp};
 use crate::Api;
 use crate::auth::caller::Caller;
 use crate::changes::Subscription;
+use crate::problem::Problem;
 
 /// Proxies commonly give up on a response after a minute.
 const LONGEST_WAIT_MS: u32 = 30_000;

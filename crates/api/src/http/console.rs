@@ -19,7 +19,7 @@ use ledgerline_model::{Group, NodeId, Reason, Topology};
 use serde::Serialize;
 use tokio::{sync::Mutex, time::Instant};
 
-use crate::{Api, routes::Route};
+use crate::{Api, route::Route};
 
 /// A little under the page's period, so that a lone console gets news each time.
 const FRESH_FOR: Duration = Duration::from_millis(900);

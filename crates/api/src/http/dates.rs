@@ -6,11 +6,11 @@ use ledgerline_protocol::Response;
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::Problem;
 use super::decode::{self, Timeout};
-use super::openapi::{self, schemas};
+use super::schemas;
 use crate::Api;
 use crate::auth::caller::Caller;
+use crate::problem::Problem;
 
 #[derive(Serialize, ToSchema)]
 pub struct TimestampAt {
@@ -23,7 +23,7 @@ pub struct TimestampAt {
 /// It is above every commit before that second, and below every other. It never changes, so a date that has
 /// not passed is refused.
 #[utoipa::path(get, path = "/v1/timestamps",
-    params(("at" = String, Query, format = DateTime, description = "An RFC 3339 date."), openapi::Timeout),
+    params(("at" = String, Query, format = DateTime, description = "An RFC 3339 date."), schemas::Timeout),
     responses((status = 200, description = "No commit has this timestamp.", body = TimestampAt)),
 )]
 pub async fn timestamp_at(

@@ -16,10 +16,10 @@ use serde_json::value::RawValue;
 use serde_path_to_error as tracked;
 use tonic::{Code, Status};
 
-use super::Problem;
 use crate::Api;
 use crate::auth::caller;
 use crate::inputs::{self, HeaderId};
+use crate::problem::Problem;
 
 /// An oversized body is read up to this much and thrown away. Closing the connection on a client
 /// that is still writing would lose the response that tells it why.
@@ -142,7 +142,7 @@ pub fn flag_in_query(uri: &Uri, name: &str) -> Result<bool, Invalid> {
     Ok(in_query(uri, name, "must be true or false")?.unwrap_or(false))
 }
 
-/// The route must list the name, [with its others](crate::routes::Route::with_query).
+/// The route must list the name, [with its others](crate::route::Route::with_query).
 pub fn in_query<T: FromStr>(uri: &Uri, name: &str, rule: &str) -> Result<Option<T>, Invalid> {
     let given = inputs::parameters(uri)?.into_iter().find(|(given, _)| given == name);
     given.map(|(_, value)| value.parse().map_err(|_| Invalid::new(name, rule))).transpose()

@@ -7,10 +7,10 @@ use ledgerline_model::{Invalid, NodeId, limits};
 use ledgerline_protocol::Request;
 use ledgerline_security::tls;
 
-use super::Problem;
 use super::decode::{self, Body};
 use super::operate::{Done, done};
 use crate::Api;
+use crate::problem::Problem;
 
 /// Every node keeps each authority, and one certificate takes a tenth of this.
 const AUTHORITY_BYTES: usize = 8 << 10;

@@ -9,9 +9,9 @@ use ledgerline_protocol::lending::{Addressed, Borrow, Follow, Followed, Hold};
 use ledgerline_protocol::{Admin, ReadPlan, Request, Response, codec};
 use serde::de::DeserializeOwned;
 
-use super::Problem;
 use super::decode::{self, Body, Segment};
 use crate::Api;
+use crate::problem::Problem;
 
 /// A group that has not heard a reader by then is asked again later, and holds up no other.
 const FOLLOW_TIMEOUT: Duration = Duration::from_millis(250);

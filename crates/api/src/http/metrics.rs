@@ -13,7 +13,7 @@ use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, 
 use prometheus_client::{collector::Collector, metrics::MetricType, registry::Registry};
 use tokio::time::Instant;
 
-use super::Problem;
+use crate::problem::Problem;
 use crate::{Api, NodeHandle, Process, channel::Shed};
 
 const MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";

@@ -1,9 +1,10 @@
 //! `/openapi.json`, generated from the handlers and from the types that they read and write.
 
 use serde_json::{Value, json};
-use utoipa::{IntoParams, OpenApi};
+use utoipa::OpenApi;
 
-use super::{batch, metrics, operate, portable, problem, tokens};
+use super::{batch, data, metrics, operate, portable, schemas, tokens};
+use crate::problem;
 
 #[derive(OpenApi)]
 #[openapi(
@@ -13,11 +14,11 @@ use super::{batch, metrics, operate, portable, problem, tokens};
             Any coordinator takes any request."
     ),
     paths(
-        super::commit,
+        data::commit,
         batch::batch,
-        super::lookup,
-        super::resolve,
-        super::read,
+        data::lookup,
+        data::resolve,
+        data::read,
         super::dates::timestamp_at,
         super::pins::pin,
         super::pins::unpin,
@@ -83,7 +84,7 @@ pub fn document() -> Value {
         for (_, call) in calls {
             add_problems(path, &mut call["responses"]);
             // A tag is the handler's module, and generators name a class after it.
-            if matches!(call["tags"][0].as_str(), Some("super" | "batch")) {
+            if call["tags"][0] == "batch" {
                 call["tags"] = json!(["data"]);
             }
         }
@@ -125,51 +126,4 @@ fn variants(schema: &mut Value) -> impl Iterator<Item = &mut Value> {
 
 fn members(object: &mut Value) -> impl Iterator<Item = (&String, &mut Value)> {
     object.as_object_mut().expect("an object").iter_mut()
-}
-
-#[derive(IntoParams)]
-#[into_params(parameter_in = Query)]
-#[expect(dead_code, reason = "only described")]
-pub struct Timeout {
-    timeout_ms: Option<schemas::TimeoutMs>,
-}
-
-#[derive(IntoParams)]
-#[into_params(parameter_in = Header)]
-#[expect(dead_code, reason = "only described")]
-pub struct IdempotencyKey {
-    /// Another place for the transaction's `id`. If both are given, they must be equal.
-    #[param(rename = "Idempotency-Key", nullable = false)]
-    key: Option<String>,
-}
-
-/// Descriptions of the model's types, which know nothing of OpenAPI.
-#[expect(dead_code, reason = "only described")]
-pub mod schemas {
-    use ledgerline_model::Reason;
-    use utoipa::ToSchema;
-    use utoipa::openapi::{Object, Type};
-
-    /// A transaction's id: a fresh UUIDv7.
-    #[derive(ToSchema)]
-    #[schema(example = "01a3185c-5000-7cc3-98c4-dc0c0c07398f")]
-    pub struct Id(String);
-
-    /// Opaque. Timestamps sort, as text, in commit order.
-    #[derive(ToSchema)]
-    #[schema(example = "0000010000000007")]
-    pub struct Timestamp(String);
-
-    /// How long the request may take. 5,000 if it is not given.
-    #[derive(ToSchema)]
-    #[schema(minimum = 1, maximum = 60000)]
-    pub struct TimeoutMs(u32);
-
-    pub fn reason() -> Object {
-        let about = "`conflict`, `busy`, `unavailable`, `disk_full` and `cancelled` are worth a new try, \
-            under a new id. The others are true of committed data.";
-        let names = Reason::ALL.map(Reason::as_str);
-        let schema = Object::builder().schema_type(Type::String).enum_values(Some(names));
-        schema.description(Some(about)).build()
-    }
 }

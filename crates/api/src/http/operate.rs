@@ -14,8 +14,8 @@ use ledgerline_protocol::{Admin, Request, Response};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::Problem;
 use super::decode::{Segment, flag_in_query, number_in_query};
+use crate::problem::Problem;
 use crate::{Api, STATUS_TIMEOUT};
 
 const LOCKS_DEFAULT: u32 = 100;

@@ -8,9 +8,10 @@ use utoipa::ToSchema;
 
 use super::decode::{self, Body, Segment, Timeout};
 use super::operate::{Done, done};
-use super::{Problem, openapi::schemas};
+use super::schemas;
 use crate::Api;
 use crate::auth::caller::{self, Caller};
+use crate::problem::Problem;
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -32,7 +33,7 @@ pub struct Pinned {
 /// Pin a snapshot, or renew a pin
 ///
 /// The snapshot stays readable for `ttl_s` from now, unless a shard's disk fills.
-#[utoipa::path(put, path = "/v1/pins/{name}", params(("name" = String, Path), super::openapi::Timeout),
+#[utoipa::path(put, path = "/v1/pins/{name}", params(("name" = String, Path), schemas::Timeout),
     request_body(content = NewPin, example = json!({"ttl_s": 600})),
     responses((status = 200, description = "It is pinned.", body = Pinned)),
 )]
@@ -56,7 +57,7 @@ pub async fn pin(
 }
 
 /// Release a pin
-#[utoipa::path(delete, path = "/v1/pins/{name}", params(("name" = String, Path), super::openapi::Timeout),
+#[utoipa::path(delete, path = "/v1/pins/{name}", params(("name" = String, Path), schemas::Timeout),
     responses((status = 200, description = "There is no such pin now.", body = Done)),
 )]
 pub async fn unpin(

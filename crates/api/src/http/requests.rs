@@ -11,7 +11,7 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
-use super::{decode, integer::Integer, openapi::schemas};
+use super::{decode, integer::Integer, schemas};
 use crate::auth::caller;
 
 const OPS: (&str, usize) = ("ops", limits::OPS);

@@ -14,7 +14,7 @@ use super::operate::{Done, done};
 use crate::Api;
 use crate::auth::caller::Caller;
 use crate::auth::keyring::{APP_PREFIX, REGISTRY_PREFIX, SETTLING, former_apps, grants};
-use crate::http::Problem;
+use crate::problem::Problem;
 
 /// A token's id is the start of its hash.
 const ID_DIGITS: usize = 16;

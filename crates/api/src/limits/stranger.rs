@@ -18,12 +18,12 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::sleep;
 
 use crate::auth::lease::Lease;
-use crate::http::Problem;
 use crate::inputs;
 use crate::limits::batched::Excess;
 use crate::limits::frames::{Frames, LOAN, Slots, are_ample};
 use crate::limits::shares::Place;
 use crate::limits::unread::Inflow;
+use crate::problem::Problem;
 
 /// A stranger's requests that may be unanswered at once. The console's page needs four.
 const OPEN_REQUESTS: usize = 8;

@@ -16,7 +16,7 @@ use serde_json::json;
 use tower::ServiceExt;
 
 use super::{TOPOLOGY, trust::api};
-use crate::auth::caller::Denial;
+use crate::auth::denial::Denial;
 use crate::auth::keyring::Bearer;
 use crate::grpc::stream;
 use crate::limits::held::holding;

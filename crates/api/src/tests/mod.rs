@@ -23,7 +23,8 @@ use prost::Message;
 use serde_json::{Value, json};
 use tower::ServiceExt;
 
-use crate::auth::caller::{Caller, Denial};
+use crate::auth::caller::Caller;
+use crate::auth::denial::Denial;
 use crate::channel;
 use crate::channel::{Letter, Mailbox, NodeHandle};
 use crate::grpc::stream;

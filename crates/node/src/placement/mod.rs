@@ -24,8 +24,8 @@ use serde::{Deserialize, Serialize};
 
 use self::cpu::CpuMeter;
 use self::hand_back::{HandBack, Offer};
-use self::policy::{Gaps, Health, Policy, Reason};
-use self::prober::{FOLLOWERS_FRESH_ROUNDS, FRESH_ROUNDS, Pong, Prober};
+use self::policy::{Health, Policy, Reason};
+use self::prober::{FOLLOWERS_FRESH_ROUNDS, FRESH_ROUNDS, Gaps, Pong, Prober};
 use crate::{Message, role::Role};
 
 /// The policy needs five or six rounds to act, and should do so in little over a second.

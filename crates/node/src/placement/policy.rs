@@ -15,6 +15,8 @@ use ledgerline_protocol::{Lag, Moment};
 use ledgerline_replica::Fitness;
 use serde::{Deserialize, Serialize};
 
+use super::prober::{FRESH_ROUNDS, Gaps};
+
 /// A follower outdoes its leader if the leader's delay is twice its own and this much more. That is
 /// about what a change of leader adds to the checkouts that are under way.
 const MARGIN_MS: u64 = 40;
@@ -66,14 +68,6 @@ pub struct Health {
     pub contention: u16,
     /// It was outdone as a leader not long ago.
     pub is_resting: bool,
-}
-
-/// Of the groups that a leader works with, how many have no majority within its reach, and how many
-/// no leader. Majorities come first: whoever lacks one is itself at fault, whoever leads over there.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Gaps {
-    pub majorities: u16,
-    pub leaders: u16,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -342,7 +336,7 @@ impl Policy {
         let is_recent = |it: &&Follower| it.is_better && it.round + 1 >= term.rounds;
         let better = || able().filter_map(|node| Some((node, report(&node).filter(is_recent)?)));
         // At first its predecessor still counts answers from before this one had begun to ask.
-        let is_settled = term.rounds > super::prober::FRESH_ROUNDS as u32;
+        let is_settled = term.rounds > FRESH_ROUNDS as u32;
         let is_proven = |it: &Follower| it.round == term.rounds && it.evidence >= ENOUGH_EVIDENCE;
         if is_settled && better().any(|(_, it)| is_proven(it)) {
             let merit = |it: &Follower| {

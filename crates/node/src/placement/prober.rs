@@ -12,8 +12,9 @@ use std::time::Duration;
 
 use ledgerline_model::{ByGroup, Group, GroupId, GroupKind, Membership, NodeId, Topology};
 use ledgerline_protocol::{Lag, Moment};
+use serde::{Deserialize, Serialize};
 
-use super::{is_shard, policy::Gaps};
+use super::is_shard;
 
 /// A node is within a leader's reach for this many rounds after it has answered.
 pub const FRESH_ROUNDS: u64 = 4;
@@ -28,6 +29,14 @@ const SHARDS_A_ROUND: usize = 8;
 const DECISION_GROUPS_A_ROUND: usize = 2;
 /// A branch is repeated only once in four rounds. Its loss counts twice that, since five abort its sale.
 const LOSSES_COUNT: u32 = 8;
+
+/// Of the groups that a leader works with, how many have no majority within its reach, and how many
+/// no leader. Majorities come first: whoever lacks one is itself at fault, whoever leads over there.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Gaps {
+    pub majorities: u16,
+    pub leaders: u16,
+}
 
 pub struct Prober {
     round: u64,

@@ -21,8 +21,7 @@ use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{interval, sleep};
 
-use crate::recorder::{Recorder, Way};
-use crate::recovery::PATIENCE;
+use crate::recorder::{PATIENCE, Recorder, Way};
 
 const SEATS: &str = "seats";
 const PAYMENTS: &str = "payments";
