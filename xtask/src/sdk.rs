@@ -52,6 +52,9 @@ fn build() -> Result<()> {
 
 pub fn lint() -> Result<()> {
     for_each_language(|language| language.lint)?;
+    if has("go")? {
+        shell("testing/promises", "! gofmt -l . | grep . && go vet ./...")?;
+    }
     if has("go")? && has("npm")? {
         let fresh = "../../target/sdk/generated";
         shell("sdk/go", &format!("{GENERATE_GO} -o {fresh}"))?;
