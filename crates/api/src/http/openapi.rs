@@ -3,7 +3,9 @@
 use serde_json::{Value, json};
 use utoipa::OpenApi;
 
-use super::{batch, data, metrics, operate, portable, schemas, tokens};
+use super::{
+    batch, changes, data, dates, layout, metrics, operate, pins, portable, schemas, tokens,
+};
 use crate::problem;
 
 #[derive(OpenApi)]
@@ -19,10 +21,10 @@ use crate::problem;
         data::lookup,
         data::resolve,
         data::read,
-        super::dates::timestamp_at,
-        super::pins::pin,
-        super::pins::unpin,
-        super::changes::changes,
+        dates::timestamp_at,
+        pins::pin,
+        pins::unpin,
+        changes::changes,
         operate::status,
         operate::locks,
         operate::node,
@@ -34,12 +36,12 @@ use crate::problem;
         operate::vouch_torn,
         operate::clear_loss,
         operate::digest,
-        super::layout::layout,
-        super::layout::add_store,
-        super::layout::replace_shards,
-        super::layout::add_host,
-        super::layout::add_coordinators,
-        super::layout::remove_host,
+        layout::layout,
+        layout::add_store,
+        layout::replace_shards,
+        layout::add_host,
+        layout::add_coordinators,
+        layout::remove_host,
         tokens::create,
         tokens::list,
         tokens::revoke,
