@@ -8,7 +8,8 @@ use std::{collections::VecDeque, io, ops::Range, sync::Arc};
 use ledgerline_protocol::codec;
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{Access, CHECKSUM_BYTES, Disk, Job, Lane, directory, seal, unseal};
+use crate::disk::numbered;
+use crate::{Access, CHECKSUM_BYTES, Disk, Job, Lane, seal, unseal};
 
 pub(crate) const PREFIX: &str = "archive-";
 
@@ -45,9 +46,7 @@ impl Archive {
     }
 
     pub(crate) fn remove_all(disk: &dyn Disk) -> io::Result<()> {
-        directory::numbered(disk, PREFIX)?
-            .into_iter()
-            .try_for_each(|it| disk.remove(&file_name(it)))
+        numbered(disk, PREFIX)?.into_iter().try_for_each(|it| disk.remove(&file_name(it)))
     }
 
     /// Of the entries that it has, unless it has none.

@@ -184,3 +184,14 @@ impl<T: 'static> Job<T> {
         Job { lane: self.lane, is_urgent: self.is_urgent, work: Box::new(move || wrap(self.run())) }
     }
 }
+
+/// The numbers of the files named `<prefix><number>`.
+pub fn numbered(disk: &dyn Disk, prefix: &str) -> io::Result<Vec<u64>> {
+    Ok(disk.list()?.iter().filter_map(|name| number_after(prefix, name)).collect())
+}
+
+/// Only a number that is spelled as a replica would spell it: `log-007` is somebody else's file.
+pub fn number_after(prefix: &str, name: &str) -> Option<u64> {
+    let digits = name.strip_prefix(prefix)?;
+    digits.parse().ok().filter(|number: &u64| number.to_string() == digits)
+}

@@ -12,7 +12,8 @@ use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
-use crate::{Access, Disk, File, Space, directory};
+use crate::disk::numbered;
+use crate::{Access, Disk, File, Space};
 
 pub(crate) const REMOVED: &str = "removed-";
 /// Beyond the limit, this share of it may be kept open after removal.
@@ -77,7 +78,7 @@ impl OpenFiles {
 
     /// It removes the files that an earlier process had only renamed.
     pub fn share(self: &Arc<Self>, disk: Arc<dyn Disk>) -> io::Result<Arc<dyn Disk>> {
-        for number in directory::numbered(&*disk, REMOVED)? {
+        for number in numbered(&*disk, REMOVED)? {
             disk.remove(&format!("{REMOVED}{number}"))?;
         }
         let (names, removals) = Default::default();

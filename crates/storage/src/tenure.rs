@@ -7,12 +7,13 @@ use std::io;
 use ledgerline_model::{Group, NodeId, Timestamp};
 
 use crate::directory::{self, BALLAST, IDENTITY, LOSS, MERGE_BALLAST, TRAIL};
+use crate::disk::numbered;
 use crate::{Access, Disk};
 
 const PREFIX: &str = "tenure-";
 
 fn since(disk: &dyn Disk) -> io::Result<Timestamp> {
-    Ok(Timestamp(directory::numbered(disk, PREFIX)?.into_iter().max().unwrap_or(0)))
+    Ok(Timestamp(numbered(disk, PREFIX)?.into_iter().max().unwrap_or(0)))
 }
 
 /// Readies the directory for this tenure. An earlier one's files are set aside, since their votes and marks
@@ -47,7 +48,7 @@ fn end(disk: &dyn Disk) -> io::Result<()> {
     };
     disk.list()?.iter().filter(is_waste).try_for_each(|name| disk.remove(name))?;
     directory::remove_set_aside(disk)?;
-    for number in directory::numbered(disk, PREFIX)? {
+    for number in numbered(disk, PREFIX)? {
         disk.remove(&format!("{PREFIX}{number}"))?;
     }
     disk.sync()

@@ -11,7 +11,8 @@ use ledgerline_protocol::work::{self, Work};
 use ledgerline_protocol::{codec, probe};
 
 use crate::Key;
-use crate::branch::effect::{Effect, Kind, Reservation};
+use crate::branch::effect::{Effect, Kind};
+use crate::locks::Reservation;
 use crate::locks::{Changer, Claim, LockMode, Locks, Observers, Obstacle, Owner, Ticket};
 use crate::mvcc::key::FewKeys;
 use crate::mvcc::version::{Counter, Value};

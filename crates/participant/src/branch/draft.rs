@@ -8,7 +8,7 @@ use ledgerline_model::{Limits, Reason, Text, Timestamp};
 use ledgerline_protocol::work::{self, Work};
 
 use crate::branch::changes::{Change, Changes};
-use crate::branch::effect::Reservation;
+use crate::locks::Reservation;
 use crate::locks::{Changer, LockMode, Locks, Obstacle};
 use crate::mvcc::version::{self, Counter, Value};
 use crate::mvcc::view::{BYTE_WORK, Tally, View};

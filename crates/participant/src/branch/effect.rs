@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Key;
-use crate::locks::{Claim, Locks, Observers, Owner, Ticket};
+use crate::locks::{Claim, Locks, Observers, Owner, Reservation, Ticket};
 use crate::mvcc::totals::RecentTotals;
 use crate::mvcc::version::{Value, Version};
 
@@ -62,32 +62,6 @@ pub enum Kind<'a> {
     Add(Reservation),
     /// A new row, under the key extended by the commit's timestamp and this number.
     Append(u16, #[serde(with = "serde_bytes")] &'a [u8]),
-}
-
-/// A change to a counter, which is valid if the counter is within `least..=most` just before it.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[serde(from = "[i128; 3]", into = "[i128; 3]")]
-pub struct Reservation {
-    pub delta: i128,
-    pub least: i128,
-    pub most: i128,
-}
-
-impl Reservation {
-    pub const NONE: Self = Self { delta: 0, least: i64::MIN as i128, most: i64::MAX as i128 };
-}
-
-/// Bounds are encoded as distances from having none, which takes one byte in place of ten.
-impl From<Reservation> for [i128; 3] {
-    fn from(Reservation { delta, least, most }: Reservation) -> Self {
-        [delta, least - Reservation::NONE.least, most - Reservation::NONE.most]
-    }
-}
-
-impl From<[i128; 3]> for Reservation {
-    fn from([delta, least, most]: [i128; 3]) -> Self {
-        Self { delta, least: least + Self::NONE.least, most: most + Self::NONE.most }
-    }
 }
 
 impl Kind<'_> {

@@ -5,11 +5,18 @@ use ledgerline_protocol::{AttemptId, BranchBody, FeedOffset, Moment};
 use ledgerline_storage::Pins;
 
 use super::fairness::{Flow, Share};
-use super::replay_limit::Weight;
 use crate::Key;
 use crate::branch::evaluation::Evaluation;
 use crate::locks::{Obstacle, Ticket};
 use crate::sorted_queue::{ByAttempt, SortedQueue};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Weight {
+    /// Or not evaluated yet.
+    Light,
+    /// Its evaluation takes a good part of a slice, or more.
+    Heavy,
+}
 
 pub struct Branch {
     pub ticket: Ticket,

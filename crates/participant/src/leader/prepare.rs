@@ -5,9 +5,9 @@ use ledgerline_protocol::work::{self, Work};
 use ledgerline_protocol::{Message, Moment, Prepare, Reply, probe};
 use ledgerline_storage::{Fault, Pins};
 
-use super::branches::{self, Branch};
+use super::branches::{self, Branch, Weight};
 use super::fairness::{Flow, Share};
-use super::replay_limit::{self, Weight};
+use super::replay_limit;
 use super::session::{AttemptState, Trust};
 use super::{Context, Leader, reply};
 use crate::branch::evaluation::{Evaluation, Verdict};

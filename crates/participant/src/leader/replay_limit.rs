@@ -9,18 +9,10 @@
 use ledgerline_model::GroupId;
 use ledgerline_protocol::work::Work;
 
-use super::branches::Branch;
+use super::branches::{Branch, Weight};
 use super::{Context, Leader};
 use crate::Key;
 use crate::locks::{LockMode, Obstacle, Urgency};
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Weight {
-    /// Or not evaluated yet.
-    Light,
-    /// Its evaluation takes a good part of a slice, or more.
-    Heavy,
-}
 
 impl Weight {
     /// A branch waits while more than one part in so many is taken: of the work, and of the bytes.

@@ -6,11 +6,37 @@
 
 use ledgerline_model::Timestamp;
 use ledgerline_protocol::probe;
+use serde::{Deserialize, Serialize};
 
 use super::Owner;
-use crate::branch::effect::Reservation;
 use crate::mvcc::version::Counter;
 use crate::small_map::SmallMap;
+
+/// A change to a counter, which is valid if the counter is within `least..=most` just before it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(from = "[i128; 3]", into = "[i128; 3]")]
+pub struct Reservation {
+    pub delta: i128,
+    pub least: i128,
+    pub most: i128,
+}
+
+impl Reservation {
+    pub const NONE: Self = Self { delta: 0, least: i64::MIN as i128, most: i64::MAX as i128 };
+}
+
+/// Bounds are encoded as distances from having none, which takes one byte in place of ten.
+impl From<Reservation> for [i128; 3] {
+    fn from(Reservation { delta, least, most }: Reservation) -> Self {
+        [delta, least - Reservation::NONE.least, most - Reservation::NONE.most]
+    }
+}
+
+impl From<[i128; 3]> for Reservation {
+    fn from([delta, least, most]: [i128; 3]) -> Self {
+        Self { delta, least: least + Self::NONE.least, most: most + Self::NONE.most }
+    }
+}
 
 pub struct Escrow {
     /// The counter after every addition that has committed.

@@ -14,10 +14,10 @@ use ledgerline_model::Timestamp;
 use ledgerline_protocol::prefetch;
 use ledgerline_protocol::work::{self, Work};
 
+pub use self::escrow::{Escrow, Reservation};
 use self::key_map::KeyMap;
+pub use self::observers::Observers;
 pub use self::queues::{LockMode, Obstacle, Urgency, WaitQueues};
-pub use self::{escrow::Escrow, observers::Observers};
-use crate::branch::effect::Reservation;
 use crate::mvcc::key::{Key, Span, partition_prefix};
 use crate::mvcc::version::Counter;
 

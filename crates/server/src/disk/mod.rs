@@ -143,7 +143,7 @@ impl DataDir {
             Entry::Occupied(known) => known.get().clone(),
             Entry::Vacant(place) => {
                 let path = self.runtime.join(witness_name(topology, self.me, &group.name));
-                runtime_directory::create(&self.runtime)?;
+                witness::create_directory(&self.runtime)?;
                 let witness = Arc::new(Witness::open(&path, &self.hypervisor)?);
                 self.keeper.add(witness.clone())?;
                 place.insert(witness).clone()

@@ -7,15 +7,15 @@
 //! A new disk has no record, and an old disk an old one. So a start looks in the default places too.
 
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{self, Path, PathBuf};
 use std::{env, ffi::OsStr, fs, io, io::Write};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 
-use super::{create_private_directory, private_file, witness};
+use super::private_file;
+use super::witness::{self, VARIABLE, create_directory};
 
-const VARIABLE: &str = "LEDGERLINE_RUNTIME_DIR";
 const LOGIN_VARIABLE: &str = "XDG_RUNTIME_DIR";
 /// Under the data directory. It has that directory's own path, since a copy elsewhere is another
 /// machine's disk, and then the witnesses', each on a line. It matters only until the next reboot.
@@ -49,7 +49,7 @@ impl RuntimeDirectory {
         };
         let first_base = first.ancestors().nth(2).unwrap_or(first);
         let path = under(&named(VARIABLE).unwrap_or(first_base.into()), cluster_id)?;
-        create(&path)?;
+        create_directory(&path)?;
         let mut left_behind = Vec::new();
         for place in &in_use {
             if place.canonicalize()? != path.canonicalize()? {
@@ -95,20 +95,8 @@ impl RuntimeDirectory {
 pub fn witness_directory(cluster_id: &str) -> Result<PathBuf> {
     let base = [VARIABLE, LOGIN_VARIABLE].into_iter().find_map(named);
     let path = under(&base.unwrap_or_else(shared), cluster_id)?;
-    create(&path)?;
+    create_directory(&path)?;
     Ok(path)
-}
-
-/// Anybody can make the directory above it, in a place such as `/dev/shm`.
-pub fn create(path: &Path) -> Result<()> {
-    let ours = path.parent().unwrap_or(path);
-    create_private_directory(ours).with_context(|| format!("creating {ours:?}"))?;
-    let (found, user) = (fs::symlink_metadata(ours)?, rustix::process::geteuid().as_raw());
-    ensure!(
-        found.is_dir() && found.uid() == user && found.mode() & 0o077 == 0,
-        "{ours:?} is not private to this user; remove it, or set {VARIABLE}"
-    );
-    Ok(create_private_directory(path)?)
 }
 
 fn named(variable: &str) -> Option<PathBuf> {

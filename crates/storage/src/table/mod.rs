@@ -50,6 +50,7 @@ pub use self::rewrite::{Retention, Sieve, Verdict};
 use self::run::{Aim, BlockSpec, Reader};
 pub use self::run::{FileHash, Run, RunInfo, Verification};
 pub use self::still::Still;
+use crate::disk::numbered;
 use crate::{Disk, Fault, Job, Lane, directory};
 
 /// Lookups are few if there is less than one for this much that is written. A table of large values
@@ -126,7 +127,7 @@ impl Table {
     ) -> Result<Self, Fault> {
         let runs = runs.iter().map(|info| Run::open(&*disk, *info).map(Arc::new));
         let layers = Layers::new(runs.collect::<Result<_, _>>()?, layers);
-        let names = directory::numbered(&*disk, "run-")?;
+        let names = numbered(&*disk, "run-")?;
         let can_trim = disk.can_punch_holes();
         Ok(Self {
             disk,
@@ -152,7 +153,7 @@ impl Table {
     /// Usually a crash has left them behind. But if the log has lost its latest checkpoint, they
     /// are the table itself.
     pub fn strays(&self) -> io::Result<Vec<String>> {
-        let (names, own) = (directory::numbered(&*self.disk, "run-")?, self.run_names());
+        let (names, own) = (numbered(&*self.disk, "run-")?, self.run_names());
         Ok(names.into_iter().filter(|name| !own.contains(name)).map(Run::file_name).collect())
     }
 
