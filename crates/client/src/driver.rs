@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::backlog::{Backlog, Window};
 use crate::dial::{Credentials, Dialler};
 use crate::layout::LayoutWatch;
-use crate::link::Link;
+use crate::link::{Link, SWEEP};
 use crate::repeats::Repeats;
 use crate::routes::{Guide, Route, Routes};
 
@@ -32,7 +32,6 @@ const QUEUED_CALLS: usize = 16_384;
 const PLACE_BITS: u32 = 24;
 const _: () = assert!(MOST_BYTES / size_of::<Flight>() < 1 << PLACE_BITS);
 
-pub const SWEEP: Duration = Duration::from_millis(20);
 /// New work goes to one group for this long, because a message costs several times as much as a call in it.
 const STEERING: Duration = Duration::from_millis(1);
 /// A call that has waited this long hints at a change of leader, and follows one.

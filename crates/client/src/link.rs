@@ -4,6 +4,7 @@
 //! paused or starved does not blame the coordinators.
 
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
@@ -15,7 +16,6 @@ use tokio::{sync::mpsc, time::Instant};
 
 use crate::Error;
 use crate::dial::{self, Dialler};
-use crate::driver::SWEEP;
 
 /// Calls that may wait for room in the socket.
 const QUEUED_CALLS: usize = 65_536;
@@ -25,6 +25,8 @@ const FIRST_WINDOW: usize = 256;
 const PROBE_TAG: u64 = 0;
 const PROBE_TIMEOUT_MS: u32 = 1_000;
 
+/// How often the driver looks over its links and calls.
+pub const SWEEP: Duration = Duration::from_millis(20);
 /// Sweeps between probes, and between tries at connecting.
 const PROBE_SWEEPS: u32 = 10;
 const WORRIED_PROBE_SWEEPS: u32 = 2;

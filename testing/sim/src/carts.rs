@@ -7,7 +7,7 @@ use ledgerline_protocol::Response;
 
 use crate::clients::{Carts, Clients, Extremes, Variations};
 use crate::cluster::page_cache::PageCache;
-use crate::story::{spread_out, storm};
+use crate::plots::{spread_out, storm};
 use crate::{Dice, Setup, Sim, Story, Time, both, group_size, ms, recovery, trace, unix_ms};
 
 pub fn tell(seed: u64) -> Result<Sim> {

@@ -17,7 +17,7 @@ use crate::clients::{Clients, Everyday};
 use crate::cluster::network::both_ways;
 use crate::cluster::{Cluster, Doubt};
 use crate::nemesis::Nemesis;
-use crate::story::spread_out;
+use crate::plots::spread_out;
 use crate::{Agenda, Dice, Setup, Sim, Story, both, group_size, ms, recovery, trace};
 
 enum Step {

@@ -16,7 +16,7 @@ use crate::clients::{Clients, Everyday};
 use crate::cluster::Cluster;
 use crate::cluster::network::both_ways;
 use crate::nemesis::Nemesis;
-use crate::story::{spread_out, storm};
+use crate::plots::{spread_out, storm};
 use crate::{
     Agenda, Dice, ORDERS, PAYMENTS, Setup, Sim, Story, both, group_size, ms, recovery, trace, us,
 };

@@ -14,7 +14,7 @@ use crate::cluster::Cluster;
 use crate::cluster::network::both_ways;
 use crate::healing::{clear_losses, has_no_leftovers};
 use crate::nemesis::Nemesis;
-use crate::story::spread_out;
+use crate::plots::spread_out;
 use crate::{Agenda, Dice, Setup, Sim, Story, both, group_size, ms, recovery, trace, us};
 
 enum Step {
