@@ -52,6 +52,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [unnamed-directory-is-deleted](unnamed-directory-is-deleted.md): A directory that named no owner was taken, and its files deleted
 - [vouched-cluster-hides-partial-sales](vouched-cluster-hides-partial-sales.md): After a restore and its vouches, `status` said "all sound" over partial sales
 - [damaged-directory-is-adopted](damaged-directory-is-adopted.md): Another cluster's directory was taken if its identity was damaged
+- [history-of-the-wrong-era](history-of-the-wrong-era.md): A refounded shard's replica gave way to a history that had been overruled
 
 **Fixed: wrong answers**
 
@@ -75,6 +76,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [bootstrap-says-formed-of-nothing](bootstrap-says-formed-of-nothing.md): `bootstrap` printed "Formed" when it had formed nothing
 - [restored-catalog-outwaits-a-group](restored-catalog-outwaits-a-group.md): A restored catalog did not wait for a silent decision group
 - [reasons-wider-than-promised](reasons-wider-than-promised.md): `busy` and `unavailable` were said for causes that the reference did not give
+- [successor-answers-a-parked-group](successor-answers-a-parked-group.md): A shard's new leader answered a decision group that it had parked
 
 **Fixed: security**
 

@@ -363,7 +363,9 @@ impl Leader {
             if !adoption.is_done() {
                 return Ok(has_more);
             }
-            self.parked.closings = takeover.skipped().clone();
+            for (group, closing) in takeover.skipped().clone() {
+                self.shut_out(group, closing, cx.now);
+            }
             for &group in cx.state.parkings.keys().filter(|it| !self.parked.contains(**it)) {
                 self.batches.close_with(&Tail::Parking(group, None), cx);
             }

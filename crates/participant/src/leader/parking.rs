@@ -4,7 +4,9 @@ use std::{collections::BTreeMap, time::Duration};
 
 use ledgerline_model::{ByGroup, GroupId, Term, Timestamp};
 use ledgerline_protocol::closing::Closed;
-use ledgerline_protocol::{self as protocol, AttemptId, Every, Extent, Fence, PageSize, probe};
+use ledgerline_protocol::{
+    self as protocol, AttemptId, Every, Extent, Fence, Moment, PageSize, probe,
+};
 
 use super::{Context, Leader, ask_for_page};
 use crate::state::{ParkedIntent, Parking, Tail};
@@ -59,12 +61,17 @@ impl Leader {
         });
         let Some(intents) = intents.collect() else { return };
         probe!("a shard parks a decision group");
-        while let Some((_, ticket)) = self.branches.first_of(group) {
-            self.drop_branch(ticket, cx.now);
-        }
-        self.parked.closings.insert(group, closing);
+        self.shut_out(group, closing, cx.now);
         let parking = Parking { closing, term: self.term, intents };
         self.batches.close_with(&Tail::Parking(group, Some(parking)), cx);
+    }
+
+    /// The group may lack a successor's fence, and would then pass on a refusal that is no longer true.
+    pub(super) fn shut_out(&mut self, group: GroupId, closing: Timestamp, now: Moment) {
+        while let Some((_, ticket)) = self.branches.first_of(group) {
+            self.drop_branch(ticket, now);
+        }
+        self.parked.closings.insert(group, closing);
     }
 
     pub(super) fn ask_for_parked_groups(&mut self, cx: &mut Context) {

@@ -161,6 +161,10 @@ impl Replica {
         if let Some(last) = self.raft.store().entry(self.last_index()) {
             self.history.note_leader(last.term, Tag::of(&last.data));
         }
+        // The founder may be counting on this log, though no word has come that its entry is replicated.
+        if self.group.store().is_some() {
+            self.history.era = self.history.era.max(self.last_term().era().0);
+        }
     }
 
     pub(crate) fn add_to_outline(&mut self, EntryId { position, checksum }: EntryId, data: &[u8]) {
@@ -174,7 +178,9 @@ impl Replica {
         if tag.is_some() {
             self.history.samples.note(position.index, checksum);
         }
-        if position.term == self.raft.term() && self.leader().is_some() {
+        // A founder's marks can arrive before its term does.
+        let is_refounded_since = position.term < Term(self.marks.era()).era().0;
+        if position.term == self.raft.term() && self.leader().is_some() && !is_refounded_since {
             self.history.era = self.marks.era();
         }
     }

@@ -210,6 +210,26 @@ fn a_successor_does_without_a_closed_group_even_if_that_answers() -> Result<()> 
 }
 
 #[test]
+fn a_successor_drops_what_a_closed_group_has_sent_during_its_takeover() -> Result<()> {
+    let mut script = Script::with_a_closed_group()?;
+    script.hold(|link, message| keeps_it_closed(link, message) || message.is_word_of_closings());
+    script.revive_the_group()?;
+    script.change_the_leader_of_seats()?;
+    for op in [ops::take("block", "2", "bob"), ops::add("block", "passes", -9, Some(0), None)] {
+        let ask = script.led_by(C2, vec![op]);
+        script.send(C0, ask, ms(1_000));
+    }
+    script.run_for(ms(100));
+    script.hold(keeps_it_closed);
+    script.run_for(ms(200));
+    let ShardStats { staged, refused, parked, .. } = script.seats()?;
+    ensure!(parked == [CLOSED], "{LOST_TRACK}");
+    ensure!((staged, refused) == (0, 0), "it has given {staged} votes and {refused} refusals");
+    script.release();
+    script.finish()
+}
+
+#[test]
 fn a_founder_relies_on_no_parking() -> Result<()> {
     let mut script = Script::with_a_closed_group()?;
     script.hold(keeps_it_closed);

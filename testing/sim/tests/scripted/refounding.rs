@@ -402,3 +402,61 @@ fn a_replica_gives_up_a_whole_era_for_a_later_founder_that_never_had_it() -> Res
     script.finds_sold(&["1", "2", "3"])?;
     script.finish()
 }
+
+/// C has A's entry, and has not heard that it is replicated. B is from the era before, and lacks the sale.
+#[test]
+fn a_guest_does_not_give_way_to_an_era_that_its_founder_has_overruled() -> Result<()> {
+    let mut script = Script::with_a_sale_that_only_a_and_the_feed_have()?;
+    script.lose_held();
+    script.hold(|(_, to), it| it.is_surveyed() || to != A && it.is_page());
+    script.run_for(ms(3_000));
+    ensure!(script.cluster.era(SHARD) == Term(1_000_000), "{LOST_TRACK}");
+    script.cluster.crash(B);
+    script.reboot_on(C, Directory::default());
+    script.cluster.network.heal();
+    script.lose_held();
+    script.hold(|(from, _), it| from == A && it.contains("Span { term: 2000001"));
+    script.until(script.now() + ms(4_000), "the feed drops the sale", |it| it.kept() == Some(0))?;
+    script.cluster.crash(A);
+    script.lose_held();
+    script.cluster.start(B);
+    script.run_for(ms(1_000));
+    let guest = script.cluster.replica(C, SHARD).context("it has stopped")?;
+    ensure!(guest.last_index > 0, "it has given up the sale's second copy");
+    script.finish()
+}
+
+/// B hears the founder's marks, and only then that a sale of the past era was replicated.
+#[test]
+fn a_late_word_from_a_past_era_does_not_set_its_history_against_the_founders() -> Result<()> {
+    let mut script = Script::new();
+    let [backup, ..] = script.back_up(SHARD);
+    let sale = script.cluster.replica(A, SHARD).context(LOST_TRACK)?.last_index + 1;
+    let news = format!("commit: Position {{ term: 0, index: {sale} }}");
+    script.cut(&[A], &[C]);
+    script.hold(move |link, it| it.is_surveyed() || link == (A, B) && it.contains(&news));
+    script.commit_unlogged(C0, vec![ops::take("block", "1", "ann")])?;
+    let has_told = |it: &mut Script| it.cluster.held.iter().any(|(link, _)| *link == (A, B));
+    script.until(script.now() + ms(500), "the sale is replicated", has_told)?;
+    script.cluster.pause(B);
+    let late = script.lose_held().into_iter().filter(|(link, _)| *link == (A, B));
+
+    script.hold(|(from, to), it| to == B && !(from == C && it.contains("Confirm(")));
+    script.reboot_on(A, backup);
+    script.cluster.network.heal();
+    script.sell_seat("2")?;
+    script.cluster.drain(A);
+    script.run_for(ms(500));
+    script.restart(&[C1]);
+    script.run_for(ms(500));
+    script.cluster.resume(B, Time::ZERO);
+    script.run_for(ms(1));
+    late.for_each(|(link, bytes)| script.cluster.release(link, bytes));
+    script.run_for(ms(1));
+    let applied = script.cluster.replica(B, SHARD).map(|it| it.applied_index);
+    ensure!(applied == Some(sale), "{LOST_TRACK}");
+    script.lose_held();
+    script.run_for(ms(1_000));
+    script.sell_seat("3")?;
+    script.finish()
+}
