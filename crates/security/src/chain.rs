@@ -40,10 +40,6 @@ impl<V: ClientCertVerifier + ?Sized> ClientCertVerifier for Short<V> {
         self.0.verify_client_cert(leaf, intermediates, now)
     }
 
-    fn client_auth_mandatory(&self) -> bool {
-        self.0.client_auth_mandatory()
-    }
-
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
         self.0.root_hint_subjects()
     }

@@ -13,7 +13,8 @@ use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig, version::TLS13};
 
-use crate::{Keys, Lifetime, Position, chain::Short, coordinator::NoStoreNode, keys::read_secret};
+use crate::{Keys, Lifetime, Position, ticket};
+use crate::{chain::Short, coordinator::NoStoreNode, keys::read_secret};
 
 pub(crate) const DOMAIN: &str = ".ledgerline.internal";
 
@@ -56,9 +57,11 @@ pub fn coordinator_verifier(authority: &str) -> Result<Arc<dyn ServerCertVerifie
 pub struct NodeTls {
     /// Callers are known by their tokens.
     pub api: Arc<ServerConfig>,
-    /// Between nodes, both ends show a certificate. A caller without one can only show a [`Ticket`](crate::Ticket).
+    /// Between nodes, both ends show a certificate.
     pub accept: Arc<ServerConfig>,
     pub dial: Arc<ClientConfig>,
+    /// For a caller that asks to show a [`Ticket`](crate::Ticket) instead. It can never pass for a node.
+    pub accept_with_ticket: Arc<ServerConfig>,
     pub dial_with_ticket: Arc<ClientConfig>,
     /// Of each certificate from its own up to the authority's.
     pub lifetimes: Vec<Lifetime>,
@@ -83,12 +86,14 @@ impl NodeTls {
         let mut api = server(&chain, &key, WebPkiClientVerifier::no_client_auth())?;
         api.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
         let (accept, dial) = between_nodes(&chain, &key, authority)?;
-        let dial_with_ticket = caller(authority)?.into();
+        let mut accept_with_ticket = server(&chain, &key, WebPkiClientVerifier::no_client_auth())?;
+        accept_with_ticket.alpn_protocols = vec![ticket::PROTOCOL.into()];
         Ok(Self {
             api: api.into(),
             accept,
             dial,
-            dial_with_ticket,
+            accept_with_ticket: accept_with_ticket.into(),
+            dial_with_ticket: caller_with_ticket(authority)?,
             lifetimes,
             chain,
             key: key.into(),
@@ -98,7 +103,7 @@ impl NodeTls {
     /// From now on, other nodes' certificates must be from one of these.
     pub fn trust(&mut self, authority: &str) -> Result<()> {
         (self.accept, self.dial) = between_nodes(&self.chain, &self.key, authority)?;
-        self.dial_with_ticket = caller(authority)?.into();
+        self.dial_with_ticket = caller_with_ticket(authority)?;
         Ok(())
     }
 
@@ -121,6 +126,12 @@ fn server(
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;
     Ok(config)
+}
+
+fn caller_with_ticket(authority: &str) -> Result<Arc<ClientConfig>> {
+    let mut config = caller(authority)?;
+    config.alpn_protocols = vec![ticket::PROTOCOL.into()];
+    Ok(config.into())
 }
 
 /// For accepting and for dialling.
@@ -150,7 +161,7 @@ fn server_verifier(roots: Arc<RootCertStore>) -> Result<Short<WebPkiServerVerifi
 
 fn client_verifier(roots: Arc<RootCertStore>) -> Result<Arc<dyn ClientCertVerifier>> {
     let builder = WebPkiClientVerifier::builder_with_provider(roots, provider());
-    Ok(Arc::new(Short(builder.allow_unauthenticated().build()?)))
+    Ok(Arc::new(Short(builder.build()?)))
 }
 
 /// Checks a node's chain for both of its uses, and returns the lifetimes along it.

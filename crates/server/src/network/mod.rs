@@ -28,6 +28,7 @@ use std::{io, mem, net::SocketAddr, sync::Arc, time::Duration};
 
 use ledgerline_model::{ByNode, NodeId, Topology};
 use ledgerline_protocol::{LayoutMark, Moment, codec};
+use ledgerline_security::Reception;
 use ledgerline_security::tls::{self, NodeTls};
 use mio::{Interest, Registry, Token, event::Event, net::TcpListener};
 use serde::{Serialize, de::DeserializeOwned};
@@ -39,7 +40,12 @@ use self::connection::{Closed, Connection, Content, State};
 pub use self::forgotten::Tickets;
 use self::receipts::{GoneBack, Note};
 use self::{bulk::PIECE_BYTES, intake::Intake};
-use self::{dial::DIAL_TIMEOUT, hello::Hello, peer::Peer, stream::Stream};
+use self::{
+    dial::DIAL_TIMEOUT,
+    hello::Hello,
+    peer::Peer,
+    stream::{Session, Stream},
+};
 
 const LISTENER: Token = Token(usize::MAX - 1);
 const SCRATCH_BYTES: usize = 256 << 10;
@@ -363,18 +369,14 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     }
 
     /// With the node that is being dialled, or else with a caller.
-    fn session(&self, to: Option<NodeId>) -> io::Result<Option<rustls::Connection>> {
-        let Some(tls) = &self.tls else { return Ok(None) };
-        let session = match to {
-            Some(node) => {
-                let name = identity(&self.topology, node).try_into().map_err(io::Error::other)?;
-                let has_ticket = self.peers[node].ticket.is_some();
-                let config = if has_ticket { &tls.dial_with_ticket } else { &tls.dial };
-                rustls::ClientConnection::new(config.clone(), name).map(Into::into)
-            }
-            None => rustls::ServerConnection::new(tls.accept.clone()).map(Into::into),
-        };
-        session.map(Some).map_err(io::Error::other)
+    fn session(&self, to: Option<NodeId>) -> io::Result<Session> {
+        let Some(tls) = &self.tls else { return Ok(Session::Plain) };
+        let Some(node) = to else { return Ok(Session::Called(Box::new(Reception::new(tls)))) };
+        let name = identity(&self.topology, node).try_into().map_err(io::Error::other)?;
+        let has_ticket = self.peers[node].ticket.is_some();
+        let config = if has_ticket { &tls.dial_with_ticket } else { &tls.dial };
+        let tls = rustls::ClientConnection::new(config.clone(), name).map_err(io::Error::other)?;
+        Ok(Session::Tls(Box::new(tls.into())))
     }
 
     fn add(

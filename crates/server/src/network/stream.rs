@@ -4,7 +4,7 @@
 use std::io::{self, Read, Write};
 use std::{net::SocketAddr, time::Duration};
 
-use ledgerline_security::tls;
+use ledgerline_security::{Reception, tls};
 use mio::{Interest, Registry, Token, net::TcpStream};
 use socket2::{SockRef, TcpKeepalive};
 
@@ -29,8 +29,14 @@ const HANDSHAKE_BYTES: usize = 24 << 10;
 
 pub struct Stream {
     socket: Socket,
-    tls: Option<Box<rustls::Connection>>,
+    session: Session,
     handshake_bytes: usize,
+}
+
+pub enum Session {
+    Plain,
+    Called(Box<Reception>),
+    Tls(Box<rustls::Connection>),
 }
 
 struct Socket {
@@ -40,19 +46,15 @@ struct Socket {
 }
 
 impl Stream {
-    pub fn dial(address: SocketAddr, tls: Option<rustls::Connection>) -> io::Result<Self> {
-        Self::new(TcpStream::connect(address)?, tls)
+    pub fn dial(address: SocketAddr, session: Session) -> io::Result<Self> {
+        Self::new(TcpStream::connect(address)?, session)
     }
 
-    pub fn new(tcp: TcpStream, tls: Option<rustls::Connection>) -> io::Result<Self> {
+    pub fn new(tcp: TcpStream, session: Session) -> io::Result<Self> {
         tcp.set_nodelay(true)?;
         SockRef::from(&tcp).set_tcp_keepalive(&KEEPALIVE)?;
         os::limit_unacknowledged((&tcp).into(), UNACKNOWLEDGED_TIMEOUT)?;
-        Ok(Self {
-            socket: Socket { tcp, blocked: true },
-            tls: tls.map(Box::new),
-            handshake_bytes: 0,
-        })
+        Ok(Self { socket: Socket { tcp, blocked: true }, session, handshake_bytes: 0 })
     }
 
     /// Events are edge-triggered, and end when the stream is dropped.
@@ -71,8 +73,11 @@ impl Stream {
 
     /// Whether the other end may go by this identity. Without TLS, anyone may.
     pub fn may_be(&self, identity: &str) -> bool {
-        let chain = self.tls.as_ref().map(|tls| tls.peer_certificates().unwrap_or_default());
-        chain.is_none_or(|chain| tls::is_for(chain, identity))
+        match &self.session {
+            Session::Plain => true,
+            Session::Called(_) => false,
+            Session::Tls(tls) => tls::is_for(tls.peer_certificates().unwrap_or_default(), identity),
+        }
     }
 
     /// Returns the bytes put at the start of `buffer`, and whether more may have arrived. That
@@ -88,22 +93,16 @@ impl Stream {
             let most = most.min(buffer.len());
             self.socket.read(&mut buffer[..most], is_ending)
         };
-        let Some(tls) = &mut self.tls else { return fill(buffer) };
+        if let Session::Plain = self.session {
+            return fill(buffer);
+        }
         // Left to itself, rustls would make a system call for every 4 KiB.
         let (plain, sealed) = buffer.split_at_mut((buffer.len() + RECORD_BYTES) / 2);
         let (count, more) = fill(sealed)?;
         let (mut sealed, mut opened) = (&sealed[..count], 0);
         while !sealed.is_empty() {
-            let taken = tls.read_tls(&mut sealed)?;
-            if taken == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
-            } else if is_unproved(tls) {
-                self.handshake_bytes += taken;
-                if self.handshake_bytes > HANDSHAKE_BYTES {
-                    let problem = "its handshake is too long";
-                    return Err(io::Error::new(io::ErrorKind::InvalidData, problem));
-                }
-            }
+            self.take_records(&mut sealed)?;
+            let Session::Tls(tls) = &mut self.session else { continue };
             let state = tls.process_new_packets().map_err(|error| {
                 // The alert lets the other end tell its operator why.
                 let _ = tls.write_tls(&mut self.socket.tcp);
@@ -116,18 +115,48 @@ impl Stream {
         Ok((opened, more))
     }
 
+    /// Gives some of `sealed` to TLS. That may end a caller's reception.
+    fn take_records(&mut self, sealed: &mut &[u8]) -> io::Result<()> {
+        let (taken, is_unproved) = match &mut self.session {
+            Session::Plain => unreachable!("it has no records"),
+            Session::Called(reception) => (reception.read_tls(sealed)?, true),
+            Session::Tls(tls) => (tls.read_tls(sealed)?, is_unproved(tls)),
+        };
+        if taken == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        } else if is_unproved {
+            self.handshake_bytes += taken;
+            if self.handshake_bytes > HANDSHAKE_BYTES {
+                let problem = "its handshake is too long";
+                return Err(io::Error::new(io::ErrorKind::InvalidData, problem));
+            }
+        }
+        let Session::Called(reception) = &mut self.session else { return Ok(()) };
+        let session = reception.session().map_err(|(error, mut alert)| {
+            let _ = alert.write(&mut self.socket.tcp);
+            io::Error::new(io::ErrorKind::InvalidData, error)
+        })?;
+        if let Some(tls) = session {
+            self.session = Session::Tls(Box::new(tls.into()));
+        }
+        Ok(())
+    }
+
     /// Takes less than everything only if an event will come. Call it after every event, even with
     /// no bytes, because TLS may have some of its own to send.
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let Self { socket, tls, .. } = self;
+        let Self { socket, session, .. } = self;
         let mut taken = 0;
         while !socket.blocked {
-            match tls {
-                Some(tls) if tls.wants_write() => drop(socket.write(|tcp| tls.write_tls(tcp))?),
+            match session {
+                Session::Tls(tls) if tls.wants_write() => {
+                    socket.write(|tcp| tls.write_tls(tcp))?;
+                }
                 _ if taken == bytes.len() => break,
-                Some(tls) if is_unproved(tls) => break,
-                Some(tls) => taken += tls.writer().write(&bytes[taken..])?,
-                None => taken += socket.write(|tcp| tcp.write(&bytes[taken..]))?,
+                Session::Called(_) => break,
+                Session::Tls(tls) if is_unproved(tls) => break,
+                Session::Tls(tls) => taken += tls.writer().write(&bytes[taken..])?,
+                Session::Plain => taken += socket.write(|tcp| tcp.write(&bytes[taken..]))?,
             }
         }
         Ok(taken)
@@ -172,7 +201,7 @@ mod tests {
     #[test]
     fn a_dialled_connection_is_never_silent_for_long() {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let stream = Stream::dial(listener.local_addr().unwrap(), None).unwrap();
+        let stream = Stream::dial(listener.local_addr().unwrap(), Session::Plain).unwrap();
         let socket = SockRef::from(&stream.socket.tcp);
         assert!(socket.keepalive().unwrap());
         assert!(socket.tcp_keepalive_time().unwrap().as_secs() <= 5);

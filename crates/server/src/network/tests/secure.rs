@@ -42,7 +42,7 @@ fn messages_of_every_size_cross_and_a_leaver_is_heard_out() {
 #[test]
 fn only_a_nodes_own_certificate_speaks_or_listens_for_it() {
     let (file, _) = cluster();
-    let (([of_a, _, of_c], authority), ([_, foreign, _], _)) = (certify(&file), certify(&file));
+    let (([of_a, of_b, of_c], authority), ([_, foreign, _], _)) = (certify(&file), certify(&file));
     let nothing = tls::caller(&authority).unwrap().client_auth_cert_resolver;
     // These trust the real authority, so that it is not they who break off.
     let showing = |shown: Option<&NodeTls>| {
@@ -52,7 +52,13 @@ fn only_a_nodes_own_certificate_speaks_or_listens_for_it() {
         accept.cert_resolver = shown.unwrap_or(&foreign).accept.cert_resolver.clone();
         Some(NodeTls { dial: dial.into(), accept: accept.into(), ..of_c.clone() })
     };
-    for impostor in [showing(Some(&of_c)), showing(Some(&foreign)), showing(None), None] {
+    // It has the right certificate, but has asked for the handshake that takes none.
+    let mut by_ticket = showing(Some(&foreign)).unwrap();
+    let mut dial = (*of_b.dial).clone();
+    dial.alpn_protocols.clone_from(&of_b.dial_with_ticket.alpn_protocols);
+    by_ticket.dial = dial.into();
+    let impostors = [showing(Some(&of_c)), showing(Some(&foreign)), showing(None), Some(by_ticket)];
+    for impostor in impostors.into_iter().chain([None]) {
         for dialler in [A, B] {
             let (mut file, [a, b, _]) = cluster();
             file.nodes[usize::from(dialler.0)].peer = "127.0.0.1:1".into();
@@ -66,6 +72,30 @@ fn only_a_nodes_own_certificate_speaks_or_listens_for_it() {
             assert!(b.heard_from(A).is_empty());
         }
     }
+}
+
+#[test]
+fn a_caller_without_a_certificate_fails_the_handshake_unless_it_offers_a_ticket() {
+    let (file, [a, ..]) = cluster();
+    let ([of_a, of_b, _], authority) = certify(&file);
+    let mut a = end(&file, A, a, &of_a);
+    let mut of_the_web = tls::caller(&authority).unwrap();
+    of_the_web.alpn_protocols = vec![b"h2".into()];
+    let callers =
+        [tls::caller(&authority).unwrap().into(), of_the_web.into(), of_b.dial_with_ticket];
+    let is_alerted = callers.map(|config| {
+        let name = tls::identity("test", "a").try_into().unwrap();
+        let session = rustls::ClientConnection::new(config, name).unwrap();
+        let socket = TcpStream::connect(&file.nodes[0].peer).unwrap();
+        let caller = std::thread::spawn(|| {
+            let mut caller = rustls::StreamOwned::new(session, socket);
+            let said = caller.write_all(b"GET / HTTP/1.0\r\n\r\n");
+            said.and_then(|()| io::Read::read(&mut caller, &mut [0])).unwrap_err()
+        });
+        run_until([&mut a], |_| caller.is_finished());
+        caller.join().unwrap().to_string().contains("CertificateRequired")
+    });
+    assert_eq!(is_alerted, [true, true, false]);
 }
 
 #[test]
