@@ -77,7 +77,7 @@ That would fit a surge in which most groups opened and filled new files with zer
   A leader reads all the time, and meets the whole of each stall. A follower tries one read in a round, and meets only what is left of one. It now goes by the worst of four.
 - **A follower counted as fit in the instant between two syncs of 1.8 s**, and was handed the group. It now stays unfit for a second after a slow one.
 - On one intermediate build, the script in which a catalog's leader is resumed gave a stale read. That script loses about 6 ms, and a node notices a jump of its clock only from 5 ms.
-  We take that for the cause, but did not reproduce it.
+  With that hint taken away the script gives a stale read every time, so it is a case of [the unseen snapshot](bugs/unseen-snapshot.md). It loses 5.61 ms, and the wall clock is read in whole milliseconds.
 
 ## Not done
 

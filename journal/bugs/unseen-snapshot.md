@@ -20,7 +20,7 @@ is sold again. This holds for any protocol in which a commit is saved once a maj
 
 If A returns, B and C [stop](unnoticed-old-majority.md), so that its disk is not overwritten.
 
-**Promises from memory** have the same gap, but only if the wall clock goes back too. A shard's leader votes for a sale in one decision group, and is resumed. Before any node that heard from it since the snapshot
+**Promises from memory** have the same gap, but only if the wall clock goes back too, or less than about 6 ms have passed on it since the snapshot. A shard's leader votes for a sale in one decision group, and is resumed. Before any node that heard from it since the snapshot
 reaches it, it votes for the same seat in another group, whose leader has heard nothing. Some other node must learn of the first vote before it counts, and be asked before the second does. So every fix adds a round trip to every commit.
 
 | who could know | verdict |
@@ -32,7 +32,7 @@ reaches it, it votes for the same seat in another group, whose leader has heard 
 | A quorum among those and the shard's followers, with no takeover | **Built, timed, and undone.** See below. |
 | The catalog's log | The only way that survives restarts and stops no shard. The first sale's decision group and one follower may be away, and the catalog may have restarted, none of which harms a disk. Then only the catalog's disks are common to both sales. That is a second forced write in every commit, through one group. Not built. |
 
-None of them would help with a resumed coordinator, above.
+None of them would help with a resumed coordinator, above. That goes for the catalog's leader too: one follower can confirm its timestamps before the resumption and another after it, and a read then misses a sale.
 
 **The fix that was undone.** A leader held its votes, refusals and answers to reads until a quorum had answered a round that was sent after them: both followers and any member of the catalog, or one follower and a majority of the catalog,
 or the whole catalog. Any two of those share a node, whose receipt exposes the leader unless it has restarted. It worked. In the simulator an independent check resumed leaders among random cuts, with two earlier kinds of quorum,
@@ -61,5 +61,5 @@ A suspended leader that was replaced had a like gap, [which is closed](replaced-
 Under a silent hypervisor, boot from a snapshot's disk, or better from an empty one. Never resume its memory.
 
 Expected to fail: `resumed::a_snapshot_that_nobody_present_saw_go_further_helps_nobody_to_forget_a_sale`, `resumed::but_not_if_it_reached_one_that_was_then_resumed_from_a_snapshot`,
-and `resumed::a_shards_leader_that_nothing_shows_to_be_resumed_sells_no_seat_again_through_another_group`.
+`resumed::a_catalog_leader_that_nothing_shows_to_be_resumed_repeats_no_timestamp` and `resumed::a_shards_leader_that_nothing_shows_to_be_resumed_sells_no_seat_again_through_another_group`.
 [Letting a shard go on without a silent decision group](shard-waits-for-unrelated-group.md) added two more such histories, and was undone for that reason.

@@ -113,8 +113,7 @@ fn a_decision_leader_that_is_resumed_mistakes_no_vote_for_another() -> Result<()
 }
 
 /// Its count is the only record of the timestamps that it has issued.
-#[test]
-fn a_catalog_leader_whose_clock_shows_a_resumption_repeats_no_timestamp() -> Result<()> {
+fn repeats_no_timestamp(clock: WallClock, hypervisor: Hypervisor) -> Result<()> {
     let mut script = settled();
     script.cut(&[C0], &[C1]);
     let read = || Ask::Read(ReadRequest { snapshot: None, reads: vec![ops::get("block", "1")] });
@@ -125,9 +124,26 @@ fn a_catalog_leader_whose_clock_shows_a_resumption_repeats_no_timestamp() -> Res
     script.cluster.network.mend(&both_ways(&[C0], &[C1]));
     let until = script.now() + ms(150);
     script.cluster.network.clog(&both_ways(&[C0], &[C2]), until);
-    script.cluster.thaw(settled().cluster.freeze(C0), Right);
+    script.cluster.thaw(settled().cluster.freeze(C0).under(hypervisor), clock);
     script.call(C1, read(), ms(3_000));
     script.finish()
+}
+
+#[test]
+fn a_catalog_leader_whose_clock_shows_a_resumption_repeats_no_timestamp() -> Result<()> {
+    repeats_no_timestamp(Right, Silent)
+}
+
+// Known issue: unseen-snapshot
+#[test]
+#[should_panic(expected = "had been heard before this read began")]
+fn a_catalog_leader_that_nothing_shows_to_be_resumed_repeats_no_timestamp() {
+    repeats_no_timestamp(Behind, Silent).unwrap();
+}
+
+#[test]
+fn a_catalog_leader_whose_hypervisor_tells_repeats_no_timestamp() -> Result<()> {
+    repeats_no_timestamp(Behind, Hypervisor::TELLS)
 }
 
 /// `C0` is down. `C1` goes back to before a sale, which only it and the dead `C2` had.
