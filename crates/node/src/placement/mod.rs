@@ -269,7 +269,7 @@ impl Placement {
                     self.prober.stop_presuming(suspect.id);
                 }
                 let reads = read_delay(replica, with_reads);
-                let mut health = self.health(group, reads, FOLLOWERS_FRESH_ROUNDS);
+                let mut health = self.health(replica, reads, FOLLOWERS_FRESH_ROUNDS);
                 // A decision leader with gaps is about to hand over, to a disk that nobody has tried.
                 let may_inherit = thorough
                     && matches!(group.kind, GroupKind::Decision)
@@ -373,7 +373,7 @@ impl Placement {
         watched.log.end_round(group.kind);
 
         let slow_read = read_delay(replica, false);
-        let mine = self.health(group, slow_read, FRESH_ROUNDS);
+        let mine = self.health(replica, slow_read, FRESH_ROUNDS);
         let Watched { policy, asked, .. } = self.watched(group.id);
         *asked =
             asked.and_then(|it| Some(Asked { rounds_left: it.rounds_left.checked_sub(1)?, ..it }));
@@ -420,7 +420,8 @@ impl Placement {
         }
     }
 
-    fn health(&self, group: &Group, reads: Option<Duration>, fresh_rounds: u64) -> Health {
+    fn health(&self, replica: &Replica, reads: Option<Duration>, fresh_rounds: u64) -> Health {
+        let group = self.topology.group(replica.group());
         let (watched, cpu) = (&self.replicas[&group.id], self.cpu.usage());
         let reads = reads.unwrap_or_default();
         let stalls = cpu.stalls + reads.min(HUNG_READ);
@@ -432,6 +433,7 @@ impl Placement {
             waiting_ms: whole_ms(self.prober.round_trips(group, &self.topology) + stalls),
             lag_ms: whole_ms(self.prober.worst_lag(group, &self.topology)),
             disk_ms: writes_ms.saturating_add(whole_ms(reads.saturating_sub(HUNG_READ))),
+            last_write_ms: whole_ms(replica.recent_write()),
             has_slow_read: reads >= ROUND / 2,
             worked_ms: whole_ms(cpu.worked),
             contention: cpu.contention,

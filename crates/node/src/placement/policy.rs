@@ -34,6 +34,8 @@ const STALLED_DISK_MS: u16 = 200;
 /// earlier, because in an idle group nobody would know that its disk is slow.
 const PROBATION_ROUNDS: u32 = 10;
 const TRIAL_ROUND: u32 = 7;
+/// Its write of that entry is judged once, so that one which fails is tried again.
+const VERDICT_ROUND: u32 = 9;
 /// A busy leader may be working off an outage's backlog, which another change of leader would hold up. So it
 /// waits for this many calm rounds on end. But it waits no longer than the last round here, by when the five
 /// seconds are over, since it may be busy only for sharing its machine with other stand-ins.
@@ -61,6 +63,8 @@ pub struct Health {
     /// What it waits for the logs' disks: the node's own, and those of a majority within its reach.
     /// A read that has hung counts here too.
     pub disk_ms: u16,
+    /// What its last write to the log took. In an idle group that is too little of any round to show above.
+    pub last_write_ms: u16,
     /// A read is slow, and may yet turn out to have hung.
     pub has_slow_read: bool,
     /// The CPU time of the node's turns, and how long they queued for a core for each 100 ms of it.
@@ -283,7 +287,10 @@ impl Policy {
             // Well short of being outdone, so that it does not come and go.
             let is_well = 2 * theirs.delay_ms() <= 3 * mine.delay_ms() + MARGIN_MS
                 && !Lag::is_much_worse(2 * theirs.lag(), mine.lag());
-            term.probation = if is_well && !theirs.is_resting { term.probation + 1 } else { 0 };
+            let has_failed_its_trial = term.probation + 1 == VERDICT_ROUND
+                && u64::from(theirs.last_write_ms) > 2 * u64::from(mine.last_write_ms) + MARGIN_MS;
+            let goes_on = is_well && !theirs.is_resting && !has_failed_its_trial;
+            term.probation = if goes_on { term.probation + 1 } else { 0 };
         }
         from == self.preferred && term.probation == TRIAL_ROUND
     }

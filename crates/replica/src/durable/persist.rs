@@ -313,7 +313,7 @@ impl Replica {
     }
 
     /// The longer of the last write and the one that is under way.
-    pub(crate) fn recent_write(&self) -> Duration {
+    pub fn recent_write(&self) -> Duration {
         self.persistence.last_write.max(self.write_age())
     }
 

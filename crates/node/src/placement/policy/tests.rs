@@ -67,6 +67,18 @@ fn a_leader_that_is_much_slower_than_a_follower_moves_in_four_rounds_whatever_th
 }
 
 #[test]
+fn an_idle_group_goes_back_only_to_a_disk_that_wrote_about_as_quickly_as_the_leaders() {
+    let wrote = |last_write_ms| Health { last_write_ms, ..Health::default() };
+    let mut leader = Leader::of(SHARD);
+    assert_eq!(leader.moves_after(PREFERRED, 90, |_| (wrote(1), wrote(100))), None);
+    // Its disk is well again, as only the next trial can show.
+    let mended = |round| (wrote(1), wrote(if round > TRIAL_ROUND { 1 } else { 100 }));
+    assert_eq!(leader.moves_after(PREFERRED, 90, mended), Some(PROBATION_ROUNDS));
+    let all_slow = Leader::of(SHARD).moves_after(PREFERRED, 90, |_| (wrote(90), wrote(100)));
+    assert_eq!(all_slow, Some(PROBATION_ROUNDS));
+}
+
+#[test]
 fn nobody_moves_when_everything_is_slow_or_the_gain_is_small() {
     for (mine, theirs) in [(900, 500), (100, 30), (40, 0)] {
         assert_eq!(Leader::of(SHARD).against(waiting(mine), waiting(theirs)), None);
