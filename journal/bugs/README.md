@@ -180,3 +180,4 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [merges-take-the-logs-last-room](merges-take-the-logs-last-room.md): Merges took the last room of a log that could not be cut
 - [laggard-speaks-for-restored-groups](laggard-speaks-for-restored-groups.md): A coordinator that had been cut off let a restored shard be refounded
 - [idle-shard-returns-to-a-slow-disk](idle-shard-returns-to-a-slow-disk.md): An idle shard went back to a leader with a slow disk
+- [first-offers-are-not-repeated](first-offers-are-not-repeated.md): A timer never fired

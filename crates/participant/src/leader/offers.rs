@@ -275,6 +275,7 @@ impl Offers {
     ) {
         let bytes = timer.len();
         work::charge(OFFER_WORK + BYTE_WORK * bytes as Work);
+        self.has_timers = true;
         if let Entry::Vacant(entry) = self.outstanding.entry(key) {
             offers.push(TimerOffer {
                 is_cancelled: key::due(entry.key()).is_none(),

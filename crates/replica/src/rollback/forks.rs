@@ -82,7 +82,9 @@ impl Replica {
         if brings_entries && self.has_gone_back(from, raft.term(), marks) {
             return true;
         }
-        let entry_ids = raft.entry_ids_through(self.last_index()).chain(announced);
+        let entry_ids = raft
+            .entry_ids_through(self.last_index().max(self.history.reach().end()))
+            .chain(announced);
         let is_its_leader = raft.term() >= self.raft.term() && !raft.is_about_votes();
         let replaces_replicated = |it: EntryId| {
             self.has_replicated_another(it.position) || is_its_leader && self.contradicts(it)
@@ -248,7 +250,9 @@ impl Replica {
     fn contradicts(&self, entry: EntryId) -> bool {
         let (log, Position { term, index }) = (self.raft.log(), entry.position);
         let is_of_another_term = log.term(index).is_ok_and(|own| own != 0 && own != term);
+        // After a restart the outline can know more to be replicated than Raft does.
         index <= log.committed && (is_of_another_term || self.differs_from(entry))
+            || self.history.rules_out(entry.position)
     }
 
     /// Whether the log has another entry at that very position.

@@ -144,6 +144,12 @@ impl History {
         self.first_from(term).is_some_and(|it| it.first <= self.served)
     }
 
+    /// Whether an entry of another term was replicated at this one's index.
+    pub fn rules_out(&self, Position { term, index }: Position) -> bool {
+        let span = self.spans.get(self.spans.partition_point(|it| it.last < index));
+        span.is_some_and(|it| it.first <= index && it.term != term)
+    }
+
     /// A later term that had begun by this entry's index.
     pub fn replacing(&self, entry: Position) -> Option<u64> {
         self.first_from(entry.term.saturating_add(1))

@@ -460,3 +460,33 @@ fn a_late_word_from_a_past_era_does_not_set_its_history_against_the_founders() -
     script.sell_seat("3")?;
     script.finish()
 }
+
+/// C has no table yet. After a reboot only its outline knows that A's entry was replicated, where B puts its own.
+#[test]
+fn a_hollow_guest_does_not_set_an_overruled_era_against_its_founder() -> Result<()> {
+    let mut script = Script::forgetful(60);
+    script.sell_seat("1")?;
+    script.run_for(ms(3_000));
+    script.cluster.crash(B);
+    script.hold(|(_, to), it| to == C && it.contains("Chunk"));
+    script.reboot_on(C, Directory::default());
+    let is_refounded =
+        |it: &mut Script| it.cluster.leader(SHARD).is_some() && it.cluster.era(SHARD) > Term(0);
+    script.until(script.now() + ms(4_000), "A serves", is_refounded)?;
+    script.run_for(ms(200));
+    script.cluster.crash(A);
+    script.power_cycle(C);
+    script.run_for(ms(100));
+    let guest = script.cluster.replica(C, SHARD).context(LOST_TRACK)?;
+    ensure!(guest.storage.is_hollow && guest.last_index > 0, "{LOST_TRACK}");
+    script.cluster.start(B);
+    script.until(script.now() + ms(4_000), "B founds", |it| {
+        it.cluster.era(SHARD) > Term(1_000_000)
+    })?;
+    script.run_for(ms(200));
+    script.lose_held();
+    script.run_for(ms(2_000));
+    script.sell_seat("2")?;
+    script.finds_sold(&["1", "2"])?;
+    script.finish()
+}

@@ -300,3 +300,23 @@ fn a_cart_lapses_once_and_on_time_though_its_shard_is_split_and_merged() -> Resu
     script.ann_has_after(3_000, 100)?;
     script.finish_with_timers()
 }
+
+/// The date answers a question of an earlier leader. So the first pass offers the only timer at once.
+#[test]
+fn a_leader_that_is_told_the_date_unasked_repeats_its_first_offers() -> Result<()> {
+    let mut script = Script::with_a_buyer()?;
+    let timer = script.fill_cart(1_000)?;
+    script.hold(|_, it| it.contains("Timers(") || it.is_page());
+    script.run_for(ms(500));
+    script.cluster.crash(SEATS[0]);
+    script.run_for(ms(1_000));
+    let date = Message::Protocol(protocol::ToShard::DateReached(timer.due()).into());
+    SEATS[1..].iter().for_each(|&to| script.cluster.release((C0, to), codec::encode(&date)));
+    script.run_for(ms(1));
+    script.lose_held();
+    script.hold(|_, it| it.contains("Timers("));
+    script.until(script.now() + ms(1_000), "it is offered", |it| !it.cluster.held.is_empty())?;
+    script.lose_held();
+    script.ann_has_after(6_000, 100)?;
+    script.finish_with_timers()
+}
