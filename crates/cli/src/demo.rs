@@ -23,7 +23,7 @@ and compares again.
 ";
 
 const NEXT: &str = "\
-Next, with `cargo run --release --` for `ledgerline`:
+Next:
   ledgerline dev --dir dev-cluster   a cluster that stays up, for the README's first transaction
   ledgerline demo --details          this again, with every figure";
 
