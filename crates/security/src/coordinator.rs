@@ -10,8 +10,8 @@ use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{CertificateError, DigitallySignedStruct, Error, SignatureScheme};
 use x509_parser::extensions::GeneralName;
 
-use crate::tls::DOMAIN;
-
+/// Ends the name of every node.
+pub(crate) const DOMAIN: &str = ".ledgerline.internal";
 /// A coordinator's certificate has this for a node's name, alone or with a hyphen and a number.
 pub const NAME: &str = "coordinator";
 

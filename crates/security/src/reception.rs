@@ -5,7 +5,7 @@ use std::{io, sync::Arc};
 use rustls::server::{AcceptedAlert, Acceptor};
 use rustls::{ServerConfig, ServerConnection};
 
-use crate::{ticket, tls::NodeTls};
+use crate::tls::{NodeTls, TICKET_PROTOCOL};
 
 /// A caller whose first TLS message has yet to arrive in full.
 pub struct Reception {
@@ -30,7 +30,7 @@ impl Reception {
     /// The session, once enough has been read. The alert of an error is for the caller.
     pub fn session(&mut self) -> Result<Option<ServerConnection>, (rustls::Error, AcceptedAlert)> {
         let Some(accepted) = self.acceptor.accept()? else { return Ok(None) };
-        let has_ticket = accepted.client_hello().alpn().is_some_and(|it| it.eq([ticket::PROTOCOL]));
+        let has_ticket = accepted.client_hello().alpn().is_some_and(|it| it.eq([TICKET_PROTOCOL]));
         let config = if has_ticket { &self.with_ticket } else { &self.with_certificate };
         accepted.into_connection(config.clone()).map(Some)
     }

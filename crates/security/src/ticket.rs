@@ -7,9 +7,6 @@ use ring::hmac;
 
 use crate::tls::NodeTls;
 
-/// What a caller names in its first TLS message (ALPN), if it will show a ticket and no certificate.
-pub(crate) const PROTOCOL: &[u8] = b"ledgerline-ticket";
-
 /// A secret of one node and one coordinator.
 pub type Ticket = [u8; 32];
 

@@ -13,10 +13,12 @@ use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig, version::TLS13};
 
-use crate::{Keys, Lifetime, Position, ticket};
-use crate::{chain::Short, coordinator::NoStoreNode, keys::read_secret};
+use crate::coordinator::{DOMAIN, NoStoreNode};
+use crate::{Keys, Lifetime, Position};
+use crate::{chain::Short, keys::read_secret};
 
-pub(crate) const DOMAIN: &str = ".ledgerline.internal";
+/// What a caller names in its first TLS message (ALPN), if it will show a ticket and no certificate.
+pub(crate) const TICKET_PROTOCOL: &[u8] = b"ledgerline-ticket";
 
 /// The name in a node's certificate. It is never looked up. An authority may serve many clusters,
 /// so it includes the cluster's id.
@@ -87,7 +89,7 @@ impl NodeTls {
         api.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
         let (accept, dial) = between_nodes(&chain, &key, authority)?;
         let mut accept_with_ticket = server(&chain, &key, WebPkiClientVerifier::no_client_auth())?;
-        accept_with_ticket.alpn_protocols = vec![ticket::PROTOCOL.into()];
+        accept_with_ticket.alpn_protocols = vec![TICKET_PROTOCOL.into()];
         Ok(Self {
             api: api.into(),
             accept,
@@ -130,7 +132,7 @@ fn server(
 
 fn caller_with_ticket(authority: &str) -> Result<Arc<ClientConfig>> {
     let mut config = caller(authority)?;
-    config.alpn_protocols = vec![ticket::PROTOCOL.into()];
+    config.alpn_protocols = vec![TICKET_PROTOCOL.into()];
     Ok(config.into())
 }
 
