@@ -235,7 +235,9 @@ impl Leader {
     pub fn turn(&mut self, cx: &mut Context) -> Result<(), Fault> {
         self.fetches.advance(cx.replica);
         loop {
-            self.has_more = self.take_over(cx)? || self.is_serving() && self.serve(cx)?;
+            self.has_more = self.take_over(cx)?
+                || self.is_serving() && self.serve(cx)?
+                || self.slice(cx, |it, cx| Ok(it.drop_hopeless_request(cx)))?;
             if !self.has_more || cx.turn.is_spent() {
                 break;
             }
@@ -259,6 +261,16 @@ impl Leader {
         has_worked |= self.slice(cx, Self::retry_waiter)?;
         has_worked |= self.slice(cx, |it, cx| Ok(it.begin_long_branch(cx) | it.run_next(cx)?))?;
         Ok(has_worked)
+    }
+
+    /// No takeover ends once the heirs own the slots, and the sender will turn to them. Returns false if there is none.
+    fn drop_hopeless_request(&mut self, cx: &Context) -> bool {
+        if self.is_serving() || !cx.setup.topology.lineage().is_replaced(cx.replica.group()) {
+            return false;
+        }
+        let branch = self.branches.flows().next();
+        branch.inspect(|&(_, ticket)| self.drop_branch(ticket, cx.now)).is_some()
+            || self.expire_read(Moment(u64::MAX))
     }
 
     /// Repeats `step` for a slice, or until it has nothing to do. Returns whether it had anything.

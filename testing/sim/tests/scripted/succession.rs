@@ -235,6 +235,29 @@ fn a_parents_new_leader_is_not_sealed_before_it_has_taken_over() -> Result<()> {
 }
 
 #[test]
+fn a_replaced_parents_new_leader_keeps_no_read_waiting() -> Result<()> {
+    let mut script = Script::steady_and_ready_to_split()?;
+    script.hold(|_, message| message.contains("ShardRead"));
+    script.send(C0, counts(None), ms(100));
+    script.run_for(ms(200));
+    let (_, read) = script.lose_held().remove(0);
+    // The parent is not retired until its heirs have taken over.
+    script.hold(|_, message| message.is_page());
+    script.ask_to_replace(&[PARENT], false);
+    script.await_stage("it is committed", Stage::is_committed)?;
+    script.run_for(ms(300));
+    script.restart(&SEATS);
+    let leader = script.await_leader(PARENT)?;
+    script.run_for(ms(100));
+    script.cluster.release((C0, leader), read);
+    script.run_for(ms(100));
+    let stats = script.shard_stats(leader).expect(LOST_TRACK);
+    ensure!((stats.reads, stats.unanswered) == (1, 0), "{stats:?}");
+    script.release();
+    script.end_the_split()
+}
+
+#[test]
 fn a_seal_counts_for_nothing_once_the_parent_has_a_leader_that_knows_of_none() -> Result<()> {
     let mut script = Script::steady_and_ready_to_split()?;
     script.cluster.hold = Some(Box::new(|_, it| {
