@@ -106,6 +106,20 @@ fn coordinators_from_before_a_store_do_not_cancel_its_commits() -> Result<()> {
     })
 }
 
+/// Only the first shard's answer can then show that the layout is old.
+#[test]
+fn nor_do_they_while_that_stores_nodes_are_down() -> Result<()> {
+    let mut script = Script::with_spares(Shape::default());
+    let backups = [Topology::CATALOG, DECISION].map(|group| (group, script.back_up(group)));
+    let id = script.add_payments()?;
+    let spares = Vec::from_iter(script.setup.topology.nodes().filter(|&it| it >= SPARES[0]));
+    spares.into_iter().for_each(|node| script.cluster.crash(node));
+    backups.into_iter().for_each(|(group, backup)| script.restore_with_layout(group, backup));
+    script.restart(&[C0, C1, C2]);
+    script.run_for(ms(3_000));
+    script.denies_no_sale(id)
+}
+
 #[test]
 fn an_added_store_exposes_old_disks_though_all_the_other_groups_are_as_old() -> Result<()> {
     let mut script = Script::with_spares(Shape::default());
