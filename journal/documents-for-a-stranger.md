@@ -20,6 +20,7 @@ All 20 were put right. We had guessed that the recovery page would be the weak o
 On `04af4c3d`, the pages were followed on one machine, with loopback addresses for hosts and without systemd. Their editor ran it, so it is not independent.
 A secure cluster of six hosts in three zones sold 4,948 seats from one Python client. Meanwhile it was backed up, gained two hosts and a store, split and merged a shard,
 gave up a host, and healed after another was killed. No sale failed or took over 0.2 s. Its archive was restored into three hosts with other numbers of shards, and the three exports were equal.
+A cluster that `f7c2f21` had made was upgraded, split, given new keys, and brought back from a power cut without one of its three hosts.
 
 | what the pages said | what happened |
 |---|---|
@@ -27,6 +28,7 @@ gave up a host, and healed after another was killed. No sale failed or took over
 | Without `--at`, "everything is restored". | The last commit was listed as undone, since the archiver had been stopped just after it. |
 | A body in another charset gets 415. | It gets 400 unless its bytes are valid UTF-8. |
 | The example token is enough for a checkout. | It is, but the README's first transaction needs `overdraft:payments` too. |
+| To replace a machine, `host add --coordinators 1`. To get spares after an upgrade, plain `host add`. | The first gives no spares, as its help says. The second also gave each host a second coordinator. |
 | `/v1/status` has three members. | It has `layout` too, and each node's host and zone. |
 
 We had taken Rust 1.93 for the least version, because the allocator needs it. Four locked dependencies need 1.95.
