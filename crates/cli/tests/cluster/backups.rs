@@ -8,7 +8,7 @@ use std::{fs, io::BufRead, io::BufReader, time::Duration, time::SystemTime};
 use futures_util::future::join_all;
 use ledgerline_client::{Error, Verdict};
 use ledgerline_model::access::{Grant, Permission};
-use ledgerline_model::{Date, Rejection, Timestamp, Transaction, TxnId};
+use ledgerline_model::{Date, Reason, Rejection, Timestamp, Transaction, TxnId};
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -108,6 +108,10 @@ async fn an_archive_outlasts_killed_leaders_and_archivers_and_restores_one_insta
     load.sell(500).await;
     let (records, unsent) = (settle(&cluster, load).await, TxnId::generate());
     drop(archiver(&cluster, &place));
+    let ahead = TxnId::generate_at(unsent.unix_ms() + 600_000);
+    let unarchived =
+        Transaction { id: ahead, ops: vec![seats().put("mark", "2", "").into()], basis: None };
+    committed(cluster.client.commit(unarchived.clone()).await.unwrap());
     drop(cluster);
 
     let verified = outcome(&mut ledgerline("archive verify {}", &[&place])).unwrap();
@@ -117,6 +121,12 @@ async fn an_archive_outlasts_killed_leaders_and_archivers_and_restores_one_insta
     let cluster = Cluster::in_directory(&restored).await;
     let undone = audit_restored(&cluster, records, through).await;
     assert_eq!(cluster.client.resolve(unsent).await, Err(Rejection::IdExpired.into()));
+    for _ in 0..2 {
+        assert_eq!(cluster.client.resolve(ahead).await, Err(Rejection::IdExpired.into()));
+        assert_eq!(cluster.client.commit(unarchived.clone()).await, Err(Rejection::IdExpired));
+    }
+    let new = cluster.client.resolve(TxnId::generate()).await.unwrap();
+    assert_eq!(aborted(new.into()), Reason::Cancelled);
     let listed = fs::read_to_string(restored.join("undone.jsonl")).unwrap();
     assert_eq!(listed.lines().count(), undone.len());
     let first: Value = serde_json::from_str(listed.lines().next().unwrap()).unwrap();

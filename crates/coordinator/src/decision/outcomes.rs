@@ -7,7 +7,7 @@
 use std::{ops::ControlFlow, sync::Arc};
 
 use bytes::Bytes;
-use ledgerline_model::{AppId, GroupId, Outcome, Term, Timestamp, Topology, TxnId};
+use ledgerline_model::{AppId, GroupId, Outcome, Term, Timestamp, Topology, TxnId, limits};
 use ledgerline_protocol::lending::Hold;
 use ledgerline_protocol::{
     AttemptId, ContentDigest, FeedOffset, Fence, TxnKey, WritesHash, codec, probe, work,
@@ -26,6 +26,9 @@ use crate::shared::budget::cost;
 /// An administrator may have named the wrong application, so its `resolve` also cancels the id under this
 /// one, which is nobody's. From then on a commit of that id is cancelled, whoever sends it. No lookup shows it.
 pub const ANY_APP: AppId = AppId(u64::MAX);
+
+/// An id that is no further ahead is from a clock that is right.
+const SKEW_MS: u64 = 1_000;
 
 /// An entry of a decision group's log is these, end to end.
 #[derive(Serialize, Deserialize)]
@@ -66,6 +69,8 @@ pub struct Decided {
     pub digest: Option<ContentDigest>,
     /// Its snapshot had expired, for which a commit request is rejected. The abort is logged all the
     /// same: a copy of the request might otherwise commit, under a leader that kept more versions.
+    ///
+    /// Without a digest, it was cancelled although it [may have had an outcome](State::may_have_lost).
     pub is_outdated: bool,
 }
 
@@ -75,8 +80,9 @@ impl Decided {
         Self { digest: None, ..self }
     }
 
+    /// It did not commit here, but did or may have in the cluster that was archived.
     pub fn is_undone(self) -> bool {
-        matches!(self, Self { outcome: Outcome::Committed(_), digest: None, .. })
+        self.digest.is_none() && (self.is_outdated || matches!(self.outcome, Outcome::Committed(_)))
     }
 }
 
@@ -150,6 +156,14 @@ impl State {
 
     pub fn has_expired(&self, txn: TxnKey) -> bool {
         txn.id.unix_ms() < self.horizon.before_ms
+    }
+
+    /// Whether an id that is dated after a restore may be from before it, and from a clock that is ahead.
+    /// Once its date has come, nothing tells it from a new one. `latest_ms` bounds the present.
+    pub fn may_have_lost(&self, id: TxnId, latest_ms: Option<u64>) -> bool {
+        self.restored_ms > 0
+            && id.unix_ms().saturating_sub(self.restored_ms) <= limits::ID_AHEAD.as_millis() as u64
+            && latest_ms.is_none_or(|it| id.unix_ms() > it.saturating_add(SKEW_MS))
     }
 
     /// `record` is part of `entry`, which the feeds then share, and was proposed in `term`.

@@ -522,6 +522,8 @@ impl DecisionLeader {
         let pending = self.pending.get_mut(&txn).expect("it was taken on");
         if pending.proposed.is_none() {
             pending.is_cancelled = true;
+            let latest_ms = cx.shared.dates.bounds_ms().map(|it| *it.end());
+            pending.is_outdated = cx.state.may_have_lost(txn.id, latest_ms);
             let sequence = pending.sequence;
             self.end_attempt(sequence, None, cx);
             self.propose(txn, None, CANCELLED, cx);
@@ -612,7 +614,7 @@ fn known(txn: TxnKey, request: &Request, cx: &Context) -> Result<Option<Response
             the header `Ledgerline-App`";
         return Ok(Some(Response::Rejected(Rejection::Forbidden(Invalid::new("id", problem)))));
     }
-    if own.map_or(txn.id.unix_ms() < cx.state.restored_ms, Decided::is_undone) {
+    if own.is_none() && txn.id.unix_ms() < cx.state.restored_ms {
         return Ok(Some(Response::Unrestored));
     }
     Ok(own.map(|decided| response(Some(decided), digest)))
@@ -628,6 +630,7 @@ fn is_barred(txn: TxnKey, request: &Request, cx: &Context) -> Result<bool, Fault
 fn response(decided: Option<Decided>, sent: Option<ContentDigest>) -> Response {
     match (decided, sent) {
         (None, _) => Response::Rejected(Rejection::IdExpired),
+        (Some(decided), _) if decided.is_undone() => Response::Unrestored,
         (Some(Decided { digest: Some(logged), .. }), Some(sent)) if logged != sent => {
             Response::Rejected(Rejection::IdReused)
         }
