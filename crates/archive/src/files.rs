@@ -17,7 +17,8 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, stream};
-use ledgerline_model::{GroupId, Timestamp, cluster::Retention, layout::Layout};
+use ledgerline_model::layout::{ClusterVersion, Layout};
+use ledgerline_model::{GroupId, Timestamp, cluster::Retention};
 use ledgerline_protocol::codec;
 use ledgerline_protocol::lending::{LogCursor, Stretch};
 use ledgerline_replica::lending::image::Image;
@@ -272,10 +273,12 @@ impl<P: Place> Archive<P> {
     }
 
     pub(crate) async fn layout(&self, version: Timestamp) -> Result<Layout> {
-        Ok(Layout::from_json(&self.content(&format!("layouts/{version}")).await?)?)
+        let layout = Layout::from_json(&self.content(&format!("layouts/{version}")).await?)?;
+        check_version(&layout).map(|()| layout)
     }
 
     pub(crate) async fn put_layout(&self, layout: &Layout) -> Result<()> {
+        check_version(layout)?;
         self.put(&format!("layouts/{}", layout.version), layout.to_json().into()).await
     }
 
@@ -306,6 +309,13 @@ impl<P: Place> Archive<P> {
         let decoded = self.content_if_there(name).await?.map(|it| codec::decode(&it)).transpose();
         decoded.with_context(|| format!("{name} was written by a later build"))
     }
+}
+
+/// An older build would leave out what it does not know.
+pub fn check_version(layout: &Layout) -> Result<()> {
+    let required = layout.versions.required;
+    ensure!(required <= ClusterVersion::NEWEST, "this needs a build of cluster version {required}");
+    Ok(())
 }
 
 fn hash(id: u64, name: &str, content: &[u8]) -> [u8; 16] {

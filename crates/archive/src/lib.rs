@@ -28,7 +28,7 @@ use ledgerline_model::{GroupId, Timestamp, layout::Layout};
 use ledgerline_protocol::lending::Hold;
 
 pub use self::archiver::Archiver;
-pub use self::files::{Archive, Identity};
+pub use self::files::{Archive, Identity, check_version};
 pub use self::upkeep::Reach;
 
 /// Where an archive's files are. Each write is durable when it returns, and is all or nothing.

@@ -25,6 +25,7 @@ mod status;
 mod store;
 mod table;
 mod token;
+mod upgrade;
 mod upkeep;
 mod vouch;
 
@@ -67,6 +68,7 @@ enum Command {
     Archive(archive::Args),
     Restore(restore::Args),
     Shard(shard::Args),
+    Upgrade(upgrade::Args),
     Vouch(vouch::Args),
     Losses(losses::Args),
     /// Have a node hand over what it leads, and not ask to lead until it restarts
@@ -115,6 +117,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Archive(args) => archive::run(args),
         Command::Restore(args) => restore::run(args),
         Command::Shard(args) => shard::run(args),
+        Command::Upgrade(args) => upgrade::run(args),
         Command::Vouch(args) => vouch::run(args),
         Command::Losses(args) => losses::run(args),
         Command::Drain(args) => upkeep::drain(args),

@@ -8,7 +8,7 @@ use std::os::unix::process::CommandExt;
 use std::{env, num::NonZeroU32, panic, path::PathBuf, process, thread, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use ledgerline_model::layout::Pool;
+use ledgerline_model::layout::{ClusterVersion, Pool};
 use ledgerline_security::Keys;
 use ledgerline_server::{Config, Fault, OtherLayout, Removed};
 
@@ -57,6 +57,10 @@ pub struct Args {
     /// Exit when standard input closes. It is how a local cluster ends with its parent.
     #[arg(long, hide = true)]
     exit_with_stdin: bool,
+    /// Claim the next cluster version, so that one build can play both sides of a rolling upgrade. It is for
+    /// tests alone: after `upgrade finish`, the node starts only with it. See journal/rolling-upgrades.md.
+    #[arg(long, hide = true)]
+    rehearse_next_version: bool,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -101,6 +105,9 @@ fn serve(args: Args) -> Result<()> {
         replace_after: args.replace_after_s.map(Duration::from_secs),
         dropped_lines,
         hypervisor,
+        newest_version: ClusterVersion(
+            ClusterVersion::NEWEST.0 + u32::from(args.rehearse_next_version),
+        ),
     });
     match result.as_ref().err().and_then(|error| error.downcast_ref()) {
         None if result.as_ref().is_err_and(|error| error.is::<Removed>()) => {

@@ -140,6 +140,7 @@ impl View<'_> {
         let up = nodes.iter().filter(|node| node.status.is_some()).count();
         lines.push(format!("\n{}", hosts::summary(&self.status.layout)));
         lines.push(format!("\n{}", generation_ids::summary(self.status)));
+        lines.extend(crate::upgrade::summary(self.status, self.topology.layout().versions));
         lines.push(format!("{up} of {} nodes answered. In doubt: {in_doubt}.", nodes.len()));
         for (group, status) in self.groups() {
             let why = self.why_waiting(group, status);
@@ -482,6 +483,7 @@ mod tests {
                 reads,
                 turns,
                 generation_id_source: None,
+                newest_version: Default::default(),
                 layout: topology.version(),
             });
         }

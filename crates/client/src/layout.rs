@@ -9,9 +9,9 @@ use std::{sync::Arc, time::Duration};
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use http::Method;
 use ledgerline_model::Topology;
-use ledgerline_model::layout::{Layout, NewHost, NewStore, OldHost, OldShards};
+use ledgerline_model::layout::{Layout, NewHost, NewStore, OldHost, OldShards, Versions};
 use ledgerline_proto::pb::{self, ledgerline_client::LedgerlineClient};
-use serde::{Serialize, de::IgnoredAny};
+use serde::{Serialize, de::DeserializeOwned, de::IgnoredAny};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::dial::{self, Credentials, Dialler};
@@ -104,9 +104,18 @@ impl Client {
         self.reshape("/v1/layout/removals", host).await
     }
 
+    /// Once every node runs a new build, lets them use all of it. It needs the root token, and can be repeated.
+    pub async fn finish_upgrade(&self) -> Result<Versions, Error> {
+        self.post_to_any("/v1/layout/upgrade", String::new()).await
+    }
+
     async fn reshape(&self, path: &str, change: &impl Serialize) -> Result<(), Error> {
         let body = serde_json::to_string(change).expect("plain data");
+        self.post_to_any(path, body).await.map(|IgnoredAny| ())
+    }
+
+    async fn post_to_any<T: DeserializeOwned>(&self, path: &str, body: String) -> Result<T, Error> {
         let tries = self.coordinators().map(|it| self.http(it, Method::POST, path, body.clone()));
-        dial::first_answer(tries.collect(), self.timeout).await.map(|IgnoredAny| ())
+        dial::first_answer(tries.collect(), self.timeout).await
     }
 }

@@ -6,6 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
+use crate::layout::ClusterVersion;
 use crate::loss::Loss;
 use crate::{GroupId, NodeId, Reason, Term, Timestamp, Topology, TxnId};
 
@@ -24,6 +25,9 @@ pub struct NodeStatus {
     /// The version that it has.
     #[serde(default)]
     pub layout: Timestamp,
+    /// That of its build.
+    #[serde(default)]
+    pub newest_version: ClusterVersion,
 }
 
 /// Where a node reads the id that its hypervisor changes when it resumes a snapshot.

@@ -18,7 +18,8 @@ mod turns;
 use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
 use ledgerline_coordinator::Coordinator;
-use ledgerline_model::{Group, GroupId, Invalid, NodeId, Topology, layout::Pool};
+use ledgerline_model::layout::{ClusterVersion, Pool};
+use ledgerline_model::{Group, GroupId, Invalid, NodeId, Topology};
 use ledgerline_protocol::{
     self as protocol, AboutCensus, AboutLayout, AboutSuccession, Clock, LayoutMark, Leader, Moment,
     NodeReport, Outbox, Request, RequestId, Response, ToShard, Tuning,
@@ -74,6 +75,7 @@ pub struct Node {
     digests: Digests,
     clock_watch: ClockWatch,
     hypervisor: HypervisorWatch,
+    newest_version: ClusterVersion,
     wants_new_connections: bool,
     outbox: Outbox,
     responses: Vec<(RequestId, Response)>,
@@ -122,12 +124,18 @@ impl Node {
             digests,
             clock_watch: ClockWatch::new(clock),
             hypervisor,
+            newest_version: ClusterVersion::NEWEST,
             wants_new_connections: false,
             outbox,
             responses,
         };
         node.set_clock(clock);
         Ok(node)
+    }
+
+    /// What its status says of its build.
+    pub fn with_newest_version(self, newest_version: ClusterVersion) -> Self {
+        Self { newest_version, ..self }
     }
 
     /// Begins a turn.

@@ -76,6 +76,7 @@ impl CoreThread {
             match arrival {
                 Arrival::Message(from, message) => node.handle_message(from, message)?,
                 Arrival::Connected => node.handle_connection(),
+                Arrival::Upgraded(version) => site.version_file.require(version)?,
                 Arrival::Gone(peer) => node.handle_peer_gone(peer),
                 Arrival::Forgotten(layout) => node.handle_forgotten_node(layout),
                 Arrival::Tickets(tickets) => site.keep_tickets(&tickets),

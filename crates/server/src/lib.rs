@@ -25,6 +25,7 @@ mod os;
 mod site;
 mod sleep;
 mod stopwatch;
+mod version_file;
 
 use std::net::ToSocketAddrs;
 use std::time::{Duration, Instant};
@@ -32,7 +33,7 @@ use std::{io, path::PathBuf, sync::Arc, thread};
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_api::{Count, Process};
-use ledgerline_model::{NodeId, Topology, cluster::ClusterFile};
+use ledgerline_model::{NodeId, Topology, cluster::ClusterFile, layout::ClusterVersion};
 use ledgerline_protocol::seed_hash_maps_at_random;
 use ledgerline_security::{Keys, tls::NodeTls};
 use tracing::info;
@@ -47,6 +48,7 @@ pub use site::{OtherLayout, Removed};
 
 use crate::network::listen::{listen, local_address};
 use crate::site::{Settings, Site};
+use crate::version_file::VersionFile;
 use crate::{
     core_thread::CoreThread, files::Files, lanes::Lanes, network::Network, sleep::Sleeper,
 };
@@ -69,6 +71,7 @@ pub struct Config {
     /// How many lines the logger has dropped.
     pub dropped_lines: Count,
     pub hypervisor: HypervisorWatch,
+    pub newest_version: ClusterVersion,
 }
 
 /// Runs the node on this thread until SIGTERM or SIGINT, or until an error, which may be a
@@ -76,6 +79,7 @@ pub struct Config {
 pub fn run(config: Config) -> Result<()> {
     let Config { topology, me, data_dir, listen_peer, listen_api, keys, insecure, .. } = config;
     os::ignore_hangups();
+    let version_file = VersionFile::read(&data_dir, config.newest_version)?;
     let tickets = LayoutFile::load_tickets(&data_dir);
     let kept = LayoutFile::load(&data_dir, &topology);
     ensure!(!kept.has_removed(&topology.node(me).name), Removed);
@@ -120,7 +124,7 @@ pub fn run(config: Config) -> Result<()> {
     let (most_files, hypervisor) = (files.stored, config.hypervisor);
     let replace_after = config.replace_after;
     let settings = Settings { me, data_dir, most_files, budget_bytes, replace_after, hypervisor };
-    let site = Site::claim(settings, topology.clone())?;
+    let site = Site::claim(settings, topology.clone(), version_file)?;
     let peers = listen(&listen_peer)?;
     let clients = listen(&listen_api)?;
 
@@ -142,7 +146,8 @@ pub fn run(config: Config) -> Result<()> {
     let edge = edge::start(front, topology.clone(), me, sleeper.bell())?;
     let network = Network::new(peers, tls, topology, me, sleeper.registry()?)?
         .with_strangers(files.strangers)
-        .with_tickets(tickets);
+        .with_tickets(tickets)
+        .with_versions(site.version_file.required, config.newest_version);
     CoreThread::new(node, site, network, Lanes::new(sleeper.bell()), edge, sleeper).run()?;
     info!("stopped");
     Ok(())

@@ -10,6 +10,7 @@ use ledgerline_node::{HypervisorWatch, NewTopology, Node};
 use ledgerline_protocol::{Clock, Tuning};
 
 use self::steward::Steward;
+use crate::version_file::VersionFile;
 use crate::{disk::DataDir, layout_file::LayoutFile, memory, network::Tickets};
 
 pub const OPENING_POLL: Duration = Duration::from_millis(2);
@@ -40,17 +41,23 @@ pub struct Site {
     topology: Arc<Topology>,
     data: Arc<DataDir>,
     steward: Steward,
+    pub version_file: VersionFile,
     /// `None` once the node is to restart.
     layout_file: Option<LayoutFile>,
 }
 
 impl Site {
     /// Takes the directory, and checks that it is this node's.
-    pub fn claim(settings: Settings, topology: Arc<Topology>) -> Result<Self> {
+    pub fn claim(
+        settings: Settings,
+        topology: Arc<Topology>,
+        mut version_file: VersionFile,
+    ) -> Result<Self> {
         let data = Arc::new(settings.open_directory(&topology)?);
+        version_file.require(topology.layout().versions.required)?;
         let steward = Steward::start(Arc::downgrade(&data), settings.clone())?;
         let layout_file = Some(LayoutFile::keep_in(settings.data_dir.clone())?);
-        Ok(Self { settings, topology, data, steward, layout_file })
+        Ok(Self { settings, topology, data, steward, version_file, layout_file })
     }
 
     pub fn open_node(&self, clock: Clock) -> Result<Node> {
@@ -62,7 +69,7 @@ impl Site {
             data.disk(it.id)
         })?;
         data.warm()?;
-        Ok(node)
+        Ok(node.with_newest_version(self.version_file.newest))
     }
 
     pub fn keep_tickets(&self, tickets: &Tickets) {
@@ -72,6 +79,7 @@ impl Site {
     /// Keeps the layout, and fails if the node cannot go on with it.
     pub fn follow(&mut self, new: &NewTopology) -> Result<()> {
         tracing::info!(version = %new.topology.version(), "the layout has changed");
+        self.version_file.require(new.topology.layout().versions.required)?;
         self.layout_file.iter().for_each(|file| file.save(new.topology.clone()));
         if !new.needs_new_node {
             return Ok(());

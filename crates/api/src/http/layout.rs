@@ -108,6 +108,6 @@ fn new_host(body: Body) -> Result<NewHost, Problem> {
     Ok(host)
 }
 
-async fn reshape(api: &Api, change: Change) -> Result<Json<Done>, Problem> {
+pub(super) async fn reshape(api: &Api, change: Change) -> Result<Json<Done>, Problem> {
     done(api.node.call(Request::Reshape(change.into()), limits::TIMEOUT_DEFAULT).await)
 }

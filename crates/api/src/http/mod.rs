@@ -19,6 +19,7 @@ pub(crate) mod responses;
 mod schemas;
 mod sent_op;
 mod tokens;
+mod upgrade;
 
 use axum::extract::State;
 use axum::routing::{delete, get, post, put};
@@ -83,6 +84,7 @@ pub fn routes(api: &Api) -> Vec<Route> {
             Route::new(Need::Root, "/v1/layout/coordinators", post(layout::add_coordinators))
                 .with_body(),
             Route::new(Need::Root, "/v1/layout/removals", post(layout::remove_host)).with_body(),
+            Route::new(Need::Root, "/v1/layout/upgrade", post(upgrade::finish_upgrade)),
             Route::new(Monitor, "/v1/overview", get(console::overview)),
             Route::new(Admin, "/v1/tokens", get(tokens::list).post(tokens::create)).with_body(),
             Route::new(Admin, "/v1/tokens/{id}", delete(tokens::revoke)),

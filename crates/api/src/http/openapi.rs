@@ -42,6 +42,7 @@ use crate::problem;
         layout::add_host,
         layout::add_coordinators,
         layout::remove_host,
+        super::upgrade::finish_upgrade,
         tokens::create,
         tokens::list,
         tokens::revoke,

@@ -7,7 +7,7 @@ mod source;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
-use ledgerline_archive::{Archive, Archiver, Identity, Progress, Reach, Source};
+use ledgerline_archive::{Archive, Archiver, Identity, Progress, Reach, Source, check_version};
 use ledgerline_client::Client;
 use ledgerline_local::{note, say};
 use ledgerline_model::Date;
@@ -177,7 +177,7 @@ pub fn told_to_stop() -> Result<impl Future<Output = ()>> {
 /// A wrong token or cluster file fails here, before anything is written.
 async fn connect(client: Client, to: &Address) -> Result<(Nodes, Archive<Objects>)> {
     let (file, nodes) = (client.topology().file().clone(), Nodes::new(client));
-    nodes.follow(Vec::new()).await?;
+    check_version(&nodes.follow(Vec::new()).await?.1)?;
     let identity = Identity {
         id: fastrand::u64(..),
         cluster: file.id,

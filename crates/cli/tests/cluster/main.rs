@@ -36,4 +36,5 @@ mod stuck;
 mod taken_over;
 mod told;
 mod twelve;
+mod upgrades;
 mod wire;

@@ -4,7 +4,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Authority, Layout, NodeRecord, OldShards, Pool, SLOTS, StoreRecord, spares::Spares};
+use super::{
+    Authority, Layout, NodeRecord, OldShards, Pool, SLOTS, StoreRecord, Versions, spares::Spares,
+};
 use crate::cluster::{NodeEntry, check_addresses};
 use crate::{GroupId, Invalid, NodeId, StoreKind, Topology};
 
@@ -25,6 +27,8 @@ pub enum Change {
     AddCoordinators(NewHost),
     /// A split or a merge. The heirs are placed like a new store's shards.
     Replace(OldShards, Vec<NodeId>),
+    /// The versions are to be at least these.
+    Upgrade(Versions),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +93,7 @@ impl Change {
             Self::Replace(shards, spares) => {
                 shards.replace_in(&mut layout, topology, spares, unused)?
             }
+            Self::Upgrade(versions) => layout.versions.raise_to(*versions),
             Self::AddStore(store, _) if store.is_in(topology)? => {}
             Self::AddStore(NewStore { name, kind, shards }, spares) => {
                 let holders = Spares::place(topology, spares, *shards, None)?;

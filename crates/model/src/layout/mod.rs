@@ -11,6 +11,7 @@ mod homes;
 mod spares;
 mod succession;
 mod tenure;
+mod upgrade;
 
 use std::collections::BTreeMap;
 use std::ops::{Not, Range};
@@ -21,6 +22,7 @@ pub use self::change::{Change, NODES_PER_HOST, NewHost, NewStore, OldHost};
 pub use self::homes::{Homes, Zones};
 pub use self::succession::{Lineage, OldShards, Stage, Succession};
 pub use self::tenure::Tenure;
+pub use self::upgrade::{ClusterVersion, Versions};
 use crate::cluster::{ClusterFile, Members, NodeEntry};
 use crate::{GroupId, Invalid, Membership, NodeId, StoreKind, Timestamp};
 
@@ -46,6 +48,8 @@ pub struct Layout {
     /// The shards that have been replaced or cancelled, as they last were. Nobody needs their files.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub retired: Vec<Group>,
+    #[serde(default, skip_serializing_if = "Versions::are_first")]
+    pub versions: Versions,
 }
 
 /// Whoever issued the certificates of a host that was added.

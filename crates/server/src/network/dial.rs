@@ -71,7 +71,8 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     pub(super) fn hello(&self, to: Option<NodeId>) -> Hello {
         let peers = self.peers.iter();
         let moves = peers.filter_map(|(node, peer)| Some((node, peer.moved_to.as_deref()?)));
-        let mut hello = Hello::new(&self.topology, self.fingerprint, self.me, to).with_moves(moves);
+        let mut hello = Hello::new(&self.topology, self.fingerprint, self.required, self.me, to)
+            .with_moves(moves);
         hello.ticket = to.and_then(|node| self.peers[node].ticket);
         hello
     }

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::{NodeId, Topology};
 use ledgerline_protocol::LayoutMark;
 use ledgerline_security::Ticket;
@@ -24,12 +25,12 @@ pub fn ticket_for(node: NodeId, me: NodeId, tls: &NodeTls, topology: &Topology) 
 
 /// The layout that a refused hello names, if it is from a node of this cluster that the topology lacks.
 pub fn layout_of(
-    payload: &[u8],
+    (payload, newest): (&[u8], ClusterVersion),
     stream: &Stream,
     tls: Option<&NodeTls>,
     topology: &Topology,
 ) -> Option<LayoutMark> {
-    let hello = Hello::decode(payload).ok()?;
+    let hello = Hello::decode(payload, newest).ok()?;
     let identity = tls::identity(&topology.file().id, hello.unknown_sender(topology)?);
     let has_ticket = tls.zip(hello.ticket).is_some_and(|(tls, it)| tls.has_given(&it, &identity));
     (has_ticket || stream.may_be(&identity)).then_some(hello.layout)

@@ -109,7 +109,7 @@ mod tests {
 
         #[test]
         fn a_stranger_may_say_anything_in_place_of_hello(version in 0..3u8, rest: Vec<u8>) {
-            let _ = Hello::decode(&[vec![version], rest].concat());
+            let _ = Hello::decode(&[vec![version], rest].concat(), Default::default());
         }
     }
 }

@@ -24,6 +24,7 @@ impl<M> Network<M> {
         if let Some((tls, authority)) = self.tls.as_mut().zip(topology.authority()) {
             tls.trust(&authority)?;
         }
+        self.required = self.required.max(topology.layout().versions.required);
         (self.topology, self.timers_due) = (topology, self.now);
         Ok(())
     }

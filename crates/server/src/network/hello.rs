@@ -1,12 +1,12 @@
 //! The first frame in each direction: who is speaking, and of which cluster.
 
-use ledgerline_model::{NodeId, Topology};
+use ledgerline_model::{NodeId, Topology, layout::ClusterVersion};
 use ledgerline_protocol::{LayoutMark, codec};
 use ledgerline_security::Ticket;
 use serde::{Deserialize, Serialize};
 
-/// Raised whenever the encoding of any message changes.
-const VERSION: u32 = 8;
+/// A cluster version's protocol has a number that is lower by this much.
+const PROTOCOL_LAG: u32 = 4;
 /// All that a stranger can make us buffer.
 pub const HELLO_BYTES: usize = 16 << 10;
 /// How many moves one hello passes on, and the longest `host:port` that there is.
@@ -15,6 +15,7 @@ const ADDRESS_BYTES: usize = 260;
 
 #[derive(Serialize, Deserialize)]
 pub struct Hello {
+    /// The protocol of the cluster version that the sender requires. It comes first in every protocol.
     version: u32,
     cluster_id: String,
     fingerprint: u64,
@@ -33,9 +34,15 @@ pub struct Hello {
 }
 
 impl Hello {
-    pub fn new(topology: &Topology, fingerprint: u64, me: NodeId, to: Option<NodeId>) -> Self {
+    pub fn new(
+        topology: &Topology,
+        fingerprint: u64,
+        required: ClusterVersion,
+        me: NodeId,
+        to: Option<NodeId>,
+    ) -> Self {
         Self {
-            version: VERSION,
+            version: required.0 - PROTOCOL_LAG,
             cluster_id: topology.file().id.clone(),
             fingerprint,
             from: topology.node(me).name.clone(),
@@ -52,10 +59,16 @@ impl Hello {
         Self { moves: moves.map(|(node, address)| (node, address.into())).collect(), ..self }
     }
 
-    pub fn decode(payload: &[u8]) -> Result<Self, String> {
+    pub fn required(&self) -> ClusterVersion {
+        ClusterVersion(self.version + PROTOCOL_LAG)
+    }
+
+    /// `newest` is this build's.
+    pub fn decode(payload: &[u8], newest: ClusterVersion) -> Result<Self, String> {
+        let [oldest, newest] = [ClusterVersion::FIRST, newest].map(|it| it.0 - PROTOCOL_LAG);
         match codec::decode::<u32>(payload) {
-            Ok(version) if version != VERSION => {
-                Err(format!("it speaks protocol version {version}, and this node {VERSION}"))
+            Ok(version) if !(oldest..=newest).contains(&version) => {
+                Err(format!("it speaks protocol version {version}, and this node {newest}"))
             }
             _ => codec::decode(payload).map_err(|_| "it is not a Ledgerline node".into()),
         }
@@ -91,6 +104,14 @@ impl Hello {
             return Err(format!("{from:?} names too many addresses, or one that is too long"));
         }
         let node = topology.node_named(from).filter(|_| *from != ours.from);
-        node.ok_or_else(|| format!("{from:?} is not another node of this cluster"))
+        let node = node.ok_or_else(|| format!("{from:?} is not another node of this cluster"))?;
+        // A store node may have been taken over, so its word shuts out no build.
+        if self.version > ours.version && !topology.is_coordinator(node) {
+            let version = self.required();
+            return Err(format!(
+                "{from:?} is at cluster version {version}, which no coordinator has confirmed yet"
+            ));
+        }
+        Ok(node)
     }
 }

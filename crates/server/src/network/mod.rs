@@ -26,7 +26,7 @@ mod tests;
 
 use std::{io, mem, net::SocketAddr, sync::Arc, time::Duration};
 
-use ledgerline_model::{ByNode, NodeId, Topology};
+use ledgerline_model::{ByNode, NodeId, Topology, layout::ClusterVersion};
 use ledgerline_protocol::{LayoutMark, Moment, codec};
 use ledgerline_security::Reception;
 use ledgerline_security::tls::{self, NodeTls};
@@ -58,6 +58,8 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Arrival<M> {
+    /// A coordinator requires this cluster version, which must be on the disk before its messages are taken.
+    Upgraded(ClusterVersion),
     /// A peer has said hello. Its messages follow.
     Connected,
     Message(NodeId, M),
@@ -79,6 +81,9 @@ pub struct Network<M> {
     listener: TcpListener,
     tls: Option<NodeTls>,
     tickets: Tickets,
+    /// The cluster version that this node requires, which its hello names, and that of its build.
+    required: ClusterVersion,
+    newest: ClusterVersion,
     /// How many callers may have yet to say hello.
     strangers: usize,
     has_callers: bool,
@@ -120,6 +125,8 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
             listener,
             tls,
             tickets: Tickets::new(),
+            required: ClusterVersion::FIRST,
+            newest: ClusterVersion::NEWEST,
             strangers: accept::STRANGERS,
             has_callers: false,
             next_accept: Moment::default(),
@@ -138,6 +145,10 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
 
     pub fn with_tickets(self, tickets: Tickets) -> Self {
         Self { tickets, ..self }
+    }
+
+    pub fn with_versions(self, required: ClusterVersion, newest: ClusterVersion) -> Self {
+        Self { required, newest, ..self }
     }
 
     pub fn handle_event(&mut self, event: &Event) {
@@ -324,14 +335,23 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
                         checked.map_err(|who| Closed::Refused(who.to_string()))?;
                     }
                     _ => {
-                        let ours = Hello::new(topology, self.fingerprint, self.me, peer);
-                        let sender = recognise(payload, stream, &ours, topology);
+                        let ours =
+                            Hello::new(topology, self.fingerprint, self.required, self.me, peer);
+                        let sender = recognise(payload, stream, (&ours, self.newest), topology);
                         if sender.is_err() {
-                            let layout =
-                                forgotten::layout_of(payload, stream, self.tls.as_ref(), topology);
+                            let layout = forgotten::layout_of(
+                                (payload, self.newest),
+                                stream,
+                                self.tls.as_ref(),
+                                topology,
+                            );
                             arrivals.extend(layout.map(Arrival::Forgotten));
                         }
                         let (node, theirs) = sender.map_err(Closed::Refused)?;
+                        if theirs.required() > self.required {
+                            self.required = theirs.required();
+                            arrivals.push(Arrival::Upgraded(self.required));
+                        }
                         peer = Some(node);
                         greeting = Some(theirs);
                         arrivals.push(Arrival::Connected);
@@ -446,10 +466,10 @@ fn new_peer(topology: &Topology, me: NodeId, node: NodeId) -> Peer {
 fn recognise(
     payload: &[u8],
     stream: &Stream,
-    ours: &Hello,
+    (ours, newest): (&Hello, ClusterVersion),
     topology: &Topology,
 ) -> Result<(NodeId, Hello), String> {
-    let theirs = Hello::decode(payload)?;
+    let theirs = Hello::decode(payload, newest)?;
     let node = theirs.check(ours, topology)?;
     if !stream.may_be(&identity(topology, node)) {
         return Err(format!("its certificate is not that of {:?}", topology.node(node).name));

@@ -1,0 +1,53 @@
+//! Cluster versions, which let two builds serve side by side.
+//!
+//! A build can also behave as the release before it. It sends and stores nothing newer than the *active* version,
+//! so its nodes can be rolled back. `upgrade finish` first *requires* the new version: each node notes that on
+//! its disk before it goes on, and no older build starts there again. Only once all have, the version becomes active.
+//! A node that comes with an empty or an old disk notes it before it takes a message from a node that has.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// What nodes may send and store. Its number is the format that their directories may have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ClusterVersion(pub u32);
+
+/// Neither ever goes down.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Versions {
+    pub required: ClusterVersion,
+    /// No later than the required one.
+    pub active: ClusterVersion,
+}
+
+impl ClusterVersion {
+    /// That of a cluster which has finished no upgrade.
+    pub const FIRST: Self = Self(12);
+    /// This build's. After a release, raise it with the first change to a message or to what a directory
+    /// holds, and use the change only where the layout has it active.
+    pub const NEWEST: Self = Self(12);
+}
+
+impl Default for ClusterVersion {
+    fn default() -> Self {
+        Self::FIRST
+    }
+}
+
+impl fmt::Display for ClusterVersion {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl Versions {
+    pub(super) fn are_first(&self) -> bool {
+        *self == Self::default()
+    }
+
+    pub(super) fn raise_to(&mut self, wanted: Self) {
+        self.required = self.required.max(wanted.required);
+        self.active = self.active.max(wanted.active).min(self.required);
+    }
+}
