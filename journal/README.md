@@ -63,7 +63,7 @@ Read in this order, they explain the system.
 - [Coming back on an old disk](old-disks.md)
 - [Asking the hypervisor](asking-the-hypervisor.md) whether a machine was resumed
 - [Never delete the last copy](the-last-copy.md)
-- [Keeping what a release stored](formats.md)
+- [Keeping what a release stored](formats.md), and [rolling upgrades](rolling-upgrades.md)
 - [Telling new disks from lost ones](telling-new-disks-from-lost-ones.md)
 - [Catching up without a pause](catching-up-without-a-pause.md), and [for the price of what was missed](catching-up-from-the-log.md)
 - [One disk lost, and another machine rebooted](one-lost-and-one-rebooted.md)

@@ -39,7 +39,7 @@ class Cluster:
             f'name = "(.*)"\npeer = "{host}:', (self.directory / "cluster.toml").read_text()
         )
 
-    def start(self, host: str = ".*") -> None:
+    def start(self, host: str = ".*", *options: str) -> None:
         for name in set(self.nodes(host)) - set(self.children):
             command = [
                 str(self.binary),
@@ -49,6 +49,7 @@ class Cluster:
                 "--data-dir",
                 name,
                 "--exit-with-stdin",
+                *options,
             ]
             with open(self.directory / f"{name}.log", "a") as log:
                 self.children[name] = subprocess.Popen(

@@ -52,6 +52,15 @@ def drill(cluster: Cluster, binary: Path, rate: int) -> dict[str, Any]:
     return report
 
 
+def conclude(report: dict[str, Any]) -> None:
+    for number, phase in enumerate(report["phases"]):
+        p99, longest = phase["p99_ms"]["bought"], max(filter(None, phase["max_ms"].values()))
+        waits = f"p99 {p99:.1f} ms, longest {longest:.0f} ms"
+        print(f"{number * PHASE_S:4} s: {waits}, {phase['gave_up']} gave up")
+    print(f"The audit {report['audit']}.")
+    sys.exit(report["audit"] != "passed" or any(phase["gave_up"] for phase in report["phases"]))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path)
@@ -64,12 +73,7 @@ def main() -> None:
             report = drill(cluster, options.binary.resolve(), options.rate)
         finally:
             cluster.kill(list(cluster.children))
-    for number, phase in enumerate(report["phases"]):
-        p99, longest = phase["p99_ms"]["bought"], max(filter(None, phase["max_ms"].values()))
-        waits = f"p99 {p99:.1f} ms, longest {longest:.0f} ms"
-        print(f"{number * PHASE_S:4} s: {waits}, {phase['gave_up']} gave up")
-    print(f"The audit {report['audit']}.")
-    sys.exit(report["audit"] != "passed" or any(phase["gave_up"] for phase in report["phases"]))
+    conclude(report)
 
 
 if __name__ == "__main__":

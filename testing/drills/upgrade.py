@@ -1,0 +1,93 @@
+#!/usr/bin/env python3
+"""Upgrades five hosts in turn under load, rolls them back, upgrades them again and finishes.
+
+The next release is played by the same build, which claims the next cluster version.
+With --made-by, that earlier build makes and fills the cluster, which is then stopped and
+upgraded as the changelog says. It takes two minutes, and wants a release build and six quiet cores.
+"""
+
+import argparse
+import json
+import random
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from heal import Cluster
+from split import conclude
+
+NEXT = ["--rehearse-next-version"]
+
+
+def stop(cluster: Cluster, names: list[str]) -> None:
+    children = [cluster.children.pop(name) for name in names]
+    for child in children:
+        child.terminate()
+    for child in children:
+        child.wait()
+
+
+def restart(cluster: Cluster, host: str, options: list[str]) -> None:
+    ask = [str(cluster.binary), "status", "--before-restart", host]
+    while subprocess.run(ask, capture_output=True, check=False).returncode:
+        time.sleep(1)
+    stop(cluster, cluster.nodes(host))
+    cluster.start(host, *options)
+
+
+def upgrade_all_at_once(cluster: Cluster, binary: Path) -> None:
+    began = time.monotonic()
+    stop(cluster, list(cluster.children))
+    cluster.binary = binary
+    cluster.start()
+    while subprocess.run([binary, "status"], capture_output=True, check=False).returncode:
+        time.sleep(0.1)
+    print(f"Serving {time.monotonic() - began:.1f} s after the earlier build was told to stop")
+
+
+def drill(cluster: Cluster, binary: Path, rate: int) -> None:
+    network = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
+    hosts = [f"{network}.{number}" for number in range(1, 6)]
+    stores = ["--store=seats:kv:2", "--store=payments:ledger:2", "--store=orders:documents:2"]
+    cluster.run("init", "--hosts", ",".join(hosts), *stores)
+    shutil.copy(cluster.directory / "cluster.toml", cluster.directory / "first.toml")
+    cluster.start()
+    time.sleep(2)
+    cluster.run("bootstrap")
+    if cluster.binary != binary:
+        cluster.bench(cluster.binary, rate, 1, True).wait()
+        upgrade_all_at_once(cluster, binary)
+    load, start = cluster.bench(binary, rate, 8, False), time.monotonic()
+    time.sleep(20)
+    for step, options in [("upgraded", NEXT), ("rolled back", []), ("upgraded again", NEXT)]:
+        for host in hosts:
+            restart(cluster, host, options)
+            time.sleep(2)
+        print(f"{time.monotonic() - start:4.0f} s: {step}", flush=True)
+    began = time.monotonic()
+    print(cluster.run("upgrade", "finish").strip(), f"That took {time.monotonic() - began:.2f} s.")
+    if load.poll() is not None:
+        sys.exit("The sale ended before the upgrade did.")
+    load.wait()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binary", type=Path)
+    parser.add_argument("--made-by", type=Path)
+    parser.add_argument("--rate", type=int, default=10_000, help="checkouts a second")
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory(prefix="ledgerline-") as directory:
+        cluster = Cluster(Path(directory), (options.made_by or options.binary).resolve())
+        try:
+            drill(cluster, options.binary.resolve(), options.rate)
+        finally:
+            cluster.kill(list(cluster.children))
+        conclude(json.loads((cluster.directory / "report.json").read_text()))
+
+
+if __name__ == "__main__":
+    main()
