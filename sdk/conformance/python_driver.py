@@ -130,6 +130,16 @@ async def perform(request: Message) -> Message:
                     await client.commit(*ops)
                 items.append(shown(steps[0], item))
             return {"results": items}
+        case "pin":
+            seconds, snapshot = request["for_ms"] // 1000, request.get("snapshot")
+            return {
+                "snapshot": await client.pin(request["key"], seconds=seconds, snapshot=snapshot)
+            }
+        case "unpin":
+            await client.unpin(request["key"])
+            return {}
+        case "rows":
+            return {"results": await rows(client, request["key"], request["snapshot"])}
         case "changes":
             heard: list[Any] = []
             async for page in client.changes(request["snapshot"]):
@@ -142,6 +152,20 @@ async def perform(request: Message) -> Message:
         case _:
             return await sell(client, request)
     return {"outcome": "committed", "id": committed.id, "timestamp": committed.timestamp}
+
+
+async def rows(client: AsyncClient, name: str, snapshot: str) -> list[Any]:
+    store = next(it for it in (seats, orders, payments) if it.name == name)
+    found: list[Any] = []
+    for part in range(3):
+        async for it in client.scan(store.rows(part=part, parts=3, limit=2), snapshot=snapshot):
+            if store is payments:
+                currency = it.get("currency") or ""
+                found.append([it["account"], currency, str(it["balance"]), it["overdraft"]])
+            else:
+                value = encode(it["body"]) if store is orders else str(it["value"])
+                found.append([it["partition"], it["key"], value, it["version"]])
+    return found
 
 
 async def count(client: AsyncClient, request: Message, meanwhile: list[Op]) -> Message:

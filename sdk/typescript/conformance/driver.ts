@@ -155,6 +155,15 @@ async function perform(request: Request): Promise<object> {
       }
       return { results };
     }
+    case "pin": {
+      const at = { ...options, snapshot: request.snapshot };
+      return { snapshot: await client.pin(request.key, request.for_ms, at) };
+    }
+    case "unpin":
+      await client.unpin(request.key, options);
+      return {};
+    case "rows":
+      return { results: await rows(request.key, { ...options, snapshot: request.snapshot }) };
     case "changes": {
       const results = [];
       for await (const { transactions } of client.changes({
@@ -173,6 +182,21 @@ async function perform(request: Request): Promise<object> {
     default:
       return sell(request);
   }
+}
+
+async function rows(name: string, at: ledgerline.ReadOptions): Promise<unknown[]> {
+  const store = name === "seats" ? seats : name === "orders" ? orders : payments;
+  const text = name === "orders" ? ledgerline.stringifyJson : String;
+  const found = [];
+  for (const part of [0, 1, 2]) {
+    const scan = store.rows({ part, parts: 3, limit: 2 });
+    for await (const it of client.scan<ledgerline.Row<unknown> | ledgerline.Account>(scan, at)) {
+      if ("account" in it)
+        found.push([it.account, it.currency ?? "", `${it.balance}`, it.overdraft]);
+      else found.push([it.partition, it.key, text(it.value), it.version]);
+    }
+  }
+  return found;
 }
 
 async function count(

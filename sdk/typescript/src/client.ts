@@ -106,6 +106,20 @@ export class Client implements Disposable {
     return timestampOf((await this.#requests(options).sendRead({ timestampAtMs })).snapshot);
   }
 
+  /** Keeps a snapshot readable for so long: the one given, or else this pin's, or else the present. */
+  async pin(name: string, ttlMs: number, options: ReadOptions = {}): Promise<Timestamp> {
+    if (!(ttlMs > 0)) throw new RangeError("ttlMs must be a positive number");
+    const snapshot = options.snapshot === undefined ? undefined : parseTimestamp(options.snapshot);
+    const pin = { name, ttlS: Math.min(Math.ceil(ttlMs / 1000), 2 ** 32 - 1) };
+    const answer = await this.#requests(options, "snapshot").sendRead({ pin, snapshot });
+    return timestampOf(answer.snapshot);
+  }
+
+  /** Releases a pin, if there is one of that name. */
+  async unpin(name: string, options: CallOptions = {}): Promise<void> {
+    await this.#requests(options).sendRead({ pin: { name, ttlS: 0 } });
+  }
+
   /** Gives an id's final outcome. An id that had none is cancelled, and can never commit. */
   async resolve(id: string, options: CallOptions = {}): Promise<Committed> {
     return this.#requests(options).ask("resolve", Id.parse(id));

@@ -40,6 +40,19 @@ export interface Item<T> {
   version: Timestamp;
 }
 
+/** An item of a whole store. */
+export interface Row<T> extends Item<T> {
+  partition: string;
+}
+
+/** A row of a ledger. */
+export interface Account {
+  account: string;
+  balance: bigint;
+  overdraft: boolean;
+  currency: string | undefined;
+}
+
 /** One line of an account's history. A debit's amount is negative. */
 export interface Entry extends Omit<pb.Entry, "transaction" | "timestamp" | "timeMs"> {
   transaction: string;
@@ -74,6 +87,12 @@ export interface ScanOptions {
   reverse?: boolean;
   /** The most items in one page. The default is 100. */
   limit?: number;
+}
+
+export interface RowsOptions extends Pick<ScanOptions, "after" | "limit"> {
+  /** Counted from 0. Read the `parts` side by side, at a snapshot from `Client.pin`. */
+  part?: number;
+  parts?: number;
 }
 
 const PAGING = ["after", "before", "reverse", "limit"] as const;
@@ -124,6 +143,13 @@ export class Kv {
       decode: (answer) => pageOf(expect(answer, "kvScan"), kvItem),
       from: (next) => this.scan(partition, onwards(options, next)),
     };
+  }
+
+  /** The whole store, or a part of it, in no order. */
+  rows(options: RowsOptions = {}): Scan<Row<string | bigint>> {
+    return rowsOf(this.name, options, (row) =>
+      rowOf(row, row.content?.$case === "value" ? (row.content.value.kind?.value ?? "") : ""),
+    );
   }
 
   /**
@@ -199,6 +225,14 @@ export class Ledger {
     };
   }
 
+  /** Every account, or a part of them, in no order and without their entries. */
+  rows(options: RowsOptions = {}): Scan<Account> {
+    return rowsOf(this.name, options, ({ partition, content, overdraft, currency }) => {
+      const balance = content?.$case === "balance" ? content.value : 0n;
+      return { account: partition, balance, overdraft, currency };
+    });
+  }
+
   /** The account's history, oldest first. */
   entries(account: string, options: ScanOptions = {}): Scan<Entry> {
     const value = pb.Entries.create({ account, ...only(options, ...PAGING) });
@@ -262,6 +296,13 @@ export class Documents<T = Json> {
     };
   }
 
+  /** The whole store, or a part of it, in no order. */
+  rows(options: RowsOptions = {}): Scan<Row<T>> {
+    return rowsOf(this.name, options, (row) =>
+      rowOf(row, parseJson(String(row.content?.value)) as T),
+    );
+  }
+
   #op(partition: string, key: string, change: pb.DocOp["change"], given?: Condition<T>): Op {
     const condition = conditionOf(given, (it) => ({ $case: "text", value: stringifyJson(it) }));
     return {
@@ -305,6 +346,19 @@ function ifPresent<T>(key: string, item: pb.Item, convert: (item: pb.Item) => T)
 
 function pageOf<M, T>(page: { items: M[]; next?: string }, convert: (item: M) => T): Page<T> {
   return { items: page.items.map(convert), next: page.next };
+}
+
+function rowsOf<T>(store: string, options: RowsOptions, convert: (row: pb.Row) => T): Scan<T> {
+  const value = pb.StoreScan.create(only(options, "part", "parts", "after", "limit"));
+  return {
+    message: { store, query: { $case: "storeScan", value } },
+    decode: (answer) => pageOf(expect(answer, "storeScan"), convert),
+    from: (after) => rowsOf(store, { ...options, after }, convert),
+  };
+}
+
+function rowOf<T>({ partition, key, version }: pb.Row, value: T): Row<T> {
+  return { partition, key, value, version: timestampOf(version) };
 }
 
 function kvItem({ key, value, version }: pb.Item): Item<string | bigint> {

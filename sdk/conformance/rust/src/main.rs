@@ -7,6 +7,7 @@ use std::{env, fs, io, sync::Arc};
 
 use anyhow::{Result, anyhow};
 use ledgerline_client::model::{Answer, Date, Rejection, Topology, TxnId, cluster::ClusterFile};
+use ledgerline_client::model::{export::Row, export::StoreScan, kv};
 use ledgerline_client::{Client, Credentials, Error, Verdict, model::Transaction};
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
@@ -74,6 +75,13 @@ async fn perform(client: &Client, request: &Value) -> Result<Value> {
             let date = Date(request["unix_ms"].as_u64().unwrap_or(0));
             return Ok(json!({"timestamp": client.timestamp_at(date).await?}));
         }
+        "pin" => {
+            let (ttl, at) = (milliseconds(&request["for_ms"]), request["snapshot"].as_str());
+            let pinned = client.pin(text(request, "key"), ttl, at.map(str::parse).transpose()?);
+            return Ok(json!({"snapshot": pinned.await?}));
+        }
+        "unpin" => return Ok(client.unpin(text(request, "key")).await.map(|()| json!({}))?),
+        "rows" => return rows(client, request).await,
         "scan" => return scan(client, request).await,
         "count" => return count(client, request, saved).await,
         _ => return Ok(sell(client, request).await),
@@ -95,6 +103,31 @@ async fn scan(client: &Client, request: &Value) -> Result<Value> {
         }
         response = client.read_at(response.snapshot, vec![read(step, next)]).await?;
     }
+}
+
+async fn rows(client: &Client, request: &Value) -> Result<Value> {
+    let (at, mut found) = (text(request, "snapshot").parse()?, Vec::new());
+    let mut scans =
+        Vec::from_iter((0..3).map(|part| StoreScan { part, parts: 3, after: None, limit: 2 }));
+    while let Some(scan) = scans.pop() {
+        let page = client.scan_store(text(request, "key"), at, scan.clone()).await?;
+        scans.extend(page.next.map(|next| StoreScan { after: Some(next), ..scan }));
+        found.extend(page.items.into_iter().map(|row| match row {
+            Row::Value { partition, item } => match item.value {
+                kv::Value::Text(it) => json!([partition, item.key, it, item.version]),
+                kv::Value::Counter(it) => {
+                    json!([partition, item.key, it.to_string(), item.version])
+                }
+            },
+            Row::Document { partition, item } => {
+                json!([partition, item.key, item.body.as_str(), item.version])
+            }
+            Row::Account { account, balance, overdraft, currency } => {
+                json!([account, currency.unwrap_or_default(), balance.to_string(), overdraft])
+            }
+        }));
+    }
+    Ok(json!({"results": found}))
 }
 
 async fn count(client: &Client, request: &Value, saved: Option<TxnId>) -> Result<Value> {

@@ -103,6 +103,40 @@ func changes(ctx context.Context, client *ledgerline.Client, r request) (answer,
 	panic("the feed ends only with an error")
 }
 
+func export(ctx context.Context, at ledgerline.Snapshot, store string) (answer, error) {
+	switch store {
+	case "seats":
+		return rows(ctx, at, seats.Rows, func(it ledgerline.Row[ledgerline.Item]) []any {
+			if it.Item.IsCounter {
+				it.Item.Text = fmt.Sprint(it.Item.Counter)
+			}
+			return []any{it.Partition, it.Item.Key, it.Item.Text, it.Item.Version}
+		})
+	case "orders":
+		return rows(ctx, at, orders.Rows, func(it ledgerline.Row[ledgerline.Document]) []any {
+			return []any{it.Partition, it.Item.Key, string(it.Item.Body), it.Item.Version}
+		})
+	}
+	return rows(ctx, at, payments.Rows, func(it ledgerline.Account) []any {
+		return []any{it.Name, it.Currency, fmt.Sprint(it.Balance), it.Overdraft}
+	})
+}
+
+func rows[T any](
+	ctx context.Context, at ledgerline.Snapshot, scan func(part, parts uint32) ledgerline.Scan[T], show func(T) []any,
+) (answer, error) {
+	var found [][]any
+	for part := range uint32(3) {
+		for row, err := range scan(part, 3).Limit(2).All(ctx, at) {
+			if err != nil {
+				return nil, err
+			}
+			found = append(found, show(row))
+		}
+	}
+	return answer{"results": found}, nil
+}
+
 func perform(ctx context.Context, client *ledgerline.Client, r request) (answer, error) {
 	switch r.Call {
 	case "new_id":
@@ -130,6 +164,16 @@ func perform(ctx context.Context, client *ledgerline.Client, r request) (answer,
 		default:
 			return scan(ctx, client, r, payments.Entries(s.Account))
 		}
+	case "pin":
+		if r.Snapshot != nil {
+			return answer{"snapshot": r.Snapshot}, client.At(*r.Snapshot).Pin(ctx, r.Key, milliseconds(r.ForMs))
+		}
+		snapshot, err := client.Pin(ctx, r.Key, milliseconds(r.ForMs))
+		return answer{"snapshot": snapshot}, err
+	case "unpin":
+		return answer{}, client.Unpin(ctx, r.Key)
+	case "rows":
+		return export(ctx, client.At(*r.Snapshot), r.Key)
 	case "changes":
 		return changes(ctx, client, r)
 	case "count":

@@ -8,6 +8,7 @@ import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
 import com.google.gson.annotations.SerializedName;
 import dev.ledgerline.AbortedException;
+import dev.ledgerline.Account;
 import dev.ledgerline.AccountTerms;
 import dev.ledgerline.Committed;
 import dev.ledgerline.Condition;
@@ -23,6 +24,7 @@ import dev.ledgerline.Read;
 import dev.ledgerline.Reader;
 import dev.ledgerline.RejectedException;
 import dev.ledgerline.Results;
+import dev.ledgerline.Row;
 import dev.ledgerline.Scan;
 import dev.ledgerline.Timer;
 import dev.ledgerline.Timestamp;
@@ -158,10 +160,52 @@ public final class Driver {
           Map.of(
               "timestamp", client.timestampAt(Instant.ofEpochMilli(request.unixMs())).toString());
       case "scan" -> scan(client, request.reads().get(0), ops);
+      case "pin" -> Map.of("snapshot", pin(client, request).toString());
+      case "unpin" -> {
+        client.unpin(request.key());
+        yield Map.of();
+      }
+      case "rows" -> rows(client.at(Timestamp.parse(request.snapshot())), request.key());
       case "changes" -> changes(client, request);
       case "count" -> count(client, request, ops);
       default -> new Sale(client, request).run();
     };
+  }
+
+  private static Timestamp pin(LedgerlineClient client, Request request) {
+    Duration ttl = Duration.ofMillis(request.forMs());
+    return request.snapshot() == null
+        ? client.pin(request.key(), ttl)
+        : client.pin(request.key(), ttl, Timestamp.parse(request.snapshot()));
+  }
+
+  private static Map<String, ?> rows(Reader reader, String store) {
+    List<List<?>> rows = new ArrayList<>();
+    for (int part = 0; part < 3; part++) {
+      Scan<?> scan =
+          switch (store) {
+            case "seats" -> SEATS.rows(part, 3);
+            case "orders" -> ORDERS.rows(part, 3);
+            default -> PAYMENTS.rows(part, 3);
+          };
+      reader.scan(scan.limit(2)).forEach(it -> rows.add(row(it)));
+    }
+    return Map.of("results", rows);
+  }
+
+  private static List<?> row(Object found) {
+    if (found instanceof Account it) {
+      String balance = Long.toString(it.balance());
+      return List.of(it.name(), it.currency().orElse(""), balance, it.overdraft());
+    }
+    Row<?> row = (Row<?>) found;
+    Object value = row.item().value();
+    if (value instanceof Value.Counter counter) {
+      value = Long.toString(counter.count());
+    } else if (value instanceof Value.Text text) {
+      value = text.text();
+    }
+    return List.of(row.partition(), row.item().key(), value, row.item().version().toString());
   }
 
   private static Map<String, ?> changes(LedgerlineClient client, Request request) {

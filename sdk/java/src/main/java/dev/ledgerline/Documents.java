@@ -53,6 +53,11 @@ public record Documents(String name) {
         DocScan.newBuilder().setPartition(whole(partition)).setWhere(whole(where)).build());
   }
 
+  /** Asks for a part of the whole store, as {@link Kv#rows} does. */
+  public Scan<Row<String>> rows(int part, int parts) {
+    return Scan.ofStore(name, part, parts, row -> Row.of(row, row.getBody()));
+  }
+
   private Scan<Item<String>> scanning(DocScan all) {
     return new Scan<>(
         range -> {

@@ -89,6 +89,14 @@ public record Kv(String name) {
         answer -> Timer.of(answer.getTimer()));
   }
 
+  /**
+   * Asks for one of so many parts of the whole store, counted from 0, in no order. Read the parts
+   * side by side, at a snapshot from {@link LedgerlineClient#pin}.
+   */
+  public Scan<Row<Value>> rows(int part, int parts) {
+    return Scan.ofStore(name, part, parts, row -> Row.of(row, valueOf(row.getValue())));
+  }
+
   private static Get.Builder place(String partition, String key) {
     return Get.newBuilder().setPartition(whole(partition)).setKey(whole(key));
   }

@@ -67,6 +67,11 @@ public record Ledger(String name) {
         });
   }
 
+  /** Asks for a part of the accounts, without their entries, as {@link Kv#rows} does. */
+  public Scan<Account> rows(int part, int parts) {
+    return Scan.ofStore(name, part, parts, Account::of);
+  }
+
   private Op moving(String from, String to, LedgerTransfer.Builder transfer) {
     return new Op(Op.in(name).setTransfer(transfer.setFrom(whole(from)).setTo(whole(to))).build());
   }

@@ -123,6 +123,21 @@ public final class LedgerlineClient extends Reader implements AutoCloseable {
     return requests.await(requests.timestampAt(date)).snapshot();
   }
 
+  /** Keeps a snapshot readable for so long, and returns it: this pin's, or else the present. */
+  public Timestamp pin(String name, Duration ttl) {
+    return pinning(name, checked(ttl), Optional.empty());
+  }
+
+  /** Keeps this snapshot readable for so long. It must be recent, or pinned already. */
+  public Timestamp pin(String name, Duration ttl, Timestamp snapshot) {
+    return pinning(name, checked(ttl), Optional.of(snapshot));
+  }
+
+  /** Releases a pin, if there is one of that name. */
+  public void unpin(String name) {
+    pinning(name, Duration.ZERO, Optional.empty());
+  }
+
   /** Returns a reader at an earlier read's snapshot, or a commit's. It lasts for about a minute. */
   public Reader at(Timestamp snapshot) {
     return new Reader() {
@@ -207,6 +222,11 @@ public final class LedgerlineClient extends Reader implements AutoCloseable {
     return requests;
   }
 
+  private Timestamp pinning(String name, Duration ttl, Optional<Timestamp> snapshot) {
+    Requests requests = blocking();
+    return requests.await(requests.pin(name, ttl, snapshot)).snapshot();
+  }
+
   private <T> CompletableFuture<T> async(Function<Requests, CompletableFuture<T>> start) {
     Requests requests = new Requests(dispatcher, timeout, executor);
     return requests.cancellable(start.apply(requests));
@@ -228,11 +248,11 @@ public final class LedgerlineClient extends Reader implements AutoCloseable {
     }
   }
 
-  private static Duration checked(Duration timeout) {
-    if (timeout.toNanos() <= 0) {
-      throw new IllegalArgumentException("the timeout must be positive");
+  private static Duration checked(Duration duration) {
+    if (duration.toNanos() <= 0) {
+      throw new IllegalArgumentException("the duration must be positive");
     }
-    return timeout;
+    return duration;
   }
 
   /** Says how to reach a cluster. */

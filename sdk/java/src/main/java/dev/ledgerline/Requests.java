@@ -108,6 +108,15 @@ final class Requests {
         ReadRequest.newBuilder().setTimestampAtMs(Math.max(date.toEpochMilli(), 0)), List.of());
   }
 
+  /** No time at all releases it. */
+  CompletableFuture<Results> pin(String name, Duration ttl, Optional<Timestamp> snapshot) {
+    int seconds = (int) Math.min(ttl.plusNanos(999_999_999).toSeconds(), Integer.MAX_VALUE);
+    ReadRequest.Builder request = ReadRequest.newBuilder();
+    request.getPinBuilder().setName(Texts.whole(name)).setTtlS(seconds);
+    snapshot.ifPresent(at -> request.setSnapshot(at.bits()));
+    return sendRead(request, List.of());
+  }
+
   private CompletableFuture<Results> sendRead(ReadRequest.Builder request, List<Read<?>> reads) {
     return send(
         Call.newBuilder().setRead(request),

@@ -2,7 +2,9 @@ package dev.ledgerline;
 
 import static dev.ledgerline.Texts.whole;
 
+import dev.ledgerline.v1.StoreScan;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** A question whose answer comes in pages. It never changes once made. */
 public final class Scan<T> {
@@ -25,6 +27,26 @@ public final class Scan<T> {
   private Scan(Pager<T> pager, Range range) {
     this.pager = pager;
     this.range = range;
+  }
+
+  static <T> Scan<T> ofStore(
+      String store, int part, int parts, Function<dev.ledgerline.v1.Row, T> convert) {
+    return new Scan<>(
+        range -> {
+          if (range.reverse || range.before.isPresent()) {
+            throw new IllegalArgumentException(
+                "a store's rows have no order, so neither before nor reverse applies");
+          }
+          StoreScan.Builder scan = StoreScan.newBuilder().setPart(part).setParts(parts);
+          range.after.ifPresent(scan::setAfter);
+          return new Read<>(
+              Read.in(store).setStoreScan(scan.setLimit(range.limit)).build(),
+              answer ->
+                  Page.of(
+                      answer.getStoreScan().getItemsList(),
+                      convert,
+                      answer.getStoreScan().getNext()));
+        });
   }
 
   /** Returns the scan from after a key, or after an earlier page's {@link Page#next}. */
