@@ -23,6 +23,8 @@ const PERIOD: Duration = Duration::from_millis(400);
 const IDLE_PERIOD: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(25);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// Between two tries at a base, each of which has every group take a checkpoint, and leaves its files.
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 const LEAST_TRIES: usize = 3;
 /// For one replica to apply a watermark.
 const PATIENCE: Duration = Duration::from_millis(150);
@@ -121,21 +123,27 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
 
     /// Tries until it has added a base, and the log up to then. Returns the resolved timestamp.
     pub async fn take_base(&self) -> Timestamp {
-        let checked = RefCell::default();
-        self.persist(async || self.try_base(&checked).await).await
+        self.persist(async || self.take_base_or_give_up(Duration::MAX).await).await
     }
 
     /// The same, but it gives up once several tries have failed, over so long a time.
     pub async fn take_base_or_give_up(&self, patience: Duration) -> Result<Timestamp> {
-        let (checked, failures) = (RefCell::default(), RefCell::new(Vec::new()));
-        self.persist(async || {
-            let result = self.try_base(&checked).await;
-            let (now, mut failures) = (self.source.now(), failures.borrow_mut());
-            failures.push(now);
-            let is_last = failures.len() >= LEAST_TRIES && now.abs_diff(failures[0]) >= patience;
-            if is_last { Ok(result) } else { result.map(Ok) }
-        })
-        .await
+        let (checked, mut pause) = (RefCell::default(), RETRY_AFTER);
+        let (mut tries, mut first_failure) = (0, None);
+        loop {
+            let error = match self.try_base(&checked).await {
+                Ok(resolved) => return Ok(resolved),
+                Err(error) => error,
+            };
+            let now = self.source.now();
+            tries += 1;
+            if now.abs_diff(*first_failure.get_or_insert(now)) >= patience && tries >= LEAST_TRIES {
+                return Err(error);
+            }
+            (self.report)(Progress::Setback(&error));
+            self.source.sleep(pause).await;
+            pause = LONGEST_PAUSE.min(2 * pause);
+        }
     }
 
     /// Whether the log that is being copied follows on from no base.
