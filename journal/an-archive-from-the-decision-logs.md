@@ -57,3 +57,12 @@ one page of 2 MiB at a time, each after a round trip to the catalog and the lead
 - Writing the trail as an urgent job upset the pacing of checkpoints.
 - If a request for a watermark was lost, the archiver read the group's other entries for ever (`archive` seed 1000062).
 - A replica that was released left its trail behind, and one that was closed dropped its borrowers unanswered.
+
+An independent check, made as a user, then found faults that the simulator could not, since its archives hold no damaged or foreign files and it restores by timestamp:
+
+- A base reused the last one's runs unread, so one damaged file spoilt every later backup. Pruning then removed the last whole base. Both now read what they rely on.
+- Pruning took any file under `log/N` or `runs/N` for its own, and a restore replaced a real `cluster.toml`.
+- A date before the archive stood for its first second, which could be after the mistake.
+- A backup with a shard down never gave up, and had every group take a checkpoint each second.
+- An id from a fast clock, committed after the archive's end, was `cancelled` in the restored cluster. Ids may be three hours ahead. To call every unknown id expired for so long
+  would take `resolve` away from all new work, so only those that are still ahead when they are resolved count. One whose date has passed by then is still `cancelled`.
