@@ -65,6 +65,14 @@ Retired shards stay in the layout for good, at about 300 bytes each.
 **The `split` story.** Two of its first 284 runs failed, both because a replica that was closed left an archiver's request unanswered. After that fix, 472 runs passed, of which 269 had fresh seeds.
 Half of the seeds are archived and restored across their changes, and in a third the members change hands too. No seed combines such moves with harmed disks.
 
+Three of 810 later runs failed, none with a wrong answer.
+
+| seed | fault | fix |
+|---|---|---|
+| 880201000131 | An heir's leader had been deposed without knowing. Its successor completed the copy, and an heir fences nobody until the decision. So the old leader's takeover was let through, and reported 38 commits as lost. | A leader has its followers confirm it before it comes into its slots. That adds a round trip within the heir to each switch. |
+| 880201000260 | A parent's leader that was elected after the decision kept a read that it could never answer. | It drops its requests. |
+| 880201000275 | The trail was sized by two limits that have nothing to do with a stretch. Where both were tiny, every copy of a selling shard was cancelled. | It holds three stretches at least. By default that is the 96 MiB that it had. So few random seeds now overflow a trail. |
+
 **Planted bugs.** The model's seven broken variants and three more were caught, each switched on alone in one build. Five of the seven end in an heir that halts, and not in a wrong answer.
 
 **Not built.** The slots are always halved, whatever their load. If a spare dies before the heirs have formed, an operator must cancel the change. A copy that the catalog cancels is not begun again by itself.

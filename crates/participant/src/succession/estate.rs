@@ -13,7 +13,7 @@ use ledgerline_replica::Replica;
 use ledgerline_storage::table::{push_row, rows_in};
 use ledgerline_storage::{Job, Lane};
 
-use super::scan::{Chunk, Scan};
+use super::scan::{CHUNKS, Chunk, Scan};
 use super::trail::Trail;
 use crate::Setup;
 use crate::mvcc::key::slot_of;
@@ -21,6 +21,8 @@ use crate::state::{Progress, State};
 
 /// A replica with more entries than this to apply supplies nothing. Its peers' trails may not reach back to it.
 const LAG: u64 = 64;
+/// The trail must hold all that the parent writes while an heir takes a stretch. It has room for so many stretches at least.
+const TRAIL_STRETCHES: usize = 3;
 
 pub struct Estate {
     trail: Trail,
@@ -50,7 +52,8 @@ struct Stretch {
 
 impl Estate {
     pub fn new(state: &State, setup: &Setup) -> Self {
-        let most_bytes = setup.tuning.catch_up_bytes + setup.tuning.backlog_bytes;
+        let least_bytes = TRAIL_STRETCHES * CHUNKS * setup.tuning.chunk_bytes;
+        let most_bytes = least_bytes.max(setup.tuning.catch_up_bytes + setup.tuning.backlog_bytes);
         Self { trail: Trail::new(&state.progress, most_bytes), claims: BTreeMap::new() }
     }
 

@@ -13,7 +13,7 @@ use ledgerline_protocol::{
     AboutSuccession, CopyCursor, Every, FeedOffset, HeirReport, Message, Moment, Outbox, Parcel,
     Scanned, Seal, Supply, ToShard, codec, probe,
 };
-use ledgerline_replica::Replica;
+use ledgerline_replica::{Replica, Round};
 use serde::{Deserialize, Serialize};
 
 use crate::state::{Entry, Progress, State, Tail};
@@ -53,6 +53,8 @@ pub struct Heir {
     reporting: Every,
     /// From coordinators that have heard a moment sooner that this shard owns its slots.
     early: Vec<(NodeId, ToShard)>,
+    /// Begun once the change is committed.
+    confirming: Option<Round>,
 }
 
 struct Pull {
@@ -111,7 +113,15 @@ impl Heir {
             reported: None,
             reporting: Every::new(REPORT_PERIOD),
             early: Vec::new(),
+            confirming: None,
         })
+    }
+
+    /// To be asked once the change is committed. A successor may have completed the copy without fencing this
+    /// leader, whose takeover would then report the rest as lost.
+    pub fn still_leads(&mut self, replica: &mut Replica) -> bool {
+        let round = *self.confirming.get_or_insert_with(|| replica.confirm());
+        replica.confirmed() >= round
     }
 
     pub fn keep(&mut self, from: NodeId, message: ToShard) {

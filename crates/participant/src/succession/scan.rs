@@ -16,7 +16,7 @@ use crate::mvcc::key::slot_of;
 use crate::mvcc::version::{self, Version};
 
 /// Each stretch sorts the memtables, so by default it is twice the size of one.
-const CHUNKS: usize = 64;
+pub const CHUNKS: usize = 64;
 
 pub struct Scan {
     slots: Range<u16>,

@@ -495,3 +495,26 @@ fn a_catalog_from_before_its_decision_does_not_abandon_the_try() -> Result<()> {
     script.start_all_for(3_000);
     script.end_the_split()
 }
+
+/// Its successor has completed the copy, and has yet to fence anybody.
+#[test]
+fn an_heirs_deposed_leader_does_not_take_its_short_log_for_a_loss() -> Result<()> {
+    let mut script = Script::steady_and_ready_to_split()?;
+    script.split_until_sealing()?;
+    let deposed = script.await_leader(HEIRS[0])?;
+    let mut others = script.cluster.topology.group(HEIRS[0]).members.to_vec();
+    others.retain(|&it| it != deposed);
+    script.cut(&[deposed], &others);
+    script.hold(move |(from, _), it| others.contains(&from) && it.is_fence());
+    script.await_stage("it is committed", |it| it.is_committed())?;
+    let own_view = script.cluster.replica(deposed, HEIRS[0]).and_then(|it| it.leader);
+    ensure!(own_view == Some(deposed), "{LOST_TRACK}");
+    for _ in 0..50 {
+        script.run_for(ms(2));
+        ensure!(script.halt_of(HEIRS[0]).is_none(), "it has halted");
+    }
+    script.release();
+    script.cluster.network.heal();
+    script.commit(C0, sale("last"))?;
+    script.finish()
+}
