@@ -201,12 +201,13 @@ impl Demand {
                         && other.keys.iter().any(|key| lock.keys.contains(key))
                         && (self.is_undecidable(sim, holder) || self.cannot_commit(sim, holder))
                 });
-            let is_held_up = self.cannot_commit(sim, id) || is_behind_stuck;
+            let is_retried = self.may_be_a_stuck_timer(sim, id);
+            let is_held_up = self.cannot_commit(sim, id) || is_behind_stuck || is_retried;
             let since =
                 self.holdings[shard].since(id).min(sim.now().saturating_sub(ms(lock.age_ms)));
             // A copy of its request, delayed since before the healing, may also start it afresh at
             // the last moment. That gets the time of one attempt, which began by the last straggler.
-            let is_excusable = is_trying || is_held_up && self.canaries.contains(&id);
+            let is_excusable = is_trying || is_retried || is_held_up && self.canaries.contains(&id);
             let restarted = since.min(sim.cluster.network.last_straggler);
             let until = if is_held_up { since + BOUND } else { restarted + ONE_ATTEMPT };
             ensure!(is_excusable && until > sim.now(), "shard {shard} has {lock:?}");
@@ -297,7 +298,11 @@ impl Demand {
 
     fn all_keys_are_free(&mut self, sim: &mut Sim) -> Result<()> {
         for (shard, lock) in self.watch_keys(sim)? {
-            ensure!(self.is_undecidable(sim, lock.transaction), "shard {shard} has {lock:?}");
+            let id = lock.transaction;
+            // Those that held keys at the deadline must let go. The next demand sees to their successors.
+            let is_later_try = self.may_be_a_stuck_timer(sim, id)
+                && self.reprieved.iter().all(|&(.., it)| it != id);
+            ensure!(self.is_undecidable(sim, id) || is_later_try, "shard {shard} has {lock:?}");
         }
         Ok(())
     }
@@ -318,6 +323,11 @@ impl Demand {
     /// An outcome needs the id's own decision group, and nothing else.
     fn is_undecidable(&self, sim: &Sim, id: TxnId) -> bool {
         self.stuck.contains(&sim.setup.topology.decision_group_of(id))
+    }
+
+    /// No client has sent it, so it fires a timer. That is tried again and again while it needs a stuck group.
+    fn may_be_a_stuck_timer(&self, sim: &Sim, id: TxnId) -> bool {
+        !self.stuck.is_empty() && !sim.history.contents.contains_key(&id)
     }
 
     /// A commit also needs the catalog, and the shards that it touches.
