@@ -18,3 +18,7 @@ gave 3.7 and 4.4 s, but would let a flood of `resolve` calls stop all sales.
 **Checked.** 5,333 fresh runs of `rush` passed. An independent check read the change and found no way to a wrong count or a wrong answer, and under a flood of `resolve` calls on real processes sales stayed at 16,100 a second, though outcomes still took 9.9 s and it did not confirm that the new limit was reached. By reading only, it found that the 469 places are a cap and not a reserve: commits that wait for a busy key or an absent shard can take them all, and 52,500 pending cancellations still leave none.
 
 A later independent check sent 12,000 resolves and 2,000 commits of the same ids at once, four times, froze the followers for a moment, and twice killed the leader. No id had two outcomes, the store agreed with each, and 1,000 commits succeeded straight afterwards. It did not time the outcomes, or confirm that the limit was reached.
+
+**The margin is still thin.** Seed 5361106150316 failed again at `7a2703d3`, and passes on later code with about half a second to spare. Nothing was changed for it.
+Its decision leader's disk stalls at the healing, and the successor begins 0.9 s later. That one's thread is then 95% busy for 3.5 s, and cancels about 1,050 ids a second on a machine that is 128 times too slow.
+Five in six of the requests that it is sent end in a cancellation, so there is little left to shed. It would take a cheaper cancellation, such as many ids in one request and one record, which was not built.
