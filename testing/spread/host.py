@@ -18,7 +18,8 @@ def running(data: Path) -> dict[str, int]:
     """The process of each node that was started with its directory under `data`."""
     found = {}
     for file in data.glob("*.pid"):
-        with suppress(FileNotFoundError, ProcessLookupError):
+        # A power cut can leave the file empty.
+        with suppress(FileNotFoundError, ProcessLookupError, ValueError):
             pid = int(file.read_text())
             if bytes(file.with_suffix("")) in Path(f"/proc/{pid}/cmdline").read_bytes():
                 found[file.stem] = pid
