@@ -453,7 +453,7 @@ fn assign_ports(
 }
 
 /// Whoever reads the file meanwhile, or after a power cut, sees all of the old text or all of the new.
-fn replace_file(path: &Path, text: &str) -> Result<()> {
+pub fn replace_file(path: &Path, text: &str) -> Result<()> {
     let draft = path.with_extension("new");
     fs::write(&draft, text)?;
     File::open(&draft)?.sync_all()?;

@@ -22,7 +22,7 @@ mod shape;
 mod spares;
 mod survival;
 
-pub use cluster::LocalCluster;
+pub use cluster::{LocalCluster, replace_file};
 pub use cores::{Cores, GeneratorShare};
 pub use layout::{Host, Layout, StoreLayout};
 pub use plan::{Plan, Wishes};

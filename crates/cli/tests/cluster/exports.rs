@@ -1,6 +1,6 @@
 //! Pins, scans of whole stores, and `export`.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, fs};
 
 use serde_json::{Value, json};
 
@@ -95,4 +95,52 @@ async fn export_and_changes_end_quietly_once_nobody_reads_them() {
         let output = tokio::task::block_in_place(|| command.output()).unwrap();
         assert!(output.status.success(), "{output:?}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_export_to_a_file_goes_on_after_a_kill_or_begins_again_if_its_snapshot_has_gone() {
+    let (cluster, dir) = (Cluster::start("seats=2").await, tempfile::tempdir().unwrap());
+    let put =
+        |key: &str| Vec::from_iter((0..200).map(|it| seats().put(it.to_string(), key, "").into()));
+    cluster.commit(put("early")).await;
+    let (file, unfinished) = (dir.path().join("seats"), dir.path().join("seats.unfinished-export"));
+    let words = ["export", "seats", "--to", file.to_str().unwrap()];
+    let away = cluster.group("seats-1").members;
+    away.into_iter().for_each(|node| cluster.kill(node));
+    let mut export = std::process::Command::new(BINARY);
+    let mut export =
+        export.args(words).arg("--cluster").arg(cluster.cluster_file()).spawn().unwrap();
+    let mut noted: Value = eventually("the first shard's rows", async || {
+        let noted: Value =
+            serde_json::from_slice(&fs::read(unfinished.join("progress")).ok()?).unwrap();
+        (noted["rows"] != 0).then_some(noted)
+    })
+    .await;
+    export.kill().and(export.wait()).unwrap();
+    assert!(!file.exists());
+    let torn = fs::read_to_string(unfinished.join("rows")).unwrap() + &"torn".repeat(10_000);
+    fs::write(unfinished.join("rows"), &torn).unwrap();
+    cluster.start_all().and_then(|()| cluster.wait_ready()).unwrap();
+    cluster.commit(put("late")).await;
+
+    let export_again = || {
+        cluster.run(&words).unwrap();
+        assert!(!unfinished.exists());
+        let text = fs::read_to_string(&file).unwrap();
+        assert!(cluster.run(&words).unwrap_err().to_string().contains("exists already"));
+        fs::remove_file(&file).unwrap();
+        let rows = BTreeSet::from_iter(text.lines());
+        let count = |key| {
+            rows.iter()
+                .filter(|it| serde_json::from_str::<Value>(it).unwrap()["key"] == key)
+                .count()
+        };
+        [count("early"), count("late"), text.lines().count()]
+    };
+    assert_eq!(export_again(), [200, 0, 200]);
+    noted["snapshot"] = json!("0000000000000001");
+    fs::create_dir(&unfinished).unwrap();
+    fs::write(unfinished.join("progress"), noted.to_string()).unwrap();
+    fs::write(unfinished.join("rows"), &torn).unwrap();
+    assert_eq!(export_again(), [200, 200, 400]);
 }
