@@ -881,6 +881,125 @@ def pins(_):
         expect("an export", sorted((it["account"], it["balance"]) for it in rows), sorted([("34", -320), *((name, 8) for name in names)]))
 
 
+def offline(*argv):
+    return subprocess.run([BINARY, *argv], capture_output=True, text=True, timeout=60)
+
+
+def utc(ahead_s=0):
+    return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + ahead_s))
+
+
+def restored_counter(place, partition, *options):
+    """The counter `n` in a restore, or else what the refusal said."""
+    with tempfile.TemporaryDirectory(prefix="surface-") as folder, contextlib.ExitStack() as stack:
+        if (done := offline("restore", "--from", place, "--dir", f"{folder}/restored", *options)).returncode:
+            return f"refused: {done.stderr}"
+        stack.callback((restored := Cluster(f"{folder}/restored")).stop)
+        return restored.read(kv("get", partition, "n"))["value"]
+
+
+def careful_restores(_):
+    with cluster() as c:
+        place, target = c.dir.parent / "backup", c.dir.parent / "restored"
+        for _ in range(2):
+            c.commit(kv("add", "35", "n", delta=1))
+            expect("a backup", c.command("backup", "--to", place).returncode, 0)
+            time.sleep(1.1)
+        c.commit(kv("add", "35", "n", delta=1))
+        for at in utc(-3600), utc(3600), c.last["timestamp"]:
+            expect(f"a restore at {at}, which the archive does not reach", str(restored_counter(place, "35", "--at", at))[:7], "refused")
+        target.mkdir()
+        (target / "cluster.toml").write_text("mine")
+        offline("restore", "--from", place, "--dir", target)
+        expect("a file that --dir had", (target / "cluster.toml").read_text(), "mine")
+
+        newest = max((place / "bases").iterdir())
+        whole = newest.read_bytes()
+        newest.write_bytes(whole[:-1])
+        offline("archive", "prune", place, "--before", utc())
+        expect("the last whole base, after a prune", restored_counter(place, "35", "--without", f"bases/{newest.name}"), 1, 2)
+        newest.write_bytes(whole)
+        others = [folder / name for folder in [place, *filter(Path.is_dir, place.rglob("*"))] for name in ("notes.txt", "2026")]
+        for file in others:
+            file.write_text("mine")
+        offline("archive", "prune", place, "--before", utc())
+        expect("others' files that a prune removed", [file for file in others if not file.exists()], [])
+        for file in others:
+            file.unlink(missing_ok=True)
+        expect("a prune", offline("archive", "prune", place, "--before", utc()).returncode, 0)
+        expect("the base that stays", [list((place / "bases").iterdir()), restored_counter(place, "35")], [[newest], 2])
+
+
+def upgrading(_):
+    with by_hand() as (c, start, kill):
+        old = {name: node["command"] for name, node in c.nodes.items()}
+        add, sold = kv("add", "36", "n", delta=1), []
+
+        def roll(names, *options):
+            for name in names:
+                kill(name)
+                c.nodes[name]["command"] = [*old[name], *options]
+                start(name)
+                assert all_sound(c)
+                id = new_id()
+                sold.append(eventually(lambda: c.commit(add, id=id), "committed"))
+
+        def marked():
+            return {name for name, node in c.nodes.items() if any(Path(node["data_dir"]).rglob("version-*"))}
+
+        start(*c.nodes)
+        assert all_sound(c)
+        *most, last = c.nodes
+        before, following = marked(), "--rehearse-next-version"  # It makes this build play the next one.
+        roll(most, following)
+        expect("finishing while one node is old", [c.command("upgrade", "finish").returncode != 0, marked()], [True, before])
+        roll(most[::3])
+        roll([*most[::3], last], following)
+        kill(last)
+        expect("finishing while one node is down", [c.command("upgrade", "finish").returncode != 0, marked()], [True, before])
+        start(last)
+        assert all_sound(c)
+        expect("finishing, and again", [c.command("upgrade", "finish").returncode for _ in range(2)], [0, 0])
+        expect("the marked directories", eventually(marked, set(c.nodes)), set(c.nodes))
+        kill(last)
+        files = {file: file.read_bytes() for file in Path(c.nodes[last]["data_dir"]).rglob("*") if file.is_file()}
+        said = refusal(old[last], c.env)
+        expect(f"the old build refuses its directory, saying {said!r}", ["version" in said, [file for file in files if file.read_bytes() != files[file]]], [True, []])
+        start(last)
+        expect("the sales meanwhile", [all_sound(c), c.read(kv("get", "36", "n"))["value"], set(sold)], [True, len(sold), {"committed"}])
+
+
+def exporting(_):
+    with cluster() as c:
+        folder = c.dir.parent / "exports"
+        folder.mkdir()
+        file, rows = folder / "seats.jsonl", [(f"37-{n}", str(key)) for n in range(100) for key in range(500)]
+
+        def fill(value):
+            for at in range(0, len(rows), 500):
+                assert c.commit(*(kv("put", *row, value=value) for row in rows[at:at + 500])) == "committed"
+
+        fill("a" * 500)
+        argv = ["export", "seats", "--parts", "1", "--to", file]
+        for share in 0.3, 0.6:
+            export = subprocess.Popen([BINARY, *argv, "--cluster", c.dir / "cluster.toml"], stderr=subprocess.DEVNULL)
+            with contextlib.suppress(FileNotFoundError):
+                while export.poll() is None and sum(it.stat().st_size for it in folder.rglob("*")) < share * 500 * len(rows):
+                    time.sleep(0.001)
+            export.kill()
+            assert export.wait(), "the export ended before it could be interrupted"
+            expect("a part of the file", file.exists(), False)
+            fill(str(share))
+        c.stop()
+        c.start()
+        expect("resuming it", c.command(*argv).returncode, 0)
+        found = [json.loads(line) for line in file.read_text().splitlines()]
+        expect("each row once", sorted((it["partition"], it["key"]) for it in found) == sorted(rows), True)
+        expect("as of the first instant, and nothing left over", [{it["value"][:3] for it in found}, list(folder.iterdir())], [{"aaa"}, [file]])
+        file.write_text("mine")
+        expect("a file that exists", [c.command(*argv).returncode != 0, file.read_text()], [True, "mine"])
+
+
 @contextlib.contextmanager
 def cluster(*options):
     with tempfile.TemporaryDirectory(prefix="surface-") as folder:
@@ -895,6 +1014,7 @@ CASES = [order_and_conditions, spellings, bounds, ids, expiry, rejections, limit
          strangers, permissions, applications, revocation, secrets, browsers, draining, rekeying, leaving]
 CASES += [batches, keys_in_headers, nothing_ignored, large_numbers, restarting, losses, generations, zones, growing]
 CASES += [statements, prefixes, failed_timers, reshaping, damaged_backups, pins]
+CASES += [careful_restores, upgrading, exporting]
 
 broken, failed = [], []
 with cluster("--secure") as shared:
