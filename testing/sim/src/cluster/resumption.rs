@@ -73,18 +73,19 @@ pub(super) struct Resumptions {
 }
 
 thread_local! {
-    /// While this thread tells a story for the second time: the machine that is wanted from it.
-    static WANTED: Cell<Option<NodeId>> = const { Cell::new(None) };
+    /// While this thread tells a story for the second time: the machine that is wanted from it, and when.
+    static WANTED: Cell<Option<(NodeId, Time)>> = const { Cell::new(None) };
     static FROZEN: RefCell<Option<Frozen>> = const { RefCell::new(None) };
 }
 
 impl Frozen {
-    /// Runs `story` as far as its call of [`Cluster::offer_snapshot`].
-    pub fn from_a_second_run(node: NodeId, story: impl FnOnce()) -> Self {
+    /// Runs `story` as far as its call of [`Cluster::offer_snapshot`] at that time. An earlier storm may need a third.
+    pub fn from_a_second_run(node: NodeId, at: Time, story: impl FnOnce()) -> Self {
         let was_tracing = TRACING.replace(false);
-        WANTED.set(Some(node));
+        let outer = WANTED.replace(Some((node, at)));
         let _stopped = panic::catch_unwind(AssertUnwindSafe(story));
         TRACING.set(was_tracing);
+        WANTED.set(outer);
         FROZEN.take().expect("a second run goes the same way")
     }
 
@@ -103,7 +104,7 @@ impl Cluster {
 
     /// Ends the run, if it is a second one.
     pub fn offer_snapshot(&mut self) {
-        if let Some(node) = WANTED.take() {
+        if let Some((node, _)) = WANTED.get().filter(|&(_, at)| at <= self.now) {
             FROZEN.set(Some(self.freeze(node)));
             panic::resume_unwind(Box::new(()));
         }
