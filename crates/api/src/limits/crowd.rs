@@ -15,6 +15,9 @@ use tokio::{sync::oneshot, time::Instant};
 
 /// Time for a handshake and a request. Except in a flood, a stranger is safe from newcomers for that long.
 pub const GRACE: Duration = Duration::from_millis(500);
+/// Even in a flood, an address that has done no wrong keeps one stranger for this long. Otherwise a flood from many
+/// addresses displaces each before it is answered, and none is found to stall. A full queue still moves in half a second.
+const BRIEF_GRACE: Duration = Duration::from_millis(64);
 /// A flood, and that an address has stalled, are remembered for this long.
 const MEMORY: Duration = Duration::from_secs(10);
 /// A queue this slow shows that handshakes are begun faster than the node can answer them.
@@ -39,6 +42,8 @@ impl From<IpAddr> for Source {
 pub enum Admission {
     /// For a place to come free, or for a stranger to have had its grace.
     Wait,
+    /// The one that must give way has only just come.
+    AskAgainAt(Instant),
     /// A stranger has been told to leave.
     Displace,
     Close,
@@ -49,8 +54,8 @@ pub struct Crowd(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    /// By their serial numbers. Dropping a sender tells that stranger to leave. No source has an empty map.
-    strangers: HashMap<Source, BTreeMap<u64, oneshot::Sender<()>>>,
+    /// By their serial numbers, with when each came. Dropping a sender tells that stranger to leave. No source has an empty map.
+    strangers: HashMap<Source, BTreeMap<u64, (Instant, oneshot::Sender<()>)>>,
     serial: u64,
     records: HashMap<Source, Record>,
     flooded: Option<Instant>,
@@ -92,6 +97,11 @@ impl Crowd {
             return Admission::Close;
         }
         let Some((source, serial)) = state.least_deserving(now) else { return Admission::Wait };
+        let own = &state.strangers[&source];
+        let safe_until = own[&serial].0 + BRIEF_GRACE;
+        if own.len() == 1 && now < safe_until && state.conduct(source, now) == Conduct::Unknown {
+            return Admission::AskAgainAt(safe_until);
+        }
         state.remove(source, serial);
         Admission::Displace
     }
@@ -100,7 +110,7 @@ impl Crowd {
         let (mut state, (displace, displaced)) = (self.state(), oneshot::channel());
         state.serial += 1;
         let serial = state.serial;
-        state.strangers.entry(source).or_default().insert(serial, displace);
+        state.strangers.entry(source).or_default().insert(serial, (Instant::now(), displace));
         Ticket { crowd: self.clone(), source, serial, displaced }
     }
 
@@ -216,6 +226,17 @@ mod tests {
         assert_eq!([1, 2].map(|number| crowd.admit(host(number), MEMORY)), [Wait, Wait]);
         advance(GRACE).await;
         assert_eq!(crowd.admit(host(2), AT_ONCE), Displace);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_from_many_addresses_leaves_each_the_time_for_a_near_handshake() {
+        let (crowd, safe_until) = (Arc::<Crowd>::default(), Instant::now() + BRIEF_GRACE);
+        let mut tickets = [1, 2].map(|number| crowd.join(host(number)));
+        assert_eq!(crowd.admit(host(3), GRACE), AskAgainAt(safe_until));
+        assert_eq!(tickets.each_mut().map(is_displaced), [false, false]);
+        advance(BRIEF_GRACE).await;
+        assert_eq!(crowd.admit(host(3), GRACE), Displace);
+        assert_eq!(tickets.each_mut().map(is_displaced), [true, false]);
     }
 
     #[test]
