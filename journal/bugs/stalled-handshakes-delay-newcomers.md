@@ -26,6 +26,10 @@ While the node is 50 ms behind, connections from an address that has stalled are
 | opened again at once, before | 9.20 s | no answer | 11.20 s |
 | opened again at once, now | 0.07 s | 0.10 s | 0.11 s |
 
+**A near caller was displaced too.** On a release build and six cores, the script later lost one caller of 39 among 10,000 addresses that were opened again. By reading, the node could accept so fast that each
+stranger was displaced before it had been answered, and so no address was found to stall. An address that has done no wrong now keeps one stranger for 64 ms. That slows the queue while a flood's addresses are new:
+with 10,000 left closed, the slowest caller took 0.58 s against 0.35 s.
+
 **Tests.** `connections::strangers_that_stop_within_a_handshake_do_not_hold_up_a_newcomer`, unchanged, and those in `crowd.rs`.
 
 **Cost.** A flood is no longer held to a thousand signatures a second, so it can keep the API's threads busy. A caller that shares its address with the flood may be closed, and must connect again.
