@@ -113,9 +113,11 @@ impl Batches {
     }
 
     pub fn propose(&mut self, cx: &mut Context) {
-        let age =
-            if self.open_commits < STREAM_COMMITS { BATCH_AGE } else { timing::SHARD_LOGS_AFTER };
-        let is_old = self.open_since.is_some_and(|since| cx.now - since >= age || cx.is_sealed());
+        let is_due = |since: Moment| {
+            let has_its_turn = cx.now >= next_turn_at_the_disk(cx.replica.group(), since);
+            cx.now - since >= BATCH_AGE && (self.open_commits < STREAM_COMMITS || has_its_turn)
+        };
+        let is_old = self.open_since.is_some_and(|since| is_due(since) || cx.is_sealed());
         if (is_old || !self.closed.is_empty()) && cx.replica.can_propose() {
             if self.closed.is_empty() {
                 self.close(cx);
@@ -135,5 +137,34 @@ impl Batches {
         let rows = &ahead[ahead.len() - mem::take(&mut self.open_bytes)..];
         self.closed.push_back(codec::encode(&Entry { progress: self.progress.clone(), rows }));
         (self.open_work, self.open_commits, self.open_since) = (0, 0, None);
+    }
+}
+
+/// Waves reach all shards at once, so batches that were closed by their age would all go to the disk at once too,
+/// and a decision log that shares it would wait behind them. So each shard has its own instant in every period.
+/// Multiples of the golden ratio spread any run of numbers evenly. See `journal/turns-at-the-disk.md`.
+fn next_turn_at_the_disk(shard: GroupId, after: Moment) -> Moment {
+    const GOLDEN_RATIO: f64 = 0.618_033_988_75;
+    let period = timing::SHARD_LOGS_AFTER.as_micros() as u64;
+    let offset = (f64::from(shard.0) * GOLDEN_RATIO * period as f64) as u64;
+    Moment(after.0 + period - (after.0 + offset) % period)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shards_that_begin_together_take_turns_once_in_each_period() {
+        let (start, period) = (Moment(123_456_789), timing::SHARD_LOGS_AFTER);
+        let turn_of = |shard| {
+            let turn = next_turn_at_the_disk(GroupId(shard), start);
+            assert!(start < turn && turn <= start + period);
+            assert_eq!(next_turn_at_the_disk(GroupId(shard), turn), turn + period);
+            turn
+        };
+        let mut turns = Vec::from_iter((12..62).map(turn_of));
+        turns.sort();
+        assert!(turns.windows(2).all(|pair| pair[1] - pair[0] > period / 150));
     }
 }
