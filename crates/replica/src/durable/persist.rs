@@ -488,7 +488,7 @@ fn replay(
     let (lost, unused) = (durable_state.lost, durable_state.term == 0 && set_aside.is_empty());
     // Only now, so that the build which wrote a directory can still have it if this one cannot read it.
     let identity = directory::raise_format(&**disk)?;
-    let scrub = Scrub::resume(durable_state.scrubbed, identity).slowed_by(tuning.scrub_rests);
+    let scrub = Scrub::resume(durable_state.scrubbed, identity);
     Ok(Recovered {
         log,
         table,

@@ -83,8 +83,12 @@ impl Scrub {
         Self { progress, identity, state, rest_ticks: REST_TICKS, ticks: 0, unrecorded_bytes: 0 }
     }
 
-    pub fn slowed_by(self, factor: u64) -> Self {
-        Self { rest_ticks: factor * REST_TICKS, ..self }
+    /// A machine's replicas start together and rest for as long, so they would all read at the same
+    /// instant, and its logs would wait behind them. So each begins at a `random` point of the longer rest.
+    pub fn slowed_by(self, factor: u64, random: u64) -> Self {
+        let rest_ticks = factor * REST_TICKS;
+        let until_tick = REST_TICKS + random % (rest_ticks - REST_TICKS + 1);
+        Self { rest_ticks, state: State::Resting { until_tick, unfinished: None }, ..self }
     }
 
     pub fn progress(&self) -> Progress {
@@ -256,6 +260,21 @@ mod tests {
             let reads = 24 * 3_600_000 / (TICK.as_millis() as u64 * ticks);
             assert!(reads * due_bytes(table_bytes, ticks) as u64 >= table_bytes);
         }
+    }
+
+    #[test]
+    fn replicas_that_share_a_disk_begin_all_over_their_rest_and_a_lone_one_at_once() {
+        let first_ticks = |factor| {
+            let first =
+                |random| Scrub::resume(<_>::default(), Vec::new()).slowed_by(factor, random);
+            let tick = |scrub: Scrub| match scrub.state {
+                State::Resting { until_tick, .. } => until_tick,
+                State::Reading => unreachable!(),
+            };
+            std::collections::BTreeSet::from_iter((0..1_000).map(first).map(tick))
+        };
+        assert_eq!(first_ticks(1), [REST_TICKS].into());
+        assert!(first_ticks(7).into_iter().eq(REST_TICKS..=7 * REST_TICKS));
     }
 
     #[test]
