@@ -167,14 +167,19 @@ impl Layout {
         for (index, group) in groups.iter().enumerate() {
             load[group[0]] += if index < self.decision_groups { DECISION_LEADER_LOAD } else { 1 };
         }
-        for group in &mut groups {
+        // New ids go to the first few groups, and every commit needs the catalog. A leader that
+        // followed one of those would have less time for its own, and would be slow to acknowledge.
+        let first_few = self.decision_groups.min(count / 3);
+        for (index, group) in groups.iter_mut().enumerate() {
+            let is_busy = index < first_few || index == self.decision_groups;
             while group.len() < size {
                 let is_apart = |&node: &usize| group.iter().all(|&it| homes[it] != homes[node]);
                 let in_zone = |node: usize| {
                     homes[node].crowding(group.iter().map(|&it| homes[it]), &self.main_zone)
                 };
                 let free = (0..count).map(|step| (group[0] + step) % count).filter(is_apart);
-                let best = free.min_by_key(|&node| (in_zone(node), load[node]));
+                let best = free
+                    .min_by_key(|&node| (in_zone(node), is_busy && node < first_few, load[node]));
                 let best =
                     best.with_context(|| format!("{size} replicas need at least {size} hosts"))?;
                 load[best] += 1;
@@ -411,6 +416,15 @@ mod tests {
             assert!(file.decision_groups.iter().all(|members| replicas[&members[0]] == 1));
             assert!(replicas.values().all(|&count| count <= 3), "{replicas:?}");
         }
+    }
+
+    #[test]
+    fn the_leaders_that_get_new_ids_first_follow_neither_each_other_nor_the_catalog() {
+        let layout = Shape::Brambleway.layout();
+        let file = layout.cluster_file("id".into(), &hosts(12, 1), &[], |it| it.name.clone());
+        let ClusterFile { decision_groups, catalog, .. } = file.unwrap();
+        let replicas = decision_groups[..4].iter().flatten().chain(&catalog).counts();
+        assert!(decision_groups[..4].iter().all(|members| replicas[&members[0]] == 1));
     }
 
     #[test]
