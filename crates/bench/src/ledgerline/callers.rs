@@ -31,6 +31,9 @@ pub struct Callers {
     /// How those clients send checkouts
     #[arg(long, value_enum, default_value_t = Manners::Window)]
     pub manners: Manners,
+    /// Make ids as an application would by itself, so that no client steers them to a decision group
+    #[arg(long)]
+    pub own_ids: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -48,6 +51,7 @@ pub enum Manners {
 /// One thread's clients.
 pub struct Fleet {
     manners: Manners,
+    own_ids: bool,
     clients: Vec<Client>,
     /// Every client's, to every coordinator.
     http: Vec<HttpConnection>,
@@ -79,27 +83,28 @@ impl Told {
 
 impl Default for Callers {
     fn default() -> Self {
-        Self { clients: 1, manners: Manners::Window }
+        Self { clients: 1, manners: Manners::Window, own_ids: false }
     }
 }
 
 impl Callers {
     /// For the report's heading. Empty for the default.
     pub fn describe(self) -> String {
+        let ids = if self.own_ids { ", with the application's own ids" } else { "" };
         let manners = match self.manners {
-            Manners::Window if self.clients == 1 => return String::new(),
+            Manners::Window if self.clients == 1 => return ids.into(),
             Manners::Window => "keep to their windows",
             Manners::Retry => "just retry",
             Manners::Http => "just retry, over HTTP",
             Manners::Batch => "send HTTP batches",
         };
-        format!(", called by clients that {manners} ({} for each thread)", self.clients)
+        format!(", called by clients that {manners} ({} for each thread){ids}", self.clients)
     }
 }
 
 impl Fleet {
     pub async fn connect(address: &Address) -> Result<Self> {
-        let Callers { clients, manners } = address.callers;
+        let Callers { clients, manners, own_ids } = address.callers;
         let clients =
             Vec::from_iter((0..clients).map(|_| address.client().with_timeout(CALL_TIMEOUT)));
         // A client connects when first used. Better now than in the first buyer's wait.
@@ -112,7 +117,7 @@ impl Fleet {
         for &node in address.topology.coordinators().iter().filter(|_| manners == Manners::Batch) {
             batches.insert(node, Batches::over(clients[0].node(node).connect().await?));
         }
-        Ok(Self { manners, http: http.await?, batches, clients, turn: Cell::new(0) })
+        Ok(Self { manners, own_ids, http: http.await?, batches, clients, turn: Cell::new(0) })
     }
 
     pub fn repeats_by_itself(&self) -> bool {
@@ -122,6 +127,10 @@ impl Fleet {
     /// The clients take turns.
     pub fn any(&self) -> &Client {
         &self.clients[self.next_turn() % self.clients.len()]
+    }
+
+    pub fn likes(&self, id: TxnId) -> bool {
+        self.own_ids || self.client_for(id).batches_well(id)
     }
 
     pub fn client_for(&self, id: TxnId) -> &Client {
