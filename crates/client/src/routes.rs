@@ -142,11 +142,19 @@ impl Routes {
         });
     }
 
+    /// By most coordinators' word. One that a group has kept waiting names them all, for the sake of clients
+    /// that draw evenly. This one leaves such a group by itself, and would only wake the others.
+    fn needed(&self) -> Option<usize> {
+        let mut named = Vec::from_iter(self.needed.iter().copied().filter(|&it| it > 0));
+        named.sort_unstable();
+        named.get(named.len() / 2).copied()
+    }
+
     /// A group whose window is full does not count, so a surge spills over before any coordinator has
     /// measured it. Nor does one with the leader of an earlier group, since the two would stop together.
     /// It spills over at most as many again: if the shards or the machine are the limit, each group only adds load.
     fn open_groups(&self, outstanding: &ByGroup<usize>) -> &[GroupId] {
-        let Some(&needed @ 1..) = self.needed.iter().max() else { return &self.fit };
+        let Some(needed) = self.needed() else { return &self.fit };
         let target = |at: usize| self.targets[self.fit[at]];
         let mut apart =
             (0..self.fit.len()).filter(|&at| (0..at).all(|it| target(it) != target(at)));
@@ -182,7 +190,8 @@ impl Routes {
         });
     }
 
-    /// Leaders are compared only with each other, so that none is avoided when all are busy.
+    /// Leaders are compared only with each other, so that none is avoided when all are busy. The open ones may be
+    /// as slow as the best of them, or a crowded machine would have new work go round all the idle groups.
     fn fit_groups(&self, leaders: &ByGroup<Option<NodeId>>) -> Vec<GroupId> {
         let lag_of = |group: &Group| {
             let leader = self.position(leaders[group.id]?);
@@ -194,6 +203,8 @@ impl Routes {
         let Some(&(usual, _)) = sorted.get(sorted.len() / 2) else {
             return self.topology.decision_groups().iter().map(|group| group.id).collect();
         };
+        let open = led.iter().take(self.needed().unwrap_or(led.len()));
+        let usual = open.map(|&(lag, _)| lag).min().map_or(usual, |best| best.max(usual));
         let quick = led.into_iter().filter(|&(lag, _)| lag < 2 * usual + LAG_MARGIN);
         quick.map(|(_, group)| group).collect()
     }
@@ -293,9 +304,12 @@ pub mod tests {
         assert_eq!(last_open(&routes), 2);
 
         routes.set_needed(3, 3);
-        assert_eq!(last_open(&routes), 3, "the highest word counts");
+        assert_eq!(last_open(&routes), 3, "of two words the higher counts");
+        routes.set_needed(1, 2);
+        assert_eq!(last_open(&routes), 2, "but one is outvoted by two");
+        routes.set_needed(1, 0);
         routes.set_trusted(3, false);
-        assert_eq!(last_open(&routes), 2, "until its giver falls silent");
+        assert_eq!(last_open(&routes), 2, "or ends when its giver falls silent");
 
         routes.set_window(0, 9);
         assert_eq!(last_open(&routes), 3, "a window is full");
@@ -306,6 +320,25 @@ pub mod tests {
         assert_eq!(last_open(&routes), 2);
         routes.set_view(2, led_by([3, 1, 1, 2, 3]));
         assert_eq!(last_open(&routes), 3, "two have one leader");
+    }
+
+    #[test]
+    fn new_work_stays_with_the_open_groups_when_all_of_those_are_slow() {
+        let mut file = topology().file().clone();
+        let (first, others) = (file.nodes[0].clone(), ["e", "f"].map(String::from));
+        file.nodes.extend(others.map(|name| NodeEntry { name, ..first.clone() }));
+        let group = |first: usize| {
+            (0..3).map(|seat: usize| file.nodes[(first + seat) % 6].name.clone()).collect()
+        };
+        file.decision_groups = (0..6).map(group).collect();
+        let mut routes = Routes::new(Arc::new(Topology::new(file).unwrap()), guide());
+        routes.set_view(2, [3, 0, 1, 2, 3, 4, 5].map(|node| Some(NodeId(node))).into());
+        routes.set_needed(2, 2);
+        let open_after_lag_of = |coordinator| {
+            routes.set_lag(coordinator, 5 * LAG_MARGIN);
+            Vec::from_iter(routes.open_groups(&ByGroup::default()).iter().map(|it| it.0))
+        };
+        assert_eq!([0, 1].map(open_after_lag_of), [[2, 3], [1, 2]]);
     }
 
     #[test]
