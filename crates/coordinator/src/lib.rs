@@ -137,6 +137,7 @@ impl Coordinator {
             catalog: catalog.into_iter().next().map(|it| Catalog::new(it, &topology)),
             gateway: Gateway::new(first_number, &topology, &tuning),
             firing: Firing::new(),
+            thread_load: ThreadLoad::new(tuning.cores),
             shared: Shared {
                 budget: Budget::new(&tuning),
                 dates: Dates::new(&topology),
@@ -155,7 +156,6 @@ impl Coordinator {
                 tuning,
             },
             stamped: VecDeque::new(),
-            thread_load: ThreadLoad::new(),
             spent_before: work::spent(),
             reminding: Every::new(REMINDER_PERIOD),
         }
@@ -586,12 +586,14 @@ impl Coordinator {
 
     fn ask_for_groups(&mut self) {
         let Shared { open_groups, topology, tuning, clock, out, .. } = &mut self.shared;
-        let Some(thread_load) = self.thread_load.poll(clock.now) else { return };
-        let leaders = self.decision_replicas.iter().filter_map(|it| it.fullness(tuning));
+        let Some(thread_load) = self.thread_load.poll(*clock) else { return };
+        let contention = self.thread_load.contention();
+        let leaders =
+            self.decision_replicas.iter().filter_map(|it| it.fullness(tuning, contention));
         let groups = topology.decision_groups().len() as u16;
-        if let Some(fullness) = leaders.reduce(f64::max).map(|it| open_groups.lasting(it))
-            && let Some(count) =
-                open_groups.handle_load(thread_load.max(fullness), groups, clock.now)
+        if let Some(load) =
+            leaders.reduce(f64::max).map(|it| open_groups.lasting(it.max(thread_load)))
+            && let Some(count) = open_groups.handle_load(load, groups, clock.now)
         {
             let coordinators = topology.coordinators().iter();
             out.extend(coordinators.map(|&node| (node, ToCoordinator::WantsOpen(count).into())));

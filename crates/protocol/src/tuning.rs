@@ -62,6 +62,8 @@ pub struct Tuning {
     /// A member that has been silent for this long is given to another node. An ordinary reboot may take longer,
     /// and then costs a copy. To wait longer would leave the group without a spare replica meanwhile.
     pub replace_after: Duration,
+    /// How many of the node's threads can run at once.
+    pub cores: u32,
 }
 
 /// What a replica needs whatever it stores: two memtables, the recent log, and its queues. It is the
@@ -119,6 +121,7 @@ impl Default for Tuning {
             slice_work: 250 * MICROSECOND,
             replay_work: 500 * MILLISECOND,
             replace_after: Duration::from_secs(30),
+            cores: 1,
         }
     }
 }

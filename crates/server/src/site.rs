@@ -112,7 +112,9 @@ impl Settings {
             tuning
         };
         let replace_after = self.replace_after.unwrap_or(tuning.replace_after);
-        Tuning { scrub_rests: memory::scrub_rests(topology, self.me), replace_after, ..tuning }
+        let cores = std::thread::available_parallelism().map_or(1, |it| it.get() as u32);
+        let scrub_rests = memory::scrub_rests(topology, self.me);
+        Tuning { scrub_rests, replace_after, cores, ..tuning }
     }
 
     fn open_directory(&self, topology: &Topology) -> Result<DataDir> {

@@ -37,6 +37,9 @@ const ANNOUNCE_PERIOD: Duration = Duration::from_millis(500);
 /// Shards hear so many announcements in a row, and then only one in so many. Each wakes every shard's leader.
 const SHARDS_HEAR: u64 = 10;
 
+/// A machine is short of cores if a thread spends this share of its time queueing for one.
+const CROWDED: f64 = 0.2;
+
 /// How far ahead of its own log a decision group believes a shard about a term. A shard may lie, and terms can run out.
 const BELIEVED_TERMS: u64 = 4_096;
 
@@ -363,11 +366,17 @@ impl DecisionReplica {
 
     /// How near a leader is to the first of its bounds that more groups would relieve: on its log's
     /// speed, its feeds and its attempts. At one, transactions wait. `None` unless it leads.
-    pub fn fullness(&self, tuning: &Tuning) -> Option<f64> {
+    ///
+    /// Attempts also pile up behind slow shards, and on a machine that is short of cores. Each further group
+    /// would make those worse, so then only the feeds count: a commit for which they have no room is refused.
+    pub fn fullness(&self, tuning: &Tuning, contention: f64) -> Option<f64> {
         let leader = self.decision_leader.as_ref()?;
-        let log = f64::from(leader.throttled().contains(&self.replica.group()));
+        let (throttled, feeds) = (leader.throttled(), leader.room.fullness());
+        if contention >= CROWDED || throttled.iter().any(|&it| it != self.replica.group()) {
+            return Some(feeds);
+        }
         let attempts = leader.attempts() as f64 / tuning.attempts as f64;
-        Some(log.max(attempts).max(leader.room.fullness()))
+        Some(f64::from(!throttled.is_empty()).max(attempts).max(feeds))
     }
 
     pub fn parked(&self) -> usize {

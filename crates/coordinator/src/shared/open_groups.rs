@@ -36,8 +36,8 @@ pub struct OpenGroups {
     risen: Option<(u16, Moment)>,
     /// What this node last asked for.
     asked: (u16, Moment),
-    /// Of its leaders' queues, at the ends of the last few periods.
-    fullness: [f64; 3],
+    /// Of the last few periods.
+    loads: [f64; 3],
 }
 
 impl OpenGroups {
@@ -55,11 +55,11 @@ impl OpenGroups {
         self.wanted.insert(count, now);
     }
 
-    /// Takes how full a leader's queues are just now, and returns how much of that has lasted. One slow
-    /// sync fills them, and among many leaders there is always one that has just had it.
-    pub fn lasting(&mut self, fullness: f64) -> f64 {
-        self.fullness = [self.fullness[1], self.fullness[2], fullness];
-        self.fullness.into_iter().fold(fullness, f64::min)
+    /// Takes a period's load, and returns how much of that has lasted. One slow sync fills a leader's queues,
+    /// and it works flat out after any pause. Among many leaders there is always one that has just had either.
+    pub fn lasting(&mut self, load: f64) -> f64 {
+        self.loads = [self.loads[1], self.loads[2], load];
+        self.loads.into_iter().fold(load, f64::min)
     }
 
     /// Takes a leader's load, where one is all that it can bear. Returns a count to tell every coordinator.
