@@ -54,3 +54,40 @@ all eleven, two seconds after a ramp of five, and six and seven in later runs. T
 **A machine that is overloaded as a whole still ends up using many groups.** The Rust client's surge now spills over at most as many groups again as are open. At 0.6 of the peak on 12 cores,
 in turns, that gave 43,700 and 39,100 commits a second, against 37,900 and 39,100, which proves nothing. The later groups were busy in both. Clients also leave a leader that lags behind the idle ones,
 and a gateway names all groups while one is silent for 100 ms. Which of these it was is not known.
+
+## Only load that lasts, and that more groups would relieve
+
+Reading the code showed five ways in which trouble opened groups, each of which adds to the trouble where cores are short. They were changed together, and not timed apart.
+
+| was | is |
+|---|---|
+| Each period with long turns took a quarter off the capacity, down to a sixteenth, which took 140 s to undo. A thread that waits for a core has long turns too. | Such a period measures the capacity: metered work for each second of CPU. Other threads count only as far as the machine has no core for them. |
+| One period of catching up after a pause could double the count. | Any load must last for three periods. |
+| The log's window and the attempts also fill behind slow shards and busy cores. | They count only while no other window is shut, and the thread queues for under a fifth of its time. |
+| The Rust client took the highest count, so one gateway's doubt woke every group. | It takes the median. |
+| It compared busy leaders with idle ones, and so went round all the groups. | An open leader may be as slow as the best open one. |
+
+On twenty cores with a load average of 80, at a quarter of the peak, two or three groups stayed open through waits of six seconds.
+
+The first leaders also followed each other's groups. `init` now gives the first third of the coordinators no seat in those groups or the catalog. Its gain was not measured alone.
+
+**Two groups are too few at the peak.** With less to apply, their leaders' load stayed under 0.8, and the count was two for a third of one run. So a leader is trusted with 0.57 of its time, not 0.75.
+
+[A throwaway patch](open-groups-switches.patch) changed the variant every three seconds, at the full peak on 32 cores, with a clean audit. Each has four seconds, and waits are in ms.
+The p99 leaves out interactive buyers.
+
+| | servers' cores | medians | p99s |
+|---|--:|---|---|
+| Three groups | 12.7 | 13.5, 13.9, 13.3, 13.7 | 31, 31, 31, 31 |
+| Two | 11.8 | 24, 39, 18, 17 | 56, 92, 45, 38 |
+| Four | 14.2 | 18, 17, 14, 12 | 44, 38, 34, 29 |
+| Three, and the entry waits 0.8 of a tick for votes | 12.5 | 16, 17, 14, 14 | 36, 36, 33, 30 |
+| Three, and a wave waits 0.3 ms for its reads | 13.1 | 16, 16, 13, 12 | 36, 36, 29, 27 |
+| Three, and two urgent messages are worth an early write | 12.8 | 17, 15, 12, 13 | 38, 33, 29, 29 |
+
+None of the last three was kept. A run with shorter ticks, shorter time slices, no bundles and LZ4 was lost: the host took about a third of the cores.
+
+**Longer ticks on a crowded machine lost** (`GAIN` in the patch). With `--own-ids` all eleven groups are busy, and their threads queue for the coordinators' nine cores for 0.6 of the time.
+The tick grew with that share, up to four times. On 32 cores, of which the host took 7%, the medians were 90 to 111 ms against 96 to 202, and a fixed double tick gave 131 to 151.
+But on twelve cores at 0.3 of the peak they were longer in five pairs of six: 329 to 682 against 237 to 680. The CPU time hardly fell in either, so the waves are not what eleven groups spend it on.
+**Such ids are far from their goal of 50 ms on one machine.**
