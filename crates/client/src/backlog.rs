@@ -3,92 +3,226 @@
 //! They leave oldest first, which keeps the longest wait short after a stall. But once calls wait for
 //! long, that order makes everybody wait as long, and serves each just as its caller leaves. The backlog
 //! is then a *crowd* until it is empty: new calls go first, and old ones get the capacity that those leave.
+//!
+//! A full window is a queue in the cluster, in which new calls wait too. So the old ones may fill it only
+//! during a surge and for a short time after, which clears most crowds. [`Pace`] holds back the rest.
+//!
+//! Commits and reads wait apart. A read can cost a hundred times what a commit does, and in one line
+//! a crowd that refreshes a large seat map would keep the buyers out.
+//!
+//! `journal/clearing-a-crowd.md` has the measurements.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tokio::time::Instant;
 
 /// It is a crowd once the oldest has waited this long, or a caller has left. That is about what the
-/// slowest failover takes. This and the next are measured: `journal/a-window-for-each-client.md`.
+/// slowest failover takes. Measured: `journal/a-window-for-each-client.md`.
 const CROWD_AFTER: Duration = Duration::from_millis(1_500);
-/// While new calls come, old ones go only if less than this part of the window is taken. That keeps
-/// room for the new ones, and their queue short.
-const OLD_PART: usize = 2;
-/// A call is new for this long. Guessed.
-const NEW_FOR: Duration = Duration::from_millis(250);
+/// From when the most calls waited. The cluster's queues are then short well within five seconds of a surge.
+const PACED_AFTER: Duration = Duration::from_secs(3);
+/// A paced crowd holds this part of the window, whatever new calls hold, so no slowness of the cluster
+/// starves it. That is what the cluster answers in about 30 ms.
+const PACED_PART: usize = 8;
+/// While commits wait, reads have this part of the window. A paced crowd of reads has that part of its own.
+const READS_PART: usize = 8;
 
 /// When a call was made, and a serial number.
 type Place = (Instant, u64);
 
+/// Of one decision group.
 pub struct Backlog<T> {
+    /// By [`Kind`].
+    lines: [Line<T>; 2],
+}
+
+#[derive(Clone, Copy)]
+pub enum Kind {
+    Read,
+    Other,
+}
+
+struct Line<T> {
     /// Each with the time by which it must leave.
     calls: BTreeMap<Place, (Instant, T)>,
     expiries: BTreeSet<(Instant, Place)>,
+    /// A call is new until a windowful of later ones waits too. If it were new for a fixed time, one slow
+    /// sync would put it behind the whole crowd. Some of these may have left.
+    new: VecDeque<Place>,
     serial: u64,
     is_crowd: bool,
-    /// When the newest call was made, whether or not it is still here.
-    latest: Option<Instant>,
+    /// The window before pacing began. A window follows what is served, so on a slow cluster a fixed
+    /// part of the present one would shrink without end.
+    unpaced_size: usize,
 }
 
-/// A coordinator's window, and how many calls count against it.
+/// Whether a client's crowds must be paced. It is one for all groups, whose calls meet at the shards, and
+/// it counts the calls that were turned away too, since they come back.
+pub struct Pace {
+    /// When the newest call was made.
+    latest: Instant,
+    /// The most calls that have waited since none did, and when.
+    peak: (usize, Instant),
+}
+
+impl Pace {
+    pub fn new(now: Instant) -> Self {
+        Self { latest: now, peak: (0, now) }
+    }
+
+    pub fn note_call(&mut self, made: Instant) {
+        self.latest = self.latest.max(made);
+    }
+
+    pub fn note_waiting(&mut self, calls: usize, now: Instant) {
+        if calls == 0 || calls > self.peak.0 {
+            self.peak = (calls, now);
+        }
+    }
+
+    pub fn holds_back(&self, now: Instant) -> bool {
+        now - self.latest < CROWD_AFTER && now - self.peak.1 >= PACED_AFTER
+    }
+}
+
+/// A coordinator's window, and the calls that count against it.
 #[derive(Clone, Copy)]
 pub struct Window {
     pub size: usize,
-    pub out: usize,
+    pub out: Out,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Out {
+    pub all: usize,
+    reads: usize,
+    /// By [`Kind`], those that were [`Age::Old`].
+    old: [usize; 2],
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Age {
+    New,
+    /// It was one of a crowd.
+    Old,
+}
+
+impl Out {
+    pub fn add(&mut self, kind: Kind, age: Age) {
+        self.counts(kind, age).for_each(|count| *count += 1);
+    }
+
+    pub fn remove(&mut self, kind: Kind, age: Age) {
+        self.counts(kind, age).for_each(|count| *count -= 1);
+    }
+
+    /// Without so many calls, taken from each count in proportion.
+    pub fn less(self, calls: usize) -> Self {
+        let all = self.all.saturating_sub(calls);
+        let scaled = |count: usize| count * all / self.all.max(1);
+        Self { all, reads: scaled(self.reads), old: self.old.map(scaled) }
+    }
+
+    fn counts(&mut self, kind: Kind, age: Age) -> impl Iterator<Item = &mut usize> {
+        let reads = matches!(kind, Kind::Read).then_some(&mut self.reads);
+        let old = (age == Age::Old).then_some(&mut self.old[kind as usize]);
+        [&mut self.all].into_iter().chain(reads).chain(old)
+    }
 }
 
 impl<T> Default for Backlog<T> {
     fn default() -> Self {
-        Self::new()
+        Self { lines: [Line::new(), Line::new()] }
     }
 }
 
 impl<T> Backlog<T> {
-    pub fn new() -> Self {
-        let (calls, expiries, serial, is_crowd, latest) = Default::default();
-        Self { calls, expiries, serial, is_crowd, latest }
+    pub fn len(&self) -> usize {
+        self.lines.iter().map(|line| line.calls.len()).sum()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.calls.is_empty()
+        self.len() == 0
     }
 
     /// A call that comes back with the same times has the same place.
-    pub fn push(&mut self, call: T, made: Instant, leave_by: Instant) {
-        self.is_crowd &= !self.is_empty();
-        self.serial += 1;
-        self.note_call(made);
-        self.calls.insert((made, self.serial), (leave_by, call));
-        self.expiries.insert((leave_by, (made, self.serial)));
+    pub fn push(&mut self, call: T, kind: Kind, [made, leave_by]: [Instant; 2], now: Instant) {
+        self.lines[kind as usize].push(call, made, leave_by, now);
     }
 
     /// The next call that may go.
-    pub fn pop(&mut self, window: Window, now: Instant) -> Option<T> {
-        let (&oldest, &newest) = (self.calls.first_key_value()?.0, self.calls.last_key_value()?.0);
-        self.is_crowd |= now - oldest.0 >= CROWD_AFTER;
-        let has_newcomers = self.latest.is_some_and(|made| now - made < CROWD_AFTER);
-        match self.is_crowd {
-            _ if window.out >= window.size => None,
-            true if now - newest.0 < NEW_FOR => self.remove(newest),
-            true if has_newcomers && window.out * OLD_PART >= window.size => None,
-            _ => self.remove(oldest),
-        }
+    pub fn pop(&mut self, window: Window, is_paced: bool, now: Instant) -> Option<(T, Age)> {
+        let kinds = match window.out.reads * READS_PART < window.size {
+            true => [Kind::Read, Kind::Other],
+            false => [Kind::Other, Kind::Read],
+        };
+        kinds
+            .into_iter()
+            .find_map(|kind| self.lines[kind as usize].pop(kind, window, is_paced, now))
     }
 
     pub fn pop_expired(&mut self, now: Instant) -> Option<T> {
+        self.lines.iter_mut().find_map(|line| line.pop_expired(now))
+    }
+
+    pub fn note_caller_left(&mut self, kind: Kind) {
+        self.lines[kind as usize].is_crowd = true;
+    }
+}
+
+impl<T> Line<T> {
+    fn new() -> Self {
+        let (calls, expiries, new, serial, is_crowd, unpaced_size) = Default::default();
+        Self { calls, expiries, new, serial, is_crowd, unpaced_size }
+    }
+
+    fn push(&mut self, call: T, made: Instant, leave_by: Instant, now: Instant) {
+        if self.calls.is_empty() {
+            (self.is_crowd, self.unpaced_size) = (false, 0);
+            self.new.clear();
+        }
+        self.serial += 1;
+        let place = (made, self.serial);
+        self.calls.insert(place, (leave_by, call));
+        self.expiries.insert((leave_by, place));
+        self.new.extend((now - made < CROWD_AFTER).then_some(place));
+    }
+
+    fn pop(
+        &mut self,
+        kind: Kind,
+        window: Window,
+        is_paced: bool,
+        now: Instant,
+    ) -> Option<(T, Age)> {
+        let (&oldest, Window { size, out }) = (self.calls.first_key_value()?.0, window);
+        self.is_crowd |= now - oldest.0 >= CROWD_AFTER;
+        self.new.drain(..self.new.len().saturating_sub(size));
+        if !is_paced {
+            self.unpaced_size = size;
+        }
+        if out.all >= size {
+            return None;
+        } else if !self.is_crowd {
+            return Some((self.remove(oldest)?, Age::New));
+        }
+        while let Some(place) = self.new.pop_back() {
+            if let Some(call) = self.remove(place) {
+                return Some((call, Age::New));
+            }
+        }
+        let part = if let Kind::Read = kind { PACED_PART * READS_PART } else { PACED_PART };
+        if is_paced && out.old[kind as usize] * part >= size.max(self.unpaced_size) {
+            return None;
+        }
+        Some((self.remove(oldest)?, Age::Old))
+    }
+
+    fn pop_expired(&mut self, now: Instant) -> Option<T> {
         let &(_, place) = self.expiries.first().filter(|(leave_by, _)| *leave_by <= now)?;
-        self.note_caller_left();
-        self.remove(place)
-    }
-
-    /// Also for the calls that need not wait.
-    pub fn note_call(&mut self, made: Instant) {
-        self.latest = self.latest.max(Some(made));
-    }
-
-    pub fn note_caller_left(&mut self) {
         self.is_crowd = true;
+        self.remove(place)
     }
 
     fn remove(&mut self, place: Place) -> Option<T> {
@@ -105,50 +239,111 @@ mod tests {
     use super::*;
 
     const PATIENCE: Duration = Duration::from_secs(10);
+    const SIZE: usize = 16;
 
     /// Each call is named by its age in milliseconds.
     fn backlog_of(ages_ms: &[u64]) -> (Backlog<u64>, Instant) {
-        let (mut backlog, now) = (Backlog::new(), Instant::now() + 2 * PATIENCE);
+        let (mut backlog, now) = (Backlog::default(), Instant::now() + 2 * PATIENCE);
         for &age in ages_ms {
             let made = now - Duration::from_millis(age);
-            backlog.push(age, made, made + PATIENCE);
+            backlog.push(age, Kind::Other, [made, made + PATIENCE], now);
         }
         (backlog, now)
     }
 
-    /// Those that may go while so much of a window of nine is taken.
-    fn leaving(backlog: &mut Backlog<u64>, out: usize, now: Instant) -> Vec<u64> {
-        from_fn(|| backlog.pop(Window { size: 9, out }, now)).collect()
+    /// Those that may go while so many calls are out, so many of them old.
+    fn leaving(backlog: &mut Backlog<u64>, [all, old]: [usize; 2], now: Instant) -> Vec<u64> {
+        let window = Window { size: SIZE, out: Out { all, reads: 0, old: [0, old] } };
+        from_fn(|| Some(backlog.pop(window, false, now)?.0)).collect()
     }
 
     #[test]
     fn after_a_stall_the_oldest_goes_first() {
         let (mut backlog, now) = backlog_of(&[700, 0, 1_400, 10]);
-        assert_eq!(leaving(&mut backlog, 8, now), [1_400, 700, 10, 0]);
+        assert_eq!(leaving(&mut backlog, [15, 0], now), [1_400, 700, 10, 0]);
     }
 
     #[test]
-    fn new_calls_overtake_a_crowd_which_leaves_half_of_the_window_to_them() {
-        let (mut backlog, now) = backlog_of(&[6_000, 4_000, 700, 10, 0]);
-        let rounds = [9, 5, 4].map(|taken| leaving(&mut backlog, taken, now));
-        assert_eq!(rounds, [vec![], vec![0, 10], vec![6_000, 4_000, 700]]);
+    fn new_calls_overtake_a_crowd_which_at_first_may_fill_the_window() {
+        let (mut backlog, now) = backlog_of(&[6_000, 4_000, 10, 0]);
+        let rounds = [16, 15].map(|out| leaving(&mut backlog, [out, out], now));
+        assert_eq!(rounds, [vec![], vec![0, 10, 6_000, 4_000]]);
     }
 
     #[test]
-    fn a_crowd_has_the_whole_window_while_no_new_calls_come() {
+    fn a_paced_crowd_has_its_small_part_of_the_window_however_many_new_calls_are_out() {
+        for (all, old, expected) in [(2, 2, vec![0]), (15, 1, vec![0, 4_000])] {
+            let (mut backlog, now) = backlog_of(&[4_000, 0]);
+            let window = Window { size: SIZE, out: Out { all, reads: 0, old: [0, old] } };
+            assert_eq!(
+                Vec::from_iter(from_fn(|| Some(backlog.pop(window, true, now)?.0))),
+                expected
+            );
+        }
+    }
+
+    #[test]
+    fn a_paced_crowds_part_does_not_shrink_with_the_window() {
         let (mut backlog, now) = backlog_of(&[6_000, 4_000]);
-        assert_eq!(leaving(&mut backlog, 8, now), [6_000, 4_000]);
+        let window = |size| Window { size, out: Out { all: 4, reads: 0, old: [0, 4] } };
+        assert!(backlog.pop(window(5 * PACED_PART), false, now).is_some());
+        assert!(backlog.pop(window(PACED_PART), true, now).is_some());
+    }
+
+    /// How many reads and commits fill an empty window of 640, if so many old ones wait.
+    fn filling(waiting: [usize; 2], is_paced: bool) -> [usize; 2] {
+        let (mut backlog, now) = (Backlog::default(), Instant::now() + PATIENCE);
+        for (kind, count) in [Kind::Read, Kind::Other].into_iter().zip(waiting) {
+            let times = [now - PACED_AFTER, now + PATIENCE];
+            (0..count).for_each(|_| backlog.push(kind, kind, times, now));
+        }
+        let mut window = Window { size: 640, out: Out::default() };
+        while let Some((kind, age)) = backlog.pop(window, is_paced, now) {
+            window.out.add(kind, age);
+        }
+        window.out.old
+    }
+
+    #[test]
+    fn a_crowd_of_reads_leaves_most_of_the_window_to_commits_that_want_it() {
+        assert_eq!(filling([9_000, 1_000], false), [80, 560]);
+        assert_eq!(filling([9_000, 40], false), [600, 40]);
+        assert_eq!(filling([9_000, 1_000], true), [10, 80]);
+    }
+
+    #[test]
+    fn a_call_stays_new_through_a_hiccup_but_not_once_a_windowful_has_come_after_it() {
+        let (mut backlog, now) = backlog_of(&[6_000, 900]);
+        assert_eq!(leaving(&mut backlog, [0, 0], now), [900, 6_000]);
+
+        let (mut backlog, now) = backlog_of(&[[6_000, 900].as_slice(), &[0; SIZE]].concat());
+        assert_eq!(leaving(&mut backlog, [0, 0], now)[SIZE..], [6_000, 900]);
+    }
+
+    #[test]
+    fn a_crowd_is_paced_only_once_it_has_stopped_growing_and_while_new_calls_come() {
+        let start = Instant::now();
+        let mut pace = Pace::new(start);
+        let seconds = (0..).map(|it| start + Duration::from_secs(it));
+        let waiting = [5, 9, 8, 7, 6, 5, 0, 1, 1, 1, 1];
+        let paced = seconds.zip(waiting).map(|(now, calls)| {
+            pace.note_call(now);
+            pace.note_waiting(calls, now);
+            u8::from(pace.holds_back(now))
+        });
+        assert_eq!(Vec::from_iter(paced), [0, 0, 0, 0, 1, 1, 0, 0, 0, 0, 1]);
+        assert!(!pace.holds_back(pace.latest + CROWD_AFTER));
     }
 
     #[test]
     fn impatient_callers_are_served_newest_first_once_one_has_run_out_of_time() {
         let (mut backlog, now) = backlog_of(&[300, 10]);
-        backlog.push(200, now - Duration::from_millis(200), now);
+        backlog.push(200, Kind::Other, [now - Duration::from_millis(200), now], now);
         assert_eq!(Vec::from_iter(from_fn(|| backlog.pop_expired(now))), [200]);
-        assert_eq!(leaving(&mut backlog, 0, now), [10, 300]);
+        assert_eq!(leaving(&mut backlog, [0, 0], now), [10, 300]);
 
-        backlog.push(300, now - Duration::from_millis(300), now + PATIENCE);
-        backlog.push(0, now, now + PATIENCE);
-        assert_eq!(leaving(&mut backlog, 0, now), [300, 0], "it has been empty since");
+        backlog.push(300, Kind::Other, [now - Duration::from_millis(300), now + PATIENCE], now);
+        backlog.push(0, Kind::Other, [now, now + PATIENCE], now);
+        assert_eq!(leaving(&mut backlog, [0, 0], now), [300, 0], "it has been empty since");
     }
 }

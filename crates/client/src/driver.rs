@@ -17,7 +17,7 @@ use slab::Slab;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
-use crate::backlog::{Backlog, Window};
+use crate::backlog::{Age, Backlog, Kind, Out, Pace, Window};
 use crate::dial::{Credentials, Dialler};
 use crate::layout::LayoutWatch;
 use crate::link::{Link, SWEEP};
@@ -70,6 +70,7 @@ struct Flight {
     /// `None` while the link has no stream with room for it.
     stream: Option<u32>,
     sent_at: Instant,
+    age: Age,
     is_in_window: bool,
 }
 
@@ -81,7 +82,7 @@ struct Driver {
     connection_error: watch::Sender<Option<String>>,
     flights: Slab<Flight>,
     /// For each link, how many of those count against its window.
-    in_window: Vec<usize>,
+    in_window: Vec<Out>,
     /// Indexed by the group whose leader they are for.
     backlogs: ByGroup<Backlog<Call>>,
     /// Indexed by link. Questions about ids have their own, so that no crowd of commits delays them.
@@ -93,6 +94,7 @@ struct Driver {
     serial: u64,
     /// The last sweep found a slow call.
     worried: bool,
+    pace: Pace,
     now: Instant,
     next_sweep: Instant,
     next_steering: Instant,
@@ -121,7 +123,7 @@ impl Driver {
         Self {
             links: topology.coordinators().iter().map(link).collect(),
             flights: Slab::new(),
-            in_window: vec![0; topology.coordinators().len()],
+            in_window: vec![Out::default(); topology.coordinators().len()],
             backlogs: ByGroup::default(),
             outstanding: ByGroup::default(),
             decision_groups: topology.decision_groups().iter().map(|group| group.id).collect(),
@@ -136,6 +138,7 @@ impl Driver {
             bytes: 0,
             serial: 0,
             worried: false,
+            pace: Pace::new(Instant::now()),
             now: Instant::now(),
             next_sweep: Instant::now(),
             next_steering: Instant::now(),
@@ -160,6 +163,7 @@ impl Driver {
             }
             if self.bytes == 0 {
                 // With no calls there are no sweeps.
+                self.pace.note_waiting(0, self.now);
                 return Poll::Pending;
             }
             if self.now >= self.next_sweep {
@@ -182,13 +186,14 @@ impl Driver {
         let Some(later) = self.layouts.poll(&self.routes, context) else { return };
         for &node in self.routes.set_topology(later.clone()) {
             self.links.push(Link::new(Dialler::node(&later, node, &self.layouts.credentials)));
-            self.in_window.push(0);
+            self.in_window.push(Out::default());
             self.repeats.push([Repeats::new(), Repeats::new()]);
         }
     }
 
     fn start(&mut self, mut call: Call) {
         self.bytes += call.bytes();
+        self.pace.note_call(call.made);
         if let Route::Leader(group) = call.route {
             self.outstanding[group] += 1;
         }
@@ -206,19 +211,15 @@ impl Driver {
             Route::Leader(group)
                 if !call.is_question()
                     && let Window { size, out } = self.window_of(group)
-                    && (out >= size
+                    && (out.all >= size
                         || call.ending.sends > 0
                         || !self.backlogs[group].is_empty()) =>
             {
                 call.ending.response.get_or_insert(OVERLOADED);
-                let (made, leave_by) = (call.made, call.last_start());
-                self.backlogs[group].push(call, made, leave_by);
+                let (kind, times) = (call.kind(), [call.made, call.last_start()]);
+                self.backlogs[group].push(call, kind, times, self.now);
             }
-            Route::Leader(group) => {
-                self.backlogs[group].note_call(call.made);
-                self.send(call);
-            }
-            Route::Via(_) => self.send(call),
+            _ => self.send(call, Age::New),
         }
     }
 
@@ -228,35 +229,42 @@ impl Driver {
         let link = self.routes.target(Route::Leader(group));
         let (size, round_trip) = (self.links[link].window(), SWEEP * self.links[link].distance());
         let travelling = size * round_trip.as_millis() as usize / WINDOW_SPAN.as_millis() as usize;
-        Window { size, out: self.in_window[link].saturating_sub(travelling) }
+        Window { size, out: self.in_window[link].less(travelling) }
     }
 
     /// The groups take turns, because one coordinator may lead several.
     fn send_backlogs(&mut self) {
-        let mut has_sent = true;
+        let (mut has_sent, is_paced) = (true, self.pace.holds_back(self.now));
         while std::mem::take(&mut has_sent) {
             for at in 0..self.decision_groups.len() {
                 let group = self.decision_groups[at];
                 let window = self.window_of(group);
-                if let Some(call) = self.backlogs[group].pop(window, self.now) {
+                if let Some((call, age)) = self.backlogs[group].pop(window, is_paced, self.now) {
                     if call.caller.is_closed() {
-                        self.backlogs[group].note_caller_left();
+                        self.backlogs[group].note_caller_left(call.kind());
                     }
-                    self.send(call);
+                    self.send(call, age);
                     has_sent = true;
                 }
             }
         }
     }
 
-    fn send(&mut self, call: Call) {
+    fn send(&mut self, call: Call, age: Age) {
         if call.caller.is_closed() {
             return self.end(call);
         }
         self.serial += 1;
         let tag = self.serial << PLACE_BITS | self.flights.vacant_key() as u64;
-        let mut flight =
-            Flight { call, tag, link: 0, stream: None, sent_at: self.now, is_in_window: false };
+        let mut flight = Flight {
+            call,
+            tag,
+            link: 0,
+            stream: None,
+            sent_at: self.now,
+            age,
+            is_in_window: false,
+        };
         flight.send(&self.links, &self.routes, &mut self.in_window, self.now);
         self.flights.insert(flight);
     }
@@ -310,6 +318,9 @@ impl Driver {
         }
 
         self.sweep_flights();
+        let queued = self.backlogs.values().map(Backlog::len);
+        let turned_away = self.repeats.iter().map(|[work, _]| work.len());
+        self.pace.note_waiting(queued.chain(turned_away).sum(), self.now);
         for (link, kind) in (0..self.links.len()).flat_map(|link| [(link, 0), (link, 1)]) {
             let has_expired = |call: &Call| call.last_start() <= self.now;
             let [due, expired] =
@@ -377,6 +388,10 @@ impl Call {
         size_of::<Flight>() + self.request.encoded_len()
     }
 
+    fn kind(&self) -> Kind {
+        if let Encoded::Read(_) = self.request { Kind::Read } else { Kind::Other }
+    }
+
     fn is_question(&self) -> bool {
         !matches!(self.request, Encoded::Commit(_) | Encoded::Read(_))
     }
@@ -388,7 +403,7 @@ impl Call {
 }
 
 impl Flight {
-    fn send(&mut self, links: &[Link], routes: &Routes, in_window: &mut [usize], now: Instant) {
+    fn send(&mut self, links: &[Link], routes: &Routes, in_window: &mut [Out], now: Instant) {
         let left = self.call.deadline - now;
         let timeout = (left - MARGIN.min(left / 10)).min(limits::TIMEOUT);
         let call = proto::Call {
@@ -398,13 +413,15 @@ impl Flight {
         };
         self.leave_window(in_window);
         (self.link, self.sent_at, self.is_in_window) = (routes.target(self.call.route), now, true);
-        in_window[self.link] += 1;
+        in_window[self.link].add(self.call.kind(), self.age);
         self.stream = links[self.link].send(call);
         self.call.ending.sends += u32::from(self.stream.is_some());
     }
 
-    fn leave_window(&mut self, in_window: &mut [usize]) {
-        in_window[self.link] -= usize::from(std::mem::take(&mut self.is_in_window));
+    fn leave_window(&mut self, in_window: &mut [Out]) {
+        if std::mem::take(&mut self.is_in_window) {
+            in_window[self.link].remove(self.call.kind(), self.age);
+        }
     }
 }
 
@@ -534,7 +551,7 @@ mod tests {
         reply_to_all(&mut driver, &Response::Outcome(Default::default()));
         assert_eq!(driver.flights.len(), 10);
         reply_to_all(&mut driver, &Response::Outcome(Default::default()));
-        assert_eq!((driver.bytes, driver.in_window[0]), (0, 0));
+        assert_eq!((driver.bytes, driver.in_window[0]), (0, Out::default()));
     }
 
     #[test]
@@ -581,9 +598,9 @@ mod tests {
         let (mut driver, _endings) = driver_with(2 * window());
         driver.routes.set_view(1, vec![None, Some(NodeId(1))]);
         wait(&mut driver, SLOW);
-        assert_eq!(driver.in_window[..2], [0, window()]);
+        assert_eq!([0, 1].map(|link| driver.in_window[link].all), [0, window()]);
         reply_to_all(&mut driver, &Response::Outcome(Default::default()));
-        assert_eq!(driver.in_window[..2], [0, window()]);
+        assert_eq!([0, 1].map(|link| driver.in_window[link].all), [0, window()]);
     }
 
     #[test]

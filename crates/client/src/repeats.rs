@@ -19,6 +19,10 @@ impl<T> Repeats<T> {
         Self { calls: Vec::new(), served: 0 }
     }
 
+    pub fn len(&self) -> usize {
+        self.calls.len()
+    }
+
     pub fn push(&mut self, call: T) {
         self.calls.push(call);
     }
