@@ -7,7 +7,7 @@ was itself the reason for the longest waits. After a stall it let its backlog ou
 **Decision.** Each coordinator tells each stream how many calls to have out (`crates/protocol/src/window.rs`). The windows together hold what it has lately
 answered in 250 ms. A client needs a semaphore. The gate is gone, and the Rust client keeps three small things, each with its own tests:
 
-- a *backlog*, oldest first. Once the oldest has waited for 1.5 s or a caller has left, new calls overtake, and the old ones fill only half of the window;
+- a *backlog*, oldest first. Once the oldest has waited for 1.5 s or a caller has left, new calls overtake, and the old ones fill only half of the window ([since changed](clearing-a-crowd.md));
 - *repeats*: calls that were turned away take turns, and each that is served lets two more go;
 - new ids go to the decision group that has fewest of the client's calls outstanding.
 

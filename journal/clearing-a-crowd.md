@@ -1,0 +1,78 @@
+# Clearing a crowd
+
+**Problem.** After a burst, newcomers waited for seconds although [the client's backlog](a-window-for-each-client.md) lets them overtake. In [the search](searching-for-collapses.md),
+each second's p99 fell by one second a second, so some newcomers were waiting for the end of the crowd. We found four causes.
+
+1. A call was new for 250 ms. One that missed its turn by a hiccup went behind the whole crowd.
+2. Old calls filled half of the window for as long as the crowd lasted, which is 125 ms of queue on average and a p99 over 250. Newcomers are steered to the group
+   with the shortest backlog, so the other groups saw none, and filled their whole windows. Where a call takes over 125 ms, old calls were starved instead.
+3. Reads and commits stood in one line. On seed 2 a seat map costs many times a checkout, and the crowd's reads kept one partition's queue at the 250 ms at which it sheds.
+4. Old calls keep a contended key's queue full. **This one remains**: [bursts-clear-slowly](bugs/bursts-clear-slowly.md).
+
+**Decision** (`crates/client/src/backlog.rs`).
+
+- A call is new until a windowful of later calls waits too.
+- Old calls may fill the window until 3 s after the most calls waited. Then they hold an eighth of it, however many new calls are out. That is judged over the whole client, with the calls that were turned away.
+- Reads wait apart. They have an eighth of the window while commits wait, and their slow pace is an eighth of the commits'.
+
+**The price.** Newcomers wait longer in those 3 s than they did. A crowd that outlasts those 3 s holds what the cluster answers in 30 ms. By calculation, it then clears at half of the capacity where a call takes 60 ms. That was not measured.
+
+## The search
+
+One run in each cell, on six cores. Cells are the seconds until the p99 stayed within 250 ms, and the burst's buyers who gave up. "Never" is not within the run's 9 s.
+The first two columns are from an idle machine. The others are from cores of their own on a very busy one, whose speed varied by a factor of two. The variants were throwaway builds.
+
+| seed | before | A | B | C, kept | D |
+|--:|---|---|---|---|---|
+| 1 | 0; 0 | 0; 0 | | 2; 0 | 2; 0 |
+| 2 | never; 15,225 | never; 18,666 | never; 21,316 | 4; 0 | never; 0 |
+| 3 | never; 29,068 | 3; 0 | | 4; 7,938 | 3; 82,016 |
+| 4 | never; 76 | 7; 0 | never; 461 | never; 613 | never; 3,105 |
+| 5 | 0; 0 | 0; 0 | | | |
+| 6 | 6; 15 | 7; 59 | | | |
+| 7 | 4; 42 | 4; 80 | | | |
+| 8 | 5; 0 | 6; 0, and an election | | | |
+
+- **A** has the first rule. Old calls fill the whole window for 3 s, and then go while a quarter is taken, or while they hold under an eighth.
+- **B** has only the eighth, and counts the calls that were turned away.
+- **C** adds the reads' own line. On seed 2 that took commits in the burst from 5,700 to 7,300 a second to 13,800.
+- **D** is C with half of the window, not all, in those 3 s ([patch](clearing-a-crowd-half-window.patch)). More gave up, though the machine was busier still.
+
+## The surge on one machine: still missed
+
+`surge.toml` on `brambleway`, on 32 cores, with 2 million accounts and phases of 3, 4, 8, 5 and 7 s. The builds took turns, and every audit passed. The host withheld much CPU time in the first pair.
+
+| | commits a second in the surge | gave up: came in it | came after it | median in the 5 s after it, ms | elections |
+|---|--:|--:|--:|--:|--:|
+| `373faa13` | 67,000, 121,000, 125,000 | 1,443,086, 723,561, 591,019 | 53,245, 405, 134 | 236 to 604, 209 to 264, 193 to 242 | 2, 0, 1 |
+| C | 108,000, 127,000, 128,000 | 869,038, 534,919, 535,732 | 12,132, 1,596, 990 | 346 to 452, 218 to 530, 203 to 503 | 0, 0, 0 |
+
+Neither had its usual p99 within 5 s. C's throughput is within the noise, and its whole window doubled the wait of those who came just after the surge. D was meant to mend that, and was not run here.
+
+No order of service can meet this goal at that rate. The surge brings 250,000 a second for 8 s, and then 83,000, and a buyer waits for 10 s. So nobody gives up only if 8 × (250,000 − rate) is under
+10 × (rate − 83,000), which takes 157,000 a second. The servers used 21 of their 24 cores, at 170 µs a commit. In the surge, `decide` had a p99 of 1 to 2 s with all eleven groups open. We did not find why.
+
+In an earlier pair, the old client had 99,000 commits a second and A had 130,000. With A kept to four groups it was 114,000, each leader's thread was full, and `decide` had a p99 of 459 ms.
+
+## Twice the capacity
+
+`small`, with all nodes on two cores and the generator on four, and `peak.toml`'s mix. Commits a second by the nodes' counters, in three periods of 4 s, with no audit. These are from the busy machine.
+
+| clients | offered what it can just carry | offered about twice that |
+|---|--:|--:|
+| 2 that keep their windows (idle machine, audited) | 14,200 of 18,000 | 16,400 of 40,000 |
+| 20 a thread that just retry | 11,500, 11,500, 9,000 | 11,800, 5,500, 6,300; 10,900, 10,500, 8,000; 9,200, 10,300, 10,800 |
+| 4 a thread, over HTTP | 8,100, 7,200, 7,800 | 6,800, 6,400, 7,500; 5,700, 5,400, 5,500; 9,100, 6,200, 5,600 |
+
+So only the first meets 90%. The others keep about 70 to 95%, and their generator was itself at its limit. Each buyer who is not served asks ten times, so the nodes turn away 150,000 calls a second.
+The profile is flat, and most of it is the cost of waking for a connection: 80 clients that keep their windows also get only 12,000, where two get 18,000 there.
+
+**A design that lost: longer pauses** ([patch](clearing-a-crowd-longer-pauses.patch)). A connection with any excess in the last second was served every 50 ms, not for 20 ms after each excess.
+At twice the capacity it did better: 11,300, 13,300 and 12,900 commits a second for clients that retry, and 7,200 to 7,400 over HTTP. Later runs ranged from 8,000 to 20,000 with the machine's load.
+But it failed the script of [retries-outlast-the-surge](bugs/retries-outlast-the-surge.md) in both runs, far worse than any build before: under 200 sales a second just after the surge,
+and 2,378 and 1,005 from 20 s on. A run without it, beside the second, reached no verdict. We suspect that a paused socket could not carry that larger crowd, so calls arrived after their
+callers had left. **A count of commits does not show that: count the buyers who heard.** A pause that shortens as more is read is the next thing to try.
+
+## Not done
+
+The five windows remain. None of the causes was in their number: all four are in the order in which the client lets calls go. The Go, TypeScript and Java clients serve a crowd newest first, with reads and commits in one line.
