@@ -27,8 +27,8 @@ While the node is 50 ms behind, connections from an address that has stalled are
 | opened again at once, now | 0.07 s | 0.10 s | 0.11 s |
 
 **A near caller was displaced too.** On a release build and six cores, the script later lost one caller of 39 among 10,000 addresses that were opened again. By reading, the node could accept so fast that each
-stranger was displaced before it had been answered, and so no address was found to stall. An address that has done no wrong now keeps one stranger for 64 ms. That slows the queue while a flood's addresses are new:
-with 10,000 left closed, the slowest caller took 0.58 s against 0.35 s.
+stranger was displaced before it had been answered, and so no address was found to stall. We first let each such stranger stay for 64 ms. No caller was closed then, but the slower queue overflowed,
+and in two runs of four one caller took 1.06 s. That was undone. Now an address that has lately lost a place gives way before one that has not, which slows nothing.
 
 **Tests.** `connections::strangers_that_stop_within_a_handshake_do_not_hold_up_a_newcomer`, unchanged, and those in `crowd.rs`.
 

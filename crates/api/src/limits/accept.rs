@@ -20,7 +20,7 @@ use ledgerline_proto::{FRAME_BYTES, WINDOW_BYTES};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 use tokio_rustls::{LazyConfigAcceptor, TlsAcceptor, rustls::server::Acceptor};
 use tower::ServiceExt;
 
@@ -108,23 +108,14 @@ pub async fn for_ever(port: Port, tls: Option<TlsAcceptor>, api: Api) {
         {
             Ok((mut socket, from)) => {
                 let source = Source::from(from.ip());
-                let is_crowded =
-                    || strangers.available_permits().min(places.available_permits()) == 0;
-                if is_crowded() && door.tls.is_some() {
+                let is_crowded = strangers.available_permits().min(places.available_permits()) == 0;
+                if is_crowded && door.tls.is_some() {
                     let waited = age(&socket);
                     if waited >= STRANGER_GRACE {
                         let Some(spoken) = if_it_has_spoken(socket) else { continue };
                         socket = spoken;
                     }
-                    let mut admission = door.crowd.admit(source, waited);
-                    while let Admission::AskAgainAt(then) = admission {
-                        sleep_until(then).await;
-                        if !is_crowded() {
-                            break;
-                        }
-                        admission = door.crowd.admit(source, waited);
-                    }
-                    if admission == Admission::Close {
+                    if door.crowd.admit(source, waited) == Admission::Close {
                         continue;
                     }
                 }

@@ -15,9 +15,6 @@ use tokio::{sync::oneshot, time::Instant};
 
 /// Time for a handshake and a request. Except in a flood, a stranger is safe from newcomers for that long.
 pub const GRACE: Duration = Duration::from_millis(500);
-/// Even in a flood, an address that has done no wrong keeps one stranger for this long. Otherwise a flood from many
-/// addresses displaces each before it is answered, and none is found to stall. A full queue still moves in half a second.
-const BRIEF_GRACE: Duration = Duration::from_millis(64);
 /// A flood, and that an address has stalled, are remembered for this long.
 const MEMORY: Duration = Duration::from_secs(10);
 /// A queue this slow shows that handshakes are begun faster than the node can answer them.
@@ -42,8 +39,6 @@ impl From<IpAddr> for Source {
 pub enum Admission {
     /// For a place to come free, or for a stranger to have had its grace.
     Wait,
-    /// The one that must give way has only just come.
-    AskAgainAt(Instant),
     /// A stranger has been told to leave.
     Displace,
     Close,
@@ -54,8 +49,8 @@ pub struct Crowd(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    /// By their serial numbers, with when each came. Dropping a sender tells that stranger to leave. No source has an empty map.
-    strangers: HashMap<Source, BTreeMap<u64, (Instant, oneshot::Sender<()>)>>,
+    /// By their serial numbers. Dropping a sender tells that stranger to leave. No source has an empty map.
+    strangers: HashMap<Source, BTreeMap<u64, oneshot::Sender<()>>>,
     serial: u64,
     records: HashMap<Source, Record>,
     flooded: Option<Instant>,
@@ -65,6 +60,7 @@ struct State {
 struct Record {
     welcomed: Option<Instant>,
     stalled: Option<Instant>,
+    displaced: Option<Instant>,
 }
 
 /// The worst is the greatest.
@@ -73,6 +69,8 @@ enum Conduct {
     /// Its connections are showing tokens right now.
     Calling,
     Unknown,
+    /// It has lately lost a place. A quick flood loses each before it is answered, and so is never found to stall.
+    Returning,
     /// It has lately had a handshake answered, and asked for nothing.
     Stalling,
 }
@@ -97,12 +95,8 @@ impl Crowd {
             return Admission::Close;
         }
         let Some((source, serial)) = state.least_deserving(now) else { return Admission::Wait };
-        let own = &state.strangers[&source];
-        let safe_until = own[&serial].0 + BRIEF_GRACE;
-        if own.len() == 1 && now < safe_until && state.conduct(source, now) == Conduct::Unknown {
-            return Admission::AskAgainAt(safe_until);
-        }
         state.remove(source, serial);
+        state.record(source).displaced = Some(now);
         Admission::Displace
     }
 
@@ -110,7 +104,7 @@ impl Crowd {
         let (mut state, (displace, displaced)) = (self.state(), oneshot::channel());
         state.serial += 1;
         let serial = state.serial;
-        state.strangers.entry(source).or_default().insert(serial, (Instant::now(), displace));
+        state.strangers.entry(source).or_default().insert(serial, displace);
         Ticket { crowd: self.clone(), source, serial, displaced }
     }
 
@@ -124,6 +118,7 @@ impl State {
         match self.records.get(&source) {
             Some(record) if is_within(GRACE, record.welcomed, now) => Conduct::Calling,
             Some(record) if is_within(MEMORY, record.stalled, now) => Conduct::Stalling,
+            Some(record) if is_within(MEMORY, record.displaced, now) => Conduct::Returning,
             _ => Conduct::Unknown,
         }
     }
@@ -164,7 +159,7 @@ impl Ticket {
 
     pub fn note_welcome(self) {
         *self.crowd.state().record(self.source) =
-            Record { welcomed: Some(Instant::now()), stalled: None };
+            Record { welcomed: Some(Instant::now()), ..Record::default() };
     }
 
     pub fn note_stall(self) {
@@ -229,14 +224,14 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_flood_from_many_addresses_leaves_each_the_time_for_a_near_handshake() {
-        let (crowd, safe_until) = (Arc::<Crowd>::default(), Instant::now() + BRIEF_GRACE);
-        let mut tickets = [1, 2].map(|number| crowd.join(host(number)));
-        assert_eq!(crowd.admit(host(3), GRACE), AskAgainAt(safe_until));
-        assert_eq!(tickets.each_mut().map(is_displaced), [false, false]);
-        advance(BRIEF_GRACE).await;
-        assert_eq!(crowd.admit(host(3), GRACE), Displace);
-        assert_eq!(tickets.each_mut().map(is_displaced), [true, false]);
+    async fn addresses_that_keep_coming_back_give_way_before_an_older_newcomer_but_are_let_in() {
+        let crowd = Arc::<Crowd>::default();
+        let (mut flood, mut newcomer) = (crowd.join(host(1)), crowd.join(host(2)));
+        for _ in 0..3 {
+            assert_eq!(crowd.admit(host(1), GRACE), Displace);
+            assert_eq!([&mut flood, &mut newcomer].map(is_displaced), [true, false]);
+            flood = crowd.join(host(1));
+        }
     }
 
     #[test]
