@@ -28,7 +28,7 @@ While the node is 50 ms behind, connections from an address that has stalled are
 
 **A near caller was displaced too.** On a release build and six cores, the script later lost one caller of 39 among 10,000 addresses that were opened again. By reading, the node could accept so fast that each
 stranger was displaced before it had been answered, and so no address was found to stall. We first let each such stranger stay for 64 ms. No caller was closed then, but the slower queue overflowed,
-and in two runs of four one caller took 1.06 s. That was undone. Now an address that has lately lost a place gives way before one that has not, which slows nothing.
+and in two runs of four one caller took 1.06 s. That was undone. Now an address that has lately lost a place gives way before one that has not, which slows nothing. Four runs of four passed, with 0.39 s at worst.
 
 **Tests.** `connections::strangers_that_stop_within_a_handshake_do_not_hold_up_a_newcomer`, unchanged, and those in `crowd.rs`.
 
