@@ -38,6 +38,8 @@ The first two columns are from an idle machine. The others are from cores of the
 - **C** adds the reads' own line. On seed 2 that took commits in the burst from 5,700 to 7,300 a second to 13,800.
 - **D** is C with half of the window, not all, in those 3 s ([patch](clearing-a-crowd-half-window.patch)). More gave up, though the machine was busier still.
 
+On `e1b6e533`, which has C, one more run of seed 2 gave 3; 0, and of seed 3 gave 4; 44,291. The script of `retries-outlast-the-surge` passed narrowly, with 7,998 sales a second against 8,759 before the surge.
+
 ## The surge on one machine: still missed
 
 `surge.toml` on `brambleway`, on 32 cores, with 2 million accounts and phases of 3, 4, 8, 5 and 7 s. The builds took turns, and every audit passed. The host withheld much CPU time in the first pair.
