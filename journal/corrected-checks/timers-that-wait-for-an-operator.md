@@ -12,4 +12,5 @@ The check assumes that nothing new is begun after the healing but its own transa
 
 So it is less strict in the last two rows, where it demanded more than [the guarantees](../../docs/guarantees.md) do. A try is known by an id that no client has sent. Its operations are not known, so it is excused whichever group waits.
 
-It has not been reviewed yet.
+**An independent check** read the change, and agrees that the old check was wrong in those two rows. The excuse needs a group that waits and an id that no client has sent, so a story without timers never has it.
+Each try still has its five seconds, and the demand after the operator's word is unchanged.

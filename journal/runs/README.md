@@ -12,6 +12,7 @@ Each page records runs as they went, failures included, with the commit and the 
 - [Every test and every script, on `2ffd258`](everything-together.md)
 - [The check of the promises, after `f7c2f21`](promises-after-the-release.md)
 - [Reading the changes to the commit path and the layout](reading-the-commit-path.md)
+- [Reading frames, dozing and recovery in combination](reading-frames-and-recovery.md)
 - [The check of the promises, while the system changes](promises-while-the-system-changes.md)
 - [Scale and faults on 54 machines and more, after the commit path was rebuilt](scale.md)
 
