@@ -11,3 +11,6 @@ Four planted edits followed the code. `feed-index-not-rebuilt` could no longer d
 
 **An independent check** found the capacity's tests as strict: a tenth of 0.4 and three sixteenths of 0.75 are the same share.
 Taking frames apart was less strict, because no simulated node then received what a real one does. The story `frames` now keeps them whole, for 30 seeds and their larger groups in `cargo xtask test`.
+
+`22f6494e` rewrote those tests for a capacity that is measured. The same check read that too. A slow machine must now be full after ten periods, where it was after one, which is looser and is meant:
+a load has to last before it opens groups. The rest is stricter, with exact loads and a case for a thread that waits for a core.

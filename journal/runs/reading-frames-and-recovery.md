@@ -45,4 +45,12 @@ A member changed hands in only 6 of its runs, though a third allow it. So moves 
 
 ## Planted bugs
 
-PLANTED
+These ran through `cargo xtask plant`, in a build without optimization. All 68 that had been added since `f7c2f21` with a script as their catcher ran first. Two were missed, and both are caught now.
+
+| planted bug | what was wrong | now |
+|---|---|---|
+| `any-reopening-unparks` | Missed. The shard could park the group again before the script looked. | The script holds the catalog's word back meanwhile. |
+| `roll-call-on-an-old-layout` | Missed. The added store's own nodes also expose the old layout. | A new script has them down. |
+| `stamps-with-applied-fences`, `undo-restores-before-image` | They no longer compiled. | They follow the code. |
+
+`cargo xtask lint` checks that an edit applies, but not that it compiles. So all that had not been run were applied together, and type-checked.
