@@ -39,6 +39,7 @@ It missed one in code that it had read: a new leader evaluated the branches that
 |---|--:|--:|
 | `frames`, `carts`, `heal`, `split` and `tangle`, from 731000000, with the first fix | 810 | 0 |
 | A scratch mix, from 732000000: `split` with whole frames, carts in half of the seeds, and harmed disks beside moves | 541 | 2 |
+| `frames`, `carts`, `heal`, `split`, `split-alone` and `archive`, from 733000000, on `2d603e10` | 1,614 | 0 |
 
 Where a seed with moves could not finish, the mix checked only that no outcome had changed.
 A member changed hands in only 6 of its runs, though a third allow it. So moves during a split are hardly tested.
@@ -54,3 +55,6 @@ These ran through `cargo xtask plant`, in a build without optimization. All 68 t
 | `stamps-with-applied-fences`, `undo-restores-before-image` | They no longer compiled. | They follow the code. |
 
 `cargo xtask lint` checks that an edit applies, but not that it compiles. So all that had not been run were applied together, and type-checked.
+
+In all, 182 of the 314 were seen to be caught. `undo-restores-before-image` was applied outside the tool, to an optimized build. These runs were on `04af4c3d` and `cbdcdeda` but for that one, and not on the last code.
+The other 132 were only type-checked. They are those with seeds or a saved cluster as their catcher, those with slow scripts, and many in `node` and `replica`.
