@@ -56,5 +56,5 @@ These ran through `cargo xtask plant`, in a build without optimization. All 68 t
 
 `cargo xtask lint` checks that an edit applies, but not that it compiles. So all that had not been run were applied together, and type-checked.
 
-In all, 182 of the 314 were seen to be caught. `undo-restores-before-image` was applied outside the tool, to an optimized build. These runs were on `04af4c3d` and `cbdcdeda` but for that one, and not on the last code.
-The other 132 were only type-checked. They are those with seeds or a saved cluster as their catcher, those with slow scripts, and many in `node` and `replica`.
+In all, 183 of the 314 were seen to be caught. `undo-restores-before-image` was applied outside the tool, to an optimized build. These runs were on `04af4c3d` and `cbdcdeda` but for that one, and not on the last code.
+The other 131 were only type-checked. They are those with seeds or a saved cluster as their catcher, those with slow scripts, and many in `node` and `replica`.
