@@ -53,3 +53,70 @@ After the destruction nobody acted. The coordinator's five replicas had been mov
 
 4. Questions 1 and 2 again, with twelve coordinators for `f7c2f21`, and question 3 with each second's waits, on the build that follows from the above.
 5. Do twice the machines carry 1.7 times the rate, and what is full then? That needs 108. We expect the hottest payee's shard: it would fill at 450,000 to 550,000 a second.
+
+## Second runs, of `2d603e10`
+
+These had 54 other machines of the same kinds, and `f7c2f21` had twelve coordinators. Each build ran under its own generator. Every audit was clean.
+
+**At the peak we are no quicker than `f7c2f21` here, and were slower in two pairs of three.** The runs are in their order. The last three columns are of the coordinators' machines.
+
+| build | p50 | p99 bought | p99 refused | nodes' cores | most stolen from one machine | bare round trip, p50 and p99 |
+|---|--:|--:|--:|--:|--:|--:|
+| `2d603e10` | 25 | 65 | 109 | 6.1 | 0.5 | 2.2, 11 |
+| `f7c2f21` | 30 | 79 | 126 | 9.4 | 1.0 | 4.0, 17 |
+| `2d603e10` | 31 | 159 | 227 | 6.2 | 1.4 | 2.9, 17 |
+| `f7c2f21` | 25 | 82 | 113 | 9.4 | 1.9 | 3.7, 23 |
+| `2d603e10` | 31 | 128 | 168 | 6.0 | 2.0 | 2.7, 24 |
+| `f7c2f21` | 21 | 56 | 88 | 9.3 | 0.9 | 3.1, 14 |
+
+The hosts' noise differed between runs, so six runs prove little. But we suspect the open groups: a few leaders take all the load, and keep it when their machine loses half of its cores.
+With 1.9 cores stolen, `f7c2f21` still had 82. Few groups save CPU on one machine, which is worth nothing where the other coordinators stand idle.
+
+`ladder.toml`, one run each. Cells are commits a second in thousands, the p99 of those who bought, and how many gave up. The hosts took more from `f7c2f21`: up to 2.0 cores of a coordinator, against 0.7 from 120,000 up.
+
+| new buyers a second | `f7c2f21`, 54 machines | `2d603e10`, 54 | `2d603e10`, 108 |
+|--:|--:|--:|--:|
+| 144,000 | 142; 132; 0 | 143; 71; 0 | 136; 231; 0 |
+| 173,000 | 169; 187; 0 | 170; 71; 0 | 177; 218; 0 |
+| 207,000 | 200; 2,026; 2,420 | 204; 80; 0 | 216; 286; 2 |
+| 249,000 | 221; 9,973; 13,299 | 244; 89; 0 | 252; 467; 1 |
+| 299,000 | 187; 6,766; 0 † | 294; 147; 1 | 259; none; 53,984 |
+| 358,000 | | 223; 4,032; 0 † | 287; none; 320,081 |
+| 430,000 | | | 322; none; 550,453 |
+| 619,000 | | | 324; none; 1,052,213 |
+
+† The last step, whose crowd was served after the load had ended.
+
+- **On 54 machines the decision leaders' threads are full first**, at 0.86 of a core, with 156,000 TCP segments a second from the busiest machine. The busiest shard's leader was at 0.52.
+- **More load still means fewer sales**: 223,000 a second at 358,000, after 294,000 at 299,000.
+- **Twice the machines carried 1.1 times the commits, and no more without give-ups.** They had 24 coordinators and 17 + 34 + 16 shards. Their hosts were far more crowded:
+  the worst coordinator lost 2 of its 4 cores, and a generator up to 3.7 of 8. The coordinators' bare round trip was 7 ms, and 41 to 53 at its p99. The busiest leaders were at 0.85 again, though the average group
+  committed 14,000 a second and not 27,000. So a leader's cost follows the number of shards that it writes to more than its checkouts. This one run cannot tell that from the noise.
+- **Our guess was wrong**: the hottest payee's shard was not the limit. It reached 0.73, as did a seats shard.
+- 1,000,000 a second was not tried. More of these machines would not reach it until a leader sends fewer packets.
+
+### Faults at the peak
+
+One run has the first five, and another the last two. Each cell is the longest wait of anybody who arrived in that second or the next two. Without a fault, a second's longest was 140 to 1,000 ms.
+
+| fault | longest wait, ms |
+|---|--:|
+| A decision leader's machine is paused for 3 s | 623 |
+| The catalog's leader is cut off for 4 s | 679 |
+| A store machine is paused for 3 s | 581 |
+| A decision leader's machine and a store machine are cut off for 4 s | 700 |
+| Every machine loses power, and the nodes start 4.5 s later | **36,722 gave up** |
+| A decision leader's machine is destroyed | 754 |
+| A store machine is destroyed, 6 s later | 470 |
+
+So the goal of 500 ms is missed. The audits, of 6.8 and 5.9 million ids, were clean. After the destruction every group was whole again with nobody acting.
+
+After the power cut, the catalog had a leader 3.1 s after the first node started, so sales stood for 7.6 s. In the first runs that took about 1.5 s of 5, and nobody gave up.
+We did not find out why the coordinators were slower, or how much [the client's new order of service](../clearing-a-crowd.md) added.
+
+The three clusters took 150 core-hours.
+
+## The same build on one machine
+
+At full size, in turns with `f7c2f21`: see [the benchmarks](../../docs/benchmarks.md#the-peak). Its worst seconds had p99s of 66, 445 and 64 ms, against 256, 134 and 204.
+In the bad run the orders' syncs had a p99 of 41 ms, and 6 in the others, while the host took no CPU time. So [turns at the disk](../turns-at-the-disk.md) may not have removed every stall.
