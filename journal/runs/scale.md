@@ -120,3 +120,9 @@ The three clusters took 150 core-hours.
 
 At full size, in turns with `f7c2f21`: see [the benchmarks](../../docs/benchmarks.md#the-peak). Its worst seconds had p99s of 66, 445 and 64 ms, against 256, 134 and 204.
 In the bad run the orders' syncs had a p99 of 41 ms, and 6 in the others, while the host took no CPU time. So [turns at the disk](../turns-at-the-disk.md) may not have removed every stall.
+
+## The third questions
+
+6. Which changes to a decision leader's packets, and to the choice of open groups, shorten the peak's waits and raise the highest rate? On one machine a packet costs a tenth as much,
+   and no coordinator has cores of its own to spare, so each must be tried on the 54.
+7. On the final build: questions 1 to 3 again. Can a shard be split, a store added and a host replaced at the full peak? One machine has no cores left for the copies at that rate.
