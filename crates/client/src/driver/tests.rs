@@ -1,0 +1,190 @@
+use std::{collections::VecDeque, task::Waker};
+
+use ledgerline_model::NodeId;
+use ledgerline_proto::Encoded;
+use ledgerline_protocol::{ClientWindow, ClientWindows, Moment};
+use tokio::sync::oneshot;
+
+use super::*;
+use crate::flights::{SLOW, STUCK};
+use crate::routes::tests::{guide, topology};
+use crate::{backlog::Out, call::Ending};
+
+const TIMEOUT: Duration = Duration::from_secs(5);
+const COMMIT: Encoded = Encoded::Commit(bytes::Bytes::new());
+
+/// Its streams are never polled, so nothing connects and the test plays the coordinators.
+fn driver_with(calls: usize) -> (Driver, Vec<oneshot::Receiver<Ending>>) {
+    let mut driver = Driver::new(topology(), &Credentials::default(), guide());
+    driver.sweep();
+    let endings = (0..calls).map(|_| start(&mut driver, COMMIT)).collect();
+    (driver, endings)
+}
+
+fn window() -> usize {
+    driver_with(0).0.links[0].window()
+}
+
+fn start(driver: &mut Driver, request: Encoded) -> oneshot::Receiver<Ending> {
+    let ((caller, ending), made) = (oneshot::channel(), driver.now);
+    let (route, deadline) = (Route::Leader(GroupId(1)), made + TIMEOUT);
+    driver.start(Call { request, route, made, deadline, caller, ending: Ending::default() });
+    ending
+}
+
+fn reply_to_all(driver: &mut Driver, response: &Response) {
+    for (link, tag) in Vec::from_iter(driver.flights.iter().map(|it| (it.link, it.tag))) {
+        driver.take_reply(link, pb::Reply { tag, response: Some(response.clone()) });
+    }
+    driver.send_backlogs();
+}
+
+fn wait(driver: &mut Driver, time: Duration) {
+    driver.now += time;
+    driver.sweep();
+    driver.send_backlogs();
+}
+
+/// A client at this distance from an idle coordinator, which names its real windows. The client
+/// begins with a backlog, and makes 20 calls a millisecond. Returns how many are held back in
+/// each millisecond.
+fn held_back_at(round_trip_ms: u64, backlog: usize, millis: u64) -> Vec<usize> {
+    let mut driver = Driver::new(topology(), &Credentials::default(), guide());
+    let mut ends = Vec::from_iter(driver.links.iter_mut().map(Link::play));
+    let (mut windows, mut stream) = (ClientWindows::default(), ClientWindow::default());
+    let (mut on_the_way, mut callers) = (VecDeque::new(), Vec::new());
+    let mut millisecond = |ms: u64| {
+        driver.now += Duration::from_millis(1);
+        let count = if ms == 0 { backlog } else { 20 };
+        callers.extend((0..count).map(|_| start(&mut driver, COMMIT)));
+        for (link, (calls, _)) in ends.iter_mut().enumerate() {
+            let tags = Vec::from_iter(std::iter::from_fn(|| Some(calls.try_recv().ok()?.tag)));
+            let served = tags.iter().filter(|&&tag| tag != 0).count();
+            let window = windows.update(&mut stream, 0, served, Moment(1_000 * ms)) as u32;
+            let response = Some(Response::Outcome(Default::default()));
+            let replies = tags.iter().map(|&tag| pb::Reply { tag, response: response.clone() });
+            let replies = pb::Replies { replies: replies.collect(), window };
+            on_the_way.extend((!tags.is_empty()).then_some((ms, link, replies)));
+        }
+        while let Some((_, link, replies)) =
+            on_the_way.pop_front_if(|(sent, ..)| *sent + round_trip_ms <= ms)
+        {
+            ends[link].1.send(replies).unwrap();
+        }
+        driver.take_replies(&mut Context::from_waker(Waker::noop()));
+        if driver.now >= driver.next_sweep {
+            driver.sweep();
+        }
+        driver.send_backlogs();
+        driver.outstanding[GroupId(1)] - driver.flights.iter().len()
+    };
+    (0..millis).map(&mut millisecond).collect()
+}
+
+#[test]
+fn a_round_trip_of_360_ms_holds_no_calls_back_once_the_window_has_grown() {
+    // None has run out of time by then, so those that met the first window have been sent too.
+    assert_eq!(held_back_at(360, 0, 6_000)[4_000..].iter().max(), Some(&0));
+}
+
+#[test]
+fn a_distant_client_clears_its_backlog_while_new_calls_keep_coming() {
+    assert_eq!(held_back_at(220, 20_000, 4_000).last(), Some(&0));
+}
+
+#[test]
+fn the_distance_is_not_shortened_by_an_idle_moment_or_a_late_answer() {
+    let mut driver = Driver::new(topology(), &Credentials::default(), guide());
+    let (_calls, replies) = driver.links[0].play();
+    let answer = |driver: &mut Driver| {
+        let reply = pb::Reply { tag: 0, response: Some(Response::Outcome(Default::default())) };
+        replies.send(pb::Replies { replies: vec![reply], window: 1 }).unwrap();
+        driver.take_replies(&mut Context::from_waker(Waker::noop()));
+        driver.links[0].distance()
+    };
+    // The last call ends just after a probe has left, so there are no sweeps until its answer.
+    driver.sweep();
+    driver.now += 11 * SWEEP;
+    assert_eq!(answer(&mut driver), 11);
+
+    // The next is answered so late that another has just been sent in its place.
+    (0..59).for_each(|_| wait(&mut driver, SWEEP));
+    let other = pb::Reply { tag: 1, response: Some(Response::Outcome(Default::default())) };
+    replies.send(pb::Replies { replies: vec![other], window: 1 }).unwrap();
+    driver.take_replies(&mut Context::from_waker(Waker::noop()));
+    (0..2).for_each(|_| wait(&mut driver, SWEEP));
+    assert_eq!(answer(&mut driver), 11);
+}
+
+#[test]
+fn calls_beyond_the_window_wait_for_answers_but_a_resolve_does_not() {
+    let (mut driver, _endings) = driver_with(window() + 10);
+    let _resolve = start(&mut driver, Encoded::Resolve("".into()));
+    assert_eq!(driver.flights.iter().len(), window() + 1);
+    reply_to_all(&mut driver, &Response::Outcome(Default::default()));
+    assert_eq!(driver.flights.iter().len(), 10);
+    reply_to_all(&mut driver, &Response::Outcome(Default::default()));
+    assert_eq!((driver.bytes, driver.flights.in_window(0)), (0, Out::default()));
+}
+
+#[test]
+fn calls_that_are_stuck_or_turned_away_keep_no_others_out() {
+    let (mut driver, _endings) = driver_with(4 * window());
+    wait(&mut driver, STUCK);
+    assert_eq!(driver.flights.iter().len(), 2 * window());
+    reply_to_all(&mut driver, &OVERLOADED);
+    assert!(driver.flights.iter().map(|it| it.call.ending.sends).eq(vec![1; window()]));
+}
+
+#[test]
+fn a_crowd_that_is_turned_away_comes_back_in_turn_until_its_time_is_up() {
+    let (mut driver, mut endings) = driver_with(4 * window());
+    while driver.bytes > 0 {
+        reply_to_all(&mut driver, &OVERLOADED);
+        wait(&mut driver, SWEEP);
+    }
+    let endings = Vec::from_iter(endings.iter_mut().map(|it| it.try_recv().unwrap()));
+    assert!(endings.iter().all(|it| it.response == Some(OVERLOADED) && it.sends > 1));
+}
+
+#[test]
+fn a_resolve_that_is_turned_away_does_not_wait_for_a_crowd_of_commits() {
+    let (mut driver, _endings) = driver_with(window());
+    let _resolve = start(&mut driver, Encoded::Resolve("".into()));
+    reply_to_all(&mut driver, &OVERLOADED);
+    wait(&mut driver, SWEEP);
+    assert!(driver.flights.iter().any(|it| it.call.is_question()));
+}
+
+#[test]
+fn new_calls_go_first_once_callers_leave_the_backlog() {
+    let (mut driver, mut endings) = driver_with(3 * window());
+    driver.now += SLOW;
+    let mut newest = start(&mut driver, COMMIT);
+    drop(endings.remove(window()));
+    (0..2).for_each(|_| reply_to_all(&mut driver, &Response::Outcome(Default::default())));
+    assert!(newest.try_recv().is_ok());
+}
+
+#[test]
+fn a_backlog_follows_its_group_to_a_new_leader() {
+    let (mut driver, _endings) = driver_with(2 * window());
+    driver.routes.set_view(1, vec![None, Some(NodeId(1))]);
+    wait(&mut driver, SLOW);
+    assert_eq!([0, 1].map(|link| driver.flights.in_window(link).all), [0, window()]);
+    reply_to_all(&mut driver, &Response::Outcome(Default::default()));
+    assert_eq!([0, 1].map(|link| driver.flights.in_window(link).all), [0, window()]);
+}
+
+#[test]
+fn a_call_ends_at_its_deadline_and_a_late_reply_does_not_answer_the_next() {
+    let (mut driver, mut endings) = driver_with(1);
+    let tag = driver.flights.iter().next().unwrap().tag;
+    wait(&mut driver, TIMEOUT);
+    assert_eq!(endings[0].try_recv().unwrap().response, None);
+
+    let mut next = start(&mut driver, COMMIT);
+    let response = Some(Response::Outcome(Default::default()));
+    driver.take_reply(0, pb::Reply { tag, response });
+    assert!(driver.flights.iter().len() == 1 && next.try_recv().is_err());
+}
