@@ -1,12 +1,10 @@
 //! Whether a request may begin, and may go on. Its token can be revoked while it waits, its caller
 //! can go away, and the node can be told to leave.
 
-use std::sync::atomic::Ordering::Acquire;
-
 use ledgerline_protocol::{Admin, Request, Response, Unavailable};
 use tokio::time::Instant;
 
-use super::{Mailbox, Slot};
+use super::Mailbox;
 use crate::auth::lease::Lease;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,8 +50,8 @@ impl Warrant {
     }
 
     pub fn may_begin(self, mailbox: &Mailbox, phase: Phase, now: Instant) -> Result<(), Response> {
-        let Slot { lease, has_left, .. } = &*mailbox.0;
-        if self.needs_caller && has_left.load(Acquire) {
+        let lease = mailbox.lease();
+        if self.needs_caller && mailbox.has_left() {
             return Err(Response::Unavailable(Unavailable::TimedOut));
         }
         if self.needs_verified_token { lease.is_verified(now) } else { lease.is_unrevoked() }?;

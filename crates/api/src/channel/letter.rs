@@ -1,0 +1,57 @@
+//! What crosses the channel, each way.
+
+use std::time::Duration;
+
+use ledgerline_model::TxnId;
+use ledgerline_protocol::{Request, Response};
+
+use super::window::Counted;
+use crate::limits::answers::Charge;
+
+/// A request, and the tag under which its response comes back.
+pub(crate) struct Letter {
+    pub tag: u64,
+    pub request: Request,
+    pub timeout: Duration,
+    pub counted: Counted,
+}
+
+impl Letter {
+    /// One that counts against no window.
+    pub fn new(tag: u64, request: Request, timeout: Duration) -> Self {
+        Self { tag, request, timeout, counted: Counted::default() }
+    }
+
+    pub(super) fn about(&self) -> Option<TxnId> {
+        self.request.txn().map(|txn| txn.id)
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        match &self.request {
+            Request::Commit(plan) => plan.bytes(),
+            Request::Read(plan) => plan.parts.iter().map(|part| part.queries.len()).sum(),
+            _ => 0,
+        }
+    }
+}
+
+/// The response to a [`Letter`].
+pub(crate) struct Delivery {
+    pub tag: u64,
+    /// The id that the node was asked to commit, look up or resolve.
+    pub about: Option<TxnId>,
+    pub response: Response,
+    /// A read's answer counts as uncollected until this is dropped.
+    pub charge: Option<[Charge; 2]>,
+}
+
+impl Delivery {
+    pub fn new(tag: u64, response: Response) -> Self {
+        Self { tag, about: None, response, charge: None }
+    }
+
+    /// The size of the answer that has yet to be decoded, if this is one.
+    pub fn bytes(&self) -> usize {
+        if let Response::Gathered(read) = &self.response { read.bytes() } else { 0 }
+    }
+}
