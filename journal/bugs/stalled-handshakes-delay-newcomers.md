@@ -37,3 +37,6 @@ In a flood's first half second the system's queue can still overflow, which cost
 
 **What stays.** A slow client that opens over 512 connections at once, and sends no request for half a second, loses some of them, as it did before. Python's `asyncio` kept 512 of 1,000 and of 3,000 with either build.
 Of 1,200 it kept 688 before, and 512 now. A flood from very many addresses can displace a distant caller before its handshake ends.
+
+**Checked.** An independent check read `crowd.rs` with its caller, after the rule about addresses that come back. It found no place that leaks, no state without a bound, and no way to displace a connection that has shown a token.
+It found one more cost, by reading alone. An honest caller that loses its place in mid-handshake counts as stalling for 10 s, and so gives way before a flood that is only known to come back.
