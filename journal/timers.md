@@ -15,7 +15,10 @@ But a store node is trusted only with its own shard, and a timer moves money in 
 The transaction that sets a timer also writes a *pledge*, a hash of the whole timer, in each partition that it will touch. Firing must remove each
 pledge. So every shard that is affected has agreed beforehand to exactly these operations and this deadline, once. Pledges are rows, so they move with
 a split, and need no secret and no memory of ids. The price is a small row in each such partition, and a batched transaction that clears them after a cancellation.
-Until then, a shard that has been taken over can hide the cancellation of a timer that it keeps.
+Pledges alone [let a shard hide a cancellation](bugs/lying-store-fires-a-cancelled-timer.md), so each timer also has a registrar in a second shard.
+
+**A revoked token's timers still fire.** Tokens are replaced as a routine, and dropping their timers would leave every open cart with its seats and its money for good.
+A timer is half of a commit that was allowed when it was made, and revocation undoes no commit. The price: a thief can leave a timer behind, which has to be found in the feed and cancelled.
 
 **Never early.** A coordinator fires only once a majority of clocks have *said* a date past the deadline. Running their readings on by its own
 monotonic clock would be more punctual, but that clock can leap. Clocks are exchanged four times a second, which is most of a timer's usual lateness.

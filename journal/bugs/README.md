@@ -11,7 +11,6 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [erased-last-frame](erased-last-frame.md): A last frame that is erased without a trace, and then vouched for
 - [coordinator-majority-is-not-enough](coordinator-majority-is-not-enough.md): A majority of the coordinators is not enough
 - [group-and-leader-fail-together](group-and-leader-fail-together.md): A shard waits for a decision group that failed together with its leader
-- [lying-store-fires-a-cancelled-timer](lying-store-fires-a-cancelled-timer.md): A store that lies can fire a timer that was cancelled
 - [lying-store-halts-decisions](lying-store-halts-decisions.md): A store that lies can halt every decision group
 - [silent-store-holds-up-rebooted-groups](silent-store-holds-up-rebooted-groups.md): A store that is taken over can hold up a decision group that has rebooted
 - [rebooted-replica-waits](rebooted-replica-waits.md): A group cannot trust a rebooted replica while another is away
@@ -56,6 +55,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 
 **Fixed: wrong answers**
 
+- [lying-store-fires-a-cancelled-timer](lying-store-fires-a-cancelled-timer.md): A store that lied could fire a timer that was cancelled
 - [forked-client-swaps-answers](forked-client-swaps-answers.md): Forked processes took each other's answers
 - [securing-forgets-ids](securing-forgets-ids.md): Securing a cluster forgot its ids
 - [admin-calls-a-sale-cancelled](admin-calls-a-sale-cancelled.md): An administrator was told that a paid order was cancelled

@@ -4,6 +4,9 @@
 //! shard is not trusted with other shards' data. So the transaction that sets a timer also leaves a *pledge*,
 //! the timer's [`Seal`], in every partition that its operations name, and firing *redeems* them all. A timer
 //! that was invented, changed, never committed or fired before has no pledges.
+//!
+//! A cancellation names only the timer, and so cannot find its pledges. So a second shard, which follows from
+//! that name, is its *registrar*. It notes each [`Event`] too, and lets the timer end only once.
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -16,7 +19,7 @@ use crate::{Action, Date, Invalid, Limits, Operation, Question, Reason, Risk, Te
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Op {
     pub partition: Text,
-    /// Timers have keys of their own, apart from the store's values. A pledge has none.
+    /// Timers have keys of their own, apart from the store's values. Pledges and registrations have none.
     pub key: Text,
     pub change: Change,
 }
@@ -41,6 +44,17 @@ pub enum Change {
     Redeem(Seal),
     /// Removes a pledge, if there is one.
     Release(Seal),
+    /// Tells a timer's registrar, which knows its store, partition and key only as this hash.
+    Register(Seal, Event),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Event {
+    Set(Seal),
+    /// Fails if the last timer of that name has ended.
+    Cancelled,
+    /// The same, and also if that is another timer than this.
+    Fired(Seal),
 }
 
 /// The first 128 bits of the SHA-256 of all that a timer is.
@@ -104,9 +118,11 @@ impl Operation for Op {
             Change::Cancel | Change::Fire(_) | Change::Fail(..) => {
                 form::place(limits, &self.partition, &self.key)
             }
-            Change::Forget(_) | Change::Pledge(_) | Change::Redeem(_) | Change::Release(_) => {
-                form::name(limits, "partition", &self.partition)
-            }
+            Change::Forget(_)
+            | Change::Pledge(_)
+            | Change::Redeem(_)
+            | Change::Release(_)
+            | Change::Register(..) => form::name(limits, "partition", &self.partition),
         }
     }
 
@@ -132,6 +148,12 @@ impl Operation for Op {
             Change::Pledge(seal) => content.add("timer.pledge").bytes(&seal.0),
             Change::Redeem(seal) => content.add("timer.redeem").bytes(&seal.0),
             Change::Release(seal) => content.add("timer.release").bytes(&seal.0),
+            Change::Register(name, event) => match event {
+                Event::Set(seal) => content.add("timer.is_set").bytes(&seal.0),
+                Event::Cancelled => content.add("timer.is_cancelled"),
+                Event::Fired(seal) => content.add("timer.is_fired").bytes(&seal.0),
+            }
+            .bytes(&name.0),
         };
         content.add(partition).add(key)
     }
@@ -140,9 +162,11 @@ impl Operation for Op {
         match self.change {
             Change::Cancel => Risk::GuardedDocument,
             Change::Set { .. } | Change::Fire(_) | Change::Fail(..) => Risk::Write,
-            Change::Forget(_) | Change::Pledge(_) | Change::Redeem(_) | Change::Release(_) => {
-                Risk::None
-            }
+            Change::Forget(_)
+            | Change::Pledge(_)
+            | Change::Redeem(_)
+            | Change::Release(_)
+            | Change::Register(..) => Risk::None,
         }
     }
 

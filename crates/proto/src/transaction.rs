@@ -51,7 +51,7 @@ fn try_ops(given: Vec<pb::Op>) -> Result<Vec<Op>, Invalid> {
 
 impl From<Op> for pb::Op {
     fn from(Op { store, action }: Op) -> Self {
-        use timer::Change::{Cancel, Fail, Fire, Forget, Pledge, Redeem, Release, Set};
+        use timer::Change::{Cancel, Fail, Fire, Forget, Pledge, Redeem, Register, Release, Set};
         let action = match action {
             Action::Kv(op) => op::Action::Kv(op.into()),
             Action::Doc(op) => op::Action::Doc(op.into()),
@@ -61,7 +61,7 @@ impl From<Op> for pb::Op {
                     op::Action::TimerSet(TimerSet::new(partition, key, after_ms, ops))
                 }
                 Cancel | Fire(_) => op::Action::TimerCancel(pb::Get { partition, key }),
-                Fail(..) | Forget(_) | Pledge(_) | Redeem(_) | Release(_) => {
+                Fail(..) | Forget(_) | Pledge(_) | Redeem(_) | Release(_) | Register(..) => {
                     return Self { store, action: None };
                 }
             },

@@ -20,6 +20,7 @@ mod pin;
 mod plan;
 mod prefetch;
 pub mod probe;
+mod registrar;
 mod replan;
 mod request;
 mod seen;

@@ -13,7 +13,7 @@ use ledgerline_model::{
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{ContentDigest, EntryTag, check, codec, timer};
+use crate::{ContentDigest, EntryTag, check, codec, registrar, timer};
 
 /// An id within its application's own space, so that none can see or cancel another's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -78,13 +78,20 @@ impl CommitPlan {
             (check::canonical_ops(limits, &txn.ops)?, check::canonical_reads(limits, reads)?);
         let key = TxnKey { id: txn.id, app };
         timer::seal_all(topology, key, &mut ops)?;
+        // Each has the number of the operation that it goes with, which is blamed if it fails.
+        let registrations = Vec::from_iter(
+            (0..)
+                .zip(&*ops)
+                .filter_map(|(index, op)| Some((index, registrar::registration(topology, op)?))),
+        );
 
         let mut bodies = ByShard::new();
         let empty = || {
             let (reads, steps) = (Vec::new(), SmallVec::<[_; 8]>::new());
             (BranchBody { snapshot, conditions_first, reads, steps }, Riskiest::default())
         };
-        for (index, op) in ops.iter().enumerate() {
+        let added = registrations.iter().map(|(index, op)| (*index, op));
+        for (index, op) in ops.iter().enumerate().chain(added) {
             let store = check::op(topology, op).map_err(|bad| bad.within("ops", index))?;
             for (leg, partition) in op.action.partitions().enumerate() {
                 let shard = store.shard_of(partition);

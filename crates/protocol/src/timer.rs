@@ -1,6 +1,6 @@
 //! A timer as its shard keeps it, and the operations that set, fire and clear it.
 //!
-//! [`ledgerline_model::timer`] says what pledges are for.
+//! [`ledgerline_model::timer`] says what pledges and registrars are for.
 
 use std::{borrow::Cow, collections::BTreeSet};
 

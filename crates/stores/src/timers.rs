@@ -2,18 +2,22 @@
 //!
 //! A timer has two rows. A small one under its key says how it stands, and one in the shard's schedule has
 //! all of it. Cancelling moves the second to the schedule's front, until a coordinator has released its pledges.
+//!
+//! Its registrar has a third, with its seal. That is emptied when it ends, and never deleted: a name without a
+//! row may be that of a timer from before there were registrars, or from before a restore changed its registrar.
 
-use ledgerline_model::timer::{self, Change, Seal, State};
+use ledgerline_model::timer::{self, Change, Event, Seal, State};
 use ledgerline_model::{Action, Answer, Query, Reason, TxnId, Versioned, export};
 use ledgerline_participant::{Draft, Exported, Found, Key, Selection, Span, Stop, Store, Value};
 use ledgerline_protocol::{Step, Timer, codec};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 pub struct WithTimers<S>(pub S);
 
 /// What the names of a partition's hidden rows begin with.
 const TIMER: &[u8] = b"t";
 const PLEDGE: &[u8] = b"p";
+const REGISTRATION: &[u8] = b"r";
 
 #[derive(Serialize, Deserialize)]
 struct Row {
@@ -43,7 +47,8 @@ impl<S: Store> Store for WithTimers<S> {
 
     fn collect(&self, answer: &mut Answer, name: &[u8], found: Found) {
         let Answer::Timer(timer) = answer else { return self.0.collect(answer, name, found) };
-        *timer = Some(Versioned { value: decode(&found.value).state, version: found.version });
+        *timer =
+            Some(Versioned { value: decode::<Row>(&found.value).state, version: found.version });
     }
 
     fn role_in_export(&self, name: &[u8]) -> Exported {
@@ -101,7 +106,23 @@ fn prepare(op: &timer::Op, set_by: (TxnId, u16), draft: &mut Draft) -> Result<()
         Change::Pledge(seal) => draft.write(&pledge(seal), crate::blob("")),
         Change::Redeem(seal) => require(remove(&pledge(seal), draft)?),
         Change::Release(seal) => remove(&pledge(seal), draft).map(drop),
+        Change::Register(name, event) => {
+            register(&Key::hidden(partition, REGISTRATION).then(&name.0), event, draft)
+        }
     }
+}
+
+fn register(key: &Key, event: Event, draft: &mut Draft) -> Result<(), Stop> {
+    if let Event::Set(seal) = event {
+        return draft.write(key, encode(&Some(seal)));
+    }
+    match (event, draft.get(key)?.map(|it| decode::<Option<Seal>>(&it.value))) {
+        // Or a shard could fill this one's disk, by inventing timers that touch only itself.
+        (Event::Fired(_), None) => return Ok(()),
+        (Event::Fired(seal), Some(current)) => require(current == Some(seal))?,
+        (_, row) => require(row != Some(None))?,
+    }
+    draft.write(key, encode(&None::<Seal>))
 }
 
 impl Row {
@@ -139,7 +160,7 @@ fn encode(row: &impl Serialize) -> Option<Value<'static>> {
     Some(Value::Blob(codec::encode(row).into()))
 }
 
-fn decode(value: &Value) -> Row {
+fn decode<T: DeserializeOwned>(value: &Value) -> T {
     let Value::Blob(bytes) = value else { unreachable!("a timer is a blob") };
     codec::decode(bytes).expect("rows are checksummed")
 }

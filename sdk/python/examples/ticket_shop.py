@@ -58,8 +58,6 @@ class Shop:
         order, total = secrets.token_hex(8), self.price * len(numbers)
         cart = Cart(order, self.event, buyer, f"{self.event}/{block}", tuple(numbers), total)
         undo = [
-            # Even a shard of seats that has been taken over cannot then undo a paid cart.
-            orders.check(buyer, order, if_=ABSENT),
             *(seats.delete(cart.block, number, if_=Equals(order)) for number in numbers),
             seats.add(self.tickets, buyer, -len(numbers)),
             payments.transfer(self.reserve, buyer, total, memo=f"lapsed {order}"),

@@ -224,9 +224,7 @@ fn stays_paid_though_its_shard_lies(is_guarded: bool) -> Result<()> {
     script.ann_has_after(0, 70)
 }
 
-// Known issue: lying-store-fires-a-cancelled-timer
 #[test]
-#[should_panic(expected = "Ann has Balance(Some(100)), not 70")]
 fn a_store_node_cannot_fire_a_timer_that_has_been_cancelled() {
     stays_paid_though_its_shard_lies(false).unwrap();
 }
@@ -236,11 +234,60 @@ fn nor_can_it_if_the_timer_checks_a_key_in_another_store_that_the_payment_writes
     stays_paid_though_its_shard_lies(true)
 }
 
-/// The seats' shard offers the timer, and each of its refusals is turned into a vote.
-/// Returns how many, which is none if another shard was asked first, and refused.
+impl Script {
+    /// The timer's shard says nothing of the cancellation, so the pledges stay.
+    fn pay_unnoticed(&mut self) -> Result<()> {
+        self.hold(|_, sent| sent.contains("is_cancelled: true"));
+        self.commit(C2, vec![ops::cancel_timer("ann", "cart")])
+    }
+}
+
+#[test]
+fn nor_if_the_cancellation_touches_nothing_else_or_the_name_is_used_again() -> Result<()> {
+    for (is_set_again, is_paid_again) in [(false, false), (true, false), (true, true)] {
+        let mut script = Script::with_a_buyer()?;
+        let timer = script.fill_cart(1_000)?;
+        script.pay_unnoticed()?;
+        if is_set_again {
+            script.fill_cart(600_000)?;
+        }
+        if is_paid_again {
+            script.pay_unnoticed()?;
+        }
+        script.run_for(ms(1_500));
+        ensure!(!script.lose_held().is_empty(), LOST_TRACK);
+        ensure!(fire_with_a_false_vote(&mut script, &timer)? > 0, LOST_TRACK);
+        script.ann_has_after(0, if is_set_again { 40 } else { 70 })?;
+        script.finish_with_timers()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_store_node_cannot_have_a_cart_paid_for_that_has_lapsed() -> Result<()> {
+    let mut script = Script::with_a_buyer()?;
+    script.fill_cart(1_000)?;
+    script.ann_has_after(2_000, 100)?;
+    let pay = |script: &mut Script| {
+        script.begin(
+            C2,
+            vec![ops::cancel_timer("ann", "cart"), ops::transfer("bank", "ann", 1, None)],
+        );
+    };
+    ensure!(with_false_votes(&mut script, pay)? > 0, LOST_TRACK);
+    script.ann_has_after(0, 100)?;
+    script.finish_with_timers()
+}
+
 fn fire_with_a_false_vote(script: &mut Script, timer: &Timer) -> Result<usize> {
+    with_false_votes(script, |script| script.offer_timer(SEATS[0], timer, false))
+}
+
+/// Each refusal by the seats' shard of what `act` begins is turned into a vote.
+/// Returns how many, which is none if another shard was asked first, and refused.
+fn with_false_votes(script: &mut Script, act: impl FnOnce(&mut Script)) -> Result<usize> {
     script.hold(|_, sent| sent.contains("Refused"));
-    script.offer_timer(SEATS[0], timer, false);
+    act(script);
     script.run_for(ms(20));
     script.cluster.hold = None;
     let held = std::mem::take(&mut script.cluster.held).into_iter();

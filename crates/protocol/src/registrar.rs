@@ -1,0 +1,64 @@
+//! Finds a timer's registrar from its name alone. [`ledgerline_model::timer`] says what that is for.
+//!
+//! Stored rows are found by these rules, so they never change.
+
+use std::sync::LazyLock;
+
+use ledgerline_model::timer::{self, Change, Event, Seal};
+use ledgerline_model::{Action, Op, StoreKind, Text, Topology, layout::SLOTS, partition_hash};
+
+use crate::codec;
+
+/// The slots are divided into so many ranges of equal width.
+const RANGES: usize = 256;
+
+/// A partition in each range. Its name tells a registrar nothing of another store's names.
+static PARTITIONS: LazyLock<[Text; RANGES]> = LazyLock::new(|| {
+    let mut found = std::array::from_fn(|_| Text::new());
+    for name in (0..16 * RANGES).map(|it| it.to_string()) {
+        found[range_of(&name)] = name.as_str().into();
+    }
+    found
+});
+
+/// What must go with an operation that sets, cancels or fires a timer.
+#[inline]
+pub(crate) fn registration(topology: &Topology, op: &Op) -> Option<Op> {
+    let Action::Timer(timer::Op { partition, key, change }) = &op.action else { return None };
+    let event = match *change {
+        Change::Set { seal, .. } => Event::Set(seal),
+        Change::Cancel => Event::Cancelled,
+        Change::Fire(seal) => Event::Fired(seal),
+        _ => return None,
+    };
+    let change = Change::Register(Seal::of(&op.store, &codec::encode(&(partition, key))), event);
+    let (store, partition) = place(topology, &op.store, partition);
+    Some(Op { store, action: Action::Timer(timer::Op { partition, key: Text::new(), change }) })
+}
+
+/// Only the stores that the cluster began with count, so that adding one moves no registrar. A cart whose timer
+/// is in its buyer's partition finds it beside her account, in a shard that it needs anyway.
+fn place(topology: &Topology, store: &str, partition: &str) -> (Text, Text) {
+    let stores = topology.file().stores.iter();
+    let other = stores
+        .filter(|it| it.name != store)
+        .min_by_key(|it| (it.kind != StoreKind::Ledger, &it.name));
+    // A shard's slots are consecutive, so the farthest ones are the likeliest to be another's.
+    let range = range_of(partition) + if other.is_none() { RANGES / 2 } else { 0 };
+    (other.map_or(store, |it| &it.name).into(), PARTITIONS[range % RANGES].clone())
+}
+
+fn range_of(partition: &str) -> usize {
+    (partition_hash(partition) % u64::from(SLOTS)) as usize * RANGES / usize::from(SLOTS)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_range_has_a_partition() {
+        let is_right = |(range, name): (_, &Text)| !name.is_empty() && range_of(name) == range;
+        assert!(PARTITIONS.iter().enumerate().all(is_right));
+    }
+}
