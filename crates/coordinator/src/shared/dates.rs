@@ -125,7 +125,7 @@ impl Dates {
 
     /// The same, run on by no more than the time between two readings.
     pub fn present_ms(&self) -> Option<u64> {
-        let most_ms = self.reached_ms()? + crate::REMINDER_PERIOD.as_millis() as u64;
+        let most_ms = self.reached_ms()? + crate::gossip::REMINDER_PERIOD.as_millis() as u64;
         Some(most_ms.min(*self.bounds_ms()?.start()))
     }
 

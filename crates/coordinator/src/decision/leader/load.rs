@@ -3,11 +3,11 @@
 
 use ledgerline_model::{GroupId, GroupKind, Topology};
 use ledgerline_protocol::{
-    AttemptId, Branch, CommitPlan, Moment, Reply, ToShard, TxnKey, Unavailable, probe,
+    AttemptId, Branch, CommitPlan, Moment, Reply, Response, ToShard, TxnKey, Unavailable, probe,
 };
 
 use super::admission::{Applicant, Verdict};
-use super::{Context, DecisionLeader, Pending, attempt::Attempt, shed};
+use super::{Context, DecisionLeader, Pending, attempt::Attempt};
 use crate::decision::outcomes::Record;
 use crate::shared::budget::cost;
 use crate::shared::stamper::Purpose;
@@ -63,6 +63,17 @@ impl DecisionLeader {
         }
         let response = shed(cause, cx);
         pending.askers.into_iter().for_each(|it| cx.shared.respond(it.caller, response.clone()));
+    }
+
+    /// Transactions that are stuck must leave room for `resolve`, which needs no store.
+    pub(super) fn has_room_for_a_commit(&self, room: usize) -> bool {
+        let commits = self.pending.len() - self.cancelling;
+        self.pending.len() < room && commits + room.div_ceil(8) < room
+    }
+
+    /// And a flood of `resolve` must leave a little for commits.
+    pub(super) fn has_room_to_cancel(&self, room: usize) -> bool {
+        self.pending.len() < room && self.cancelling + room / 32 < room
     }
 
     /// Whether half of the leader's room is taken, so that the rest should be kept for
@@ -133,4 +144,10 @@ impl DecisionLeader {
             }
         }
     }
+}
+
+pub fn shed(cause: Unavailable, cx: &mut Context) -> Response {
+    probe!("a decision group sheds a request");
+    cx.stats.shed += 1;
+    Response::Unavailable(cause)
 }

@@ -1,0 +1,58 @@
+//! What coordinators tell each other unasked: the latest timestamp and date, and how many groups the load needs.
+
+use std::time::Duration;
+
+use ledgerline_model::{NodeId, Timestamp};
+use ledgerline_protocol::{ToCoordinator, work};
+
+use crate::{Coordinator, Shared, decision::DecisionReplica};
+
+pub const REMINDER_PERIOD: Duration = Duration::from_millis(250);
+
+impl Coordinator {
+    pub(crate) fn remind(&mut self) {
+        if self.reminding.is_due(self.shared.clock.now) {
+            self.shared.detours.begin_round(self.shared.clock.now);
+            for &node in self.shared.topology.clone().coordinators() {
+                self.shared.out.push((node, self.reminder_for(node).into()));
+            }
+        }
+    }
+
+    pub(crate) fn reminder_for(&self, node: NodeId) -> ToCoordinator {
+        let commits = self.decision_replicas.iter().map(DecisionReplica::newest_commit);
+        let issued = commits.fold(self.shared.timestamp_client.issued(), Timestamp::max);
+        let issued = issued.max(self.shared.topology.version());
+        let horizon_ms =
+            self.decision_replicas.iter().filter_map(DecisionReplica::horizon_ms).max();
+        let retention_ms = self.shared.topology.file().retention.outcomes_s.saturating_mul(1_000);
+        ToCoordinator::Reminder {
+            issued,
+            unix_ms: self.shared.clock.unix_ms,
+            believed_ms: self.shared.dates.believed_ms(),
+            logged_ms: horizon_ms.map(|it| it.saturating_add(retention_ms)),
+            links: self.shared.detours.links_for(node, self.shared.clock.now),
+        }
+    }
+
+    /// The turn that has just ended took so much CPU time.
+    pub fn record_turn(&mut self, cpu: Duration) {
+        self.thread_load.note_turn(work::spent() - self.spent_before, cpu);
+    }
+
+    pub(crate) fn ask_for_groups(&mut self) {
+        let Shared { open_groups, topology, tuning, clock, out, .. } = &mut self.shared;
+        let Some(thread_load) = self.thread_load.poll(*clock) else { return };
+        let contention = self.thread_load.contention();
+        let leaders =
+            self.decision_replicas.iter().filter_map(|it| it.fullness(tuning, contention));
+        let groups = topology.decision_groups().len() as u16;
+        if let Some(load) =
+            leaders.reduce(f64::max).map(|it| open_groups.lasting(it.max(thread_load)))
+            && let Some(count) = open_groups.handle_load(load, groups, clock.now)
+        {
+            let coordinators = topology.coordinators().iter();
+            out.extend(coordinators.map(|&node| (node, ToCoordinator::WantsOpen(count).into())));
+        }
+    }
+}

@@ -1,0 +1,231 @@
+//! Hands each message from another node to the part that it is for, if its sender may say such a thing.
+
+use ledgerline_model::{Date, GroupId, NodeId, Topology};
+use ledgerline_protocol::closing::AboutClosing;
+use ledgerline_protocol::{
+    CensusRound, HeirReport, Inquiry, LayoutMark, Leader, NodeReport, Nonce, ShardRead,
+    ToCoordinator, ToShard,
+};
+
+use crate::catalog::Catalog;
+use crate::decision::{self, questions::Question};
+use crate::shared::stamper::Answer;
+use crate::{Coordinator, find};
+
+impl Coordinator {
+    /// `shard` is the one that the sender is a replica of, if it is a store node.
+    pub fn handle(&mut self, from: NodeId, shard: Option<GroupId>, message: ToCoordinator) {
+        match (message, shard) {
+            (ToCoordinator::Reply(attempt, reply), Some(shard)) => {
+                self.handle_replies(from, shard, [(attempt, reply)]);
+            }
+            (ToCoordinator::Inquire(it), _) if it.attempts.len() > Inquiry::ATTEMPTS => {}
+            (ToCoordinator::Inquire(inquiry), _)
+                if self.speaks_for(from, inquiry.asker, inquiry.shard) =>
+            {
+                if let Some(decision_replica) = find(&mut self.decision_replicas, inquiry.group) {
+                    decision_replica.ask(from, Question::Inquiry(inquiry));
+                }
+            }
+            // Its feed has yet to begin.
+            (ToCoordinator::Fence(it), _)
+                if self.shared.topology.lineage().is_waiting(it.shard) => {}
+            (ToCoordinator::Fence(fence), _) if self.speaks_for(from, fence.asker, fence.shard) => {
+                if let Some(decision_replica) = find(&mut self.decision_replicas, fence.group) {
+                    decision_replica.ask(from, Question::Fence(fence));
+                } else if let (Some(catalog), Topology::CATALOG) = (&mut self.catalog, fence.group)
+                {
+                    catalog.handle_fence(from, fence, &mut self.shared);
+                }
+            }
+            (ToCoordinator::Relay { to, shard, finishes }, None) => {
+                decision::deliver(to, shard, finishes, &mut self.shared);
+            }
+            (ToCoordinator::Surveyed { group, logged, term }, Some(shard)) => {
+                if let Some(decision_replica) = find(&mut self.decision_replicas, group) {
+                    decision_replica.handle_surveyed((shard, term), logged, &mut self.shared);
+                }
+            }
+            (ToCoordinator::SurveyedByLeader { group, nonce, reached, memory }, Some(shard)) => {
+                if let Some(decision_replica) = find(&mut self.decision_replicas, group) {
+                    decision_replica.handle_surveyed_by_leader(
+                        shard,
+                        nonce,
+                        reached,
+                        memory,
+                        &self.shared.topology,
+                    );
+                }
+            }
+            (ToCoordinator::SurveyedAlone { group, nonce, logged, term, layout }, Some(shard)) => {
+                if let Some(decision_replica) = find(&mut self.decision_replicas, group) {
+                    decision_replica.handle_surveyed_alone(
+                        (shard, from),
+                        nonce,
+                        logged,
+                        term,
+                        layout,
+                    );
+                }
+            }
+            (ToCoordinator::WhoServes { group, nonce }, None) => {
+                if let Some(decision_replica) = find(&mut self.decision_replicas, group) {
+                    decision_replica.handle_who_serves(from, nonce);
+                }
+            }
+            // A catalog that may be from a backup asks again, until it has had the sender's layout too.
+            (ToCoordinator::Serves { group, nonce, newest, fences, layout }, None)
+                if layout <= self.shared.topology.version() =>
+            {
+                if let Some(catalog) = &mut self.catalog {
+                    catalog.handle_serves(group, nonce, newest, &fences);
+                }
+            }
+            (ToCoordinator::Readings { read, origin: None, result }, Some(shard))
+            | (ToCoordinator::RelayedReadings { shard, read, result }, None) => {
+                self.gateway.handle_readings(read, shard, result, &mut self.shared);
+            }
+            (ToCoordinator::Readings { read, origin: Some(to), result }, Some(shard))
+                if self.shared.detours.end_relay((to, read, shard)) =>
+            {
+                self.shared.send(to, ToCoordinator::RelayedReadings { shard, read, result });
+            }
+            (ToCoordinator::RelayRead(shard, read), None) => {
+                self.shared.directory.doubt(shard);
+                if let Some(leader) = self.shared.directory.leader_of(shard)
+                    && self.shared.detours.begin_relay((from, read.number, shard))
+                {
+                    let read = ShardRead { origin: Some(from), ..read };
+                    self.shared.send(leader.node, ToShard::Read(read));
+                }
+            }
+            (ToCoordinator::Stamp { batch, count }, None) => {
+                if let Some(catalog) = &mut self.catalog {
+                    catalog.stamp(from, batch, count, &mut self.shared);
+                }
+            }
+            (ToCoordinator::Stamped { batch, term, stamps, seen }, None) => {
+                self.handle_stamped(from, batch, Answer { term, stamps, seen });
+            }
+            (ToCoordinator::Reminder { issued, unix_ms, believed_ms, logged_ms, links }, None) => {
+                self.shared.detours.hear(from, links, self.shared.clock.now);
+                self.catalog.iter_mut().for_each(|catalog| catalog.hear_of(issued));
+                if self.shared.topology.is_coordinator(from) {
+                    self.shared.dates.hear(from, unix_ms, believed_ms);
+                    self.shared.dates.hear_of_log(logged_ms);
+                } else {
+                    // A gateway that is in no group hears the date only by asking.
+                    self.shared.send(from, self.reminder_for(from));
+                }
+            }
+            (ToCoordinator::Answered(asked), Some(shard)) => {
+                self.shared.directory.note_answer(shard, from, asked, self.shared.clock.now);
+            }
+            (ToCoordinator::Halted(group, halt), None) => {
+                find(&mut self.decision_replicas, group)
+                    .into_iter()
+                    .for_each(|it| it.handle_halted(from, halt));
+                self.catalog.iter_mut().for_each(|catalog| catalog.handle_halted(group));
+            }
+            (ToCoordinator::Ping { group, count }, None) => {
+                self.shared.send(from, ToCoordinator::Echo { group, count });
+            }
+            (ToCoordinator::Closing(message), _) => self.handle_closing(from, shard, message),
+            (ToCoordinator::Echo { group, count }, None) => self.gateway.handle_echo(group, count),
+            (ToCoordinator::WantsOpen(count), None)
+                if usize::from(count) <= self.shared.topology.decision_groups().len() =>
+            {
+                self.shared.open_groups.handle_wanted(count, self.shared.clock.now);
+            }
+            (ToCoordinator::WhatDate, Some(_)) if self.firing.has_room() => {
+                let date = self.shared.dates.reached_ms().map(Date);
+                self.shared.out.extend(date.map(|it| (from, ToShard::DateReached(it).into())));
+            }
+            (ToCoordinator::Timers(offers), Some(shard)) => {
+                self.firing.handle_offers(shard, offers)
+            }
+            // The sender has no business sending that.
+            _ => {}
+        }
+    }
+
+    pub fn handle_leads(&mut self, group: GroupId, leader: Leader) {
+        if let Some(decision_replica) = find(&mut self.decision_replicas, group) {
+            decision_replica.handle_leads(leader, &mut self.shared);
+        }
+        if self.shared.directory.learn(group, leader, self.shared.clock.now) {
+            self.gateway.handle_new_leader(group);
+            if group == Topology::CATALOG {
+                self.shared.timestamp_client.handle_new_leader(self.shared.clock.now);
+            }
+            for decision_replica in &mut self.decision_replicas {
+                decision_replica.handle_new_leader(group, &self.shared.topology);
+            }
+        }
+    }
+
+    /// A spare's answer to a roll call.
+    pub fn handle_present(
+        &mut self,
+        from: NodeId,
+        group: GroupId,
+        nonce: Nonce,
+        layout: LayoutMark,
+    ) {
+        if let Some(decision_replica) = find(&mut self.decision_replicas, group) {
+            decision_replica.handle_present(from, nonce, layout, &self.shared.topology);
+        }
+    }
+
+    pub fn handle_report(&mut self, from: NodeId, round: CensusRound, report: NodeReport) {
+        if let Some(census) = self.catalog.as_mut().and_then(Catalog::census) {
+            census.note(from, round, report, &self.shared.topology);
+        }
+    }
+
+    pub fn handle_forgotten_node(&mut self, its_layout: LayoutMark) {
+        self.shared.forgotten = self.shared.forgotten.max(its_layout);
+    }
+
+    pub fn handle_heir_report(&mut self, heir: GroupId, report: HeirReport) {
+        if let Some(successions) = self.catalog.as_mut().and_then(Catalog::successions) {
+            successions.note(heir, report, self.shared.clock.now);
+        }
+    }
+
+    /// A store node speaks only for itself and its own shard. A coordinator may pass that on.
+    fn speaks_for(&self, sender: NodeId, node: NodeId, shard: GroupId) -> bool {
+        let topology = &self.shared.topology;
+        (sender == node || topology.is_coordinator(sender))
+            && topology.shards().iter().any(|it| it.id == shard && it.members.contains(&node))
+    }
+
+    fn handle_closing(&mut self, from: NodeId, sender: Option<GroupId>, message: AboutClosing) {
+        match (message, &mut self.catalog) {
+            (AboutClosing::WhichAreClosed(shard, nonce), Some(catalog))
+                if sender.is_none_or(|it| it == shard) =>
+            {
+                catalog.handle_which_are_closed(from, shard, nonce, &mut self.shared);
+            }
+            _ if sender.is_some() => {}
+            (AboutClosing::Relay(closed), _) => {
+                let members = self.shared.topology.find_group(closed.shard).map(|it| it.members);
+                for member in members.into_iter().flatten() {
+                    self.shared.send(member, ToShard::Closed(closed.clone()));
+                }
+            }
+            (AboutClosing::RelayExtent(to, extent), _) => {
+                self.shared.send(to, ToShard::Extent(extent))
+            }
+            (AboutClosing::Reopen(group), Some(catalog)) => {
+                catalog.handle_reopen(from, group, &mut self.shared);
+            }
+            (AboutClosing::Reopened { group, at, fences }, _) => {
+                if let Some((decision_leader, _)) = self.decision_leader_of(group) {
+                    decision_leader.handle_reopened(at, &fences);
+                }
+            }
+            _ => {}
+        }
+    }
+}
