@@ -65,4 +65,5 @@ An independent check, made as a user, then found faults that the simulator could
 - A date before the archive stood for its first second, which could be after the mistake.
 - A backup with a shard down never gave up, and had every group take a checkpoint each second.
 - An id from a fast clock, committed after the archive's end, was `cancelled` in the restored cluster. Ids may be three hours ahead. To call every unknown id expired for so long
-  would take `resolve` away from all new work, so only those that are still ahead when they are resolved count. One whose date has passed by then is still `cancelled`.
+  would take `resolve` away from all new work, so only those that are still ahead when they are resolved count. One whose date had passed by then was still `cancelled`,
+  until [that choice was reversed](ids-after-a-restore.md).

@@ -104,8 +104,8 @@ pub fn saved_feeds(state: &[u8]) -> Result<(Timestamp, Vec<SavedFeed>), Malforme
 }
 
 /// That of a restored cluster's decision groups, which commit above `newest`.
-pub fn first_state(topology: &Topology, newest: Timestamp) -> Vec<u8> {
-    let mut state = State { newest, restored_ms: State::UNDATED, ..State::new(topology) };
+pub fn first_state(topology: &Topology, newest: Timestamp, built_ms: u64) -> Vec<u8> {
+    let mut state = State { newest, restored_ms: State::UNDATED, built_ms, ..State::new(topology) };
     topology.shards().iter().for_each(|it| state.feeds.of_mut(it.id).end = FeedOffset::RESTORED);
     state.encode()
 }

@@ -34,6 +34,8 @@ pub struct Order {
     pub through: Timestamp,
     /// The new cluster's timestamps are above this.
     pub floor: Timestamp,
+    /// The old cluster's clocks had not passed this date.
+    pub unix_ms: u64,
     /// For each member, with a random salt.
     pub disks: Vec<(Arc<dyn Disk>, u64)>,
 }
@@ -106,7 +108,7 @@ impl Owner {
 }
 
 fn build(order: Order, mut items: impl Iterator<Item = Item>) -> Result<()> {
-    let Order { topology, group, site, stock, state, through, floor, disks } = order;
+    let Order { topology, group, site, stock, state, through, floor, unix_ms, disks } = order;
     let mut workshop = Workshop::open(site, stock)?;
     let mut owner = match group.kind {
         GroupKind::Catalog => Owner::Catalog(RestoredCatalog::new(&state)?),
@@ -125,7 +127,7 @@ fn build(order: Order, mut items: impl Iterator<Item = Item>) -> Result<()> {
     }
     let (state, term) = match owner {
         Owner::Catalog(catalog) => (catalog.first_state(&topology), floor.term()),
-        Owner::Decisions => (history::first_state(&topology, floor), Term(1)),
+        Owner::Decisions => (history::first_state(&topology, floor, unix_ms), Term(1)),
         Owner::Shard(_) => (restore::first_state(&topology, floor), Term(1)),
     };
     let image = workshop.finish(state)?;

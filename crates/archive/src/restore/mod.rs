@@ -48,6 +48,8 @@ pub struct Restore<'a, P> {
     /// The new cluster's.
     pub topology: Arc<Topology>,
     pub tuning: Tuning,
+    /// The present date.
+    pub unix_ms: u64,
     pub report: Report<'a>,
 }
 
@@ -88,8 +90,8 @@ impl<P: Place> Restore<'_, P> {
             let disks = disks.collect::<io::Result<_>>()?;
             let state = parts.first().map(|it| it.image.state.clone()).unwrap_or_default();
             let (topology, group, through) = (topology.clone(), group.clone(), point.through);
-            let id = group.id;
-            let order = Order { topology, group, site, stock, state, through, floor, disks };
+            let (id, unix_ms) = (group.id, self.unix_ms.max(point.newest_unix_ms));
+            let order = Order { topology, group, site, stock, state, through, floor, unix_ms, disks };
             builders.insert(id, Builder::start(order));
             report(Progress::Done(1));
         }

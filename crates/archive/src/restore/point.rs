@@ -29,6 +29,8 @@ pub struct Point {
     pub(super) segments: Range<u64>,
     /// The archive has no later timestamp.
     pub(super) newest: Timestamp,
+    /// Nor a later date.
+    pub(super) newest_unix_ms: u64,
 }
 
 impl Point {
@@ -103,7 +105,7 @@ impl Point {
     ) -> Result<Self> {
         let segment = base.segment;
         let last = archive.search(segment..end, |it| it.resolved >= through).await?;
-        let cursors = archive.summary(end - 1).await?.cursors;
+        let Summary { cursors, dates, .. } = archive.summary(end - 1).await?;
         Ok(Self {
             through,
             layout: archive.layout(archive.summary(last).await?.layout).await?,
@@ -111,6 +113,7 @@ impl Point {
             newest_base: archive.base(newest_base).await?,
             segments: segment..end,
             newest: cursors.iter().map(|(_, it)| it.mark).fold(through, Timestamp::max),
+            newest_unix_ms: dates.last().map_or(0, |(second, _)| second * 1_000),
         })
     }
 }

@@ -128,7 +128,8 @@ async fn build(archive: &Archive<Objects>, point: &Point, file: &Path, dir: &Pat
     let (mut directories, narrator) = (Directories::begin(dir, topology.clone())?, Narrator::new());
     let (tuning, report) =
         (Tuning::within(0), &|it: ledgerline_archive::Progress| narrator.tell(it));
-    let restore = Restore { archive, point, topology, tuning, report };
+    let unix_ms = Date::from(began).0;
+    let restore = Restore { archive, point, topology, tuning, unix_ms, report };
     restore.run(&mut directories, fastrand::u64(..)).await?;
     drop(narrator);
     let (undone, took) = (directories.finish()?, began.elapsed().unwrap_or_default());

@@ -8,7 +8,7 @@ use std::{fs, io::BufRead, io::BufReader, time::Duration, time::SystemTime};
 use futures_util::future::join_all;
 use ledgerline_client::{Error, Verdict};
 use ledgerline_model::access::{Grant, Permission};
-use ledgerline_model::{Date, Reason, Rejection, Timestamp, Transaction, TxnId};
+use ledgerline_model::{Date, Rejection, Timestamp, Transaction, TxnId};
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -125,8 +125,13 @@ async fn an_archive_outlasts_killed_leaders_and_archivers_and_restores_one_insta
         assert_eq!(cluster.client.resolve(ahead).await, Err(Rejection::IdExpired.into()));
         assert_eq!(cluster.client.commit(unarchived.clone()).await, Err(Rejection::IdExpired));
     }
-    let new = cluster.client.resolve(TxnId::generate()).await.unwrap();
-    assert_eq!(aborted(new.into()), Reason::Cancelled);
+    // A fast clock may have given the old cluster an id of this date too.
+    let come = Transaction { id: TxnId::generate(), ..unarchived.clone() };
+    assert_eq!(cluster.client.resolve(come.id).await, Err(Rejection::IdExpired.into()));
+    assert_eq!(cluster.client.commit(come).await, Err(Rejection::IdExpired));
+    let new = Transaction { id: TxnId::generate(), ..unarchived };
+    let at = committed(cluster.client.commit(new.clone()).await.unwrap());
+    assert_eq!(committed(cluster.client.resolve(new.id).await.unwrap().into()), at);
     let listed = fs::read_to_string(restored.join("undone.jsonl")).unwrap();
     assert_eq!(listed.lines().count(), undone.len());
     let first: Value = serde_json::from_str(listed.lines().next().unwrap()).unwrap();

@@ -27,9 +27,6 @@ use crate::shared::budget::cost;
 /// one, which is nobody's. From then on a commit of that id is cancelled, whoever sends it. No lookup shows it.
 pub const ANY_APP: AppId = AppId(u64::MAX);
 
-/// An id that is no further ahead is from a clock that is right.
-const SKEW_MS: u64 = 1_000;
-
 /// An entry of a decision group's log is these, end to end.
 #[derive(Serialize, Deserialize)]
 pub enum Record<'a> {
@@ -111,12 +108,16 @@ pub struct State {
     /// If the cluster was restored, an id from before this date may have had an outcome that is not here.
     #[serde(skip)]
     pub restored_ms: u64,
+    /// The date of the restore by other clocks than this cluster's, which may be behind, or go back.
+    #[serde(skip)]
+    pub built_ms: u64,
 }
 
 /// Any number of these follow a [`State`]. Format 11 has none.
 #[derive(Serialize, Deserialize)]
 enum Tail {
     Holds(Holds),
+    /// The last is `restored_ms`. If there is one before it, that is `built_ms`.
     Restored(u64),
 }
 
@@ -125,12 +126,14 @@ impl State {
     pub const UNDATED: u64 = u64::MAX;
 
     pub fn new(topology: &Topology) -> Self {
-        let (newest, holds, restored_ms) = Default::default();
-        Self { horizon: Horizon::new(), feeds: Feeds::new(topology), newest, holds, restored_ms }
+        let (newest, holds, restored_ms, built_ms) = Default::default();
+        let (horizon, feeds) = (Horizon::new(), Feeds::new(topology));
+        Self { horizon, feeds, newest, holds, restored_ms, built_ms }
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        codec::encode(&(self, Tail::Holds(self.holds.clone()), Tail::Restored(self.restored_ms)))
+        let dates = [self.built_ms, self.restored_ms].map(Tail::Restored);
+        codec::encode(&(self, Tail::Holds(self.holds.clone()), dates))
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, codec::Malformed> {
@@ -138,7 +141,7 @@ impl State {
         for part in codec::decode_each(tail) {
             match part? {
                 Tail::Holds(holds) => state.holds = holds,
-                Tail::Restored(date_ms) => state.restored_ms = date_ms,
+                Tail::Restored(it) => (state.built_ms, state.restored_ms) = (state.restored_ms, it),
             }
         }
         Ok(state)
@@ -159,11 +162,10 @@ impl State {
     }
 
     /// Whether an id that is dated after a restore may be from before it, and from a clock that is ahead.
-    /// Once its date has come, nothing tells it from a new one. `latest_ms` bounds the present.
-    pub fn may_have_lost(&self, id: TxnId, latest_ms: Option<u64>) -> bool {
-        self.restored_ms > 0
-            && id.unix_ms().saturating_sub(self.restored_ms) <= limits::ID_AHEAD.as_millis() as u64
-            && latest_ms.is_none_or(|it| id.unix_ms() > it.saturating_add(SKEW_MS))
+    /// Nothing tells it from a new one, so that goes for every id that the old cluster would have accepted.
+    pub fn may_have_lost(&self, id: TxnId) -> bool {
+        let ahead_ms = id.unix_ms().saturating_sub(self.restored_ms.max(self.built_ms));
+        self.restored_ms > 0 && ahead_ms <= limits::ID_AHEAD.as_millis() as u64
     }
 
     /// `record` is part of `entry`, which the feeds then share, and was proposed in `term`.
@@ -288,4 +290,31 @@ fn key(txn: TxnKey) -> [u8; 26] {
     key[2..18].copy_from_slice(&txn.id.to_bytes());
     key[18..].copy_from_slice(&txn.app.0.to_be_bytes());
     key
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DAY_MS: u64 = 86_400_000;
+    const AHEAD_MS: u64 = limits::ID_AHEAD.as_millis() as u64;
+
+    fn state_with(dates: &[u64]) -> State {
+        let no_feeds = ledgerline_model::ByGroup::<u8>::default();
+        let mut bytes = codec::encode(&(Horizon::new(), no_feeds, Timestamp::default()));
+        dates.iter().for_each(|&it| codec::encode_into(&Tail::Restored(it), &mut bytes));
+        State::decode(&State::decode(&bytes).unwrap().encode()).unwrap()
+    }
+
+    #[test]
+    fn ids_are_in_doubt_as_far_ahead_of_a_restore_as_any_of_its_clocks_allowed() {
+        let date_ms = 9 * DAY_MS;
+        let ids = [0, AHEAD_MS, AHEAD_MS + 1].map(|it| TxnId::from_parts(date_ms + it, 7));
+        let doubts = |dates: &[u64]| ids.map(|id| state_with(dates).may_have_lost(id));
+        for dates in [&[date_ms][..], &[date_ms, DAY_MS], &[DAY_MS, date_ms]] {
+            assert_eq!(doubts(dates), [true, true, false]);
+            assert_eq!(state_with(dates).restored_ms, *dates.last().unwrap());
+        }
+        assert_eq!([doubts(&[]), doubts(&[0])], [[false; 3]; 2]);
+    }
 }

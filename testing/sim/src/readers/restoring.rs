@@ -7,7 +7,7 @@ use futures_util::FutureExt;
 use ledgerline_archive::restore::{Destination, Instant, Point, Restore};
 use ledgerline_history::{Ask, check};
 use ledgerline_model::layout::Layout;
-use ledgerline_model::{Group, GroupId, NodeId, Outcome, Reason, Rejection, Timestamp, TxnId};
+use ledgerline_model::{Group, GroupId, NodeId, Outcome, Rejection, Timestamp, TxnId, limits};
 use ledgerline_node::HypervisorWatch;
 use ledgerline_protocol::{Response, changes::LoggedCommit};
 use ledgerline_storage::{Disk, MemoryDisk};
@@ -52,7 +52,8 @@ pub fn restore_and_check(
         let archive = &shelf.archive().await?;
         let point = &Point::find(archive, instant, &[]).await?;
         let (topology, tuning) = (setup.topology.clone(), old.setup.tuning.clone());
-        let restore = Restore { archive, point, topology, tuning, report: &|_| () };
+        let unix_ms = unix_ms(old.now());
+        let restore = Restore { archive, point, topology, tuning, unix_ms, report: &|_| () };
         // The first try is likely to be cut short, by a file that has gone for the moment.
         let name = dice.choice(shelf.files.borrow().keys()).cloned().expect("there are files");
         let file = shelf.files.borrow_mut().remove_entry(&name);
@@ -117,24 +118,26 @@ fn compare(old: &Sim, new: &mut Sim, through: Timestamp, dice: &mut Dice) -> Res
             .outcome
             .and_then(|it| if let Outcome::Committed(at) = it { Some(at) } else { None });
         let is_kept = committed.is_some_and(|at| at <= through);
-        let is_dated_ahead = id.unix_ms() >= unix_ms(old.now());
+        let is_far_ahead = id.unix_ms() > unix_ms(old.now() + limits::ID_AHEAD);
         let is_recent = id.unix_ms() + 3_600_000 >= unix_ms(old.now());
         let is_right = match answer {
             Response::Decided(it) if Some(it) == fate.outcome => is_kept || committed.is_none(),
             // Nobody had heard its outcome.
             Response::Decided(Outcome::Aborted { .. }) if fate.outcome.is_none() => true,
             Response::Rejected(Rejection::IdExpired) => !(is_kept && keeps_outcomes && is_recent),
-            // Nothing tells such an id from a new one, unless the archive has it.
-            Response::Decided(Outcome::Aborted { reason: Reason::Cancelled, .. })
-            | Response::Rejected(Rejection::Invalid(_)) => is_dated_ahead && !is_kept,
+            Response::Rejected(Rejection::Invalid(_)) => is_far_ahead && !is_kept,
             _ => false,
         };
         ensure!(is_right, "{id} had the outcome {:?}, and now gets {answer:?}", fate.outcome);
     }
-    let unsent = Ask::Resolve(TxnId::from_parts(unix_ms(old.now()) - 1, dice.u128(..)));
-    let answer = new.call(new.setup.topology.coordinators()[0], unsent, ms(5_000));
-    let is_expired = matches!(answer, Some(Response::Rejected(Rejection::IdExpired)));
-    ensure!(is_expired, "an old id that the archive does not know gets {answer:?}");
+    // The date of the second has come by now, and that of the third has not.
+    for ahead in [ms(0), new.now() - old.now(), limits::ID_AHEAD] {
+        let unsent = TxnId::from_parts(unix_ms(old.now() + ahead) - 1, dice.u128(..));
+        let node = new.setup.topology.coordinators()[0];
+        let answer = new.call(node, Ask::Resolve(unsent), ms(5_000));
+        let is_expired = matches!(answer, Some(Response::Rejected(Rejection::IdExpired)));
+        ensure!(is_expired, "an id that the archive lacks, dated {ahead:?} ahead, gets {answer:?}");
+    }
     new.history = Default::default();
     new.unsettled.clear();
     recovery::converges(new)

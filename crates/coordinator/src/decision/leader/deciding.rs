@@ -69,8 +69,7 @@ impl DecisionLeader {
         let pending = self.pending.get_mut(&txn).expect("it was taken on");
         if pending.proposed.is_none() {
             pending.is_cancelled = true;
-            let latest_ms = cx.shared.dates.bounds_ms().map(|it| *it.end());
-            pending.is_outdated = cx.state.may_have_lost(txn.id, latest_ms);
+            pending.is_outdated = cx.state.may_have_lost(txn.id);
             let sequence = pending.sequence;
             self.end_attempt(sequence, None, cx);
             self.propose(txn, None, CANCELLED, cx);
