@@ -6,6 +6,7 @@
 //! | `head` | how many segments and bases there are at least, which shows if the last ones are missing |
 //! | `log/N` | a [`Segment`] |
 //! | `layouts/VERSION` | a layout that a segment or a base names |
+//! | `layouts/identity` | a copy of `identity`, without which no other file can be checked. Early archives lack it. |
 //! | `bases/N` | a [`Base`], once all that it needs is there |
 //! | `runs/N/…` | the pieces of the runs that base N was the first to have |
 //!
@@ -14,7 +15,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, stream};
 use ledgerline_model::layout::{ClusterVersion, Layout};
@@ -30,6 +31,8 @@ use crate::Place;
 
 const FORMAT: u32 = 1;
 const IDENTITY: &str = "identity";
+const IDENTITY_COPY: &str = "layouts/identity";
+pub const IDENTITIES: [&str; 2] = [IDENTITY, IDENTITY_COPY];
 pub const HEAD: &str = "head";
 /// A run is stored in pieces of this size, so that memory does not grow with it.
 pub const PIECE_BYTES: u64 = 8 << 20;
@@ -137,6 +140,18 @@ pub fn base_of_piece(name: &str) -> Option<u64> {
     number_in(name).filter(|&base| piece_name(base, group, hash, bytes, piece) == name)
 }
 
+/// Whether an archive could have a file of exactly this name.
+pub fn is_own_name(name: &str) -> bool {
+    let version = name.strip_prefix("layouts/").and_then(|it| it.parse().ok());
+    version.is_some_and(|it| layout_name(it) == name)
+        || [HEAD, IDENTITY, IDENTITY_COPY].contains(&name)
+        || segment_number(name).or(base_number(name)).or(base_of_piece(name)).is_some()
+}
+
+fn layout_name(version: Timestamp) -> String {
+    format!("layouts/{version}")
+}
+
 fn piece_name(base: u64, group: GroupId, hash: u64, bytes: u64, piece: u64) -> String {
     format!("runs/{base:06}/{group}-{hash:016x}-{bytes}-{piece}")
 }
@@ -144,6 +159,18 @@ fn piece_name(base: u64, group: GroupId, hash: u64, bytes: u64, piece: u64) -> S
 /// The number that follows a name's first directory.
 fn number_in(name: &str) -> Option<u64> {
     name.split('/').nth(1)?.parse().ok()
+}
+
+impl Identity {
+    fn decode(content: &[u8]) -> Result<Self> {
+        let (format, identity) = codec::decode_first::<u32>(content)?;
+        ensure!(format == FORMAT, "identity: this build cannot read archives of format {format}");
+        Ok(codec::decode(identity)?)
+    }
+
+    fn sealed_as(&self, name: &str) -> Bytes {
+        seal(0, name, codec::encode(&(FORMAT, self)))
+    }
 }
 
 impl Base {
@@ -169,24 +196,50 @@ impl StoredRun {
 }
 
 impl<P: Place> Archive<P> {
-    pub async fn open(place: P) -> Result<Self> {
-        let file = place.get(IDENTITY).await?;
-        let file = file.context("there is no archive here: the file `identity` is missing")?;
-        let content = unseal(0, IDENTITY, file)?;
-        let (format, identity) = codec::decode_first::<u32>(&content)?;
-        ensure!(format == FORMAT, "identity: this build cannot read archives of format {format}");
-        Ok(Self { place, identity: codec::decode(identity)? })
+    /// It does not read a copy of the identity that is among `without`.
+    pub async fn open(place: P, without: &[String]) -> Result<Self> {
+        let mut names = IDENTITIES.into_iter().filter(|name| !without.iter().any(|it| it == name));
+        let name = names.next().context("one copy of the identity is needed")?;
+        let file = place.get(name).await?;
+        let file =
+            file.with_context(|| format!("there is no archive here: the file `{name}` is missing"));
+        let content = file.and_then(|it| unseal(0, name, it));
+        let content = match names.next() {
+            Some(other) if let Some(copy) = intact_identity(&place, other).await? => {
+                let hint = |it| anyhow!("{it}. A backup mends it, and a restore can do `--without` it");
+                let content = content.map_err(hint)?;
+                ensure!(content == copy, "{name} or {other} is from another archive");
+                content
+            }
+            _ => content?,
+        };
+        Ok(Self { place, identity: Identity::decode(&content)? })
     }
 
     /// Opens the cluster's archive, or makes one with this identity if the place has none.
+    /// It mends either copy of the identity from the other.
     pub async fn open_for(place: P, identity: Identity) -> Result<Self> {
         if place.get(IDENTITY).await?.is_none() && place.list("layouts").await?.is_empty() {
-            place.create(IDENTITY, seal(0, IDENTITY, codec::encode(&(FORMAT, &identity)))).await?;
+            place.create(IDENTITY, identity.sealed_as(IDENTITY)).await?;
         }
-        let archive = Self::open(place).await?;
+        let mut broken = None;
+        for name in IDENTITIES {
+            if intact_identity(&place, name).await?.is_none() {
+                broken = Some(name.to_owned());
+            }
+        }
+        let archive = Self::open(place, broken.as_slice()).await?;
         let (theirs, own) = (&archive.identity.cluster, identity.cluster);
         ensure!(*theirs == own, "identity: this archive is of cluster {theirs}, not of {own}");
+        if let Some(name) = broken {
+            archive.place.put(&name, archive.identity.sealed_as(&name)).await?;
+        }
         Ok(archive)
+    }
+
+    pub(crate) async fn check_identity_copy(&self) -> Result<()> {
+        let copy = self.place.get(IDENTITY_COPY).await?;
+        copy.map_or(Ok(()), |it| unseal(0, IDENTITY_COPY, it).map(drop))
     }
 
     /// With any segments and bases that were written after the file.
@@ -273,13 +326,13 @@ impl<P: Place> Archive<P> {
     }
 
     pub(crate) async fn layout(&self, version: Timestamp) -> Result<Layout> {
-        let layout = Layout::from_json(&self.content(&format!("layouts/{version}")).await?)?;
+        let layout = Layout::from_json(&self.content(&layout_name(version)).await?)?;
         check_version(&layout).map(|()| layout)
     }
 
     pub(crate) async fn put_layout(&self, layout: &Layout) -> Result<()> {
         check_version(layout)?;
-        self.put(&format!("layouts/{}", layout.version), layout.to_json().into()).await
+        self.put(&layout_name(layout.version), layout.to_json().into()).await
     }
 
     pub(crate) async fn put(&self, name: &str, content: Vec<u8>) -> Result<()> {
@@ -309,6 +362,10 @@ impl<P: Place> Archive<P> {
         let decoded = self.content_if_there(name).await?.map(|it| codec::decode(&it)).transpose();
         decoded.with_context(|| format!("{name} was written by a later build"))
     }
+}
+
+async fn intact_identity(place: &impl Place, name: &str) -> Result<Option<Bytes>> {
+    Ok(place.get(name).await?.and_then(|file| unseal(0, name, file).ok()))
 }
 
 /// An older build would leave out what it does not know.

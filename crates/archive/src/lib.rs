@@ -40,6 +40,10 @@ pub trait Place {
     /// The full names of the files under a directory, in any order.
     async fn list(&self, directory: &str) -> Result<Vec<String>>;
     async fn remove(&self, names: Vec<String>) -> Result<()>;
+    /// Removes what interrupted writes of such files have left, and returns how many files that was.
+    async fn remove_drafts(&self, _of: fn(&str) -> bool) -> Result<usize> {
+        Ok(0)
+    }
 }
 
 /// The cluster that is archived. No call takes for ever.

@@ -8,7 +8,7 @@ use ledgerline_coordinator::history;
 use ledgerline_model::{Timestamp, Topology};
 
 use crate::files::{Archive, Segment};
-use crate::files::{base_name, base_of_piece, segment_name, segment_number};
+use crate::files::{base_name, base_of_piece, is_own_name, segment_name, segment_number};
 use crate::{Place, Progress, Report};
 
 /// The instants that one chain can be restored to. Each end has a second that is within it, if any is.
@@ -22,6 +22,7 @@ pub struct Reach {
 impl<P: Place> Archive<P> {
     /// Reads every file that a restore could need.
     pub async fn verify(&self, report: Report<'_>) -> Result<Vec<Reach>> {
+        self.check_identity_copy().await?;
         let head = self.head().await?;
         let (mut pieces, mut layouts) = (BTreeSet::new(), BTreeSet::new());
         let (mut chains, mut first_segment) = (Vec::<(u64, Reach)>::new(), head.segments);
@@ -104,6 +105,7 @@ impl<P: Place> Archive<P> {
         let segments = self.place.list("log").await?.into_iter();
         names.extend(segments.filter(|it| segment_number(it).is_some_and(|it| it < first_segment)));
         let count = numbers.len() + names.len();
-        self.place.remove(names).await.map(|()| count)
+        self.place.remove(names).await?;
+        Ok(count + self.place.remove_drafts(is_own_name).await?)
     }
 }

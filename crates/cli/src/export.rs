@@ -56,17 +56,29 @@ pub fn run(Args { cluster, store, snapshot, parts, to }: Args) -> Result<()> {
     tokio::runtime::Runtime::new()?.block_on(async {
         let client = cluster.client()?;
         let cluster = client.topology().file().id.clone();
+        let is_the_same = |it: &Progress| {
+            (&it.cluster, &it.store) == (&cluster, &store)
+                && snapshot.is_none_or(|at| at == it.snapshot)
+        };
+        if let Some(to) = &to
+            && let Some(Progress { pin, rows, snapshot, .. }) =
+                file::finished(to).filter(is_the_same)
+        {
+            client.unpin(&pin).await.ok();
+            file::clear_up(to)?;
+            // Whoever comes later wants newer rows.
+            if to.metadata()?.modified()?.elapsed().unwrap_or_default() < FILE_PIN {
+                note!("An earlier try had exported all {rows} rows, as of {snapshot}.");
+                return Ok(());
+            }
+        }
         let open = |to: PathBuf| UnfinishedFile::open(&to).context(to.display().to_string());
         let file = to.map(open).transpose()?.map(Arc::new);
         let export = async |progress: Progress| {
             let (client, file, progress) = (client.clone(), file.clone(), progress.into());
             Arc::new(Export { client, file, progress }).run().await
         };
-        let earlier = file.as_ref().and_then(|it| it.progress()).filter(|it| {
-            (&it.cluster, &it.store) == (&cluster, &store)
-                && snapshot.is_none_or(|at| at == it.snapshot)
-        });
-        if let Some(earlier) = earlier {
+        if let Some(earlier) = file.as_ref().and_then(|it| it.progress()).filter(is_the_same) {
             note!("Going on after {} rows", earlier.rows);
             match export(earlier).await {
                 Err(error) if has_expired(&error) => {
@@ -109,6 +121,7 @@ impl Export {
         if self.file.is_none() || result.as_ref().err().is_none_or(is_final) {
             self.client.unpin(&pin).await.ok();
         }
+        let result = result.and_then(|()| self.file.iter().try_for_each(|file| file.discard()));
         result.inspect(|()| note!("Exported {rows} rows as of {snapshot}."))
     }
 
@@ -146,7 +159,7 @@ impl Export {
         };
         // No page may reach the file once another try has it.
         parts.shutdown().await;
-        result.and_then(|()| self.file.iter().try_for_each(|file| file.finish()))
+        result.and_then(|()| self.file.iter().try_for_each(|file| file.finish(&self.progress())))
     }
 
     async fn write_part(

@@ -5,7 +5,7 @@ use std::ops::Range;
 use anyhow::{Result, bail, ensure};
 use ledgerline_model::{Timestamp, layout::Layout};
 
-use crate::files::{Archive, Base, HEAD, Summary, base_number, segment_number};
+use crate::files::{Archive, Base, HEAD, IDENTITIES, Summary, base_number, segment_number};
 use crate::{Place, dates};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -46,11 +46,11 @@ impl Point {
         };
         let (mut numbers, mut end) =
             (Vec::from_iter(archive.expected_bases(head).await?), head.segments);
-        for name in without.iter().filter(|it| *it != HEAD) {
+        for name in without.iter().filter(|it| *it != HEAD && !IDENTITIES.contains(&it.as_str())) {
             match (segment_number(name), base_number(name)) {
                 (Some(number), _) => end = end.min(number),
                 (_, Some(number)) => numbers.retain(|&it| it != number),
-                _ => bail!("`{name}` is neither `head` nor the name of a file in `log` or `bases`"),
+                _ => bail!("`{name}` is not `head`, `identity` or a file in `log` or `bases`"),
             }
         }
         // From the newest back, so that no damage to older files can stand in the way.

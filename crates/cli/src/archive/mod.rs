@@ -1,5 +1,6 @@
 //! `ledgerline backup` and `ledgerline archive`.
 
+mod drafts;
 pub mod narrator;
 pub mod place;
 mod source;
@@ -110,11 +111,11 @@ pub fn run(Args { upkeep, to, cluster, schedule }: Args) -> Result<()> {
         match upkeep {
             Some(Upkeep::Verify { place }) => verify(&place).await,
             Some(Upkeep::Prune { place, before }) => {
-                let pruned = place.open().await?.prune(before.unix_s() * 1_000).await;
+                let pruned = place.open(&[]).await?.prune(before.unix_s() * 1_000).await;
                 pruned.map(|files| say!("Removed {files} files")).with_context(|| place.to_string())
             }
             Some(Upkeep::Release(BackupArgs { cluster, to })) => {
-                let (nodes, archive) = (Nodes::new(cluster.client()?), to.open().await?);
+                let (nodes, archive) = (Nodes::new(cluster.client()?), to.open(&[]).await?);
                 Archiver::new(&nodes, &archive, true, &|_| ()).await?.release().await
             }
             None => {
@@ -189,7 +190,7 @@ async fn connect(client: Client, to: &Address) -> Result<(Nodes, Archive<Objects
 }
 
 async fn verify(place: &Address) -> Result<()> {
-    let (archive, narrator) = (place.open().await?, Narrator::new());
+    let (archive, narrator) = (place.open(&[]).await?, Narrator::new());
     let reaches =
         archive.verify(&|it| narrator.tell(it)).await.with_context(|| place.to_string())?;
     drop(narrator);

@@ -20,7 +20,7 @@ pub enum Address {
     S3 { bucket: String, prefix: Path },
 }
 
-pub struct Objects(Box<dyn ObjectStore>);
+pub struct Objects(Box<dyn ObjectStore>, Address);
 
 impl FromStr for Address {
     type Err = anyhow::Error;
@@ -56,12 +56,13 @@ impl Address {
         self.objects()
     }
 
-    pub async fn open(&self) -> Result<Archive<Objects>> {
-        async { Archive::open(self.objects()?).await }.await.with_context(|| self.to_string())
+    pub async fn open(&self, without: &[String]) -> Result<Archive<Objects>> {
+        let archive = async { Archive::open(self.objects()?, without).await };
+        archive.await.with_context(|| self.to_string())
     }
 
     fn objects(&self) -> Result<Objects> {
-        Ok(Objects(match self {
+        let store: Box<dyn ObjectStore> = match self {
             Self::Directory(path) => {
                 Box::new(LocalFileSystem::new_with_prefix(path.canonicalize()?)?.with_fsync(true))
             }
@@ -75,7 +76,8 @@ impl Address {
                 let bucket = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
                 Box::new(PrefixStore::new(bucket.build()?, prefix.clone()))
             }
-        }))
+        };
+        Ok(Objects(store, self.clone()))
     }
 }
 
@@ -110,5 +112,10 @@ impl Place for Objects {
     async fn remove(&self, names: Vec<String>) -> Result<()> {
         let paths = stream::iter(names).map(|name| Ok(Path::parse(name)?)).boxed();
         Ok(self.0.delete_stream(paths).try_for_each(async |_| Ok(())).await?)
+    }
+
+    async fn remove_drafts(&self, of: fn(&str) -> bool) -> Result<usize> {
+        let Address::Directory(root) = self.1.clone() else { return Ok(0) };
+        Ok(tokio::task::spawn_blocking(move || super::drafts::remove(&root, of)).await??)
     }
 }

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::io::ErrorKind;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use ledgerline_local::replace_file;
 use ledgerline_model::{Text, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -35,8 +36,12 @@ pub struct UnfinishedFile {
 
 impl UnfinishedFile {
     pub fn open(path: &Path) -> Result<Self> {
-        ensure!(path.symlink_metadata().is_err(), "it exists already");
-        let dir = path.with_added_extension("unfinished-export");
+        let dir = directory_for(path);
+        if path.symlink_metadata().is_ok() {
+            // This fails unless it is empty, as an export leaves it just before its end.
+            fs::remove_dir(dir).ok();
+            bail!("it exists already");
+        }
         DirBuilder::new().recursive(true).mode(0o700).create(&dir)?;
         let rows = OpenOptions::new()
             .write(true)
@@ -50,8 +55,7 @@ impl UnfinishedFile {
 
     /// That of an earlier try, if its rows are all there.
     pub fn progress(&self) -> Option<Progress> {
-        let noted: Progress =
-            serde_json::from_slice(&fs::read(self.dir.join(PROGRESS)).ok()?).ok()?;
+        let noted = noted_in(&self.dir)?;
         (noted.bytes <= self.rows.metadata().ok()?.len()).then_some(noted)
     }
 
@@ -66,15 +70,39 @@ impl UnfinishedFile {
         replace_file(&self.dir.join(PROGRESS), &serde_json::to_string(progress)?)
     }
 
-    pub fn finish(&self) -> Result<()> {
-        self.rows.sync_all()?;
+    /// Makes the file appear. The note stays, so that another try can tell whose it is.
+    pub fn finish(&self, progress: &Progress) -> Result<()> {
+        self.note(progress)?;
         ensure!(self.path.symlink_metadata().is_err(), "{} exists now", self.path.display());
         fs::rename(self.dir.join(ROWS), &self.path)?;
-        File::open(self.path.with_file_name("."))?.sync_all()?;
-        self.discard()
+        Ok(File::open(self.path.with_file_name("."))?.sync_all()?)
     }
 
     pub fn discard(&self) -> Result<()> {
-        Ok(fs::remove_dir_all(&self.dir)?)
+        clear_up(&self.path)
     }
+}
+
+/// The last note of an export that was interrupted after this file had appeared.
+pub fn finished(path: &Path) -> Option<Progress> {
+    let (dir, file) = (directory_for(path), path.symlink_metadata().ok()?);
+    noted_in(&dir)
+        .filter(|it| it.left.is_empty() && it.bytes == file.len() && !dir.join(ROWS).exists())
+}
+
+/// Removes what an export keeps beside this file, and nothing else that may have been put there.
+pub fn clear_up(path: &Path) -> Result<()> {
+    let dir = directory_for(path);
+    let files = [ROWS, "progress.new", PROGRESS].map(|name| fs::remove_file(dir.join(name)));
+    let is_harmless = |it| matches!(it, ErrorKind::NotFound | ErrorKind::DirectoryNotEmpty);
+    let mut errors = files.into_iter().chain([fs::remove_dir(&dir)]).filter_map(Result::err);
+    errors.find(|it| !is_harmless(it.kind())).map_or(Ok(()), |it| Err(it.into()))
+}
+
+fn directory_for(path: &Path) -> PathBuf {
+    path.with_added_extension("unfinished-export")
+}
+
+fn noted_in(dir: &Path) -> Option<Progress> {
+    serde_json::from_slice(&fs::read(dir.join(PROGRESS)).ok()?).ok()
 }

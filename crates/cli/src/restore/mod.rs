@@ -43,7 +43,8 @@ pub struct Args {
     /// cluster on this machine, for `dev --dir DIR`]
     #[arg(long, value_name = "FILE")]
     into: Option<PathBuf>,
-    /// Do without a damaged base, as in bases/000003, without `head`, or without the log from a damaged file on
+    /// Do without a damaged base, as in bases/000003, without `head` or `identity`, or without the log from
+    /// a damaged file on
     #[arg(long, value_name = "FILE")]
     without: Vec<String>,
 }
@@ -117,7 +118,7 @@ async fn find(origin: &Origin, dir: &Path) -> Result<(Archive<Objects>, Point)> 
     if !is_unfinished(dir) {
         leave_alone(dir, &[UNDONE])?;
     }
-    let archive = origin.from.open().await?;
+    let archive = origin.from.open(&origin.without).await?;
     let point = Point::find(&archive, origin.at.unwrap_or_default(), &origin.without).await;
     Ok((archive, point.with_context(|| origin.from.to_string())?))
 }

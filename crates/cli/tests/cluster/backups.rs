@@ -260,6 +260,29 @@ async fn pruning_keeps_the_last_whole_base_and_a_restore_can_do_without_damaged_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_can_do_without_a_broken_identity_and_a_backup_mends_it() {
+    let (cluster, dir) = (Cluster::small().await, tempfile::tempdir().unwrap());
+    let [place, other] = ["archive", "other"].map(|it| dir.path().join(it));
+    [&place, &other].into_iter().for_each(|it| back_up(&cluster, it));
+    let restore = |options: &str| {
+        let (words, to) = (format!("restore --from {{}} --dir {{}}{options}"), tempfile::tempdir());
+        outcome(&mut ledgerline(&words, &[&place, to.as_ref().unwrap().path()]))
+    };
+    let verify = || outcome(&mut ledgerline("archive verify {}", &[&place]));
+    let file = place.join("identity");
+    for content in [fs::read(other.join("identity")).ok(), None, Some(b"damaged".into())] {
+        content.map_or_else(|| fs::remove_file(&file), |it| fs::write(&file, it)).unwrap();
+        assert!(restore("").unwrap_err().contains("identity"));
+        restore(" --without identity").unwrap();
+    }
+    back_up(&cluster, &place);
+    fs::write(place.join("layouts/identity"), "damaged").unwrap();
+    assert!(verify().unwrap_err().contains("layouts/identity"));
+    back_up(&cluster, &place);
+    verify().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn pruning_and_restoring_leave_the_users_own_files_alone() {
     let (cluster, dir) = (Cluster::small().await, tempfile::tempdir().unwrap());
     let place = dir.path();
@@ -274,7 +297,15 @@ async fn pruning_and_restoring_leave_the_users_own_files_alone() {
     let unused = place.join("runs/000001/7-00000000000000ff-9-0");
     fs::create_dir_all(unused.parent().unwrap()).unwrap();
     fs::write(&unused, "of a failed try").unwrap();
+    let abandoned = ["head#1", "log/000000000001#2", "runs/000001/7-00000000000000ff-9-0#1"];
+    let others = ["notes#1", "log/1#1", "head#old", "head#01", "bases/000009#1"];
+    for name in abandoned.iter().chain(&others) {
+        let age = Duration::from_secs(if name.starts_with("bases") { 60 } else { 7_200 });
+        fs::File::create(place.join(name)).unwrap().set_modified(SystemTime::now() - age).unwrap();
+    }
     prune(place).unwrap();
+    let is_there = |name: &&str| place.join(name).exists();
+    assert!(others.iter().all(is_there) && !abandoned.iter().any(is_there));
     assert!(!unused.exists() && !place.join("log/000000000000").exists());
     let restore = |dir| outcome(&mut ledgerline("restore --from {} --dir {}", &[place, dir]));
     assert!(restore(place).unwrap_err().contains("cluster.toml would be replaced"));

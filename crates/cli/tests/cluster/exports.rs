@@ -143,4 +143,21 @@ async fn an_export_to_a_file_goes_on_after_a_kill_or_begins_again_if_its_snapsho
     fs::write(unfinished.join("progress"), noted.to_string()).unwrap();
     fs::write(unfinished.join("rows"), &torn).unwrap();
     assert_eq!(export_again(), [200, 200, 400]);
+
+    // As a kill leaves them just after the file has appeared.
+    (noted["left"], noted["bytes"]) = (json!({}), json!(5));
+    fs::create_dir(&unfinished).unwrap();
+    fs::write(unfinished.join("progress"), noted.to_string()).unwrap();
+    for (store, content, is_its_own) in
+        [("seats", "another file", false), ("orders", "whole", false), ("seats", "whole", true)]
+    {
+        fs::write(&file, content).unwrap();
+        assert_eq!(cluster.run(&["export", store, "--to", words[3]]).is_ok(), is_its_own);
+        assert_eq!(unfinished.exists(), !is_its_own);
+        assert_eq!(fs::read_to_string(&file).unwrap(), content);
+    }
+    fs::create_dir(&unfinished).unwrap();
+    fs::rename(&file, unfinished.join("mine")).unwrap();
+    cluster.run(&words).unwrap();
+    assert!(file.exists() && unfinished.join("mine").exists());
 }
