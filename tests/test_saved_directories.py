@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from harness import BINARY, ROOT, tool
-from saved.check import check, unpack
+from saved.check import check, check_archive, unpack
 from saved.stories import STORIES
 
 ARCHIVES = sorted(ROOT.glob("testing/saved/*/*.tar.xz"))
@@ -48,3 +48,11 @@ def test_a_saved_cluster_opens_whole(archive, tmp_path):
 )
 def test_an_upgrade_without_a_reboot_finds_every_disk_current(archive, tmp_path):
     open_and_check(archive, tmp_path, has_rebooted=False)
+
+
+@pytest.mark.parametrize("archive", [it for it in ARCHIVES if story(it) == "grown"], ids=title)
+def test_a_saved_archive_is_restored_whole(archive, tmp_path):
+    tool("xz")
+    tool("faketime")
+    check_archive(BINARY.resolve(), tmp_path, unpack(archive, tmp_path))
+    shutil.rmtree(tmp_path)

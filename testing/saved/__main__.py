@@ -8,33 +8,23 @@ import tempfile
 from pathlib import Path
 
 from . import check, files
-from .cluster import Cluster, Json
+from .cluster import STORES, Cluster, Json
 from .shop import PERMISSIONS, Shop, reads_of
 from .stories import STORIES, Story, open_shop
 
 # The clusters are written on 1 January 2015. So their ids are long past their day, and their
 # certificates past their ten years, from the start: the check cannot come to depend on the date.
 WRITTEN_S = 1_420_070_400
-STORES = ["seats:kv:2", "payments:ledger:1", "orders:documents:1"]
 TRIES = 10
 
 
 def form(cluster: Cluster, story: Story) -> None:
-    hosts = ",".join(f"127.0.0.{number + 1}" for number in range(story.coordinators))
-    cluster.command(
-        "init",
-        f"--hosts={hosts}",
-        f"--coordinators={story.coordinators}",
-        f"--coordinator-replicas={story.coordinators}",
-        "--decision-groups=2",
-        *(f"--store={store}" for store in STORES),
-        *([] if story.is_secured else ["--insecure"]),
-    )
-    cluster.take_addresses()
+    cluster.init(story.coordinators, story.spares, story.is_secured)
+    cluster.idle = {it for it in cluster.urls if it.startswith("spare")}
     cluster.start(cluster.urls)
 
     def are_all_up() -> bool:
-        return {name.split("/")[0] for name in cluster.replicas()} == set(cluster.urls)
+        return {name.split("/")[0] for name in cluster.replicas()} == set(cluster.urls) - cluster.idle
 
     cluster.wait_for("every node", are_all_up)
     cluster.command("bootstrap")
@@ -62,8 +52,11 @@ def write(binary: Path, directory: Path, story: Story) -> tuple[Shop, Json]:
         tokens = make_tokens(cluster) if story.is_secured else {"token": None, "other_tokens": []}
         shop = Shop(cluster, tokens["token"])
         open_shop(shop)
-        story.tell(shop)
-    return shop, tokens | {
+        told = story.tell(shop) or {}
+    return shop, {
+        **tokens,
+        **told,
+        "idle": sorted(cluster.idle),
         "saved_s": cluster.now_s(),
         "next_sale": next(shop.sales),
         "incomplete": story.incomplete,
@@ -98,7 +91,8 @@ def observe(binary: Path, copy: Path, writer: Shop, expected: Json, story: Story
 
 
 def pack(directory: Path, archive: Path) -> None:
-    names = ["cluster.toml", "expected.json", "data", *(it.name for it in directory.glob("keys"))]
+    names = ["cluster.toml", "expected.json", "data", "keys", "archive"]
+    names = [it for it in names if (directory / it).exists()]
     options = ["--sort=name", "--owner=0", "--group=0", "--numeric-owner"]
     compress = "--use-compress-program=xz --threads=1 --lzma2=preset=3,dict=64MiB"
     subprocess.run(["tar", *options, compress, "-cf", archive, "-C", directory, *names], check=True)

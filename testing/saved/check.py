@@ -7,7 +7,7 @@ from pathlib import Path
 
 from . import files
 from .cluster import Cluster, Json
-from .shop import Shop, kv, sale
+from .shop import CARTS, Shop, doc, kv, sale, timer
 
 
 def unpack(archive: Path, directory: Path) -> Json:
@@ -22,6 +22,7 @@ def reopen(binary: Path, directory: Path, expected: Json, has_rebooted: bool) ->
     # Certificates expire, so a secured cluster goes on from the date at which it was saved.
     cluster = Cluster(binary, directory, expected["saved_s"] + 60 if expected["token"] else None)
     cluster.take_addresses()
+    cluster.idle = set(expected.get("idle", []))
     return cluster
 
 
@@ -40,6 +41,9 @@ def check(binary: Path, directory: Path, expected: Json, *, has_rebooted: bool) 
             compare_outcomes(shop, expected)
             compare_rows(shop, expected)
             compare_tokens(cluster, expected)
+            if "archived" in expected:
+                compare_pin(shop, expected)
+                compare_timers(shop)
             sell_more(shop, expected)
             compare_replicas(cluster)
         finally:
@@ -50,6 +54,25 @@ def check(binary: Path, directory: Path, expected: Json, *, has_rebooted: bool) 
         for name, replica in cluster.wait_until_sound().items():
             has_copied = replica["storage"]["snapshots_installed"] > 0
             assert not has_copied or name == expected["incomplete"], f"{name} copied a table"
+
+
+def check_archive(binary: Path, directory: Path, expected: Json) -> None:
+    """Restores it as a cluster of the shape that the saved one had before its split."""
+    expected = expected | expected["archived"]
+    (directory / "restored").mkdir()
+    with Cluster(binary, directory / "restored", expected["saved_s"] + 60) as cluster:
+        cluster.init(coordinators=3, spares=0, is_secured=True)
+        cluster.command("archive", "verify", "../archive")
+        cluster.command("restore", "--from=../archive", "--into=cluster.toml", "--dir=.")
+        cluster.start(cluster.urls)
+        cluster.wait_until_sound()
+        shop = Shop(cluster, expected["token"], expected["next_sale"])
+        compare_outcomes(shop, expected)
+        compare_rows(shop, expected)
+        compare_tokens(cluster, expected)
+        compare_timers(shop)
+        sell_more(shop, expected)
+        compare_replicas(cluster)
 
 
 def assert_same(found: list[Json], expected: list[Json], what: object) -> None:
@@ -81,6 +104,29 @@ def compare_tokens(cluster: Cluster, expected: Json) -> None:
     for token, status in expected["other_tokens"]:
         read = {"reads": [kv("get", "gala", "state")]}
         assert cluster.insist("POST", "/v1/reads", read, token).status_code == status
+
+
+def compare_pin(shop: Shop, expected: Json) -> None:
+    assert shop.ask("PUT", "/v1/pins/audit", {"ttl_s": 60})["snapshot"] == expected["pinned"]
+    read = {"snapshot": expected["pinned"], "reads": [kv("get", "gala", "sold")]}
+    (sold,) = shop.ask("POST", "/v1/reads", read)["results"]
+    assert sold["value"] == expected["archived"]["sales"]
+
+
+def compare_timers(shop: Shop) -> None:
+    """Each adds 1 to a counter, and writes a document, under its own key."""
+
+    def states(key: str) -> set[str | None]:
+        return {row["state"] for (row,) in shop.read([timer("get", it, key) for it in CARTS])}
+
+    shop.cluster.wait_for("timers to fire", lambda: states("due") == {None})
+    keys = ["due", "cancelled", "failed", "open"]
+    assert list(map(states, keys)) == [{None}, {None}, {"failed"}, {"pending"}]
+    shop.commit([timer("cancel", it, "open") for it in CARTS])
+    counters = shop.read([kv("get", "fired", key) for key in keys])
+    assert [row["value"] for (row,) in counters] == [len(CARTS), None, None, None]
+    documents = shop.read([doc("get", "fired", key) for key in keys])
+    assert [row["body"] for (row,) in documents] == [1, None, None, None]
 
 
 def sell_more(shop: Shop, expected: Json) -> None:

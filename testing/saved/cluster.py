@@ -23,6 +23,7 @@ T = TypeVar("T")
 PATIENCE_S = 60
 # OpenSSL's X509_V_FLAG_NO_CHECK_TIME, for which Python has no name.
 NO_CHECK_TIME = 0x200000
+STORES = ["seats:kv:2", "payments:ledger:1", "orders:documents:1"]
 
 
 class Cluster:
@@ -34,6 +35,8 @@ class Cluster:
         self.file = directory / "cluster.toml"
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.urls: dict[str, str] = {}
+        # The nodes that should have no replica.
+        self.idle: set[str] = set()
         self.http = httpx.Client()
         self.env = {"LEDGERLINE_RUNTIME_DIR": str(directory / "runtime")}
         self.clock_offset_s = 0 if unix_s is None else round(unix_s - time.time())
@@ -54,6 +57,20 @@ class Cluster:
 
     def now_s(self) -> float:
         return time.time() + self.clock_offset_s
+
+    def init(self, coordinators: int, spares: int, is_secured: bool) -> None:
+        hosts = ",".join(f"127.0.0.{number + 1}" for number in range(coordinators))
+        self.command(
+            "init",
+            f"--hosts={hosts}",
+            f"--coordinators={coordinators}",
+            f"--coordinator-replicas={coordinators}",
+            f"--spares={spares}",
+            "--decision-groups=2",
+            *(f"--store={store}" for store in STORES),
+            *([] if is_secured else ["--insecure"]),
+        )
+        self.take_addresses()
 
     def take_addresses(self) -> None:
         """Moves every node to free ports, on a loopback address that other programs do not use."""
@@ -77,7 +94,7 @@ class Cluster:
             tls.check_hostname = False
             tls.verify_flags |= NO_CHECK_TIME
         self.http = httpx.Client(verify=tls, headers=headers, timeout=PATIENCE_S, trust_env=False)
-        nodes = re.findall(r'(?s)\[\[node]]\nname = "(.*?)".*?\napi = "(.*?)"', text)
+        nodes = re.findall(r'(?s)\[\[(?:node|spare)]]\nname = "(.*?)".*?\napi = "(.*?)"', text)
         self.urls = {name: f"{scheme}://{address}" for name, address in nodes}
 
     def command(self, *arguments: str) -> None:
@@ -143,8 +160,9 @@ class Cluster:
     def replicas(self) -> dict[str, Json]:
         """What each replica that answers says of itself."""
         status = self.insist("GET", "/v1/status").raise_for_status().json()
+        names = {group["id"]: group["name"] for group in status["groups"]}
         return {
-            f"{node['name']}/{status['groups'][replica['group']]['name']}": replica
+            f"{node['name']}/{names.get(replica['group'], 'retired')}": replica
             for node in status["nodes"]
             if node["status"]
             for replica in node["status"]["replicas"]
@@ -158,7 +176,7 @@ class Cluster:
             nodes, groups = ({name.split("/")[part] for name in replicas} for part in (0, 1))
             served = {name.split("/")[1] for name, it in replicas.items() if it["serving"]}
             are_sound = all(it["standing"] == "sound" for it in replicas.values())
-            is_ready = are_sound and nodes == set(self.processes) and served == groups
+            is_ready = are_sound and nodes == set(self.processes) - self.idle and served == groups
             return replicas if is_ready else None
 
         try:

@@ -9,6 +9,8 @@ from .cluster import Cluster, Json
 
 SECTIONS = 8
 PRICE = 4500
+# Partitions that have timers. They are enough to lie in every shard.
+CARTS = [f"cart/{number}" for number in range(16)]
 PERMISSIONS = [
     f"{verb}:{store}" for verb in ("read", "write") for store in ("seats", "payments", "orders")
 ] + ["overdraft:payments"]
@@ -23,6 +25,10 @@ def kv(verb: str, partition: str, key: str, when: object = None, **fields: objec
 
 def doc(verb: str, partition: str, key: str, when: object = None, **fields: object) -> Json:
     return kv(verb, partition, key, when, **fields) | {"op": f"doc.{verb}", "store": "orders"}
+
+
+def timer(verb: str, partition: str, key: str, **fields: object) -> Json:
+    return kv(verb, partition, key, None, **fields) | {"op": f"timer.{verb}"}
 
 
 def ledger(verb: str, **fields: object) -> Json:
@@ -63,7 +69,7 @@ def reads_of(ops: list[Json]) -> list[Json]:
             reads += [
                 ledger(it, account=name) for name in accounts for it in ("balance", "entries")
             ]
-        else:
+        elif kind != "timer":
             place = {"store": op["store"], "partition": op["partition"]}
             reads += [{"op": f"{kind}.scan", **place}]
             reads += [{"op": f"{kind}.get", **place, "key": op["key"]}]

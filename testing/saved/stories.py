@@ -4,6 +4,7 @@ with every process stopped. It asserts that it has brought about what its name s
 import base64
 import random
 import signal
+import subprocess
 import threading
 import time
 from collections.abc import Callable
@@ -12,7 +13,7 @@ from dataclasses import dataclass
 
 from . import files
 from .cluster import Json
-from .shop import Shop, doc, kv, ledger, sale, transfer
+from .shop import CARTS, Shop, doc, kv, ledger, reads_of, sale, timer, transfer
 
 
 def open_shop(shop: Shop) -> None:
@@ -204,10 +205,57 @@ def set_aside(shop: Shop) -> None:
     cluster.kill(cluster.processes)
 
 
+def grown(shop: Shop) -> Json:
+    """A shard that has timers is split. An archive has a base from before, and the log since."""
+    cluster = shop.cluster
+
+    def set_timers(key: str, seconds: int, *more: Json) -> None:
+        ops = [kv("add", "fired", key, delta=1), doc("put", "fired", key, body=1), *more]
+        shop.commit([timer("set", it, key, after_ms=seconds * 1000, ops=ops) for it in CARTS])
+
+    def has_split() -> bool:
+        groups = [name.split("/")[1] for name in cluster.replicas()]
+        return sum(it.startswith(("seats", "retired")) for it in groups) == 9
+
+    shop.commit([ledger("open", account="abroad", currency="EUR", exist_ok=True)])
+    set_timers("open", 3600)
+    set_timers("failed", 1, kv("check", "gala", "state", "absent"))
+    command = [str(cluster.binary), "archive", "--cluster=cluster.toml", "--to=archive"]
+    with subprocess.Popen(
+        command, cwd=cluster.directory, env=cluster.env, stdout=subprocess.PIPE
+    ) as archiver:
+        try:
+            assert archiver.stdout and archiver.stdout.readline().startswith(b"ready")
+            # The cluster is opened a minute after it was saved.
+            set_timers("due", 55)
+            set_timers("cancelled", 55)
+            shop.sell(5)
+            cluster.command("shard", "split", "seats-0")
+            cluster.wait_for("the parent to go", has_split)
+            shop.commit([timer("cancel", it, "cancelled") for it in CARTS])
+            shop.sell(5)
+        finally:
+            archiver.terminate()
+    cluster.idle = cluster.urls.keys() - {name.split("/")[0] for name in cluster.replicas()}
+    reads = reads_of([op for request in shop.requests for op in request["ops"]])
+    archived = {
+        "transactions": [(it, shop.outcomes[it["id"]]) for it in shop.requests],
+        "rows": list(zip(reads, shop.read(reads), strict=True)),
+        "sales": shop.audit(),
+    }
+    pinned = shop.ask("PUT", "/v1/pins/audit", {"ttl_s": 3600})["snapshot"]
+    assert shop.read([kv("get", "fired", "due")])[0][0]["value"] is None
+    killed(shop)
+    return {"archived": archived, "pinned": pinned}
+
+
 @dataclass(frozen=True)
 class Story:
-    tell: Callable[[Shop], None]
+    # It may return more to be expected.
+    tell: Callable[[Shop], Json | None]
     coordinators: int = 3
+    # On each host.
+    spares: int = 0
     is_secured: bool = False
     # Whether its witnesses are saved, so that it can be opened as if no machine had rebooted.
     is_witnessed: bool = False
@@ -225,6 +273,7 @@ STORIES = {
     "secured": Story(secured, is_secured=True),
     "layers": Story(layers),
     "hollow": Story(hollow, incomplete="orders-0c/orders-0"),
+    "grown": Story(grown, spares=2, is_secured=True),
     "torn": Story(torn),
     "set-aside": Story(
         set_aside, is_witnessed=True, may_reboot=False, incomplete="payments-0c/payments-0"
