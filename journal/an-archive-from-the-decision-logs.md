@@ -67,3 +67,7 @@ An independent check, made as a user, then found faults that the simulator could
 - An id from a fast clock, committed after the archive's end, was `cancelled` in the restored cluster. Ids may be three hours ahead. To call every unknown id expired for so long
   would take `resolve` away from all new work, so only those that are still ahead when they are resolved count. One whose date had passed by then was still `cancelled`,
   until [that choice was reversed](ids-after-a-restore.md).
+- A cart that was open at the restored instant, and paid later, lapsed as soon as the restored cluster started. An export then lacked its seat, and its payment could not be sent again.
+  The restore now marks such a timer as failed, which needs no new state and no command. Its pledges are never cleared. To hold *all* timers until an operator lets them go would also cover
+  payments after the archive's end, but whoever forgot that step would keep every cart for ever.
+- Every file's checksum depends on `identity`, so that one file could spoil a whole archive. It now has a copy.

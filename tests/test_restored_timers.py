@@ -1,7 +1,10 @@
 """A restored cluster has a new id, and still fires the timers that fell due meanwhile."""
 
+import json
 import subprocess
 import time
+
+import httpx
 
 from harness import PATIENCE, dev, eventually, payments, seats
 from ledgerline import Client
@@ -41,3 +44,32 @@ def test_a_restored_cluster_fires_what_is_overdue_and_nothing_that_had_ended(tmp
         )
         assert firings(it) == [1] * 20 + [0] * 20 + [1] * 20
         assert it.read(payments.balance("gala")) == 40
+
+
+def test_a_cart_that_was_paid_after_the_instant_keeps_its_seat_and_can_be_paid_again(tmp_path):
+    place, carts = str(tmp_path / "archive"), ["paid", "lapsed", "used again"]
+
+    def cart(name, seconds):
+        lapse = seats.set_timer(name, "t", seats.delete(name, "seat"), seconds=seconds)
+        return seats.put(name, "seat", "held"), lapse
+
+    def held(client):
+        return [name for name in carts if client.read(seats.get(name, "seat"))]
+
+    with dev(tmp_path / "old", "--archive", place) as old, Client(old.urls, timeout=PATIENCE) as it:
+        it.commit(payments.open("ann", overdraft=True), payments.open("gala"))
+        instant = it.commit(*cart("paid", 8), *cart("lapsed", 8), *cart("used again", 0))
+        it.commit(seats.cancel_timer("paid", "t"), payments.transfer("ann", "gala", 45))
+        eventually("a lapse", lambda: "used again" not in held(it))
+        it.commit(*cart("used again", 900))
+        it.commit(seats.cancel_timer("used again", "t"))
+        subprocess.run(["ledgerline", "backup", "--to", place], env=old.env, check=True)
+    restoring = ["--restore-from", place, "--at", instant.timestamp]
+    with dev(tmp_path / "new", *restoring) as new, Client(new.urls, timeout=PATIENCE) as it:
+        eventually("the unpaid carts to lapse", lambda: set(held(it)) <= {"paid"})
+        undone = (tmp_path / "new/undone.jsonl").read_text().splitlines()
+        (again,) = ({"ops": json.loads(line)["ops"]} for line in undone if "gala" in line)
+        answer = httpx.post(f"{new.urls[0]}/v1/transactions", json=again, timeout=PATIENCE)
+        assert answer.is_success, answer.text
+        assert (held(it), it.read(payments.balance("gala"))) == (["paid"], 45)
+        assert not it.read(seats.timer("paid", "t"))

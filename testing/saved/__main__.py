@@ -24,7 +24,9 @@ def form(cluster: Cluster, story: Story) -> None:
     cluster.start(cluster.urls)
 
     def are_all_up() -> bool:
-        return {name.split("/")[0] for name in cluster.replicas()} == set(cluster.urls) - cluster.idle
+        return {name.split("/")[0] for name in cluster.replicas()} == set(
+            cluster.urls
+        ) - cluster.idle
 
     cluster.wait_for("every node", are_all_up)
     cluster.command("bootstrap")

@@ -206,7 +206,8 @@ impl<P: Place> Archive<P> {
         let content = file.and_then(|it| unseal(0, name, it));
         let content = match names.next() {
             Some(other) if let Some(copy) = intact_identity(&place, other).await? => {
-                let hint = |it| anyhow!("{it}. A backup mends it, and a restore can do `--without` it");
+                let hint =
+                    |it| anyhow!("{it}. A backup mends it, and a restore can do `--without` it");
                 let content = content.map_err(hint)?;
                 ensure!(content == copy, "{name} or {other} is from another archive");
                 content

@@ -99,8 +99,10 @@ pub enum Rejection {
     Invalid(#[from] Invalid),
     #[error("id: was already used for a transaction with other content")]
     IdReused,
-    #[error("id: is older than the outcomes that are kept, or may be from before a restore, so its \
-        outcome is no longer known")]
+    #[error(
+        "id: is older than the outcomes that are kept, or may be from before a restore, so its \
+        outcome is no longer known"
+    )]
     IdExpired,
     #[error("snapshot: is older than the versions that are kept; read again without it")]
     SnapshotExpired,

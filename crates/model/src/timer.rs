@@ -83,6 +83,9 @@ pub struct State {
 }
 
 impl Seal {
+    /// No timer has it. A restore uses it to fail whichever timer has some name.
+    pub const ANY: Self = Self([0xff; 16]);
+
     pub fn of(store: &str, encoded_timer: &[u8]) -> Self {
         // No text has that byte.
         let hash = Sha256::new_with_prefix(store).chain_update([0xff]).chain_update(encoded_timer);

@@ -3,15 +3,19 @@
 //! The old cluster's shards may have had other slots. A branch is then cut down to this shard's steps, and
 //! only a whole one can be held against the hash that it was voted for with.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use ledgerline_model::layout::SLOTS;
-use ledgerline_model::{ByGroup, GroupId, Limits, Timestamp, Topology, partition_hash};
+use ledgerline_model::timer::{self, Change, Failure, Seal};
+use ledgerline_model::{
+    Action, ByGroup, GroupId, Limits, Reason, Text, Timestamp, Topology, TxnId, partition_hash,
+};
 use ledgerline_protocol::codec::{self, Malformed};
 use ledgerline_protocol::{BranchBody, Commit, FeedOffset, Step, Tuning};
 use ledgerline_storage::table::{Retention, Verdict as Kept};
 use ledgerline_storage::{Fault, Table};
 
+use crate::branch::effect::Intent;
 use crate::branch::evaluation::{Evaluation, Verdict};
 use crate::locks::{Locks, Owner};
 use crate::mvcc::{ageing::Ages, totals::RecentTotals, version, view::View};
@@ -23,6 +27,8 @@ pub struct RestoredShard {
     slots: Range<u16>,
     locks: Locks,
     totals: RecentTotals,
+    /// The partitions and keys of the timers that were pending at the instant, and fired later.
+    fired: BTreeSet<(Text, Text)>,
 }
 
 /// The newest commit that a checkpoint with this state has, and its place in each of the groups' feeds.
@@ -57,14 +63,58 @@ impl RestoredShard {
         let group = topology.group(shard);
         let (me, slots) = (group.members[0], group.slots.clone());
         let setup = Setup { topology, me, store, tuning: Tuning::default() };
-        Self { setup, slots, locks: Locks::default(), totals: RecentTotals::default() }
+        let (locks, totals, fired) = Default::default();
+        Self { setup, slots, locks, totals, fired }
     }
 
     /// Returns false if the branch fails, or writes something other than it did when it committed.
     pub fn replay(&mut self, commit: &Commit, table: &mut Table) -> Result<bool, Fault> {
-        let Self { setup, slots, locks, totals } = self;
         let Ok(mut body) = codec::decode::<BranchBody>(&commit.body) else { return Ok(false) };
         let steps = body.steps.len();
+        let Some(intent) = self.evaluate(commit.txn, &mut body, table)? else { return Ok(false) };
+        self.write(&intent, commit.at, table);
+        Ok(body.steps.len() < steps || intent.writes_hash() == commit.writes)
+    }
+
+    /// Takes the commits after the restored instant, in order. A timer that one of them kept from firing is
+    /// marked as failed. It would otherwise fire at the start, and free a seat that has been paid for.
+    pub fn stop_timers(&mut self, undone: &Commit, table: &mut Table) -> Result<(), Fault> {
+        let mut body: BranchBody = codec::decode(&undone.body).expect("its shard voted for it");
+        for mut step in std::mem::take(&mut body.steps) {
+            let Action::Timer(timer::Op { partition, key, change }) = &mut step.action else {
+                continue;
+            };
+            let (name, has_fired) =
+                ((partition.clone(), key.clone()), matches!(change, Change::Fire(_)));
+            let failure = match *change {
+                Change::Cancel | Change::Fire(_) => Failure { reason: Reason::Cancelled, op: None },
+                Change::Fail(_, failure) => failure,
+                _ => continue,
+            };
+            *change = Change::Fail(Seal::ANY, failure);
+            body.steps = [step].into_iter().collect();
+            match self.evaluate(undone.txn, &mut body, table)? {
+                Some(intent) if has_fired => {
+                    intent.release(&mut self.locks);
+                    self.fired.insert(name);
+                }
+                Some(intent) if !self.fired.contains(&name) => {
+                    self.write(&intent, undone.at, table);
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Cuts the branch down to this shard's steps. `None` if those fail.
+    fn evaluate(
+        &mut self,
+        txn: TxnId,
+        body: &mut BranchBody,
+        table: &Table,
+    ) -> Result<Option<Intent>, Fault> {
+        let Self { setup, slots, locks, totals, .. } = self;
         body.reads.clear();
         body.steps.retain(|Step { leg, action, .. }| {
             let partition = action.partitions().nth(usize::from(*leg));
@@ -73,23 +123,25 @@ impl RestoredShard {
         });
         let (examined_bytes, effects_bytes) = (usize::MAX, usize::MAX);
         let limits = Limits { examined_bytes, effects_bytes, ..*setup.topology.limits() };
-        let begin = || Evaluation::new(commit.txn, Owner::REPLAY, &limits);
+        let begin = || Evaluation::new(txn, Owner::REPLAY, &limits);
         let mut evaluation = begin();
-        let intent = loop {
+        loop {
             let view = View::new(setup, table, totals);
-            match evaluation.resume(&body, Timestamp::default(), view, locks)? {
-                Verdict::Valid(intent) => break intent,
+            match evaluation.resume(body, Timestamp::default(), view, locks)? {
+                Verdict::Valid(intent) => return Ok(Some(intent)),
                 Verdict::Paused => {}
                 Verdict::Missed(miss) => {
                     miss.fetch(|| ()).run()?;
                     evaluation = begin();
                 }
-                _ => return Ok(false),
+                _ => return Ok(None),
             }
-        };
-        intent.commit(commit.at, locks, totals, |key, version| {
+        }
+    }
+
+    fn write(&mut self, intent: &Intent, at: Timestamp, table: &mut Table) {
+        intent.commit(at, &mut self.locks, &mut self.totals, |key, version| {
             table.push(key, |row| codec::encode_into(&version, row));
         });
-        Ok(body.steps.len() < steps || intent.writes_hash() == commit.writes)
     }
 }

@@ -127,7 +127,7 @@ fn register(key: &Key, event: Event, draft: &mut Draft) -> Result<(), Stop> {
 
 impl Row {
     fn is_pending(&self, seal: Seal) -> bool {
-        self.seal == seal && self.state.failure.is_none()
+        [self.seal, Seal::ANY].contains(&seal) && self.state.failure.is_none()
     }
 }
 

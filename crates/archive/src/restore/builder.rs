@@ -18,6 +18,8 @@ const BATCHES: usize = 8;
 
 pub enum Item {
     Commit(Commit),
+    /// A commit after the instant. These follow all the others.
+    Undone(Commit),
     Outcome(Decision),
     CatalogEntry(AppliedEntry),
     /// Nothing is missing.
@@ -101,6 +103,7 @@ impl Owner {
                 commit.txn,
                 commit.at
             ),
+            (Self::Shard(shard), Item::Undone(commit)) => shard.stop_timers(&commit, table)?,
             _ => unreachable!("a group is given only its own kind of item"),
         }
         Ok(())
@@ -122,6 +125,8 @@ fn build(order: Order, mut items: impl Iterator<Item = Item>) -> Result<()> {
         match items.next() {
             None => bail!("the restore was abandoned"),
             Some(Item::End) => break,
+            // The archive may have more of them than at an earlier try.
+            Some(item @ Item::Undone(_)) => workshop.change(|it| owner.apply(item, through, it))?,
             Some(item) => workshop.take(|table| owner.apply(item, through, table))?,
         }
     }

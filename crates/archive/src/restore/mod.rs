@@ -17,7 +17,7 @@ use ledgerline_coordinator::history;
 use ledgerline_model::layout::{Layout, StoreRecord};
 use ledgerline_model::{Group, GroupId, GroupKind, NodeId, Term, Timestamp, Topology};
 use ledgerline_participant::restore::latest_rows;
-use ledgerline_protocol::{Tuning, changes::LoggedCommit, codec};
+use ledgerline_protocol::{Commit, Tuning, changes::LoggedCommit, codec};
 use ledgerline_storage::table::{Retention, Run, RunInfo};
 use ledgerline_storage::{Access, Disk};
 use xxhash_rust::xxh3::xxh3_64;
@@ -91,7 +91,8 @@ impl<P: Place> Restore<'_, P> {
             let state = parts.first().map(|it| it.image.state.clone()).unwrap_or_default();
             let (topology, group, through) = (topology.clone(), group.clone(), point.through);
             let (id, unix_ms) = (group.id, self.unix_ms.max(point.newest_unix_ms));
-            let order = Order { topology, group, site, stock, state, through, floor, unix_ms, disks };
+            let order =
+                Order { topology, group, site, stock, state, through, floor, unix_ms, disks };
             builders.insert(id, Builder::start(order));
             report(Progress::Done(1));
         }
@@ -104,6 +105,15 @@ impl<P: Place> Restore<'_, P> {
     fn shards_of(&self, StoreRecord { name, kind, .. }: &StoreRecord) -> Result<&[GroupId]> {
         let store = self.topology.store_named(name).filter(|it| it.kind == *kind);
         Ok(&store.with_context(|| format!("the new cluster needs the store {name}:{kind}"))?.shards)
+    }
+
+    /// The new shards that have any of an old one's slots.
+    fn heirs_of(
+        &self,
+        (store, slots): (&StoreRecord, &Range<u16>),
+    ) -> Result<impl Iterator<Item = GroupId>> {
+        let shards = self.shards_of(store)?.iter().copied();
+        Ok(shards.filter(|&it| overlap(&self.topology.group(it).slots, slots)))
     }
 
     fn site(&self, group: &Group, disk: Arc<dyn Disk>, seed: u64) -> Site {
@@ -223,19 +233,25 @@ impl<P: Place> Restore<'_, P> {
                     }
                 }
             }
+            for (shard, commit) in missing.take_through(summary.resolved) {
+                let unknown = || format!("{} has a shard that its layout lacks", name());
+                for heir in self.heirs_of(layout.slots_of(shard).with_context(unknown)?)? {
+                    give(builders, heir, Item::Commit(commit.clone()))?;
+                }
+            }
             undone.sort_by_key(|it| it.0);
             let is_last = summary.number + 1 == end;
             let settled = undone.partition_point(|it| is_last || it.0 <= summary.resolved);
-            for (at, id, branches) in undone.drain(..settled) {
-                let branches = branches.iter().map(|it| (it.0, it.1[..].into())).collect();
-                destination.note_undone(&LoggedCommit { id, at, branches }, &layout)?;
-            }
-            for (shard, commit) in missing.take_through(summary.resolved) {
-                let unknown = || format!("{} has a shard that its layout lacks", name());
-                let (store, slots) = layout.slots_of(shard).with_context(unknown)?;
-                for &heir in self.shards_of(store)? {
-                    if overlap(&topology.group(heir).slots, slots) {
-                        give(builders, heir, Item::Commit(commit.clone()))?;
+            for (at, txn, branches) in undone.drain(..settled) {
+                let bodies = branches.iter().map(|it| (it.0, it.1[..].into())).collect();
+                destination
+                    .note_undone(&LoggedCommit { id: txn, at, branches: bodies }, &layout)?;
+                for (shard, body, writes) in branches {
+                    let commit = Commit { place: <_>::default(), txn, at, body, writes };
+                    // Its store may have been added after the instant.
+                    let heirs = layout.slots_of(shard).and_then(|it| self.heirs_of(it).ok());
+                    for heir in heirs.into_iter().flatten() {
+                        give(builders, heir, Item::Undone(commit.clone()))?;
                     }
                 }
             }

@@ -90,9 +90,11 @@ impl Workshop {
     /// Has `apply` put the next item in the table, unless that is there already.
     pub fn take(&mut self, apply: impl FnOnce(&mut Table) -> Result<()>) -> Result<()> {
         self.given += 1;
-        if self.given <= self.flushed {
-            return Ok(());
-        }
+        if self.given <= self.flushed { Ok(()) } else { self.change(apply) }
+    }
+
+    /// For what follows all the items, and may be done again.
+    pub fn change(&mut self, apply: impl FnOnce(&mut Table) -> Result<()>) -> Result<()> {
         apply(&mut self.table)?;
         self.table.trim_cache(Allowance::of(Work::MAX));
         if self.table.unflushed_bytes() >= self.site.tuning.checkpoint_table_bytes {
