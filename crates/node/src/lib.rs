@@ -8,11 +8,13 @@ mod admin;
 mod digests;
 mod holdings;
 mod hypervisor;
+mod layout;
 mod layout_news;
 mod message;
 mod placement;
 mod resumption;
 mod role;
+mod routing;
 mod turns;
 
 use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
@@ -21,8 +23,7 @@ use ledgerline_coordinator::Coordinator;
 use ledgerline_model::layout::{ClusterVersion, Pool};
 use ledgerline_model::{Group, GroupId, Invalid, NodeId, Topology};
 use ledgerline_protocol::{
-    self as protocol, AboutCensus, AboutLayout, AboutSuccession, Clock, LayoutMark, Leader, Moment,
-    NodeReport, Outbox, Request, RequestId, Response, ToShard, Tuning,
+    self as protocol, Clock, Moment, Outbox, Request, RequestId, Response, Tuning,
 };
 pub use ledgerline_replica::{Done, Replica};
 use ledgerline_storage::{Disk, Fault, Job};
@@ -150,59 +151,6 @@ impl Node {
         self.watch_clock(clock);
     }
 
-    /// Takes up any later layout that a coordinator has sent, or that the catalog has applied here.
-    fn follow_layout(&mut self, output: &mut Output) -> Result<(), Fault> {
-        if let Role::Coordinator(coordinator) = &self.role
-            && let Some(logged) = coordinator.logged_layout()
-        {
-            self.layout_news.offer(logged, &self.topology);
-        }
-        if let Some(topology) = self.layout_news.take_later() {
-            let needs_new_node = !topology.extends(&self.topology) || !topology.has_node(self.me);
-            if !needs_new_node {
-                // What was said under the earlier layout is about the shards that nodes held in that one.
-                while self.dispatch(output)? {}
-                self.layout_news.bid_farewell(&self.topology, &topology, &mut self.outbox);
-                self.set_topology(topology.clone());
-            }
-            output.topology = Some(NewTopology { topology, needs_new_node });
-        }
-        self.layout_news.tell(&self.topology, self.now, &mut self.outbox);
-        Ok(())
-    }
-
-    fn set_topology(&mut self, topology: Arc<Topology>) {
-        let lost = self.role.replicas().filter(|it| !is_held(&topology, self.me, it));
-        Vec::from_iter(lost.map(|it| it.group())).into_iter().for_each(|group| self.close(group));
-        self.placement.set_topology(topology.clone());
-        match &mut self.role {
-            Role::Coordinator(coordinator) => coordinator.set_topology(topology.clone()),
-            Role::Store(shard) => shard.set_topology(topology.clone()),
-            Role::Spare => {}
-        }
-        self.topology = topology;
-        self.holdings.look_again();
-        self.update_replicas();
-    }
-
-    fn update_replicas(&mut self) {
-        for replica in self.role.replicas() {
-            replica.set_group(self.topology.group(replica.group()));
-            replica.set_leaving(self.topology.is_leaving(self.me));
-        }
-    }
-
-    fn close(&mut self, group: GroupId) {
-        tracing::warn!(
-            group = self.topology.group(group).name,
-            "this node holds the replica no longer"
-        );
-        self.abandon_borrowers(group);
-        self.role.drop_replica(group);
-        self.holdings.look_again();
-        self.abandon_digest(group);
-    }
-
     /// `from` is who the transport knows the sender to be. A message that this sender has no
     /// business sending is dropped.
     pub fn handle_message(&mut self, from: NodeId, message: Message) -> Result<(), Fault> {
@@ -273,40 +221,10 @@ impl Node {
         Ok(())
     }
 
-    /// To be called after each turn's output has been carried out.
-    pub fn take_chores(&mut self) -> Vec<Chore> {
-        self.holdings.take_chores(&self.topology, self.now)
-    }
-
-    /// The result of a [`Chore::Open`]. To be called before [`Self::set_clock`].
-    pub fn handle_opened(&mut self, group: GroupId, replica: Option<Replica>) {
-        self.holdings.note_done(group);
-        self.holdings.look_again();
-        let Some(replica) = replica.filter(|it| is_held(&self.topology, self.me, it)) else {
-            return;
-        };
-        tracing::info!(group = self.topology.group(group).name, "opened a replica");
-        if let Role::Coordinator(coordinator) = &mut self.role {
-            coordinator.add_replica(replica);
-        } else {
-            let (tuning, life) = (self.tuning.clone(), self.holdings.rng.u64(..));
-            self.role = Role::store(replica, &self.topology, self.me, tuning, life);
-        }
-        self.update_replicas();
-    }
-
     /// A hint that the peer's process is gone: its connection was closed or refused. It only
     /// makes an election start sooner, so it may be wrong.
     pub fn handle_peer_gone(&mut self, peer: NodeId) {
         self.role.replicas().for_each(|replica| replica.handle_peer_gone(peer));
-    }
-
-    /// A node of this cluster has called, which this node's layout lacks.
-    pub fn handle_forgotten_node(&mut self, its_layout: LayoutMark) {
-        if let Role::Coordinator(coordinator) = &mut self.role {
-            self.layout_news.note_forgotten(its_layout);
-            coordinator.handle_forgotten_node(its_layout);
-        }
     }
 
     /// To be called before any message that came on a new connection.
@@ -404,157 +322,6 @@ impl Node {
         }
     }
 
-    /// Returns whether any message was for this node itself.
-    fn dispatch(&mut self, output: &mut Output) -> Result<bool, Fault> {
-        if let Role::Coordinator(coordinator) = &mut self.role {
-            if self.outbox.is_empty() {
-                mem::swap(&mut self.outbox, coordinator.outbox());
-            }
-            self.outbox.append(coordinator.outbox());
-        }
-        let mut any_own = false;
-        let mut outbox = mem::take(&mut self.outbox);
-        for (to, message) in outbox.drain(..) {
-            if to == self.me {
-                any_own = true;
-                self.route(to, message)?;
-            } else {
-                if let protocol::Message::WhoLeads(group, _) = message {
-                    self.placement.note_doubt(group);
-                }
-                let (to, message) = match &self.role {
-                    Role::Coordinator(coordinator) => coordinator.route(to, message),
-                    Role::Store(_) | Role::Spare => (to, message),
-                };
-                output
-                    .messages
-                    .push((to, Message::between(&self.topology, [self.me, to], message)));
-            }
-        }
-        // Its room is kept for the next turn.
-        outbox.append(&mut self.outbox);
-        self.outbox = outbox;
-        if let Role::Coordinator(coordinator) = &mut self.role {
-            self.responses.append(coordinator.responses());
-        }
-        Ok(any_own)
-    }
-
-    fn route(&mut self, from: NodeId, message: protocol::Message) -> Result<(), Fault> {
-        use protocol::Message::*;
-        let sender_shard = self.topology.shard_of(from);
-        let sender_is_in = |group| is_member(&self.topology, from, group);
-        match (message, &mut self.role) {
-            _ if self.topology.pool_of(from) == Pool::Removed => {}
-            (Frame(frame), Role::Store(_)) if self.topology.is_coordinator(from) => {
-                self.tell_shard(from, frame.parts())?;
-            }
-            (Replies(replies), Role::Coordinator(coordinator)) => {
-                if let Some(shard) = sender_shard {
-                    self.placement.note_vote(shard, from);
-                    coordinator.handle_replies(from, shard, replies);
-                }
-            }
-            (Layout(AboutLayout::Present(group, nonce, layout)), Role::Coordinator(it)) => {
-                it.handle_present(from, group, nonce, layout);
-            }
-            (Layout(AboutLayout::Forgotten(layout)), _)
-                if self.topology.is_coordinator(from) || !self.topology.has_node(from) =>
-            {
-                self.handle_forgotten_node(layout);
-            }
-            (Layout(message), _) => {
-                let answer = self.layout_news.handle(from, message, &self.topology, self.now);
-                self.outbox.extend(answer.map(|it| (from, Layout(it))));
-            }
-            (Census(AboutCensus::Ask(round, pin)), role) if self.topology.is_coordinator(from) => {
-                if let Role::Store(shard) = role {
-                    shard.pin(pin);
-                }
-                let replicas = role.report();
-                let report = NodeReport { layout: self.topology.version(), replicas };
-                self.outbox.push((from, Census(AboutCensus::Answer(round, report))));
-            }
-            (Census(AboutCensus::Answer(round, report)), Role::Coordinator(it)) => {
-                it.handle_report(from, round, report);
-            }
-            // A spare only answers operators. From here on, a sender without a shard is trusted.
-            (message, _)
-                if sender_shard.is_none()
-                    && self.topology.pool_of(from) != Pool::Coordinators
-                    && !matches!(message, Response(..)) => {}
-            (Shard(message), _) => self.tell_shard(from, std::iter::once(message))?,
-            (Coordinator(message), Role::Coordinator(coordinator)) => {
-                if let (protocol::ToCoordinator::Reply(..), Some(shard)) = (&message, sender_shard)
-                {
-                    self.placement.note_vote(shard, from);
-                }
-                coordinator.handle(from, sender_shard, message);
-            }
-            (Succession([theirs, own], message), Role::Store(shard))
-                if sender_shard == Some(theirs) && shard.replica.group() == own =>
-            {
-                shard.handle_succession(from, theirs, *message);
-            }
-            (Succession([heir, _], message), Role::Coordinator(it))
-                if sender_shard == Some(heir) =>
-            {
-                if let AboutSuccession::Report(report) = *message {
-                    it.handle_heir_report(heir, report);
-                }
-            }
-            (WhoLeads(group, asked), role) => {
-                if let Some(term) = role.leader(group).and_then(|it| it.term()) {
-                    self.outbox.push((from, Leads(group, term)));
-                    let answered = (from, protocol::ToCoordinator::Answered(asked).into());
-                    self.outbox.extend(matches!(role, Role::Store(_)).then_some(answered));
-                }
-            }
-            (Leads(group, term), Role::Coordinator(coordinator)) if sender_is_in(group) => {
-                coordinator.handle_leads(group, Leader { node: from, term });
-            }
-            (Leads(group, term), Role::Store(shard))
-                if sender_is_in(group) && sender_shard.is_none() =>
-            {
-                shard.handle_new_term(group, term);
-            }
-            (Request(id, protocol::Request::Admin(_, admin), timeout), _)
-                if sender_shard.is_none() =>
-            {
-                self.administer(
-                    admin,
-                    Asker { id, via: Some(from), deadline: self.now + timeout },
-                )?;
-            }
-            (Request(id, request, timeout), Role::Coordinator(it)) if sender_shard.is_none() => {
-                it.handle_request(from, id, request, timeout)?;
-            }
-            (Detour(detour), Role::Coordinator(_)) if sender_shard.is_none() => {
-                if detour.to != self.me {
-                    self.outbox.push((detour.to, Detour(detour)));
-                } else if let Ok(message) = protocol::codec::decode(&detour.body) {
-                    self.route(detour.from, message)?;
-                }
-            }
-            (Response(id, response), Role::Coordinator(it)) => {
-                it.handle_response(from, id, response)
-            }
-            _ => {}
-        }
-        Ok(())
-    }
-
-    fn tell_shard(
-        &mut self,
-        from: NodeId,
-        messages: impl Iterator<Item = ToShard>,
-    ) -> Result<(), Fault> {
-        let Role::Store(shard) = &mut self.role else { return Ok(()) };
-        let group = shard.replica.group();
-        let allowed = messages.filter(|it| may_tell_shard(&self.topology, from, group, it));
-        shard.handle_batch(from, allowed, &mut self.outbox)
-    }
-
     /// Makes sure that a damaged directory is rebuilt on the next start, and not used again.
     fn mark(&mut self, fault: &Fault) {
         if matches!(fault, Fault::Damaged(_)) {
@@ -563,39 +330,6 @@ impl Node {
                     tracing::error!(%error, "could not mark the directory as damaged");
                 }
             }
-        }
-    }
-}
-
-fn is_held(topology: &Topology, node: NodeId, replica: &Replica) -> bool {
-    let tenure = topology.find_group(replica.group()).and_then(|group| group.tenure_of(node));
-    tenure.is_some_and(|it| it.since == replica.tenure())
-}
-
-/// The group's id comes from a message, and may be anything.
-fn is_member(topology: &Topology, node: NodeId, group: GroupId) -> bool {
-    topology.find_group(group).is_some_and(|it| it.members.contains(&node))
-}
-
-fn may_tell_shard(topology: &Topology, from: NodeId, shard: GroupId, message: &ToShard) -> bool {
-    let is_peer = || is_member(topology, from, shard);
-    let is_decision_group = |group| {
-        is_member(topology, from, group)
-            && topology.decision_groups().iter().any(|it| it.id == group)
-    };
-    match message {
-        ToShard::Prepare(prepare) => is_decision_group(prepare.attempt.group),
-        ToShard::Finish(finish) => is_decision_group(finish.attempt.group) || is_peer(),
-        ToShard::Inquire(_) | ToShard::Fence(_) => is_peer(),
-        ToShard::Read(_) | ToShard::Superseded(_) | ToShard::DateReached(_) => {
-            topology.is_coordinator(from)
-        }
-        ToShard::Survey(group) | ToShard::RollCall(group, _) => is_decision_group(*group),
-        ToShard::Closed(closed) => closed.shard == shard && topology.is_coordinator(from),
-        ToShard::Extent(extent) => is_decision_group(extent.group),
-        ToShard::Probe(attempt) => is_decision_group(attempt.group),
-        ToShard::Page(page) => {
-            topology.is_coordinator(from) && is_member(topology, from, page.group) || is_peer()
         }
     }
 }
