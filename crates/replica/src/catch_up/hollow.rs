@@ -99,7 +99,7 @@ impl Replica {
         if !self.is_serving() || self.are_all_short() {
             return;
         }
-        let (matched, secured) = (self.progress(peer).matched, self.raft.store().secured_index);
+        let (matched, secured) = (self.raft.matched(peer), self.raft.store().secured_index);
         if matched == self.last_index() {
             self.try_disks();
         } else if matched < secured {

@@ -36,7 +36,7 @@ impl Bundling {
     pub fn tick(&mut self, raft: &Raft, me: Member, members: &Membership) {
         let before = mem::replace(&mut self.last_index, raft.log().last_index());
         let followers = || (0..members.len()).map(Member).filter(|&it| it != me);
-        let is_behind = |it: Member| self.slowest != Some(it) && raft.progress(it).matched < before;
+        let is_behind = |it: Member| self.slowest != Some(it) && raft.matched(it) < before;
         let goes_on = members.len() >= members.majority() + 2
             && self.last_index >= before + BUSY_ENTRIES
             && !followers().any(is_behind);
@@ -63,10 +63,10 @@ impl Bundling {
         if raft.leader() != Some(me) {
             return *self = Self::default();
         }
-        let replicated = raft.log().committed;
+        let replicated = raft.log().committed();
         if mem::replace(&mut self.replicated_index, replicated) < replicated && self.ticks > 0 {
             for peer in me.others(members.len()) {
-                self.misses[peer.0] += u32::from(raft.progress(peer).matched < replicated);
+                self.misses[peer.0] += u32::from(raft.matched(peer) < replicated);
             }
         }
         let is_due = mem::take(&mut self.has_ticked) || raft.is_handing_over();

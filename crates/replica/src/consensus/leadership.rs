@@ -193,8 +193,8 @@ impl Replica {
             return None;
         }
         // Nothing is proposed during a handover, which ends only when the heir has caught up.
-        let mut heirs = Vec::from_iter(self.peers().filter(|&peer| self.keeps_up(peer)));
-        heirs.sort_by_key(|&peer| self.progress(peer).matched);
+        let mut heirs = Vec::from_iter(self.peers().filter(|&peer| self.raft.keeps_up(peer)));
+        heirs.sort_by_key(|&peer| self.raft.matched(peer));
         heirs.reverse();
         Some(heirs.iter().map(|it| (self.group.members[it.0], self.links[it.0].fitness)).collect())
     }
@@ -233,14 +233,6 @@ impl Replica {
     /// As that member last said, unless it has fallen silent.
     pub fn fitness_of(&self, peer: NodeId) -> Fitness {
         self.member_of(peer).map_or(Fitness::Unfit, |member| self.links[member.0].fitness)
-    }
-
-    /// To be heard is not enough: one that does not answer may be deaf, and would never take over.
-    fn keeps_up(&self, peer: Member) -> bool {
-        let progress = self.progress(peer);
-        progress.state == raft::ProgressState::Replicate
-            && progress.recent_active
-            && progress.matched + 64 >= self.raft.log().committed
     }
 
     pub fn fitness(&self) -> Fitness {

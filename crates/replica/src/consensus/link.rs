@@ -246,7 +246,7 @@ impl Replica {
     }
 
     fn awaits_acknowledgments(&self) -> bool {
-        self.is_raft_leader() && self.raft.log().committed < self.last_index()
+        self.is_raft_leader() && self.raft.log().committed() < self.last_index()
     }
 
     /// A `Hello` says that the peer has dropped a message. If that was the leader's probe, Raft would

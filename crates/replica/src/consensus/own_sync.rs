@@ -36,7 +36,7 @@ impl Replica {
             let seconds =
                 self.holders_of(index).filter(|peer| self.links[peer.0].confirmed >= round);
             if seconds.count() + 1 < self.group.members.majority()
-                && self.raft.log().committed < index
+                && self.raft.log().committed() < index
             {
                 return;
             }
@@ -74,6 +74,6 @@ impl Replica {
     }
 
     fn holders_of(&self, index: u64) -> impl Iterator<Item = Member> {
-        self.peers().filter(move |&peer| self.progress(peer).matched >= index)
+        self.peers().filter(move |&peer| self.raft.matched(peer) >= index)
     }
 }

@@ -1,10 +1,10 @@
-//! `raft-rs`, and the only code that changes its insides.
+//! `raft-rs`, and the only code that touches its insides.
 //!
 //! Its own interface assumes that no disk ever forgets, and does not say when to stand. So we reach beneath it.
 //! Each such step has a name here, and an upgrade of the library must check each one. The rest of the crate
-//! can only look.
+//! sees only its messages, its entries and each `Ready`.
 
-use raft::eraftpb::{Message, MessageType};
+use raft::eraftpb::{Entry, Message, MessageType};
 use raft::{INVALID_ID, Progress, ProgressState, RaftLog, RawNode, Ready, StateRole};
 
 use super::election::HEARTBEAT_TICKS;
@@ -16,6 +16,54 @@ use crate::{Member, Position};
 const QUORUM_CHECK_TICKS: usize = 20;
 
 pub struct Raft(RawNode<Entries>);
+
+/// The log as Raft has it.
+#[derive(Clone, Copy)]
+pub struct LogView<'a>(&'a RaftLog<Entries>);
+
+impl<'a> LogView<'a> {
+    pub fn last_index(self) -> u64 {
+        self.0.last_index()
+    }
+
+    pub fn last_term(self) -> u64 {
+        self.0.last_term()
+    }
+
+    /// An entry outside the log has term 0, or none.
+    pub fn term(self, index: u64) -> raft::Result<u64> {
+        self.0.term(index)
+    }
+
+    pub fn match_term(self, index: u64, term: u64) -> bool {
+        self.0.match_term(index, term)
+    }
+
+    /// Whether a log that ends in that entry is at least as good as this one.
+    pub fn is_up_to_date(self, index: u64, term: u64) -> bool {
+        self.0.is_up_to_date(index, term)
+    }
+
+    /// The last entry that is known to be replicated.
+    pub fn committed(self) -> u64 {
+        self.0.committed
+    }
+
+    /// The last entry that is synced here.
+    pub fn persisted(self) -> u64 {
+        self.0.persisted
+    }
+
+    /// The last entry that Raft has handed out to be applied.
+    pub fn applied(self) -> u64 {
+        self.0.applied
+    }
+
+    /// Those that have yet to be put in the store.
+    pub fn unstable_entries(self) -> &'a [Entry] {
+        self.0.unstable_entries()
+    }
+}
 
 /// What can be seen.
 impl Raft {
@@ -45,16 +93,25 @@ impl Raft {
     }
 
     /// With the entries that have yet to be put in the [`store`](Self::store).
-    pub fn log(&self) -> &RaftLog<Entries> {
-        &self.0.raft.raft_log
+    pub fn log(&self) -> LogView<'_> {
+        LogView(&self.0.raft.raft_log)
     }
 
     pub fn store(&self) -> &Entries {
         self.0.store()
     }
 
-    pub fn progress(&self, member: Member) -> &Progress {
-        self.0.raft.prs().get(member.raft_id()).expect("membership is fixed")
+    /// On a leader, the last entry that the peer has acknowledged.
+    pub fn matched(&self, peer: Member) -> u64 {
+        self.progress(peer).matched
+    }
+
+    /// To be heard is not enough: one that does not answer may be deaf, and would never take over.
+    pub fn keeps_up(&self, peer: Member) -> bool {
+        let progress = self.progress(peer);
+        progress.state == ProgressState::Replicate
+            && progress.recent_active
+            && progress.matched + 64 >= self.log().committed()
     }
 
     /// On a follower, since its leader last spoke.
@@ -303,6 +360,10 @@ impl Raft {
     fn send(&mut self, to: Member, message: Message) {
         let term = self.term();
         self.0.raft.msgs.push(Message { to: to.raft_id(), term, ..message });
+    }
+
+    fn progress(&self, member: Member) -> &Progress {
+        self.0.raft.prs().get(member.raft_id()).expect("membership is fixed")
     }
 
     fn progress_mut(&mut self, member: Member) -> &mut Progress {

@@ -154,7 +154,7 @@ impl Replica {
     /// It does not wait until entries are applied, since a commit may be acknowledged before then.
     pub(crate) fn extend_outline(&mut self) {
         let first = self.outlined_index.max(self.raft.store().base().index) + 1;
-        self.outlined_index = self.raft.log().committed;
+        self.outlined_index = self.raft.log().committed();
         for index in first..=self.outlined_index {
             let entry = self.raft.store().entry(index).expect("it is within the log");
             let entry_id = self.raft.store().entry_id(index).expect("it is within the log");
@@ -242,7 +242,8 @@ impl Replica {
     /// Whether an entry of an earlier term is replicated here, at that index.
     fn has_replicated_another(&self, entry: Position) -> bool {
         let log = self.raft.log();
-        entry.index <= log.committed && log.term(log.committed).is_ok_and(|term| term < entry.term)
+        entry.index <= log.committed()
+            && log.term(log.committed()).is_ok_and(|term| term < entry.term)
     }
 
     /// Whether the log has any other replicated entry at that index. A founder, or a replica that has been vouched
@@ -251,7 +252,7 @@ impl Replica {
         let (log, Position { term, index }) = (self.raft.log(), entry.position);
         let is_of_another_term = log.term(index).is_ok_and(|own| own != 0 && own != term);
         // After a restart the outline can know more to be replicated than Raft does.
-        index <= log.committed && (is_of_another_term || self.differs_from(entry))
+        index <= log.committed() && (is_of_another_term || self.differs_from(entry))
             || self.history.rules_out(entry.position)
     }
 
@@ -263,7 +264,7 @@ impl Replica {
 
     /// Given an entry that is in the group's history.
     pub(crate) fn has_a_false_entry_at(&self, entry: EntryId) -> bool {
-        entry.position.index > self.raft.log().committed && self.differs_from(entry)
+        entry.position.index > self.raft.log().committed() && self.differs_from(entry)
     }
 
     /// Raft cannot be made to replace the entry. So the files are set aside, as if they were damaged.

@@ -102,9 +102,8 @@ impl Replica {
         }
         for member in self.peers().chain([self.me]) {
             let log = self.raft.log();
-            let held =
-                if member == self.me { log.persisted } else { self.progress(member).matched };
-            let index = held.min(log.committed);
+            let held = if member == self.me { log.persisted() } else { self.raft.matched(member) };
+            let index = held.min(log.committed());
             if index > self.marks.index_of(member)
                 && let Some(entry_id) = self.raft.store().entry_id(index)
             {

@@ -252,7 +252,7 @@ impl Refounder<'_> {
         let has_accepted = |it: &Report| it.accepted == era.first && it.term == era.first;
         let (first, end) = (era.first.0, *end);
         let is_unchanged =
-            own.end == end && log.last_index() == end.index && log.persisted == end.index;
+            own.end == end && log.last_index() == end.index && log.persisted() == end.index;
         if self.may_take_part()
             && is_unchanged
             && has_accepted(&own)
