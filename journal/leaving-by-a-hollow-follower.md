@@ -1,7 +1,7 @@
 # Leaving by way of a hollow follower
 
 **Problem.** In `storm` seed 735000101882 a decision leader was cut off from a shard and from one follower. The other follower was
-[hollow](../crates/replica/src/catch_up/hollow.rs): it logged, but was still copying a table. The two followers were a healthy majority, and nothing committed.
+[hollow](../crates/replica/src/replica/hollow.rs): it logged, but was still copying a table. The two followers were a healthy majority, and nothing committed.
 
 - The follower with a table could not be elected. Its log was behind, and the hollow one still heard from the leader.
 - The hollow one outdid the leader round after round, but only a follower with a table could be an heir.

@@ -8,7 +8,7 @@ The only way on was to empty the last disk too, which gave up all of the group's
 
 **Fix.** A replica that is copying no longer counts as having everything, so a vouch without `--accept-loss` is refused. `status` says that no replica has a whole table, and prints the vouch for the copying one.
 
-With that flag it goes on from its old table (`go_on_from_the_table` in `crates/replica/src/catch_up/hollow.rs`). It does so only if every other member has told it that it has no table which reaches the log.
+With that flag it goes on from its old table (`go_on_from_the_table` in `crates/replica/src/replica/hollow.rs`). It does so only if every other member has told it that it has no table which reaches the log.
 It sets aside its log and what it has copied, and keeps them. Raft cannot go back, so it skips ahead to a new term, as if that had only empty entries from the table on.
 A lost disk that turns up later therefore has [another history](two-histories-share-a-term.md), and sets its files aside. A shard then halts at the gap in its feeds, as after any loss.
 

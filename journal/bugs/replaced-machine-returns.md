@@ -23,7 +23,7 @@ and is repaired. The original then finishes its write, counts the old acknowledg
 **Cause.** The acknowledgment and the sync were never true together, and the news of the repair went to the successor.
 
 **Fix.** After each sync a leader asks its followers to confirm its term. It counts its own disk only beside followers that have both acknowledged the entry and answered that question
-(`crates/replica/src/consensus/own_sync.rs`). Each of those had the entry at some instant after the leader did. No clock takes part, so it does not matter where the pause falls:
+(`crates/replica/src/replica/own_sync.rs`). Each of those had the entry at some instant after the leader did. No clock takes part, so it does not matter where the pause falls:
 
 | the leader is stopped | why nothing is lost |
 |---|---|

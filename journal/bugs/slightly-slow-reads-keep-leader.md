@@ -5,7 +5,7 @@ A lookup needs several reads, so requests timed out and began again.
 
 **Cause.** [A leader's reads](stalled-reads-keep-leader.md) were sampled five times a second, and counted only if one had waited for 100 ms by then. A read of 112 ms is almost never caught so late.
 
-**Fix** (`crates/replica/src/durable/fetches.rs`). While its requests wait for the disk, a leader counts at least what its last fetch waited, as its followers already did. And a wait counts from 50 ms.
+**Fix** (`crates/replica/src/replica/fetches.rs`). While its requests wait for the disk, a leader counts at least what its last fetch waited, as its followers already did. And a wait counts from 50 ms.
 
 **Tests.** `cold::a_leader_whose_every_read_is_a_little_slow_hands_over`, and both seeds.
 

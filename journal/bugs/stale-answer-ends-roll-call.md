@@ -7,7 +7,7 @@ An answer to an earlier roll call, delayed until after the restore, did the same
 
 **Cause.** The roll call borrowed the survey by which feeds are trimmed. That needs only a place that was once true. A roll call needs the furthest, as of now.
 
-**Fix.** It has a question of its own, with a nonce that every answer must bear. A shard's leader answers only once a majority has confirmed it since the question came (`crates/replica/src/consensus/callers.rs`).
+**Fix.** It has a question of its own, with a nonce that every answer must bear. A shard's leader answers only once a majority has confirmed it since the question came (`crates/replica/src/replica/callers.rs`).
 It reports the furthest commit that it has heard of, logged or not.
 
 **Tests.** `losses::a_deposed_shard_leader_does_not_end_a_roll_call` and the three after it.

@@ -9,14 +9,11 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use ledgerline_model::Membership;
-use ledgerline_protocol::probe;
 use ledgerline_storage::{Archive, Table};
 
+use crate::basics::{Member, Position};
 use crate::catch_up::archiving::Batch;
-use crate::catch_up::pacing::Pace;
-use crate::catch_up::transfer::{ABANDON_TICKS, REPEAT_TICKS, SILENCE_TICKS};
-use crate::message::Message;
-use crate::{Member, Position, Replica};
+use crate::catch_up::pacing::{ABANDON_TICKS, Pace, REPEAT_TICKS, SILENCE_TICKS};
 
 #[derive(Default)]
 pub struct Gap {
@@ -33,6 +30,13 @@ pub struct Gap {
     pace: Pace,
 }
 
+/// What a hollow replica should do next.
+#[derive(Debug, PartialEq, Eq)]
+pub enum GapStep {
+    Fetch,
+    CopyInstead,
+}
+
 impl Gap {
     /// Unless the table has no files: nearly all that a copy brings has then been missed.
     pub fn after(table: &Table) -> Option<Self> {
@@ -45,6 +49,65 @@ impl Gap {
 
     pub fn note_applied(&mut self) {
         self.entries.pop_front();
+    }
+
+    /// A chunk of the batch that has the entry after `applied`.
+    pub fn handle_chunk(
+        &mut self,
+        from: Member,
+        offset: u64,
+        batch_bytes: u64,
+        bytes: &[u8],
+        applied: Position,
+        tick: u64,
+    ) {
+        if !self.add_chunk(from, offset, bytes) {
+            return;
+        }
+        self.pace.note_piece(bytes.len(), tick);
+        if self.file.len() as u64 >= batch_bytes && !self.open_batch(applied) {
+            self.rule_out(from);
+        }
+    }
+
+    /// The next chunk is asked for as soon as the table has room for what it will bring.
+    pub fn poll(
+        &mut self,
+        mut peers: impl Iterator<Item = Member>,
+        has_room: bool,
+    ) -> Option<GapStep> {
+        if !self.entries.is_empty() {
+            None
+        } else if peers.all(|peer| self.is_of_no_use[peer.0]) {
+            Some(GapStep::CopyInstead)
+        } else if has_room && self.idle_ticks.is_none() {
+            self.idle_ticks = Some(0);
+            Some(GapStep::Fetch)
+        } else {
+            None
+        }
+    }
+
+    pub fn tick(&mut self) -> Option<GapStep> {
+        let idle_ticks = self.idle_ticks? + 1;
+        self.idle_ticks = Some(idle_ticks);
+        // A peer that is known to have the entries is worth a longer wait than one that may be dead.
+        if idle_ticks > if self.has_progressed { ABANDON_TICKS } else { SILENCE_TICKS } {
+            return Some(GapStep::CopyInstead);
+        }
+        if idle_ticks == SILENCE_TICKS {
+            self.ask_anyone();
+        }
+        (idle_ticks % REPEAT_TICKS == 0).then_some(GapStep::Fetch)
+    }
+
+    /// The offset and the size of the next chunk.
+    pub fn ask(&mut self, tick: u64) -> (u64, usize) {
+        (self.file.len() as u64, self.pace.ask(tick))
+    }
+
+    pub fn is_asked(&self, peer: Member) -> bool {
+        self.source.is_none_or(|it| it == peer) && !self.is_of_no_use[peer.0]
     }
 
     /// Returns false if the chunk was not the one awaited.
@@ -75,7 +138,7 @@ impl Gap {
         !self.entries.is_empty()
     }
 
-    fn rule_out(&mut self, peer: Member) {
+    pub fn rule_out(&mut self, peer: Member) {
         self.is_of_no_use[peer.0] = true;
         if self.source == Some(peer) {
             self.ask_anyone();
@@ -86,85 +149,6 @@ impl Gap {
     fn ask_anyone(&mut self) {
         self.source = None;
         self.file.clear();
-    }
-}
-
-impl Replica {
-    pub(crate) fn handle_log_chunk(
-        &mut self,
-        from: Member,
-        index: u64,
-        offset: u64,
-        batch_bytes: u64,
-        bytes: Bytes,
-    ) {
-        let Some(gap) = self.gap.as_mut().filter(|_| index == self.applied.index + 1) else {
-            return;
-        };
-        self.stats.snapshot_bytes_received += bytes.len() as u64;
-        if !gap.add_chunk(from, offset, &bytes) {
-            return;
-        }
-        gap.pace.note_piece(bytes.len(), self.ticks);
-        if gap.file.len() as u64 >= batch_bytes && !gap.open_batch(self.applied) {
-            gap.rule_out(from);
-        }
-    }
-
-    pub(crate) fn handle_not_kept(&mut self, from: Member, index: u64) {
-        if let Some(gap) = self.gap.as_mut().filter(|_| index == self.applied.index + 1) {
-            gap.rule_out(from);
-        }
-    }
-
-    /// Asks for the next chunk as soon as the table has room for what it will bring.
-    pub(crate) fn continue_gap(&mut self) {
-        let (mut peers, has_room) =
-            (self.peers(), !self.is_table_overfull() && self.has_room_to_apply());
-        let Some(gap) = self.gap.as_mut().filter(|gap| gap.entries.is_empty()) else { return };
-        if peers.all(|peer| gap.is_of_no_use[peer.0]) {
-            self.copy_instead();
-        } else if has_room && gap.idle_ticks.is_none() {
-            gap.idle_ticks = Some(0);
-            self.fetch_log();
-        }
-    }
-
-    pub(crate) fn tick_gap(&mut self) {
-        let Some(gap) = &mut self.gap else { return };
-        if self.room.is_stuck() {
-            return self.copy_instead();
-        }
-        let Some(idle_ticks) = gap.idle_ticks.map(|ticks| ticks + 1) else { return };
-        gap.idle_ticks = Some(idle_ticks);
-        // A peer that is known to have the entries is worth a longer wait than one that may be dead.
-        if idle_ticks > if gap.has_progressed { ABANDON_TICKS } else { SILENCE_TICKS } {
-            return self.copy_instead();
-        }
-        if idle_ticks == SILENCE_TICKS {
-            gap.ask_anyone();
-        }
-        if idle_ticks % REPEAT_TICKS == 0 {
-            self.fetch_log();
-        }
-    }
-
-    fn fetch_log(&mut self) {
-        let peers = self.peers();
-        let Some(Gap { source, file, is_of_no_use, pace, .. }) = &mut self.gap else { return };
-        let (index, offset) = (self.applied.index + 1, file.len() as u64);
-        let fetch = Message::FetchLog { index, offset, most: pace.ask(self.ticks) };
-        let is_asked = |peer: &Member| source.is_none_or(|it| it == *peer) && !is_of_no_use[peer.0];
-        for peer in Vec::from_iter(peers.filter(is_asked)) {
-            self.send(peer, fetch.clone());
-        }
-    }
-
-    fn copy_instead(&mut self) {
-        probe!("no peer has the entries that a hollow replica lacks");
-        tracing::info!(group = self.group.name, "the missed log cannot be had: copying the table");
-        self.gap = None;
-        self.continue_download();
     }
 }
 
@@ -203,5 +187,19 @@ mod tests {
         assert_eq!(taken, [true, false, false, false, true]);
         gap.rule_out(Member(1));
         assert_eq!([1, 2].map(|member| gap.add_chunk(Member(member), 0, b"ab")), [false, true]);
+    }
+
+    #[test]
+    fn a_table_is_copied_once_every_peer_has_refused_or_none_has_answered() {
+        let (mut gap, peers) = (Gap::default(), || Member(0).others(3));
+        let steps = [false, true, true].map(|has_room| gap.poll(peers(), has_room));
+        assert_eq!(steps, [None, Some(GapStep::Fetch), None]);
+        assert_eq!((0..).find(|_| gap.tick() == Some(GapStep::CopyInstead)), Some(SILENCE_TICKS));
+
+        let mut gap = Gap::default();
+        gap.rule_out(Member(1));
+        assert!(gap.poll(peers(), false).is_none() && !gap.is_asked(Member(1)));
+        gap.rule_out(Member(2));
+        assert_eq!(gap.poll(peers(), false), Some(GapStep::CopyInstead));
     }
 }

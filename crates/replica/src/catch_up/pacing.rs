@@ -6,15 +6,21 @@
 
 use std::mem;
 
-use raft::eraftpb;
-
-use crate::{Member, Position, Replica, message::Message};
+use crate::basics::Position;
 
 /// This takes 52 ms at 10 Mbit/s.
 pub const FIRST_PIECE_BYTES: usize = 64 << 10;
 /// The next piece is twice or half as large if the last took so much longer than the quickest.
 const GROW_BELOW_TICKS: u64 = 2;
 const SHRINK_ABOVE_TICKS: u64 = 4;
+
+/// Ticks without progress after which a request is repeated.
+pub const REPEAT_TICKS: u32 = 8;
+/// Another peer's runs are not the same, so a copy that has begun is not lightly given up: only
+/// when its source has been silent for the shorter time, or has sent nothing of use for the longer.
+/// Either is extended by the time that the copy has taken, which is what it would cost to begin again.
+pub const SILENCE_TICKS: u32 = 40;
+pub const ABANDON_TICKS: u32 = 400;
 
 pub struct Pace {
     piece_bytes: usize,
@@ -94,33 +100,28 @@ impl Answers {
     }
 }
 
-impl Replica {
-    /// Whether a request needs no answer, because it crossed the last. Followers say little to each other, so
-    /// this sends something small instead. If the peer hears that and asks again, it is answered.
-    pub(crate) fn has_just_answered(&mut self, to: Member, answer: Large) -> bool {
-        let is_on_its_way = self.links[to.0].answers.is_on_its_way(answer);
-        if is_on_its_way {
-            self.send(to, Message::Hello);
-        }
-        is_on_its_way
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pieces_double_while_that_adds_nothing_to_their_round_trip() {
+        let mut pace = Pace::default();
+        let sizes = [10, 10, 11, 13, 20, 20, 20, 20, 10].map(|ticks| {
+            let bytes = pace.ask(0);
+            pace.note_piece(bytes, ticks);
+            bytes / FIRST_PIECE_BYTES
+        });
+        assert_eq!(sizes, [1, 2, 4, 8, 8, 4, 2, 1, 1]);
     }
 
-    /// To be called for each of Raft's messages. Raft takes one that is dropped for lost.
-    pub(crate) fn is_repeated_too_soon(&mut self, message: &eraftpb::Message) -> bool {
-        let bytes: usize = message.entries.iter().map(|entry| entry.data.len()).sum();
-        let is_large = bytes > FIRST_PIECE_BYTES.min(self.tuning.chunk_bytes) / 2;
-        let Some(to) = Member::from_raft(message.to).filter(|_| is_large) else { return false };
-        let append = Large::Append { term: message.term, after_index: message.index };
-        let answers = &mut self.links[to.0].answers;
-        let is_on_its_way = answers.is_on_its_way(append);
-        if !is_on_its_way {
-            answers.note_sent(append, self.ticks);
-        }
-        is_on_its_way
-    }
-
-    pub(crate) fn send_answer(&mut self, to: Member, answer: Large, message: Message) {
-        self.links[to.0].answers.note_sent(answer, self.ticks);
-        self.send(to, message);
+    #[test]
+    fn an_answer_is_lost_only_once_the_peer_has_heard_something_later() {
+        let (mut answers, chunk) = (Answers::default(), |offset| Large::Chunk { run: 1, offset });
+        answers.note_sent(chunk(0), 7);
+        answers.echo = 7;
+        assert_eq!([0, 100].map(|it| answers.is_on_its_way(chunk(it))), [true, false]);
+        answers.echo = 8;
+        assert!(!answers.is_on_its_way(chunk(0)));
     }
 }

@@ -11,20 +11,14 @@
 //! Nor does it delete anything for a copy that would not fit even then. While it waits it goes on logging,
 //! and *declines* each offer, so that its source is free to merge.
 
-use std::{collections::BTreeSet, mem, sync::Arc};
+use std::mem;
 
 use ledgerline_model::Membership;
-use ledgerline_protocol::probe;
-use ledgerline_storage::table::{Run, RunInfo, Verification};
-use ledgerline_storage::{Disk, Fault, Job, Lane};
-use serde::{Deserialize, Serialize};
 
-use crate::catch_up::transfer::SILENCE_TICKS;
-use crate::message::Message;
-use crate::{Finished, Member, Replica};
+use crate::basics::Member;
+use crate::catch_up::check::CheckRequest;
+use crate::space::disk_space::DiskSpace;
 
-/// One job of a check reads this many chunks, so that the lane is soon free for other peers.
-const CHECKED_CHUNKS: usize = 32;
 /// A replica that waits asks for a new offer this often. It declines none until it has waited so long,
 /// because the others' answers may be on their way, and the room that it has just freed may not show at once.
 const PATIENCE_TICKS: u64 = 80;
@@ -37,7 +31,22 @@ pub struct Replacing {
     is_announced: bool,
     /// By member.
     has_table: [bool; Membership::MOST],
-    checkers: [Checker; Membership::MOST],
+}
+
+/// A copy that does not fit as things are, and what could be deleted for it.
+#[derive(Clone, Copy)]
+pub struct Shortage {
+    pub source: Member,
+    /// Of the offer.
+    pub index: u64,
+    pub missing_bytes: u64,
+    /// Each is `None` if there is nothing of the kind that may go.
+    pub set_aside_bytes: Option<u64>,
+    pub table_bytes: Option<u64>,
+    /// Both of those, and what the log can spare.
+    pub deletable_bytes: u64,
+    /// Too few of the others have just said that they keep a table.
+    pub lacks_keepers: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -51,35 +60,6 @@ enum Plan {
     },
     /// Until the disk grows, or the source's table shrinks.
     AwaitRoom,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CheckRequest {
-    /// A check that was made for an earlier request may be out of date.
-    nonce: u64,
-    /// Any checkpoint at or after this will do.
-    index: u64,
-}
-
-/// A source's reading of the runs that it offers. It outlives an offer, because under load there may be a
-/// new one more often than the table can be read.
-pub struct Check {
-    peer: Member,
-    request: CheckRequest,
-    /// The names of those that have been found intact.
-    good: BTreeSet<u64>,
-    unfinished: Option<Verification>,
-    /// The file of this name is not the run, or not intact. That is no damage if the run has left the table.
-    failure: Option<(RunInfo, Fault)>,
-}
-
-#[derive(Default)]
-enum Checker {
-    #[default]
-    Unasked,
-    Paused(Box<Check>),
-    /// A job has the [`Check`].
-    Reading,
 }
 
 impl Replacing {
@@ -103,207 +83,58 @@ impl Replacing {
     pub fn is_offer_due(&self, tick: u64, within_ticks: u32) -> bool {
         !self.is_waiting() || tick % PATIENCE_TICKS < within_ticks.into()
     }
-}
 
-impl Check {
-    /// With each run comes whether the table has it. If not, it has no name, and lasts only as long as the offer.
-    fn advance(
+    pub fn has_table(&self, peer: Member) -> bool {
+        self.has_table[peer.0]
+    }
+
+    pub fn has_waited(&self, tick: u64) -> bool {
+        self.is_waiting() && tick >= self.planned_at + PATIENCE_TICKS
+    }
+
+    pub fn awaited_check(&self) -> Option<(Member, CheckRequest)> {
+        let Plan::AwaitCheck { source, request } = self.plan else { return None };
+        Some((source, request))
+    }
+
+    /// Returns whether the plan has changed.
+    pub fn reconsider(
         &mut self,
-        disk: &dyn Disk,
-        unread: &[(Arc<Run>, bool)],
-        most_bytes: usize,
-    ) -> Result<(), Fault> {
-        let mut left = most_bytes;
-        for (run, is_named) in unread {
-            let unfinished = self.unfinished.take().filter(|it| it.run() == run.info);
-            let mut verification = unfinished.unwrap_or_else(|| Verification::of(run.info));
-            if !is_named {
-                verification.advance(run, left)?;
-            } else if let Err(fault) =
-                Run::open(disk, run.info).and_then(|it| verification.advance(&it, left))
-            {
-                self.failure = Some((run.info, fault));
-                break;
-            }
-            if verification.is_complete() {
-                self.good.insert(run.info.name);
-            } else {
-                self.unfinished = Some(verification);
-            }
-            left = left.saturating_sub(run.info.bytes as usize);
-            if left == 0 {
-                break;
-            }
+        shortage: Option<Shortage>,
+        room: &DiskSpace,
+        tick: u64,
+        rng: &mut fastrand::Rng,
+    ) -> bool {
+        let plan = self.plan_for(shortage, room, rng);
+        let has_changed = plan != self.plan;
+        if has_changed {
+            (self.plan, self.planned_at, self.is_announced) = (plan, tick, false);
         }
-        Ok(())
-    }
-}
-
-impl Replica {
-    /// To be called for each new offer, and each time that the free space has been read.
-    pub(crate) fn make_room_for_copy(&mut self) {
-        let (before, plan) = (self.replacing.plan, self.plan_for_copy());
-        if plan != before {
-            (self.replacing.plan, self.replacing.planned_at) = (plan, self.ticks);
-            self.replacing.is_announced = false;
-            self.continue_download();
-        }
-        if self.has_waited() && !mem::replace(&mut self.replacing.is_announced, true) {
-            self.announce_plan();
-        }
-        if plan != Plan::Fetch {
-            self.peers().for_each(|peer| self.send(peer, Message::WhoKeeps));
-        }
-        if let Plan::AwaitCheck { source, request } = plan {
-            self.send(source, Message::Check(request));
-        }
+        has_changed
     }
 
-    pub(crate) fn decline_if_waiting(&mut self) {
-        if self.has_waited() {
-            let is_too_large = self.replacing.awaits_room();
-            self.send(self.transfers.source, Message::Decline { is_too_large });
-        }
+    /// Whether that check is all that a deletion waits for, as things are now.
+    pub fn hangs_on(
+        &self,
+        (source, request): (Member, CheckRequest),
+        shortage: Option<Shortage>,
+        room: &DiskSpace,
+        rng: &mut fastrand::Rng,
+    ) -> bool {
+        self.plan_for(shortage, room, rng) == Plan::AwaitCheck { source, request }
     }
 
-    pub(crate) fn handle_check(&mut self, from: Member, request: CheckRequest) {
-        if self.transfers.upload(from).is_none_or(|it| it.position().index < request.index) {
-            self.handle_want(from, request.index);
-        }
-        let Some(upload) = self.transfers.upload(from) else { return };
-        upload.idle_ticks = 0;
-        let check = match mem::replace(&mut self.replacing.checkers[from.0], Checker::Reading) {
-            Checker::Reading => return,
-            Checker::Paused(check) if check.request == request => check,
-            _ => Box::new(Check {
-                peer: from,
-                request,
-                good: BTreeSet::new(),
-                unfinished: None,
-                failure: None,
-            }),
-        };
-        self.continue_check(check);
+    /// The room that has been freed may not show at once.
+    pub fn note_deletion(&mut self, tick: u64) {
+        (self.plan, self.planned_at) = (Plan::AwaitRoom, tick);
     }
 
-    pub(crate) fn handle_checked(&mut self, mut check: Box<Check>) -> Result<(), Fault> {
-        if let Some((info, fault)) = check.failure.take() {
-            self.blame_run(info, fault)?;
-        }
-        self.continue_check(check);
-        Ok(())
-    }
-
-    fn continue_check(&mut self, mut check: Box<Check>) {
-        let (peer, request) = (check.peer, check.request);
-        let upload = self.transfers.upload(peer).filter(|it| it.position().index >= request.index);
-        let is_unread = |run: &&Arc<Run>| !check.good.contains(&run.info.name);
-        let unread =
-            upload.map(|it| Vec::from_iter(it.checkpoint.runs.iter().filter(is_unread).cloned()));
-        if let Some(unread) = &unread {
-            self.send(peer, Message::Checking { request, is_done: unread.is_empty() });
-        }
-        let Some(unread) = unread.filter(|runs| !runs.is_empty()) else {
-            self.replacing.checkers[peer.0] = Checker::Paused(check);
-            return;
-        };
-        let bytes = CHECKED_CHUNKS * self.tuning.chunk_bytes;
-        let named =
-            BTreeSet::from_iter(self.table.runs().map(|run| (run.info.name, run.info.hash)));
-        let is_named = |run: &Run| named.contains(&(run.info.name, run.info.hash));
-        let unread = Vec::from_iter(unread.iter().map(|run| (run.clone(), is_named(run))));
-        let disk = self.disk.clone();
-        let read =
-            Job::new(Lane::Copy, move || check.advance(&*disk, &unread, bytes).map(|()| check));
-        self.spawn(read, Finished::Checked);
-    }
-
-    pub(crate) fn handle_checking(&mut self, source: Member, request: CheckRequest, is_done: bool) {
-        if self.plan_for_copy() != (Plan::AwaitCheck { source, request }) {
+    /// Tells the operator, once, of a wait that has lasted.
+    pub fn announce(&mut self, group: &str, tick: u64) {
+        if !self.has_waited(tick) || mem::replace(&mut self.is_announced, true) {
             return;
         }
-        self.transfers.note_sign_of_life();
-        if !is_done {
-            return;
-        }
-        let group = &self.group.name;
-        if self.set_aside.removable_bytes().is_some() {
-            tracing::warn!(group, "deleting what was set aside, to make room for a copy");
-            self.remove_set_aside();
-        } else {
-            probe!("a hollow replica gives up its table to make room");
-            tracing::warn!(group, "deleting the old table to make room for a copy");
-            self.give_up_table();
-        }
-        (self.replacing.plan, self.replacing.planned_at) = (Plan::AwaitRoom, self.ticks);
-    }
-
-    /// Whether its copy and so much more would leave it short, even if it deleted all that it may.
-    pub(crate) fn lacks_room_for_copy(&self, slack_bytes: u64) -> bool {
-        let bytes = self.room.copy_bytes + slack_bytes;
-        self.room.copy_bytes > 0
-            && !self.room.fits(bytes)
-            && !self.room.fits_after(bytes, self.deletable_bytes())
-    }
-
-    fn deletable_bytes(&self) -> u64 {
-        let table = self.replaceable_bytes().filter(|_| self.set_aside.is_settled());
-        self.set_aside.removable_bytes().unwrap_or(0)
-            + table.unwrap_or(0)
-            + self.surplus_log_bytes()
-    }
-
-    fn has_waited(&self) -> bool {
-        self.replacing.is_waiting() && self.ticks >= self.replacing.planned_at + PATIENCE_TICKS
-    }
-
-    fn plan_for_copy(&mut self) -> Plan {
-        let Some((missing, index)) = self.missing_bytes().filter(|_| self.is_copying()) else {
-            return Plan::Fetch;
-        };
-        if missing == 0 || self.room.fits(missing) {
-            return Plan::Fetch;
-        }
-        let set_aside = self.set_aside.removable_bytes();
-        let table = self.replaceable_bytes().filter(|_| self.set_aside.is_settled());
-        let deletable = self.deletable_bytes();
-        let fits_as_it_is = missing <= self.room.for_catching_up(0);
-        // It gives up no table for one that would leave it short, and so in need of another copy.
-        let would_be_short = table.is_some() && !self.room.fits_after(missing, deletable);
-        if missing > self.room.for_catching_up(deletable) || would_be_short {
-            return Plan::AwaitRoom;
-        }
-        if set_aside.or(table).is_none() {
-            return Plan::Fetch;
-        }
-        let keeps = |peer: &Member| {
-            let link = &self.links[peer.0];
-            let has_old_table = set_aside.is_some() && self.replacing.has_table[peer.0];
-            // Until the group has served, they may all be from a backup.
-            self.is_in_use
-                && link.silent_ticks < SILENCE_TICKS
-                && (link.applied_index > Some(self.applied.index) || has_old_table)
-        };
-        let source = self.transfers.source;
-        match self.replacing.plan {
-            _ if self.peers().filter(keeps).count() < self.group.members.majority() => {
-                if fits_as_it_is {
-                    Plan::Fetch
-                } else {
-                    Plan::AwaitKeepers
-                }
-            }
-            same @ Plan::AwaitCheck { source: asked, .. } if asked == source => same,
-            _ => Plan::AwaitCheck {
-                source,
-                request: CheckRequest { nonce: self.rng.u64(..), index },
-            },
-        }
-    }
-
-    fn announce_plan(&self) {
-        let group = &self.group.name;
-        match self.replacing.plan {
+        match self.plan {
             Plan::Fetch | Plan::AwaitCheck { .. } => {}
             Plan::AwaitKeepers => tracing::warn!(
                 group,
@@ -313,5 +144,78 @@ impl Replica {
                 tracing::error!(group, "a copy of the table does not fit on this disk")
             }
         }
+    }
+
+    fn plan_for(
+        &self,
+        shortage: Option<Shortage>,
+        room: &DiskSpace,
+        rng: &mut fastrand::Rng,
+    ) -> Plan {
+        let Some(shortage) = shortage else { return Plan::Fetch };
+        let Shortage { source, index, missing_bytes, deletable_bytes, table_bytes, .. } = shortage;
+        // It gives up no table for one that would leave it short, and so in need of another copy.
+        let would_be_short =
+            table_bytes.is_some() && !room.fits_after(missing_bytes, deletable_bytes);
+        if missing_bytes > room.for_catching_up(deletable_bytes) || would_be_short {
+            return Plan::AwaitRoom;
+        }
+        let fits_as_it_is = missing_bytes <= room.for_catching_up(0);
+        match self.plan {
+            _ if shortage.set_aside_bytes.or(table_bytes).is_none() => Plan::Fetch,
+            _ if shortage.lacks_keepers && fits_as_it_is => Plan::Fetch,
+            _ if shortage.lacks_keepers => Plan::AwaitKeepers,
+            same @ Plan::AwaitCheck { source: asked, .. } if asked == source => same,
+            _ => Plan::AwaitCheck { source, request: CheckRequest { nonce: rng.u64(..), index } },
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::room;
+
+    /// An old table of 500 MiB is in the way.
+    fn shortage(missing_mib: u64, lacks_keepers: bool) -> Option<Shortage> {
+        Some(Shortage {
+            source: Member(1),
+            index: 9,
+            missing_bytes: missing_mib << 20,
+            set_aside_bytes: None,
+            table_bytes: Some(500 << 20),
+            deletable_bytes: 500 << 20,
+            lacks_keepers,
+        })
+    }
+
+    #[test]
+    fn a_table_goes_only_if_others_keep_one_and_the_copy_then_fits_with_the_reserve() {
+        let plan = |shortage| {
+            Replacing::default().plan_for(shortage, &room(300), &mut fastrand::Rng::with_seed(0))
+        };
+        assert!(matches!(plan(shortage(700, false)), Plan::AwaitCheck { .. }));
+        assert_eq!(plan(shortage(701, false)), Plan::AwaitRoom);
+        assert_eq!(plan(shortage(251, true)), Plan::AwaitKeepers);
+        assert_eq!(plan(shortage(250, true)), Plan::Fetch, "it may take half of the reserve");
+        assert_eq!(plan(None), Plan::Fetch);
+    }
+
+    #[test]
+    fn a_check_counts_only_if_the_keepers_have_been_there_ever_since_it_was_asked_for() {
+        let (mut replacing, room, rng) =
+            (Replacing::default(), room(300), &mut fastrand::Rng::with_seed(0));
+        let (kept, unkept) = (shortage(600, false), shortage(600, true));
+        assert_eq!([0, 1].map(|tick| replacing.reconsider(kept, &room, tick, rng)), [true, false]);
+        let check = replacing.awaited_check().unwrap();
+        assert_eq!(
+            [kept, unkept].map(|it| replacing.hangs_on(check, it, &room, rng)),
+            [true, false]
+        );
+
+        replacing.reconsider(unkept, &room, 2, rng);
+        assert_eq!([1, 2].map(|it| replacing.has_waited(PATIENCE_TICKS + it)), [false, true]);
+        replacing.reconsider(kept, &room, 3, rng);
+        assert!(!replacing.hangs_on(check, kept, &room, rng));
     }
 }

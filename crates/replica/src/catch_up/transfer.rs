@@ -8,36 +8,26 @@
 //! The log records which runs have arrived, so the copy goes on after a restart of either side.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::{io, mem, sync::Arc};
+use std::{io, mem, ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
-use ledgerline_model::Membership;
 use ledgerline_protocol::probe;
 use ledgerline_storage::table::{Run, RunInfo};
-use ledgerline_storage::{Access, Disk, Fault, File, Job, Lane, directory};
-use serde::{Deserialize, Serialize};
+use ledgerline_storage::{Access, Disk, Fault, File, Job, Lane, Table, directory};
 
+use crate::basics::{Chore, Member, Position};
 use crate::catch_up::large_state::{LargeState, StateInfo};
-use crate::catch_up::pacing::{FIRST_PIECE_BYTES, Large, Pace};
-use crate::durable::checkpoint::{Checkpoint, Manifest};
-use crate::message::Message;
-use crate::{Finished, Member, Position, Replica};
+use crate::catch_up::pacing::{ABANDON_TICKS, Pace, REPEAT_TICKS, SILENCE_TICKS};
+use crate::durable::manifest::{Checkpoint, Manifest};
+use crate::durable::record::CopyProgress;
 
-/// Ticks without progress after which a request is repeated.
-pub const REPEAT_TICKS: u32 = 8;
-/// Another peer's runs are not the same, so a copy that has begun is not lightly given up: only
-/// when its source has been silent for the shorter time, or has sent nothing of use for the longer.
-/// Either is extended by the time that the copy has taken, which is what it would cost to begin again.
-pub const SILENCE_TICKS: u32 = 40;
-pub const ABANDON_TICKS: u32 = 400;
 /// How often the log records a copy's progress. A hollow replica cannot reuse its log, so not after every run (guessed).
 const RECORDED_STEPS: u64 = 16;
 
-pub struct Transfers {
-    uploads: [Option<Upload>; Membership::MOST],
-    /// How many in a row a peer has had no room for.
-    too_large_offers: u64,
-    pub source: Member,
+/// The hollow replica's side of a copy. The source's is in `uploads`.
+pub struct Download {
+    disk: Arc<dyn Disk>,
+    source: Member,
     offer: Option<Manifest>,
     /// The offer's, if it came without. It is fetched last, since a newer offer would have another.
     state: Option<LargeState>,
@@ -49,21 +39,6 @@ pub struct Transfers {
     copy: Copy,
     /// Runs copied so far.
     copied: Vec<Arc<Run>>,
-}
-
-/// What the log records of a copy that is under way.
-#[derive(Serialize, Deserialize)]
-pub struct Progress {
-    pub source: Member,
-    pub runs: Vec<RunInfo>,
-}
-
-pub struct Upload {
-    pub checkpoint: Checkpoint,
-    large_state: Option<StateInfo>,
-    pub idle_ticks: u32,
-    /// Repeated fetches must not pile up behind a slow disk.
-    is_reading: bool,
 }
 
 #[derive(Default)]
@@ -83,45 +58,155 @@ pub struct Partial {
     offset: u64,
 }
 
-impl Transfers {
-    pub fn new(source: Member, copied: Vec<Arc<Run>>) -> Self {
-        let (uploads, copy) = Default::default();
-        Self {
-            uploads,
-            too_large_offers: 0,
-            source,
-            offer: None,
-            state: None,
-            pace: Pace::default(),
-            idle_ticks: 0,
-            invested_ticks: 0,
-            copy,
-            copied,
-        }
+/// What a chunk turned out to be part of.
+pub enum Arrival {
+    OfState,
+    OfRun(Job<Result<Stored, Fault>>),
+}
+
+/// The result of writing a chunk.
+pub enum Stored {
+    Part(Partial),
+    /// `None` if what arrived is not the run that was offered.
+    Whole(Option<Arc<Run>>),
+}
+
+/// What a wait has come to.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Overdue {
+    AskAgain,
+    NewSource,
+}
+
+impl Download {
+    pub fn new(disk: Arc<dyn Disk>, source: Member, copied: Vec<Arc<Run>>) -> Self {
+        let (offer, state, pace, copy) = Default::default();
+        Self { disk, source, offer, state, pace, idle_ticks: 0, invested_ticks: 0, copy, copied }
     }
 
-    /// Returns whether the progress is now worth recording.
-    fn add_copy(&mut self, copy: Arc<Run>) -> bool {
+    pub fn source(&self) -> Member {
+        self.source
+    }
+
+    /// A replica that has just become hollow tries its leader first.
+    pub fn begin_with(&mut self, leader: Option<Member>) {
+        self.source = leader.unwrap_or(self.source);
+    }
+
+    pub fn progress(&self) -> Option<CopyProgress> {
+        let runs = Vec::from_iter(self.copied.iter().map(|run| run.info));
+        (!runs.is_empty()).then_some(CopyProgress { source: self.source, runs })
+    }
+
+    /// Whether it has no offer that a log which begins after `base` leads on from.
+    pub fn needs_offer(&self, base: Position) -> bool {
+        self.offer.as_ref().is_none_or(|offer| offer.position < base)
+    }
+
+    /// `None` if the offer is no news. Otherwise the removals of the copies that it makes useless.
+    pub fn accept_offer(
+        &mut self,
+        manifest: Manifest,
+        state: Option<StateInfo>,
+    ) -> Option<Vec<Chore>> {
+        let own_state = self.state.as_ref().map(|it| it.info);
+        let is_news = self.offer.as_ref().is_none_or(|offer| {
+            offer.position <= manifest.position
+                && (offer.position, &offer.runs, own_state)
+                    != (manifest.position, &manifest.runs, state)
+        });
+        let removals = is_news.then(|| self.discard_copies_except(&manifest.runs))?;
+        self.offer = Some(manifest);
+        if state != own_state {
+            self.state = state.map(LargeState::new);
+        }
+        Some(removals)
+    }
+
+    /// Gives up a half-copied run that the offer does not have.
+    pub fn discard_useless_part(&mut self) -> Option<Chore> {
+        let Copy::Fetching(partial) = &mut self.copy else { return None };
+        if self.offer.as_ref()?.runs.iter().any(|run| run.hash == partial.info.hash) {
+            return None;
+        }
+        probe!("a newer offer makes a half-copied run useless");
+        let (name, file) = (partial.info.name, partial.file.take());
+        self.copy = Copy::None;
+        Some(discard(&self.disk, name, file?))
+    }
+
+    /// The hash, the offset and the size of the next chunk that is missing, unless the last is being written.
+    pub fn ask(&mut self, table: &mut Table, tick: u64) -> Option<(u64, u64, usize)> {
+        let offer = self.offer.as_ref()?;
+        if let Copy::None = self.copy
+            && let Err(mut info) = match_copies(&offer.runs, &self.copied, table.runs())
+        {
+            info.name = table.new_name();
+            self.copy = Copy::Fetching(Partial { info, file: None, offset: 0 });
+        }
+        let (hash, offset) = match &self.copy {
+            Copy::Fetching(Partial { info, offset, .. }) => (info.hash, *offset),
+            Copy::None => self.state.as_ref()?.wanted()?,
+            Copy::Writing(..) => return None,
+        };
+        Some((hash, offset, self.pace.ask(tick)))
+    }
+
+    /// `None` if the chunk is not the one awaited.
+    pub fn add_chunk(
+        &mut self,
+        hash: u64,
+        offset: u64,
+        bytes: Bytes,
+        tick: u64,
+    ) -> Option<Arrival> {
+        let wanted = matches!(&self.copy, Copy::Fetching(partial)
+            if (partial.info.hash, partial.offset) == (hash, offset));
+        let state = self.state.as_mut().filter(|it| it.wanted() == Some((hash, offset)));
+        if !wanted && state.is_none() {
+            return None;
+        }
+        self.pace.note_piece(bytes.len(), tick);
+        if let Some(state) = state {
+            state.add(&bytes);
+            return Some(Arrival::OfState);
+        }
+        let writing = Copy::Writing(hash, offset + bytes.len() as u64);
+        let Copy::Fetching(mut partial) = mem::replace(&mut self.copy, writing) else {
+            unreachable!()
+        };
+        let disk = self.disk.clone();
+        Some(Arrival::OfRun(Job::new(Lane::Copy, move || {
+            partial.append(&*disk, &bytes)?;
+            if partial.offset < partial.info.bytes {
+                return Ok(Stored::Part(partial));
+            }
+            partial.finish(&*disk).map(Stored::Whole)
+        })))
+    }
+
+    /// Returns false if the disk had no room for the chunk.
+    pub fn handle_part(&mut self, partial: Partial) -> bool {
+        let is_written = matches!(self.copy, Copy::Writing(_, end) if end == partial.offset);
+        self.copy = Copy::Fetching(partial);
+        is_written
+    }
+
+    /// Returns whether the progress is now worth recording, or else the hash of the run that came out wrong.
+    pub fn handle_whole(&mut self, copy: Option<Arc<Run>>) -> Result<bool, u64> {
+        let Copy::Writing(hash, _) = mem::take(&mut self.copy) else { unreachable!() };
+        let copy = copy.ok_or(hash)?;
         let offered: u64 = self.offer.iter().flat_map(|it| &it.runs).map(|run| run.bytes).sum();
         let step = |bytes: u64| bytes * RECORDED_STEPS / offered.max(1);
         let before: u64 = self.copied.iter().map(|run| run.info.bytes).sum();
         let is_next_step = step(before + copy.info.bytes) > step(before);
         self.copied.push(copy);
-        is_next_step
+        Ok(is_next_step)
     }
 
-    pub fn progress(&self) -> Option<Progress> {
-        let runs = Vec::from_iter(self.copied.iter().map(|run| run.info));
-        (!runs.is_empty()).then_some(Progress { source: self.source, runs })
-    }
-
-    /// They hold the old table open.
-    pub fn end_uploads(&mut self) -> impl Send + use<> {
-        mem::take(&mut self.uploads)
-    }
-
-    pub fn upload(&mut self, to: Member) -> Option<&mut Upload> {
-        self.uploads[to.0].as_mut()
+    pub fn note_progress(&mut self) {
+        // A wait that was long enough for a request to be repeated bought nothing.
+        self.invested_ticks += mem::take(&mut self.idle_ticks).min(REPEAT_TICKS);
     }
 
     /// The source is at work for this replica, though it has sent nothing.
@@ -129,239 +214,50 @@ impl Transfers {
         self.idle_ticks = 0;
     }
 
-    /// Every run that is held open for a peer has a name below this.
-    pub fn offered_below(&self) -> u64 {
-        let runs = self.uploads.iter().flatten().flat_map(|upload| &upload.checkpoint.runs);
-        runs.map(|run| run.info.name + 1).max().unwrap_or(0)
-    }
-}
-
-impl Replica {
-    /// Its table is going to be replaced, and may be given up before then.
-    pub(crate) fn is_copying(&self) -> bool {
-        self.is_hollow() && self.gap.is_none()
-    }
-
-    pub(crate) fn end_upload_if_held(&mut self, peer: Member, applied_index: u64) {
-        let is_held = |it: &mut Upload| it.checkpoint.manifest.position.index <= applied_index;
-        if let Some(upload) = self.transfers.uploads[peer.0].take_if(is_held) {
-            self.table.drop_later(upload);
-        }
-    }
-
-    /// The source of a copy that is too large compacts its table, at longer and longer intervals.
-    pub(crate) fn handle_decline(&mut self, from: Member, is_too_large: bool) {
-        let Some(upload) = self.transfers.uploads[from.0].take() else { return };
-        self.table.drop_later(upload);
-        self.transfers.too_large_offers += u64::from(is_too_large);
-        if is_too_large && self.transfers.too_large_offers.is_power_of_two() {
-            self.checkpoints.insist_on_compaction();
-        }
-    }
-
-    pub(crate) fn handle_want(&mut self, to: Member, index: u64) {
-        let suffices = |checkpoint: &Checkpoint| checkpoint.manifest.position.index >= index;
-        let upload = &mut self.transfers.uploads[to.0];
-        if !upload.as_ref().is_some_and(|upload| suffices(&upload.checkpoint)) {
-            let checkpoint = Some(self.checkpoints.latest.clone()).filter(suffices);
-            let small_bytes = FIRST_PIECE_BYTES.min(self.tuning.chunk_bytes);
-            *upload = checkpoint.map(|checkpoint| Upload::new(checkpoint, small_bytes));
-        }
-        if let Some(upload) = upload {
-            let (answer, offer) = (Large::Offer { position: upload.position() }, upload.offer());
-            if !self.has_just_answered(to, answer) {
-                self.send_answer(to, answer, offer);
-            }
-        } else if index <= self.applied.index {
-            probe!("a checkpoint is taken for a hollow replica");
-            self.checkpoints.wanted_index = self.checkpoints.wanted_index.max(index);
-        }
-    }
-
-    pub(crate) fn handle_fetch(&mut self, to: Member, hash: u64, offset: u64, most: usize) {
-        let is_repeated = self.has_just_answered(to, Large::Chunk { run: hash, offset });
-        let Some(upload) = &mut self.transfers.uploads[to.0] else { return };
-        (upload.idle_ticks, self.transfers.too_large_offers) = (0, 0);
-        if is_repeated || upload.is_reading {
-            return;
-        }
-        let most = most.min(self.tuning.chunk_bytes);
-        if upload.large_state.is_some_and(|it| it.hash() == hash) {
-            let state = &upload.checkpoint.manifest.state;
-            let rest = state.slice(state.len().min(offset as usize)..);
-            return self.handle_chunk_read(to, hash, offset, rest.slice(..most.min(rest.len())));
-        }
-        let Some(run) = upload.run(hash) else { return };
-        upload.is_reading = true;
-        let read = Job::new(Lane::Copy, move || run.read_raw(run.info.start + offset, most));
-        self.spawn(read, move |bytes| Finished::ChunkRead {
-            to,
-            run: hash,
-            offset,
-            bytes: bytes.into(),
-        });
-    }
-
-    pub(crate) fn handle_chunk_read(&mut self, to: Member, run: u64, offset: u64, bytes: Bytes) {
-        if let Some(upload) = &mut self.transfers.uploads[to.0] {
-            upload.is_reading = false;
-            self.send_answer(
-                to,
-                Large::Chunk { run, offset },
-                Message::Chunk { run, offset, bytes },
-            );
-        }
-    }
-
-    /// The peer's copy did not match its hash. If the original does not either, this stops
-    /// the replica; otherwise the peer simply tries again.
-    pub(crate) fn handle_bad_copy(&mut self, from: Member, hash: u64) {
-        if let Some(run) = self.transfers.uploads[from.0].as_ref().and_then(|it| it.run(hash)) {
-            probe!("a copy of a run is bad");
-            self.spawn(Job::new(Lane::Copy, move || run.verify_raw()), |()| Finished::Chore);
-        }
-    }
-
-    pub(crate) fn handle_offer(
-        &mut self,
-        from: Member,
-        manifest: Manifest,
-        state: Option<StateInfo>,
-    ) {
-        let own_state = self.transfers.state.as_ref().map(|it| it.info);
-        let is_news = self.transfers.offer.as_ref().is_none_or(|offer| {
-            offer.position <= manifest.position
-                && (offer.position, &offer.runs, own_state)
-                    != (manifest.position, &manifest.runs, state)
-        });
-        if from != self.transfers.source || !self.is_copying() {
-            return;
-        }
-        if is_news {
-            self.discard_copies_except(&manifest.runs);
-            self.transfers.offer = Some(manifest);
-            if state != own_state {
-                self.transfers.state = state.map(LargeState::new);
-            }
-            self.make_room_for_copy();
-            if !self.replacing.is_waiting() {
-                self.note_progress();
-            }
-        }
-        self.decline_if_waiting();
-    }
-
-    pub(crate) fn handle_chunk(&mut self, hash: u64, offset: u64, bytes: Bytes) {
-        let wanted = matches!(&self.transfers.copy, Copy::Fetching(partial)
-            if (partial.info.hash, partial.offset) == (hash, offset));
-        let state = self.transfers.state.as_mut().filter(|it| it.wanted() == Some((hash, offset)));
-        if !wanted && state.is_none() {
-            return;
-        }
-        self.stats.snapshot_bytes_received += bytes.len() as u64;
-        self.transfers.pace.note_piece(bytes.len(), self.ticks);
-        if let Some(state) = state {
-            state.add(&bytes);
-            return self.note_progress();
-        }
-        let Copy::Fetching(mut partial) = mem::replace(
-            &mut self.transfers.copy,
-            Copy::Writing(hash, offset + bytes.len() as u64),
-        ) else {
-            unreachable!()
-        };
-        let disk = self.disk.clone();
-        let write = Job::new(Lane::Copy, move || {
-            partial.append(&*disk, &bytes)?;
-            if partial.offset < partial.info.bytes {
-                return Ok(Finished::ChunkWritten(partial));
-            }
-            partial.finish(&*disk).map(Finished::Copy)
-        });
-        self.spawn(write, |finished| finished);
-    }
-
-    pub(crate) fn handle_chunk_written(&mut self, partial: Partial) {
-        let is_written =
-            matches!(self.transfers.copy, Copy::Writing(_, end) if end == partial.offset);
-        self.transfers.copy = Copy::Fetching(partial);
-        if !is_written {
-            self.room.note_full();
-        }
-        self.note_progress();
-    }
-
-    pub(crate) fn handle_copied(&mut self, copy: Option<Arc<Run>>) {
-        let Copy::Writing(run, _) = mem::take(&mut self.transfers.copy) else { unreachable!() };
-        match copy {
-            Some(copy) => {
-                if self.transfers.add_copy(copy) {
-                    self.record_latest_again();
-                }
-            }
-            None => self.send(self.transfers.source, Message::BadCopy { run }),
-        }
-        self.note_progress();
-    }
-
-    pub(crate) fn tick_transfers(&mut self) {
-        for slot in &mut self.transfers.uploads {
-            let abandoned = slot.take_if(|upload| {
-                upload.idle_ticks += 1;
-                upload.idle_ticks > ABANDON_TICKS
-            });
-            abandoned.into_iter().for_each(|upload| self.table.drop_later(upload));
-        }
-        if !self.is_copying() {
-            return;
-        }
-        let Transfers { source, offer, idle_ticks, invested_ticks, copy, .. } = &mut self.transfers;
+    /// `silent_ticks` is the source's silence, and `next` is the peer to turn to after it.
+    pub fn tick(&mut self, silent_ticks: u32, next: Member) -> Option<Overdue> {
+        let Self { source, offer, idle_ticks, invested_ticks, copy, pace, .. } = self;
         if matches!(copy, Copy::Writing(..)) {
-            return *invested_ticks += 1;
+            *invested_ticks += 1;
+            return None;
         }
         *idle_ticks += 1;
-        let is_sending = offer.is_some() && self.links[source.0].silent_ticks < SILENCE_TICKS;
+        let is_sending = offer.is_some() && silent_ticks < SILENCE_TICKS;
         if *idle_ticks > *invested_ticks + if is_sending { ABANDON_TICKS } else { SILENCE_TICKS } {
             probe!("a hollow replica turns to its other peer");
-            let next = source.others(self.links.len()).find(|&peer| peer != self.me);
-            (*source, *offer) = (next.expect("a third member"), None);
-            (*idle_ticks, *invested_ticks, self.transfers.pace) = Default::default();
-            self.ask_for_offer();
-        } else if *idle_ticks % REPEAT_TICKS == 0
-            && self.replacing.is_offer_due(self.ticks, REPEAT_TICKS)
-        {
-            // The source may have restarted, and forgotten what it offered.
-            self.ask_for_offer();
-            self.fetch();
+            (*source, *offer) = (next, None);
+            (*idle_ticks, *invested_ticks, *pace) = Default::default();
+            return Some(Overdue::NewSource);
         }
+        (*idle_ticks % REPEAT_TICKS == 0).then_some(Overdue::AskAgain)
     }
 
-    /// Installs a copy that is complete, once the log is known to lead on from it.
-    pub(crate) fn finish_download(&mut self) {
-        let Transfers { offer: Some(offer), copy: Copy::None, copied, .. } = &self.transfers else {
-            return;
-        };
-        let logged = self.raft.store().base().index..=self.replicated_index();
-        if logged.contains(&offer.position.index)
-            && self.transfers.state.as_ref().is_none_or(|it| it.wanted().is_none())
-            && let Ok(runs) = match_copies(&offer.runs, copied, self.table.runs())
-        {
-            self.transfers.copied.retain(|copy| !runs.iter().any(|run| Arc::ptr_eq(run, copy)));
-            self.discard_copies_except(&[]);
-            self.transfers.invested_ticks = 0;
-            let mut manifest = self.transfers.offer.take().expect("it was just here");
-            if let Some(state) = self.transfers.state.take() {
-                manifest.state = state.into_bytes();
-            }
-            self.install(Checkpoint { manifest, runs });
+    /// The copy, once it is complete and its index is among the `logged`, with the removals of what is left over.
+    pub fn finish(
+        &mut self,
+        table: &Table,
+        logged: RangeInclusive<u64>,
+    ) -> Option<(Checkpoint, Vec<Chore>)> {
+        let offer = self.offer.as_ref().filter(|it| logged.contains(&it.position.index))?;
+        let lacks_state = self.state.as_ref().is_some_and(|it| it.wanted().is_some());
+        if lacks_state || !matches!(self.copy, Copy::None) {
+            return None;
         }
+        let runs = match_copies(&offer.runs, &self.copied, table.runs()).ok()?;
+        self.copied.retain(|copy| !runs.iter().any(|run| Arc::ptr_eq(run, copy)));
+        self.invested_ticks = 0;
+        let mut manifest = self.offer.take().expect("it was just here");
+        if let Some(state) = self.state.take() {
+            manifest.state = state.into_bytes();
+        }
+        Some((Checkpoint { manifest, runs }, self.discard_copies_except(&[])))
     }
 
     /// How much of the offer has yet to arrive, and its index.
-    pub(crate) fn missing_bytes(&self) -> Option<(u64, u64)> {
-        let Transfers { offer, copy, copied, .. } = &self.transfers;
+    pub fn missing_bytes(&self, table: &Table) -> Option<(u64, u64)> {
+        let Self { offer, copy, copied, .. } = self;
         let Manifest { runs, position, .. } = offer.as_ref()?;
-        let held = BTreeSet::from_iter(self.table.runs().chain(copied).map(|run| run.info.hash));
+        let held = BTreeSet::from_iter(table.runs().chain(copied).map(|run| run.info.hash));
         let arrived = |run: &RunInfo| match copy {
             _ if held.contains(&run.hash) => run.bytes,
             Copy::Fetching(partial) if partial.info.hash == run.hash => partial.offset,
@@ -372,133 +268,42 @@ impl Replica {
     }
 
     /// The size of the table's runs that the offer does not have, if there are any.
-    pub(crate) fn replaceable_bytes(&self) -> Option<u64> {
-        let offered = self.transfers.offer.iter().flat_map(|offer| &offer.runs);
+    pub fn replaceable_bytes(&self, table: &Table) -> Option<u64> {
+        let offered = self.offer.iter().flat_map(|offer| &offer.runs);
         let offered = BTreeSet::from_iter(offered.map(|run| run.hash));
-        let others = self.table.runs().filter(|run| !offered.contains(&run.info.hash));
+        let others = table.runs().filter(|run| !offered.contains(&run.info.hash));
         others.map(|run| run.info.bytes).reduce(|a, b| a + b)
     }
 
-    pub(crate) fn continue_download(&mut self) {
-        if !self.is_copying() {
-            return;
-        }
-        let base = self.raft.store().base();
-        if self.transfers.offer.as_ref().is_none_or(|offer| offer.position < base) {
-            self.ask_for_offer();
-        }
-        self.fetch();
-    }
-
-    fn note_progress(&mut self) {
-        // A wait that was long enough for a request to be repeated bought nothing.
-        self.transfers.invested_ticks +=
-            mem::take(&mut self.transfers.idle_ticks).min(REPEAT_TICKS);
-        self.continue_download();
-    }
-
-    fn ask_for_offer(&mut self) {
-        self.send(self.transfers.source, Message::Want { index: self.raft.store().base().index });
-    }
-
-    /// Asks for the next chunk that is missing, if one is.
-    fn fetch(&mut self) {
-        if let Transfers { offer: Some(offer), copy: Copy::Fetching(partial), .. } =
-            &mut self.transfers
-            && offer.runs.iter().all(|run| run.hash != partial.info.hash)
-        {
-            probe!("a newer offer makes a half-copied run useless");
-            let (name, file) = (partial.info.name, partial.file.take());
-            self.transfers.copy = Copy::None;
-            file.into_iter().for_each(|file| self.discard(name, file));
-        }
-        self.measure_room();
-        let missing = self.missing_bytes().map_or(0, |(bytes, _)| bytes);
-        let has_room = self.room.for_catching_up(0) >= missing.min(self.tuning.chunk_bytes as u64);
-        let Transfers { source, offer: Some(offer), copy, copied, state, pace, .. } =
-            &mut self.transfers
-        else {
-            return;
-        };
-        if !self.replacing.may_fetch() || !has_room {
-            return;
-        }
-        if let Copy::None = copy
-            && let Err(mut info) = match_copies(&offer.runs, copied, self.table.runs())
-        {
-            info.name = self.table.new_name();
-            *copy = Copy::Fetching(Partial { info, file: None, offset: 0 });
-        }
-        let wanted = match copy {
-            Copy::Fetching(Partial { info, offset, .. }) => Some((info.hash, *offset)),
-            Copy::None => state.as_ref().and_then(LargeState::wanted),
-            Copy::Writing(..) => None,
-        };
-        if let Some((run, offset)) = wanted {
-            let (source, most) = (*source, pace.ask(self.ticks));
-            self.send(source, Message::Fetch { run, offset, most });
-        }
-    }
-
-    /// No peer has the rest of the copy, so what has arrived may be all that is left of some commits.
-    pub(crate) fn set_copies_aside(&mut self) {
-        let Transfers { offer, state, copy, copied, .. } = &mut self.transfers;
+    /// No peer has the rest of the copy, so what has arrived may be all that is left of some commits. Returns its size.
+    pub fn set_aside(&mut self) -> Option<(u64, Chore)> {
+        let Self { offer, state, copy, copied, .. } = self;
         (*offer, *state) = (None, None);
         let mut files = Vec::from_iter(copied.drain(..).map(|run| (run.info.name, run.info.bytes)));
         if let Copy::Fetching(Partial { info, file, offset }) = copy {
             files.extend(file.is_some().then_some((info.name, *offset)));
             *copy = Copy::None;
         }
-        if files.is_empty() {
-            return;
-        }
-        self.set_aside.note_more(files.iter().map(|it| it.1).sum());
+        let bytes = files.iter().map(|it| it.1).reduce(|a, b| a + b)?;
         let names = Vec::from_iter(files.iter().map(|it| Run::file_name(it.0)));
         let disk = self.disk.clone();
-        let rename = Job::new(Lane::Log, move || directory::set_aside(&*disk, &names));
-        self.spawn(rename, |()| Finished::Chore);
+        Some((bytes, Job::new(Lane::Log, move || directory::set_aside(&*disk, &names))))
     }
 
-    fn discard_copies_except(&mut self, runs: &[RunInfo]) {
+    fn discard_copies_except(&mut self, runs: &[RunInfo]) -> Vec<Chore> {
         let is_useless = |copy: &mut Arc<Run>| runs.iter().all(|run| run.hash != copy.info.hash);
-        for copy in Vec::from_iter(self.transfers.copied.extract_if(.., is_useless)) {
-            self.discard(copy.info.name, copy);
-        }
-    }
-
-    /// A start does without the copies that it does not find, so a removal need wait for no checkpoint.
-    fn discard(&mut self, name: u64, handle: impl Send + 'static) {
-        let disk = self.disk.clone();
-        let remove = Job::new(Lane::Cleanup, move || {
-            drop(handle);
-            disk.remove(&Run::file_name(name))
-        });
-        self.spawn(remove, |()| Finished::Chore);
+        let useless = self.copied.extract_if(.., is_useless);
+        useless.map(|copy| discard(&self.disk, copy.info.name, copy)).collect()
     }
 }
 
-impl Upload {
-    fn new(checkpoint: Checkpoint, small_bytes: usize) -> Self {
-        let state = &checkpoint.manifest.state;
-        let large_state = (state.len() > small_bytes).then(|| StateInfo::of(state));
-        Self { checkpoint, large_state, idle_ticks: 0, is_reading: false }
-    }
-
-    fn offer(&self) -> Message {
-        let mut manifest = self.checkpoint.manifest.clone();
-        if self.large_state.is_some() {
-            manifest.state.clear();
-        }
-        Message::Offer(manifest, self.large_state)
-    }
-
-    pub fn position(&self) -> Position {
-        self.checkpoint.manifest.position
-    }
-
-    fn run(&self, hash: u64) -> Option<Arc<Run>> {
-        self.checkpoint.runs.iter().find(|run| run.info.hash == hash).cloned()
-    }
+/// A start does without the copies that it does not find, so a removal need wait for no checkpoint.
+fn discard(disk: &Arc<dyn Disk>, name: u64, handle: impl Send + 'static) -> Chore {
+    let disk = disk.clone();
+    Job::new(Lane::Cleanup, move || {
+        drop(handle);
+        disk.remove(&Run::file_name(name))
+    })
 }
 
 /// A copy of its own for each of the runs, or else the first run that has none. The table has
@@ -545,3 +350,6 @@ impl Partial {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

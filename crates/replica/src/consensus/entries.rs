@@ -7,8 +7,7 @@ use ledgerline_protocol::probe;
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
-use crate::Position;
-use crate::rollback::forks::EntryId;
+use crate::basics::{EntryId, Position};
 
 #[derive(Default)]
 pub struct Entries {

@@ -10,8 +10,8 @@
 
 use ledgerline_protocol::Moment;
 
+use crate::basics::{Round, TICK};
 use crate::consensus::election::{HEARTBEAT_TICKS, LEASE_TICKS};
-use crate::{Round, TICK};
 
 const RESTING_HEARTBEAT_TICKS: usize = 2 * HEARTBEAT_TICKS;
 /// A follower is awake from this tick of its leader's silence on.

@@ -7,9 +7,10 @@
 use raft::eraftpb::{Entry, Message, MessageType};
 use raft::{INVALID_ID, Progress, ProgressState, RaftLog, RawNode, Ready, StateRole};
 
-use super::election::HEARTBEAT_TICKS;
-use super::entries::{self, Entries};
-use crate::{Member, Position};
+use crate::basics::{Member, Position};
+use crate::consensus::election::HEARTBEAT_TICKS;
+use crate::consensus::entries;
+use crate::consensus::entries::Entries;
 
 /// A leader that hears from no majority for this long steps down, and a handover is given this long.
 /// Followers do not wait for it, so nothing is gained by making it as short as their own timer.

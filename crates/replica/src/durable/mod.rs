@@ -1,11 +1,11 @@
 //! What a replica keeps on its disk.
 //!
-//! - `persist`: what goes into the write-ahead log, and what must wait for its sync;
-//! - `checkpoint`: truncating the log;
-//! - `fetches`: reading what a leader's lookups have missed, while it goes on;
+//! - `record`: what goes into the write-ahead log;
+//! - `manifest`: what a checkpoint consists of;
+//! - `recovery`: reading both back;
 //! - `scrub`: finding damage in data that nobody reads.
 
-pub mod checkpoint;
-pub mod fetches;
-pub mod persist;
+pub mod manifest;
+pub mod record;
+pub mod recovery;
 pub mod scrub;

@@ -12,12 +12,11 @@
 
 use std::{ops::Range, sync::Arc};
 
-use ledgerline_protocol::probe;
 use ledgerline_storage::table::{Run, RunInfo, Verification};
-use ledgerline_storage::{Fault, Inspection, Job, Lane, directory};
+use ledgerline_storage::{Disk, Fault, Inspection, Job, Lane, Log, Table, directory};
 use serde::{Deserialize, Serialize};
 
-use crate::{Finished, Replica, TICK};
+use crate::basics::{Chore, TICK};
 
 /// The rest after each read. A read is at least one chunk, which by default makes 42 GiB a day.
 const REST_TICKS: u64 = 40;
@@ -70,6 +69,15 @@ pub struct Findings {
     missing_segments: Vec<Inspection>,
 }
 
+/// What there is to read, for the length of one call.
+pub struct Files<'a> {
+    pub disk: &'a Arc<dyn Disk>,
+    pub table: &'a Table,
+    pub log: &'a Log,
+    pub chunk_bytes: usize,
+    pub unix_ms: u64,
+}
+
 enum Scrubbed {
     Identity { is_intact: bool },
     Run(RunInfo, Result<Box<Verification>, Fault>),
@@ -101,6 +109,104 @@ impl Scrub {
         since.map_or(0, |since| unix_ms.saturating_sub(since) / 1_000)
     }
 
+    /// Returns the next read, once the rest is over.
+    pub fn tick(&mut self, files: &Files) -> Option<Job<Result<Findings, Fault>>> {
+        self.ticks += 1;
+        let unfinished = match &mut self.state {
+            State::Resting { until_tick, unfinished } if self.ticks >= *until_tick => {
+                unfinished.take()
+            }
+            _ => return None,
+        };
+        let intact_unix_ms = self.progress.intact_unix_ms;
+        let read = self.read_next(unfinished, files);
+        if files.log.is_damaged() {
+            self.progress.intact_unix_ms = intact_unix_ms;
+        }
+        (self.state, self.ticks) = (State::Reading, 0);
+        let (disk, find_missing) = (files.disk.clone(), files.log.find_missing());
+        Some(read.map(move |read| {
+            let (read, listing) = (read?, disk.list()?);
+            let has_identity_file = listing.iter().any(|name| name == directory::IDENTITY);
+            let missing_segments = find_missing(&listing);
+            Ok(Findings { read, has_identity_file, missing_segments })
+        }))
+    }
+
+    /// Returns whether the identity is in order, and what has been seen of the log's files.
+    pub fn note_findings(
+        &mut self,
+        findings: Findings,
+        table: &Table,
+    ) -> Result<(bool, Vec<Inspection>), Fault> {
+        let (mut has_identity, mut inspections) =
+            (findings.has_identity_file, findings.missing_segments);
+        self.rest(1, None);
+        match findings.read {
+            Scrubbed::Identity { is_intact } => has_identity &= is_intact,
+            Scrubbed::Run(_, Ok(verification)) if !verification.is_complete() => {
+                self.rest(1, Some(verification));
+            }
+            Scrubbed::Run(run, Ok(_)) => {
+                self.progress.runs.start = run.name + 1;
+                self.unrecorded_bytes += run.bytes;
+            }
+            Scrubbed::Run(info, Err(fault)) => blame_run(table, info, fault)?,
+            Scrubbed::Segment(inspection) => {
+                self.progress.segments.start = inspection.name + 1;
+                self.rest((inspection.read_bytes / BYTES_PER_REST).clamp(1, MOST_RESTS), None);
+                inspections.push(inspection);
+            }
+        }
+        Ok((has_identity, inspections))
+    }
+
+    pub fn write_identity(&self, disk: Arc<dyn Disk>) -> Chore {
+        let own = self.identity.clone();
+        Job::new(Lane::Log, move || directory::write_identity(&*disk, &own))
+    }
+
+    /// Whether the progress since this last said so is worth a write to the log.
+    pub fn take_noteworthy(&mut self, chunk_bytes: usize) -> bool {
+        let is_noteworthy = self.unrecorded_bytes > NOTEWORTHY_CHUNKS * chunk_bytes as u64;
+        if is_noteworthy {
+            self.unrecorded_bytes = 0;
+        }
+        is_noteworthy
+    }
+
+    fn read_next(
+        &mut self,
+        unfinished: Option<Box<Verification>>,
+        files: &Files,
+    ) -> Job<Result<Scrubbed, Fault>> {
+        let runs = Vec::from_iter(files.table.runs().map(|run| run.info.name));
+        let segments = Vec::from_iter(files.log.segment_names());
+        let disk = files.disk.clone();
+        match self.progress.next(&runs, &segments, files.unix_ms) {
+            Part::Identity => {
+                let own = self.identity.clone();
+                Job::new(Lane::Merge, move || {
+                    let is_intact = directory::has_identity(&*disk, &own)?;
+                    Ok(Scrubbed::Identity { is_intact })
+                })
+            }
+            Part::Run(name) => {
+                let run = files.table.runs().find(|run| run.info.name == name);
+                let info = run.expect("it was just listed").info;
+                let bytes = due_bytes(files.table.disk_bytes(), self.ticks).max(files.chunk_bytes);
+                // A run that has been merged away meanwhile was read by that merge.
+                let unfinished = unfinished.filter(|it| it.run() == info);
+                let mut check = unfinished.unwrap_or_else(|| Box::new(Verification::of(info)));
+                Job::new(Lane::Merge, move || {
+                    let read = Run::open(&*disk, info).and_then(|run| check.advance(&run, bytes));
+                    Ok(Scrubbed::Run(info, read.map(|()| check)))
+                })
+            }
+            Part::Segment(name) => files.log.inspect(name).map(|it| it.map(Scrubbed::Segment)),
+        }
+    }
+
     fn rest(&mut self, rests: u64, unfinished: Option<Box<Verification>>) {
         self.state =
             State::Resting { until_tick: self.ticks + rests * self.rest_ticks, unfinished };
@@ -124,129 +230,19 @@ impl Progress {
     }
 }
 
+/// A job could not read a run by its name.
+pub fn blame_run(table: &Table, info: RunInfo, fault: Fault) -> Result<(), Fault> {
+    match table.runs().find(|it| it.info == info) {
+        Some(run) => Err(run.note(fault)),
+        // It has been merged away or trimmed meanwhile, and its file may be gone.
+        None if matches!(fault, Fault::Damaged(_)) => Ok(()),
+        None => Err(fault),
+    }
+}
+
 /// The share of a table that must be read for so many ticks.
 fn due_bytes(table_bytes: u64, ticks: u64) -> usize {
     (table_bytes.div_ceil(PASS_TICKS) * ticks) as usize
-}
-
-impl Replica {
-    pub(crate) fn tick_scrub(&mut self) {
-        self.scrub.ticks += 1;
-        if self.log.is_damaged() {
-            self.mend_log();
-        }
-        if let State::Resting { until_tick, unfinished } = &mut self.scrub.state
-            && self.scrub.ticks >= *until_tick
-        {
-            let unfinished = unfinished.take();
-            let intact_unix_ms = self.scrub.progress.intact_unix_ms;
-            let read = self.scrub_next(unfinished);
-            if self.log.is_damaged() {
-                self.scrub.progress.intact_unix_ms = intact_unix_ms;
-            }
-            let (disk, find_missing) = (self.disk.clone(), self.log.find_missing());
-            let look = read.map(move |read| {
-                let (read, listing) = (read?, disk.list()?);
-                let has_identity_file = listing.iter().any(|name| name == directory::IDENTITY);
-                let missing_segments = find_missing(&listing);
-                Ok::<_, Fault>(Findings { read, has_identity_file, missing_segments })
-            });
-            self.spawn(look, Finished::Scrubbed);
-            (self.scrub.state, self.scrub.ticks) = (State::Reading, 0);
-        }
-    }
-
-    pub(crate) fn handle_scrubbed(&mut self, findings: Findings) -> Result<(), Fault> {
-        let (group, chunk_bytes) = (&self.group.name, self.tuning.chunk_bytes as u64);
-        let (mut has_identity, mut inspections) =
-            (findings.has_identity_file, findings.missing_segments);
-        self.scrub.rest(1, None);
-        match findings.read {
-            Scrubbed::Identity { is_intact } => has_identity &= is_intact,
-            Scrubbed::Run(_, Ok(verification)) if !verification.is_complete() => {
-                self.scrub.rest(1, Some(verification));
-            }
-            Scrubbed::Run(run, Ok(_)) => {
-                self.scrub.progress.runs.start = run.name + 1;
-                self.scrub.unrecorded_bytes += run.bytes;
-            }
-            Scrubbed::Run(info, Err(fault)) => self.blame_run(info, fault)?,
-            Scrubbed::Segment(inspection) => {
-                self.scrub.progress.segments.start = inspection.name + 1;
-                self.scrub
-                    .rest((inspection.read_bytes / BYTES_PER_REST).clamp(1, MOST_RESTS), None);
-                inspections.push(inspection);
-            }
-        }
-        for inspection in inspections {
-            if self.log.handle_inspected(&inspection) {
-                tracing::error!(group, inspection.name, "a file of the log is damaged");
-            }
-        }
-        // One that is not sound may just have condemned its directory, and is no last copy.
-        if !has_identity && self.standing.is_sound() {
-            tracing::error!(group, "the identity is damaged or missing: writing it again");
-            let (disk, own) = (self.disk.clone(), self.scrub.identity.clone());
-            let write = Job::new(Lane::Log, move || directory::write_identity(&*disk, &own));
-            self.spawn(write, |()| Finished::Chore);
-        }
-        if self.scrub.unrecorded_bytes > NOTEWORTHY_CHUNKS * chunk_bytes {
-            self.scrub.unrecorded_bytes = 0;
-            self.log_durable_state();
-        }
-        Ok(())
-    }
-
-    /// A job could not read a run by its name.
-    pub(crate) fn blame_run(&self, info: RunInfo, fault: Fault) -> Result<(), Fault> {
-        match self.table.runs().find(|it| it.info == info) {
-            Some(run) => Err(run.note(fault)),
-            // It has been merged away or trimmed meanwhile, and its file may be gone.
-            None if matches!(fault, Fault::Damaged(_)) => Ok(()),
-            None => Err(fault),
-        }
-    }
-
-    fn scrub_next(
-        &mut self,
-        unfinished: Option<Box<Verification>>,
-    ) -> Job<Result<Scrubbed, Fault>> {
-        let runs = Vec::from_iter(self.table.runs().map(|run| run.info.name));
-        let segments = Vec::from_iter(self.log.segment_names());
-        let disk = self.disk.clone();
-        match self.scrub.progress.next(&runs, &segments, self.unix_ms) {
-            Part::Identity => {
-                let own = self.scrub.identity.clone();
-                Job::new(Lane::Merge, move || {
-                    let is_intact = directory::has_identity(&*disk, &own)?;
-                    Ok(Scrubbed::Identity { is_intact })
-                })
-            }
-            Part::Run(name) => {
-                let run = self.table.runs().find(|run| run.info.name == name);
-                let info = run.expect("it was just listed").info;
-                let bytes = due_bytes(self.table.disk_bytes(), self.scrub.ticks)
-                    .max(self.tuning.chunk_bytes);
-                // A run that has been merged away meanwhile was read by that merge.
-                let unfinished = unfinished.filter(|it| it.run() == info);
-                let mut check = unfinished.unwrap_or_else(|| Box::new(Verification::of(info)));
-                Job::new(Lane::Merge, move || {
-                    let read = Run::open(&*disk, info).and_then(|run| check.advance(&run, bytes));
-                    Ok(Scrubbed::Run(info, read.map(|()| check)))
-                })
-            }
-            Part::Segment(name) => self.log.inspect(name).map(|it| it.map(Scrubbed::Segment)),
-        }
-    }
-
-    fn mend_log(&mut self) {
-        if !self.log.has_good_segment() {
-            self.prepare_segment();
-        } else {
-            probe!("a damaged log is written again");
-            self.rewrite_log();
-        }
-    }
 }
 
 #[cfg(test)]

@@ -8,9 +8,9 @@ use ledgerline_storage::table::{LayerInfo, RunInfo};
 use ledgerline_storage::{Disk, Fault, Log, PAGE_BYTES, SegmentSpec, directory};
 use serde::{Deserialize, Serialize};
 
-use crate::Position;
-use crate::durable::checkpoint::Manifest;
-use crate::durable::persist::{DurableState, Record};
+use crate::basics::Position;
+use crate::durable::manifest::Manifest;
+use crate::durable::record::{DurableState, Record};
 
 /// Archives hold these, so the encoding is frozen.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

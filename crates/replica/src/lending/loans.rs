@@ -6,7 +6,7 @@ use ledgerline_protocol::Moment;
 use ledgerline_storage::{Fault, Job, Lane, table::Run};
 
 use super::Finished;
-use crate::space::DiskSpace;
+use crate::space::disk_space::DiskSpace;
 
 const MOST_LOANS: usize = 4;
 /// A reader that asks for nothing in this time has gone.

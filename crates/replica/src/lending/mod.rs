@@ -20,9 +20,9 @@ use ledgerline_storage::{Fault, Job, Lane};
 use self::image::Image;
 use self::loans::Loans;
 use self::trail::{Saved, Trail};
-use crate::durable::checkpoint::Checkpoints;
+use crate::durable::manifest::Checkpoint;
 use crate::rollback::content;
-use crate::space::DiskSpace;
+use crate::space::disk_space::DiskSpace;
 
 /// So many reads may wait for the disk. Further readers are told to ask again.
 const MOST_READS: usize = 32;
@@ -56,7 +56,9 @@ pub(crate) struct Context<'a> {
     /// Its table follows from the group's own history, as far as it can tell.
     pub is_trusted: bool,
     pub is_flushing: bool,
-    pub checkpoints: &'a mut Checkpoints,
+    pub latest: &'a Checkpoint,
+    /// A checkpoint is due until there is one at or after this index.
+    pub wanted_index: &'a mut u64,
     pub room: &'a DiskSpace,
 }
 
@@ -159,7 +161,7 @@ impl Lender {
                     .map(move |stretch| Ok(stretch.map(page).map_or(Lent::NotKept, Lent::Changes))))
             }
             Borrow::Checkpoint { reader, index } => {
-                let Checkpoints { latest, wanted_index, .. } = cx.checkpoints;
+                let (latest, wanted_index) = (cx.latest, &mut *cx.wanted_index);
                 if latest.manifest.position.index < index.max(1) {
                     *wanted_index = index.max(1).min(end.index).max(*wanted_index);
                     return Err(Lent::NotYet);
@@ -169,7 +171,7 @@ impl Lender {
             }
             Borrow::Piece { reader, run, offset } => {
                 // A loan that was recalled can go on for as long as the table keeps its runs.
-                let mut runs = self.loans.renew(reader, cx.now).chain(&cx.checkpoints.latest.runs);
+                let mut runs = self.loans.renew(reader, cx.now).chain(&cx.latest.runs);
                 let run = runs.find(|it| it.info.hash == run && offset < it.info.bytes);
                 let run = run.ok_or(Lent::NotKept)?.clone();
                 Ok(Job::new(Lane::Copy, move || {

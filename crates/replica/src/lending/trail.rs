@@ -16,8 +16,8 @@ use ledgerline_protocol::{Tuning, codec};
 use ledgerline_storage::{Access, Disk, Fault, Job, Lane, directory::TRAIL, seal, unseal};
 
 use super::{Finished, cursor_after, image::Image};
-use crate::Position;
-use crate::space::DiskSpace;
+use crate::basics::Position;
+use crate::space::disk_space::DiskSpace;
 
 /// What an entry counts for besides its content.
 const ENTRY_BYTES: usize = 128;

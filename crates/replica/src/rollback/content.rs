@@ -11,7 +11,7 @@ use ledgerline_protocol::codec;
 use ledgerline_storage::{Packing, checksum};
 use serde::{Deserialize, Serialize};
 
-use crate::Member;
+use crate::basics::Member;
 
 /// The sizes of entries that are packed tightly. A smaller one would seldom save a page of the log, and a larger
 /// one would make its leader's turn long.

@@ -23,7 +23,7 @@
 
 use ledgerline_model::Membership;
 
-use crate::Member;
+use crate::basics::Member;
 
 #[derive(Default)]
 pub struct Hearsay {

@@ -10,7 +10,7 @@ use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Position;
+use crate::basics::Position;
 use crate::rollback::content::Tag;
 use crate::rollback::samples::Samples;
 
@@ -268,7 +268,7 @@ mod tests {
             let (term, index) = (end.term + 1 + step / 2, end.last + 1 + step);
             history.note(
                 Position { term, index },
-                (step % 2 == 1).then(|| Tag::new(crate::Member(0), seed, term)),
+                (step % 2 == 1).then(|| Tag::new(crate::basics::Member(0), seed, term)),
                 is_in_use,
             );
         }
@@ -357,7 +357,7 @@ mod tests {
             let term = log.last().unwrap().0;
             let seed = u64::from(term > backup[0].0 && !is_first);
             let same = (is_first || log != *backup)
-                .then(|| (term, Some(Tag::new(crate::Member(0), seed, term))));
+                .then(|| (term, Some(Tag::new(crate::basics::Member(0), seed, term))));
             let entries = [(term + 1, None), (term + 2, None)].into_iter().chain(same);
             logs.extend(entries.map(|it| [&log[..], &[it]].concat()));
             next += 1;
@@ -371,7 +371,7 @@ mod tests {
 
     #[test]
     fn excerpts_show_every_small_fork_and_nothing_that_was_served_is_given_up() {
-        let backup = vec![(1, None), (1, Some(Tag::new(crate::Member(0), 0, 1)))];
+        let backup = vec![(1, None), (1, Some(Tag::new(crate::basics::Member(0), 0, 1)))];
         let [firsts, seconds] = [true, false].map(|is_first| {
             let logs = continuations(&backup, is_first).into_iter();
             Vec::from_iter(logs.flat_map(|log| [(log.clone(), 2), (log, usize::MAX)]).map(

@@ -16,7 +16,7 @@ use ledgerline_protocol::codec;
 use ledgerline_storage::{Access, Disk, Job, Lane, checksum, directory};
 use serde::{Deserialize, Serialize};
 
-use crate::Member;
+use crate::basics::Member;
 
 /// A replay can find thousands of transactions to pass over. Beyond this many, only the node's log names them.
 const MOST_STANDING: usize = 64;

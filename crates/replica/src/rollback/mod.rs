@@ -1,7 +1,8 @@
 //! Coming back safely with an old or empty disk, which Raft assumes away.
 //!
+//! - `detector`: judging whether a disk has gone back or a log has forked;
 //! - `rejoin`, `hearsay` and `marks`: finding out what this replica may have forgotten;
-//! - `muster` and `refounding`: going on by the word of the decision groups, if it is a shard;
+//! - `muster`: whether a shard should go on by the word of the decision groups;
 //! - `history`, `samples` and `forks`: telling whether two logs have parted;
 //! - `tenures`: shutting out a member's former holders;
 //! - `content`: what an entry holds;
@@ -9,6 +10,7 @@
 //! - `quarantine`: when files that a start could not use may be deleted.
 
 pub mod content;
+pub mod detector;
 pub mod forks;
 pub mod hearsay;
 pub mod history;
@@ -16,7 +18,6 @@ pub mod losses;
 pub mod marks;
 pub mod muster;
 pub mod quarantine;
-pub mod refounding;
 pub mod rejoin;
 pub mod samples;
 pub mod tenures;

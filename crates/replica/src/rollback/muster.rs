@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use ledgerline_model::{Membership, Term};
 use serde::{Deserialize, Serialize};
 
-use crate::{Member, Position};
+use crate::basics::{Member, Position};
 
 /// A second and a half, in which an ordinary election or rejoining has ended several times over.
 const PATIENCE_TICKS: u64 = 60;

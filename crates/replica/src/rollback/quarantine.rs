@@ -9,13 +9,13 @@
 //! entries that the new history replaces. Once it has caught up with the history that follows, it has those files [kept](directory::Kept) for an operator, and
 //! the loss is *settled*. What it sets aside later is from that history, and is removed as usual.
 
-use std::io;
+use std::{io, sync::Arc};
 
-use ledgerline_model::loss::Cause;
 use ledgerline_protocol::codec;
 use ledgerline_storage::{Disk, Job, Lane, directory};
 
-use crate::{Finished, Replica};
+use crate::basics::Chore;
+use crate::consensus::entries::Entries;
 
 pub struct Quarantine {
     /// Of the files that are not kept. `None` if there are none, or their removal has begun.
@@ -66,66 +66,61 @@ impl Quarantine {
     pub fn hear_of_loss(&mut self, loss: u64) {
         self.last_loss = self.last_loss.max(loss);
     }
-}
-
-impl Replica {
-    /// The group goes on by an operator's word, which may be wrong.
-    pub fn keep_set_aside(&mut self) {
-        self.set_aside.accept_loss(self.unix_ms);
-    }
-
-    /// The group goes on without commits, or may. It reports that until an operator clears it.
-    pub fn note_loss(&mut self, cause: Cause) {
-        self.losses.accept(cause, self.unix_ms);
-    }
-
-    pub fn clear_loss(&mut self, id: u32) {
-        tracing::warn!(group = self.group.name, id, "an operator cleared a loss");
-        self.losses.clear(id);
-    }
 
     /// The entries from this index on are about to leave the log. After an accepted loss they may be the last
-    /// copy of a commit. The job goes before the frame that drops them.
-    pub(crate) fn set_entries_aside(&mut self, from: u64) {
-        let log = self.raft.store();
-        if self.set_aside.is_settled() || from > log.end().index {
-            return;
+    /// copy of a commit. The job must go before the frame that drops them.
+    pub fn add_entries(&mut self, log: &Entries, from: u64, disk: &Arc<dyn Disk>) -> Option<Chore> {
+        if self.is_settled() || from > log.end().index {
+            return None;
         }
         let entries =
             (from.max(log.base().index + 1)..=log.end().index).filter_map(|it| log.entry(it));
         let entries = Vec::from_iter(entries.map(|it| (it.term, it.index, it.data.clone())));
-        self.set_aside.note_more(entries.iter().map(|it| it.2.len() as u64).sum());
-        let disk = self.disk.clone();
+        self.note_more(entries.iter().map(|it| it.2.len() as u64).sum());
+        let disk = disk.clone();
         let write =
             move || directory::write_aside(&*disk, directory::ENTRIES, &codec::encode(&entries));
-        self.spawn(Job::new(Lane::Log, write), |()| Finished::Chore);
+        Some(Job::new(Lane::Log, write))
     }
 
-    /// It waits until this replica has, on its own disk, all that the group has replicated.
-    pub(crate) fn tidy_set_aside(&mut self) {
-        if !self.is_witnessed() || !self.is_whole() || !self.is_in_use {
-            return;
-        }
-        let follows_history = self.leader().is_some() && self.applied.term == self.raft.term();
-        if self.set_aside.is_settled() {
-            self.remove_set_aside();
-        } else if follows_history && self.checkpoints.has_cleaned_up() {
-            let Quarantine { bytes, kept_bytes, last_loss, settled_loss } = &mut self.set_aside;
-            *kept_bytes = [*kept_bytes, bytes.take()].into_iter().flatten().reduce(|a, b| a + b);
-            *settled_loss = *last_loss;
-            let (disk, loss) = (self.disk.clone(), *last_loss);
-            let keep = Job::new(Lane::Checkpoint, move || directory::keep_set_aside(&*disk, loss));
-            self.spawn(keep, |()| Finished::Chore);
-        }
+    /// Has all that is set aside kept for an operator.
+    pub fn settle(&mut self, disk: &Arc<dyn Disk>) -> Chore {
+        let Self { bytes, kept_bytes, last_loss, settled_loss } = self;
+        *kept_bytes = [*kept_bytes, bytes.take()].into_iter().flatten().reduce(|a, b| a + b);
+        *settled_loss = *last_loss;
+        let (disk, loss) = (disk.clone(), *last_loss);
+        Job::new(Lane::Checkpoint, move || directory::keep_set_aside(&*disk, loss))
     }
 
-    /// To be called when the group is known to have all that it ever replicated on other files.
-    pub(crate) fn remove_set_aside(&mut self) {
-        if self.set_aside.removable_bytes().is_some() {
-            self.set_aside.bytes = None;
-            let disk = self.disk.clone();
-            let remove = Job::new(Lane::Cleanup, move || directory::remove_set_aside(&*disk));
-            self.spawn(remove, |()| Finished::Chore);
-        }
+    /// Deletes what is not kept, unless a loss has yet to be settled.
+    pub fn remove(&mut self, disk: &Arc<dyn Disk>) -> Option<Chore> {
+        self.removable_bytes()?;
+        self.bytes = None;
+        let disk = disk.clone();
+        Some(Job::new(Lane::Cleanup, move || directory::remove_set_aside(&*disk)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_storage::MemoryDisk;
+
+    use super::*;
+    use crate::fixtures::entries;
+
+    #[test]
+    fn entries_that_leave_the_log_after_a_loss_are_kept_through_restarts_and_removals() {
+        let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::default());
+        let (mut quarantine, log) = (Quarantine::find(&*disk, 0).unwrap(), entries(3));
+        assert!(quarantine.add_entries(&log, 2, &disk).is_none(), "nothing has been lost");
+        quarantine.accept_loss(5_000);
+        quarantine.add_entries(&log, 2, &disk).unwrap().run().unwrap();
+        assert!(quarantine.remove(&disk).is_none());
+        quarantine.settle(&disk).run().unwrap();
+
+        let mut restarted = Quarantine::find(&*disk, 0).unwrap();
+        restarted.note_more(1);
+        restarted.remove(&disk).unwrap().run().unwrap();
+        assert!(Quarantine::find(&*disk, 0).unwrap().bytes() >= 2_000);
     }
 }

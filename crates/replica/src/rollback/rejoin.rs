@@ -26,20 +26,61 @@
 //!
 //! `testing/models/old-disks.rs` models these rules. Change it first.
 
-use std::{io, mem};
+use std::mem;
 
-use ledgerline_model::{Membership, loss::Cause, status};
+use ledgerline_model::Membership;
 use ledgerline_protocol::probe;
 use ledgerline_storage::Provenance;
-use raft::StateRole;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
-use crate::consensus::election::LEASE_TICKS;
-use crate::message::Message;
-use crate::{Member, Position, Replica};
+use crate::basics::{Member, Position};
 
-pub enum Standing {
+/// How far a replica trusts its own disk.
+pub struct Standing {
+    phase: Phase,
+    /// It has lost data, and only the others could tell.
+    is_exposed: bool,
+    has_broken_end: bool,
+}
+
+/// What a start has found out about the disk.
+#[derive(Clone, Copy)]
+pub struct DiskPast {
+    pub provenance: Provenance,
+    pub lost: bool,
+    /// Nothing on the disk says that it was ever part of a working group.
+    pub unused: bool,
+    pub is_exposed: bool,
+    /// The log ends in a frame that is not intact.
+    pub has_broken_end: bool,
+}
+
+/// What a replica knows of itself when it is asked, apart from its standing.
+#[derive(Clone, Copy, Default)]
+pub struct Answerer {
+    pub term: u64,
+    pub synced: Position,
+    pub has_leader: bool,
+    pub is_whole: bool,
+    pub has_forked: bool,
+    pub is_newcomer: bool,
+    pub awaits_a_founders_log: bool,
+}
+
+/// What a replica must do now that a round has had enough answers.
+#[derive(Debug, PartialEq, Eq)]
+pub enum AfterRound {
+    TakeGeneration,
+    AskAgain,
+    EndInquiry {
+        is_informed: bool,
+    },
+    /// Its floor may be lower.
+    CheckFloor,
+}
+
+enum Phase {
     Suspect {
         lost: bool,
         unused: bool,
@@ -83,7 +124,7 @@ enum Worth {
 
 /// The questions put to the others, and what they have said.
 #[derive(Default)]
-pub struct RejoinRound {
+struct RejoinRound {
     nonce: u64,
     /// By member: this round's answer, and the incarnation that gave it.
     answers: [Option<(Answer, u64)>; Membership::MOST],
@@ -102,7 +143,7 @@ impl RejoinRound {
         Box::new(Self { nonce: rng.u64(..), ..Self::default() })
     }
 
-    pub fn hear_of_term(&mut self, term: u64) {
+    fn hear_of_term(&mut self, term: u64) {
         self.term = self.term.max(term);
     }
 
@@ -132,30 +173,35 @@ impl RejoinRound {
 }
 
 impl Standing {
-    pub fn at_start(found: Provenance, lost: bool, unused: bool, rng: &mut fastrand::Rng) -> Self {
-        if found == Provenance::Current && !lost {
-            return Self::Sound;
-        }
-        let rejoin_round = RejoinRound::new(rng);
-        let behind = found == Provenance::Behind;
-        Self::Suspect { lost: lost || behind, unused: unused && !behind, rejoin_round }
+    pub fn at_start(past: DiskPast, rng: &mut fastrand::Rng) -> Self {
+        let DiskPast { provenance, lost, unused, is_exposed, has_broken_end } = past;
+        let phase = if provenance == Provenance::Current && !lost {
+            Phase::Sound
+        } else {
+            let (behind, rejoin_round) = (provenance == Provenance::Behind, RejoinRound::new(rng));
+            Phase::Suspect { lost: lost || behind, unused: unused && !behind, rejoin_round }
+        };
+        Self { phase, is_exposed, has_broken_end }
     }
 
     pub fn is_suspect(&self) -> bool {
-        matches!(self, Self::Suspect { .. })
+        matches!(self.phase, Phase::Suspect { .. })
     }
 
     pub fn is_sound(&self) -> bool {
-        matches!(self, Self::Sound)
+        matches!(self.phase, Phase::Sound)
     }
 
     pub fn is_lost(&self) -> bool {
-        matches!(self, Self::Suspect { lost: true, .. } | Self::CatchingUp { lost: true, .. })
+        matches!(
+            self.phase,
+            Phase::Suspect { lost: true, .. } | Phase::CatchingUp { lost: true, .. }
+        )
     }
 
     /// Whether Raft may see the message.
     pub fn admits(&self, message: &eraftpb::Message) -> bool {
-        let Self::CatchingUp { floor, .. } = self else { return self.is_sound() };
+        let Phase::CatchingUp { floor, .. } = &self.phase else { return self.is_sound() };
         match message.msg_type {
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => {
                 let is_below = Position { term: message.log_term, index: message.index } < *floor;
@@ -168,211 +214,92 @@ impl Standing {
             _ => true,
         }
     }
-}
 
-impl Replica {
-    /// Declares that an empty disk is new rather than lost. It still asks the others, so a
-    /// mistaken call on one replica of a living group does no harm.
-    pub fn bootstrap(&mut self) {
-        if !self.is_newcomer()
-            && let Standing::Suspect { lost, unused: true, .. } = &mut self.standing
-        {
-            *lost = false;
-            self.log_durable_state();
-        }
+    pub fn is_exposed(&self) -> bool {
+        self.is_exposed
     }
 
-    /// Vouches only if the replica waits to be told that its disk is current, and has found nothing
-    /// wrong with it. Returns whether that was so.
-    ///
-    /// It still catches up to what it has heard of, in case the operator is mistaken. But one of five
-    /// or more may then lower its floor on the word of any majority that has lost nothing.
-    pub fn vouch_if_rebooted(&mut self) -> bool {
-        let has_broken_end = self.has_broken_end;
-        match self.standing {
-            _ if self.history.is_forked => return false,
-            Standing::Suspect { lost: false, .. } => self.end_inquiry(true),
-            Standing::CatchingUp { lost: false, .. } if self.may_go_unasked() => {}
-            _ => return false,
-        }
-        if has_broken_end {
-            self.note_loss(Cause::BrokenWrite);
-            self.keep_set_aside();
-        }
-        probe!("an operator vouches for a disk");
-        tracing::warn!(group = self.group.name, "an operator vouched that this replica rebooted");
-        if let Standing::CatchingUp { rejoin_round, .. } = &mut self.standing {
-            rejoin_round.is_vouched_for = true;
-        }
-        true
-    }
-
-    /// Vouches only if the replica has lost data, every other has answered, and one that has lost none has
-    /// all that is known to be replicated. Returns whether that was so.
-    ///
-    /// No mark is voided, and no history overruled. So if the missing disks had more, they can still be put back.
-    pub fn vouch_if_covered(&mut self) -> bool {
-        let Standing::Suspect { lost: true, rejoin_round, .. } = &self.standing else {
-            return false;
-        };
-        let answers =
-            self.peers().map(|it| rejoin_round.answers[it.0].or(rejoin_round.earlier[it.0]));
-        let Some(answers) = answers.collect::<Option<Vec<_>>>() else { return false };
-        let marked = self.peers().chain([self.me]).map(|it| self.marks.index_of(it)).max();
-        let has_all =
-            |it: &Answer| it.worth > Worth::Exposed && it.is_whole && Some(it.end.index) >= marked;
-        if self.history.is_forked || !answers.iter().any(|(it, _)| has_all(it)) {
-            return false;
-        }
-        tracing::warn!(
-            group = self.group.name,
-            "an operator vouched for a rebuild from the others"
-        );
-        self.keep_set_aside();
-        self.end_inquiry(true);
-        true
-    }
-
-    /// Whether the log was found to end in a frame that is not intact. That may be a write which a power
-    /// cut interrupted, or an acknowledged one that has been damaged since. No operator can know which.
     pub fn has_broken_end(&self) -> bool {
         self.has_broken_end
     }
 
-    /// It has been given its member, and has yet to catch up. See `tenures`.
-    fn is_newcomer(&self) -> bool {
-        self.group.tenure(self.me.0).is_new && self.standing.is_lost()
+    /// `None` unless it is catching up.
+    pub fn floor(&self) -> Option<Position> {
+        if let Phase::CatchingUp { floor, .. } = self.phase { Some(floor) } else { None }
     }
 
-    pub fn is_suspect(&self) -> bool {
-        self.standing.is_suspect()
+    /// Takes an unused disk for new rather than lost. Returns whether it is unused.
+    pub fn bootstrap(&mut self) -> bool {
+        let Phase::Suspect { lost, unused: true, .. } = &mut self.phase else { return false };
+        *lost = false;
+        true
     }
 
-    /// As far as it knows. If it is hollow, a majority without it has the entries that it has skipped.
-    pub fn has_all_it_logged(&self) -> bool {
-        !self.standing.is_lost() && self.to_restore.is_none()
+    /// The others have proved the disk old.
+    pub fn doubt(&mut self, rng: &mut fastrand::Rng) {
+        self.is_exposed |= !self.is_lost();
+        self.phase =
+            Phase::Suspect { lost: true, unused: false, rejoin_round: RejoinRound::new(rng) };
     }
 
-    /// An operator's word that the replica may stop waiting for what it is waiting for.
-    pub fn vouch(&mut self) {
-        probe!("an operator vouches for a disk");
-        tracing::warn!(group = self.group.name, "an operator vouched for this replica");
-        if let Some(cause) = self.cost_of_a_vouch() {
-            self.note_loss(cause);
-        }
-        if self.standing.is_lost()
-            || self.history.is_forked
-            || self.standing.is_sound() && self.lacks_a_marked_entry()
-        {
-            self.void_marks();
-        }
-        match self.standing {
-            Standing::Suspect { .. } => self.end_inquiry(true),
-            Standing::CatchingUp { .. } => self.become_sound(),
-            Standing::Sound if self.has_the_last_table() => self.go_on_from_the_table(),
-            Standing::Sound => {}
+    /// It needs the others' answers after all, though nothing new is known against its disk.
+    pub fn resume_inquiry(&mut self, rng: &mut fastrand::Rng) {
+        let (lost, rejoin_round) = (self.is_lost(), RejoinRound::new(rng));
+        self.phase = Phase::Suspect { lost, unused: false, rejoin_round };
+    }
+
+    /// Has a suspect forget its rounds, and the generation that it has taken.
+    pub fn restart_inquiry(&mut self, rng: &mut fastrand::Rng) {
+        if let Phase::Suspect { rejoin_round, .. } = &mut self.phase {
+            *rejoin_round = RejoinRound::new(rng);
         }
     }
 
-    fn cost_of_a_vouch(&self) -> Option<Cause> {
-        match self.standing {
-            _ if self.history.is_forked => Some(Cause::OtherHistory),
-            Standing::Suspect { .. } | Standing::CatchingUp { lost: true, .. } => {
-                Some(Cause::EmptyOrOldDisk)
+    /// A suspect will adopt this term, or a later one.
+    pub fn hear_of_term(&mut self, term: u64) {
+        if let Phase::Suspect { rejoin_round, .. } = &mut self.phase {
+            rejoin_round.hear_of_term(term);
+        }
+    }
+
+    /// A suspect will take this floor, or a higher one.
+    pub fn hear_of_floor(&mut self, floor: Position) {
+        if let Phase::Suspect { rejoin_round, .. } = &mut self.phase {
+            rejoin_round.floor = rejoin_round.floor.max(floor);
+        }
+    }
+
+    /// One that is catching up may lower its floor on unverified answers from now on.
+    pub fn note_vouch(&mut self) {
+        if let Phase::CatchingUp { rejoin_round, .. } = &mut self.phase {
+            rejoin_round.is_vouched_for = true;
+        }
+    }
+
+    /// The nonce of its question, if it has one.
+    pub fn question(&self, may_lower_floor: bool) -> Option<u64> {
+        match &self.phase {
+            Phase::Suspect { rejoin_round, .. } => Some(rejoin_round.nonce),
+            Phase::CatchingUp { rejoin_round, lost: false, .. } if may_lower_floor => {
+                Some(rejoin_round.nonce)
             }
-            Standing::CatchingUp { .. } => Some(Cause::MissingEntries),
-            Standing::Sound if self.has_the_last_table() => Some(Cause::OldTable),
-            Standing::Sound => self.lacks_a_marked_entry().then_some(Cause::MissingEntries),
+            Phase::CatchingUp { .. } | Phase::Sound => None,
         }
     }
 
-    /// The others have proved the disk old. From here on this is a new life, which has lost data.
-    pub(crate) fn doubt_disk(&mut self, why: &'static str) {
-        tracing::warn!(group = self.group.name, "{why}");
-        // A snapshot has the same dice each time that it is resumed.
-        self.rng.seed(self.rng.get_seed() ^ self.unix_ms);
-        let rejoin_round = RejoinRound::new(&mut self.rng);
-        self.is_exposed |= !self.standing.is_lost();
-        self.standing = Standing::Suspect { lost: true, unused: false, rejoin_round };
-        (self.is_in_use, self.is_excused) = (false, false);
-        self.raft.step_down();
-        self.raft.drop_messages();
-        self.output.messages.clear();
-        self.persistence.forget_promises();
-        self.begin_new_life();
-        self.log_durable_state();
-    }
-
-    /// Another disk has been in this seat. That shows nothing new about one that is suspect anyway: it may
-    /// even be the newer of the two. But it must take a later generation.
-    pub(crate) fn begin_inquiry_again(&mut self) {
-        if let Standing::Suspect { rejoin_round, .. } = &mut self.standing {
-            *rejoin_round = RejoinRound::new(&mut self.rng);
-            self.begin_new_life();
-        }
-    }
-
-    /// The process is about to stop, and its next start must take the disk for an old one.
-    pub fn disown_disk(&mut self) -> io::Result<()> {
-        self.log.disown()
-    }
-
-    /// This process may have been resumed from a snapshot. It gives up its term, and with it all that it
-    /// has promised as leader. And it lets those who can prove that speak before it takes part again.
-    pub fn stand_back(&mut self) {
-        self.stands_back_until = self.ticks + LEASE_TICKS as u64;
-        if self.raft.role() != StateRole::Follower {
-            self.raft.step_down();
-            self.raft.drop_messages();
-        }
-    }
-
-    /// The others have proved its disk old though the witness vouched for it, and too few have answered since.
-    pub fn is_exposed(&self) -> bool {
-        self.is_exposed && self.standing.is_suspect()
-    }
-
-    /// What it remembers may be out of date, so it must not act on it.
-    pub(crate) fn is_aloof(&self) -> bool {
-        self.standing.is_suspect() || self.ticks < self.stands_back_until
-    }
-
-    /// Those that have answered are asked again too, since their answers may have gained in worth.
-    pub(crate) fn tick_rejoin(&mut self) {
-        self.peers().for_each(|peer| self.ask(peer));
-    }
-
-    pub(crate) fn ask(&mut self, peer: Member) {
-        let nonce = match &self.standing {
-            _ if self.is_logging_generations() => return,
-            Standing::Suspect { rejoin_round, .. } => rejoin_round.nonce,
-            Standing::CatchingUp { rejoin_round, lost: false, .. }
-                if self.may_go_unasked() && self.leader().is_none() =>
-            {
-                rejoin_round.nonce
-            }
-            _ => return,
+    /// What to tell another that asks, if anything.
+    pub fn answer(&self, own: Answerer) -> Option<Answer> {
+        let Answerer { term, synced, has_leader, is_whole, has_forked, .. } = own;
+        let (floor, worth) = match self.phase {
+            Phase::Suspect { .. } => (Position::default(), Worth::Unverified),
+            _ if own.awaits_a_founders_log => (Position::default(), Worth::Unverified),
+            Phase::CatchingUp { floor, .. } => (floor, Worth::Floor),
+            Phase::Sound => (Position::default(), Worth::Sound),
         };
-        self.send(peer, Message::Ask { nonce });
-    }
-
-    pub(crate) fn answer_rejoiner(&mut self, from: Member, nonce: u64) {
-        // An answer promises that the asker's predecessors stay refused, even after a restart.
-        if self.is_logging_generations() || self.ticks < self.stands_back_until {
-            return;
-        }
-        let (floor, worth) = match &self.standing {
-            Standing::Suspect { .. } => (Position::default(), Worth::Unverified),
-            _ if self.awaits_a_founders_log() => (Position::default(), Worth::Unverified),
-            Standing::CatchingUp { floor, .. } => (*floor, Worth::Floor),
-            Standing::Sound => (Position::default(), Worth::Sound),
-        };
-        // Nobody should wait for the end of a log that has forked.
-        let has_forked = self.is_discarding_log || self.history.is_forked;
         // If it has followed a leader to its floor, the group has gone on from that already.
-        let is_informed = matches!(self.standing, Standing::CatchingUp { is_informed, .. }
-            if is_informed || self.leader().is_some() && self.synced_position() >= floor);
-        let worth = match self.standing.is_lost() {
+        let is_informed = matches!(self.phase, Phase::CatchingUp { is_informed, .. }
+            if is_informed || has_leader && synced >= floor);
+        let worth = match self.is_lost() {
             true if is_informed && !has_forked && worth > Worth::Unverified => worth,
             true if self.is_exposed => Worth::Exposed,
             true => Worth::Lost,
@@ -380,199 +307,103 @@ impl Replica {
         };
         // One that is lost and hollow may not stand, so nobody could get from it what only it has. That
         // counts only if its answer is relied on, and then as a floor, which can be lowered.
-        let is_stranded = self.standing.is_lost() && !self.is_whole() || has_forked;
-        let end = if is_stranded { Position::default() } else { self.synced_position() };
-        let floor = if worth == Worth::Floor { floor.max(self.synced_position()) } else { floor };
-        let worth = match (self.is_newcomer(), worth) {
+        // Nor should anybody wait for the end of a log that has forked.
+        let is_stranded = self.is_lost() && !is_whole || has_forked;
+        let end = if is_stranded { Position::default() } else { synced };
+        let floor = if worth == Worth::Floor { floor.max(synced) } else { floor };
+        let worth = match (own.is_newcomer, worth) {
             (false, _) => worth,
             (true, Worth::Floor) => Worth::NewcomersFloor,
-            (true, _) => return,
+            (true, _) => return None,
         };
-        let answer =
-            Answer { term: self.raft.term(), end, floor, worth, is_whole: self.is_whole() };
-        self.hearsay.note_answer(from, self.links[from.0].their_incarnation());
-        self.send(from, Message::Answer { nonce, answer });
+        Some(Answer { term, end, floor, worth, is_whole })
     }
 
-    pub(crate) fn handle_answer(&mut self, from: Member, nonce: u64, answer: Answer) {
-        let (lost, members) = (self.standing.is_lost(), self.links.len());
-        let is_newcomer = self.is_newcomer();
-        let (rejoin_round, floor, verified, reach) = match &mut self.standing {
-            Standing::Suspect { rejoin_round, .. } => {
+    /// Takes the answer of a member in that life. `None` unless it ends a round.
+    pub fn hear(
+        &mut self,
+        (from, life): (Member, u64),
+        nonce: u64,
+        answer: Answer,
+        members: usize,
+        is_newcomer: bool,
+        rng: &mut fastrand::Rng,
+    ) -> Option<AfterRound> {
+        let lost = self.is_lost();
+        let (rejoin_round, floor, verified, reach) = match &mut self.phase {
+            Phase::Suspect { rejoin_round, .. } => {
                 (rejoin_round, None, Worth::Floor, answer.end.max(answer.floor))
             }
-            Standing::CatchingUp { rejoin_round, floor, .. } => {
+            Phase::CatchingUp { rejoin_round, floor, .. } => {
                 let verified =
                     if rejoin_round.is_vouched_for { Worth::Unverified } else { Worth::Sound };
                 (rejoin_round, Some(floor), verified, answer.end)
             }
-            Standing::Sound => return,
+            Phase::Sound => return None,
         };
         if nonce != rejoin_round.nonce
             || answer.worth == Worth::NewcomersFloor && answer.worth < verified
         {
-            return;
+            return None;
         }
         rejoin_round.takes_only_verified = is_newcomer;
-        rejoin_round.answers[from.0] = Some((answer, self.links[from.0].their_incarnation()));
+        rejoin_round.answers[from.0] = Some((answer, life));
         rejoin_round.hear_of_term(answer.term);
         rejoin_round.floor = rejoin_round.floor.max(reach);
         if !rejoin_round.suffices(false, verified, lost, members) {
-            return;
+            return None;
         }
         let is_last = rejoin_round.suffices(true, verified, lost, members);
         let is_informed = is_newcomer
             || rejoin_round.worths(true).filter(|&it| it >= verified).count() > members / 2;
-        rejoin_round.next_round(&mut self.rng);
-        if let Some(floor) = floor {
+        rejoin_round.next_round(rng);
+        Some(if let Some(floor) = floor {
             let reach = mem::take(&mut rejoin_round.floor);
             *floor = if is_last { reach.min(*floor) } else { *floor };
-            self.check_floor();
+            AfterRound::CheckFloor
         } else if !mem::replace(&mut rejoin_round.has_claimed, true) {
-            self.disown_rival();
-            self.take_generation();
+            AfterRound::TakeGeneration
         } else if is_last {
-            self.end_inquiry(is_informed);
+            AfterRound::EndInquiry { is_informed }
         } else {
-            self.tick_rejoin();
-        }
+            AfterRound::AskAgain
+        })
     }
 
-    /// Whether a replica of this group can rejoin without an answer from every other.
-    pub(crate) fn may_go_unasked(&self) -> bool {
-        self.group.members.majority() < self.group.members.len() - 1
+    /// Whether a suspect has an answer from that peer in this round, other than from a bad disk.
+    pub fn has_heard(&self, peer: Member) -> bool {
+        let Phase::Suspect { rejoin_round, .. } = &self.phase else { return false };
+        rejoin_round.answers[peer.0].is_some_and(|(it, _)| it.worth > Worth::Exposed)
     }
 
-    /// A founder's invitation takes the place of the answers that a suspect waits for.
-    pub(crate) fn catch_up_to(&mut self, floor: Position) {
-        if let Standing::Suspect { rejoin_round, .. } = &mut self.standing {
-            rejoin_round.floor = rejoin_round.floor.max(floor);
-            self.end_inquiry(true);
-        }
+    /// Whether it is a suspect that has lost data, every peer has answered, and one that has lost none has all up to that index.
+    pub fn is_covered(&self, peers: impl Iterator<Item = Member>, marked_index: u64) -> bool {
+        let Phase::Suspect { lost: true, rejoin_round, .. } = &self.phase else { return false };
+        let answers = peers.map(|it| rejoin_round.answers[it.0].or(rejoin_round.earlier[it.0]));
+        let Some(answers) = answers.collect::<Option<Vec<_>>>() else { return false };
+        let has_all =
+            |it: &Answer| it.worth > Worth::Exposed && it.is_whole && it.end.index >= marked_index;
+        answers.iter().any(|(it, _)| has_all(it))
     }
 
-    /// The invitation has lapsed, so it needs those answers after all.
-    pub(crate) fn resume_inquiry(&mut self) {
-        let (lost, rejoin_round) = (self.standing.is_lost(), RejoinRound::new(&mut self.rng));
-        self.standing = Standing::Suspect { lost, unused: false, rejoin_round };
-        self.raft.step_down();
+    /// Whether it is a suspect whose first round is not over.
+    pub fn needs_generation(&self) -> bool {
+        matches!(&self.phase, Phase::Suspect { rejoin_round, .. } if !rejoin_round.has_claimed)
     }
 
-    pub(crate) fn awaits_a_founders_log(&self) -> bool {
-        !self.standing.is_sound() && self.refounding.is_awaited_by(self.synced_position())
+    /// Has a suspect begin to catch up. Returns the highest term that it has heard of.
+    pub fn end_inquiry(&mut self, is_informed: bool, rng: &mut fastrand::Rng) -> Option<u64> {
+        let Phase::Suspect { lost, ref rejoin_round, .. } = self.phase else { return None };
+        let term = rejoin_round.term;
+        let (floor, rejoin_round) = (rejoin_round.floor, RejoinRound::new(rng));
+        self.phase = Phase::CatchingUp { lost, floor, is_informed, rejoin_round };
+        Some(term)
     }
 
-    fn take_generation(&mut self) {
-        self.marks.claim(self.me, self.unix_ms);
-        self.log_generations();
-    }
-
-    fn end_inquiry(&mut self, is_informed: bool) {
-        self.disown_rival();
-        // A vouch may come before the first round is over.
-        if matches!(&self.standing, Standing::Suspect { rejoin_round, .. } if !rejoin_round.has_claimed)
-        {
-            self.take_generation();
-        }
-        let Standing::Suspect { lost, ref rejoin_round, .. } = self.standing else { return };
-        self.raft.follow_in(self.raft.term().max(rejoin_round.term));
-        self.raft.spend_vote();
-        let (floor, rejoin_round) = (rejoin_round.floor, RejoinRound::new(&mut self.rng));
-        self.standing = Standing::CatchingUp { lost, floor, is_informed, rejoin_round };
-        self.check_floor();
-    }
-
-    pub(crate) fn check_floor(&mut self) {
-        if let Standing::CatchingUp { lost, floor, .. } = self.standing
-            && self.synced_position() >= floor
-            && !self.is_below_mark()
-            && !self.history.is_forked
-            && !self.may_have_a_second_life()
-            && (self.is_whole() || !lost)
-        {
-            self.become_sound();
-        }
-    }
-
-    pub(crate) fn become_sound(&mut self) {
-        tracing::info!(group = self.group.name, "the disk is up to date");
-        (self.standing, self.has_broken_end, self.is_exposed) = (Standing::Sound, false, false);
-        self.expect_no_leader();
-        // The frame that carries this also brings the witness back.
-        self.log_durable_state();
-    }
-
-    pub(crate) fn describe_standing(&self) -> status::Standing {
-        match &self.standing {
-            Standing::Suspect { lost, rejoin_round, .. } => {
-                let has_answered = |peer: &Member| {
-                    rejoin_round.answers[peer.0].is_some_and(|(it, _)| it.worth > Worth::Exposed)
-                };
-                let silent = self.peers().filter(|peer| !has_answered(peer));
-                let silent = silent.map(|peer| self.group.members[peer.0]).collect();
-                status::Standing::Suspect { lost: *lost, silent }
-            }
-            Standing::CatchingUp { floor, .. } => {
-                status::Standing::CatchingUp { floor_index: floor.index }
-            }
-            // An operator takes "sound" to mean that the node can be restarted without help.
-            Standing::Sound if !self.is_witnessed() => {
-                status::Standing::CatchingUp { floor_index: self.applied.index }
-            }
-            Standing::Sound if !self.is_whole() => status::Standing::Copying,
-            Standing::Sound => status::Standing::Sound,
-        }
+    pub fn become_sound(&mut self) {
+        *self = Self { phase: Phase::Sound, is_exposed: false, has_broken_end: false };
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Of a group of five. Each answer is from the life of that number, and `earlier` were all from life 1.
-    fn ends_the_last_round(answers: &[(Worth, u64)], verified: Worth) -> bool {
-        let mut rejoin_round = RejoinRound::default();
-        for (member, &(worth, life)) in answers.iter().enumerate() {
-            let answer = Answer {
-                term: 1,
-                end: Position::default(),
-                floor: Position::default(),
-                worth,
-                is_whole: true,
-            };
-            (rejoin_round.answers[member], rejoin_round.earlier[member]) =
-                (Some((answer, life)), Some((answer, 1)));
-        }
-        rejoin_round.suffices(true, verified, false, 5)
-    }
-
-    #[test]
-    fn a_round_needs_a_verified_majority_or_everybody_in_the_life_that_answered_before() {
-        use Worth::*;
-        let (sound, unverified) = ((Sound, 1), (Unverified, 1));
-        assert!(ends_the_last_round(&[sound, sound, (Floor, 1)], Floor));
-        assert!(!ends_the_last_round(&[sound, sound, (Floor, 1)], Sound));
-        assert!(!ends_the_last_round(&[sound, sound, (Sound, 2)], Floor));
-        assert!(!ends_the_last_round(&[sound, sound, unverified], Floor));
-        assert!(ends_the_last_round(&[unverified, unverified, (Lost, 1), (Exposed, 1)], Floor));
-        assert!(!ends_the_last_round(&[unverified, unverified, (Lost, 1), (Lost, 1)], Floor));
-        assert!(!ends_the_last_round(&[sound, (Exposed, 1), (Exposed, 1), (Exposed, 1)], Floor));
-    }
-
-    #[test]
-    fn in_a_group_of_any_size_a_round_needs_just_enough_answers_to_meet_every_quorum() {
-        let (end, floor) = Default::default();
-        let answer = Some((Answer { term: 1, end, floor, worth: Worth::Sound, is_whole: true }, 1));
-        for members in (0..=Membership::MOST).filter(|&it| Membership::is_size(it)) {
-            let mut rejoin_round = RejoinRound::default();
-            for answers in 1..members {
-                rejoin_round.answers[answers] = answer;
-                let meets_every_quorum = answers + (members / 2 + 1) > members;
-                assert_eq!(
-                    rejoin_round.suffices(false, Worth::Floor, false, members),
-                    meets_every_quorum
-                );
-            }
-        }
-    }
-}
+mod tests;

@@ -15,7 +15,7 @@
 use ledgerline_model::{Group, Membership, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::Member;
+use crate::basics::Member;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tenures(#[serde(with = "crate::consensus::by_member")] [u64; Membership::MOST]);

@@ -6,14 +6,14 @@
 //!
 //! On a file system that cannot punch holes, the one for merges is large enough for two layers' runs.
 
-use std::{iter, mem, time::Duration};
+use std::{iter, mem, sync::Arc, time::Duration};
 
 use ledgerline_protocol::Tuning;
-use ledgerline_storage::directory::{self, BALLAST, MERGE_BALLAST};
-use ledgerline_storage::{Job, Lane};
+use ledgerline_storage::directory::{BALLAST, MERGE_BALLAST};
+use ledgerline_storage::{Disk, Job, Lane, directory};
 
-use crate::space::LEAST_BYTES;
-use crate::{Finished, Replica};
+use crate::basics::Chore;
+use crate::space::disk_space::{DiskSpace, LEAST_BYTES};
 
 /// Enough for a new identity, and the frames that a replica writes before it may delete anything (guessed).
 const START_BYTES: u64 = 256 << 10;
@@ -37,77 +37,129 @@ pub fn least_bytes(tuning: &Tuning) -> u64 {
     START_BYTES.min(2 * tuning.segment_bytes)
 }
 
-impl Replica {
+/// What the rest of the replica needs of the disk.
+#[derive(Default)]
+pub struct Needs {
+    /// See [`least_bytes`].
+    pub least_bytes: u64,
+    pub table_bytes: u64,
+    /// What merges need, if the file system cannot punch holes.
+    pub whole_runs_bytes: Option<u64>,
+    pub is_merge_waiting: bool,
+    pub is_copying: bool,
+    pub is_starting: bool,
+    /// Of the frame that the log is writing.
+    pub write_age: Duration,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Change {
+    Lay(&'static str, u64),
+    /// The first of these that is there.
+    Remove(&'static [&'static str]),
+}
+
+impl Ballast {
     /// To be called for each reading of the free space.
-    pub(crate) fn tend_ballast(&mut self) {
-        let least_bytes = least_bytes(&self.tuning);
-        let may_lay = !self.room.is_short() && self.room.fits(self.room.copy_bytes + least_bytes);
-        if may_lay && !mem::replace(&mut self.ballast.is_laid, true) {
-            self.ballast.is_spent = false;
-            self.lay_ballast(BALLAST, least_bytes);
+    pub fn tend(&mut self, room: &DiskSpace, needs: &Needs) -> Vec<Change> {
+        let mut changes = Vec::new();
+        let may_lay = !room.is_short() && room.fits(room.copy_bytes() + needs.least_bytes);
+        if may_lay && !mem::replace(&mut self.is_laid, true) {
+            self.is_spent = false;
+            changes.push(Change::Lay(BALLAST, needs.least_bytes));
         }
-        let bytes = self.merge_ballast_bytes(least_bytes);
-        if self.ballast.merge_bytes < bytes && self.has_room_for_ballast(bytes) {
-            (self.ballast.merge_bytes, self.ballast.is_removed) = (bytes, false);
-            self.lay_ballast(MERGE_BALLAST, bytes);
+        let bytes = needs.merge_bytes(room);
+        if self.merge_bytes < bytes && has_room_for(room, bytes) {
+            (self.merge_bytes, self.is_removed) = (bytes, false);
+            changes.push(Change::Lay(MERGE_BALLAST, bytes));
         }
 
-        // A merge that waits for lent runs has no use for the room, and entries would take it.
-        let is_full = self.room.space().free_bytes < LEAST_BYTES;
-        let is_for_merge = self.room.has_settled()
-            && self.has_merge_left()
-            && !self.is_freeing_room()
-            && self.transfers.offered_below() == 0;
+        let is_full = room.space().free_bytes < LEAST_BYTES;
+        let is_for_merge = room.has_settled() && needs.is_merge_waiting;
         // Ballast for whole runs is large enough to keep a copy from fitting.
-        let is_for_copy = self.table.room_for_whole_runs().is_some()
-            && self.is_copying()
-            && !self.room.fits(self.room.copy_bytes);
-        if (is_full || is_for_merge || is_for_copy)
-            && !mem::replace(&mut self.ballast.is_removed, true)
-        {
-            self.ballast.merge_bytes = 0;
+        let is_for_copy =
+            needs.whole_runs_bytes.is_some() && needs.is_copying && !room.fits(room.copy_bytes());
+        if (is_full || is_for_merge || is_for_copy) && !mem::replace(&mut self.is_removed, true) {
+            self.merge_bytes = 0;
             // A start that finds no room may be unable to write even its first frame.
-            let is_starting = is_full && self.ticks <= 1;
-            self.remove_ballast(if is_starting {
-                &[MERGE_BALLAST, BALLAST]
-            } else {
-                &[MERGE_BALLAST]
+            changes.push(match is_full && needs.is_starting {
+                true => Change::Remove(&[MERGE_BALLAST, BALLAST]),
+                false => Change::Remove(&[MERGE_BALLAST]),
             });
-        } else if is_full && self.write_age() > LOG_WAIT && !self.ballast.is_spent {
-            (self.ballast.is_laid, self.ballast.is_spent) = (false, true);
-            self.remove_ballast(&[BALLAST]);
+        } else if is_full && needs.write_age > LOG_WAIT && !self.is_spent {
+            (self.is_laid, self.is_spent) = (false, true);
+            changes.push(Change::Remove(&[BALLAST]));
         }
+        changes
     }
+}
 
-    fn merge_ballast_bytes(&self, least_bytes: u64) -> u64 {
-        let share = (self.table.disk_bytes() / TABLE_DIVISOR).next_power_of_two();
-        let usual = share.clamp(least_bytes, MOST_MERGE_BYTES);
-        let Some(needed) = self.table.room_for_whole_runs() else { return usual };
+impl Needs {
+    fn merge_bytes(&self, room: &DiskSpace) -> u64 {
+        let share = (self.table_bytes / TABLE_DIVISOR).next_power_of_two();
+        let usual = share.clamp(self.least_bytes, MOST_MERGE_BYTES);
+        let Some(needed) = self.whole_runs_bytes else { return usual };
         // Merges may get only half of it. It is rounded, so that the file is seldom written again.
         let wanted = (2 * needed).next_multiple_of(usual.max(needed.next_power_of_two() / 4));
         let halves = iter::successors(Some(wanted), |bytes| Some(bytes / 2));
         let mut halves = halves.take_while(|&bytes| bytes > usual);
-        halves.find(|&bytes| self.has_room_for_ballast(bytes)).unwrap_or(usual)
+        halves.find(|&bytes| has_room_for(room, bytes)).unwrap_or(usual)
+    }
+}
+
+fn has_room_for(room: &DiskSpace, bytes: u64) -> bool {
+    room.fits(room.copy_bytes() + 4 * bytes)
+}
+
+impl Change {
+    pub fn job(self, disk: Arc<dyn Disk>) -> Chore {
+        match self {
+            Self::Lay(name, bytes) => {
+                Job::new(Lane::Merge, move || directory::lay_ballast(&*disk, name, bytes))
+            }
+            Self::Remove(names) => Job::new(Lane::Cleanup, move || {
+                let found = disk.list()?;
+                let name = names.iter().find(|name| found.iter().any(|it| it == *name));
+                name.map_or(Ok(()), |name| disk.remove_if_there(name))
+            }),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::room;
+
+    #[test]
+    fn ballast_goes_first_for_merges_and_then_for_a_log_that_waits_and_comes_back_with_room() {
+        let mut ballast = Ballast::default();
+        let mut tend = |free_mib, write_age| {
+            ballast.tend(
+                &room(free_mib),
+                &Needs { least_bytes: START_BYTES, write_age, ..Needs::default() },
+            )
+        };
+        let both = [BALLAST, MERGE_BALLAST].map(|name| Change::Lay(name, START_BYTES));
+        assert_eq!(tend(500, Duration::ZERO), both);
+        assert_eq!(tend(1, 2 * LOG_WAIT), []);
+        assert_eq!(tend(0, Duration::ZERO), [Change::Remove(&[MERGE_BALLAST])]);
+        assert_eq!(tend(0, LOG_WAIT), []);
+        assert_eq!(tend(0, 2 * LOG_WAIT), [Change::Remove(&[BALLAST])]);
+        assert_eq!(tend(99, Duration::ZERO), [], "it is not laid in the reserve");
+        assert_eq!(tend(500, Duration::ZERO), both);
     }
 
-    fn has_room_for_ballast(&self, bytes: u64) -> bool {
-        self.room.fits(self.room.copy_bytes + 4 * bytes)
-    }
-
-    /// Removes the first of these that is there.
-    fn remove_ballast(&mut self, names: &'static [&'static str]) {
-        let disk = self.disk.clone();
-        let remove = Job::new(Lane::Cleanup, move || {
-            let found = disk.list()?;
-            let name = names.iter().find(|name| found.iter().any(|it| it == *name));
-            name.map_or(Ok(()), |name| disk.remove_if_there(name))
-        });
-        self.spawn(remove, |()| Finished::Chore);
-    }
-
-    fn lay_ballast(&mut self, name: &'static str, bytes: u64) {
-        let disk = self.disk.clone();
-        let lay = Job::new(Lane::Merge, move || directory::lay_ballast(&*disk, name, bytes));
-        self.spawn(lay, |()| Finished::Chore);
+    #[test]
+    fn without_holes_the_ballast_for_merges_is_as_large_as_there_is_room_for() {
+        let needs = Needs {
+            least_bytes: START_BYTES,
+            whole_runs_bytes: Some(64 << 20),
+            ..Needs::default()
+        };
+        assert_eq!(
+            [1_000, 400, 110].map(|free| needs.merge_bytes(&room(free)) >> 20),
+            [128, 64, 2]
+        );
     }
 }

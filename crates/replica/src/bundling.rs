@@ -9,8 +9,9 @@ use std::mem;
 use ledgerline_model::{Membership, NodeId};
 use ledgerline_protocol::probe;
 
-use super::raft::Raft;
-use crate::{Envelope, Member};
+use crate::basics::Member;
+use crate::consensus::raft::Raft;
+use crate::message::Envelope;
 
 /// With fewer entries in a tick, bundles would save little.
 const BUSY_ENTRIES: u64 = 3;

@@ -8,36 +8,19 @@ use std::{collections::VecDeque, io, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use ledgerline_model::GroupKind;
-use ledgerline_protocol::{Moment, probe, work::Allowance};
-use ledgerline_storage::table::{LayerInfo, Retention, Run, RunInfo, Written};
+use ledgerline_protocol::work::Allowance;
+use ledgerline_protocol::{Moment, probe};
+use ledgerline_storage::table::{LayerInfo, Retention, Run, Written};
 use ledgerline_storage::{Fault, Job, Lane, Table};
-use serde::{Deserialize, Serialize};
 
-use crate::durable::persist::Record;
-use crate::rollback::history::Span;
-use crate::rollback::samples::Samples;
-use crate::{Finished, Position, Replica};
+use super::Replica;
+use crate::basics::Position;
+use crate::durable::manifest::{Checkpoint, Manifest};
+use crate::durable::record::Record;
+use crate::job::Finished;
 
 /// Checkpoints that have fallen behind stay urgent for as long as they come this close together.
 const URGENT_GAP: Duration = Duration::from_secs(2);
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Manifest {
-    pub position: Position,
-    pub runs: Vec<RunInfo>,
-    pub layers: Vec<LayerInfo>,
-    pub state: Bytes,
-    /// Of the history up to the position.
-    pub outline: Vec<Span>,
-    pub samples: Box<Samples>,
-}
-
-/// A manifest with its runs held open, so that they can be read even after they are removed.
-#[derive(Clone)]
-pub struct Checkpoint {
-    pub manifest: Manifest,
-    pub runs: Vec<Arc<Run>>,
-}
 
 pub struct Checkpoints {
     pub latest: Checkpoint,
@@ -169,7 +152,7 @@ impl Replica {
     }
 
     /// Starts the flush once the table is ready for its result. Returns whether it is not yet.
-    pub(crate) fn advance_checkpoint(&mut self) -> bool {
+    pub(super) fn advance_checkpoint(&mut self) -> bool {
         self.hurry_flush_for_peer();
         let is_ready = self.table.prepare_for_adoption(Allowance::of(self.tuning.turn_work));
         let may_begin = is_ready && !self.lacks_room_to_flush();
@@ -183,7 +166,7 @@ impl Replica {
     }
 
     /// A flush that ran out of room would wait with the last of it, and the log would then stall too.
-    pub(crate) fn lacks_room_to_flush(&self) -> bool {
+    pub(super) fn lacks_room_to_flush(&self) -> bool {
         let step = self.checkpoints.taking.as_ref().map(|taking| &taking.step);
         matches!(step, Some(Step::Flushing { held_back: Some(_), .. }))
             && self.table.frozen_bytes() + self.table.step_bytes() > self.room.space().free_bytes
@@ -191,7 +174,7 @@ impl Replica {
 
     /// What a merge may take. If nothing else can free any room, that is half of what is left, however little.
     fn room_for_merge(&self) -> u64 {
-        let usual = self.room.for_merges().saturating_sub(self.owed_bytes());
+        let usual = self.room.for_merges().saturating_sub(self.budget().owed_bytes());
         let flush_bytes = match self.lacks_room_to_flush() {
             true => 0,
             false if self.room.has_settled() => self.table.logged_bytes(),
@@ -204,7 +187,7 @@ impl Replica {
     /// A hollow peer waits for this checkpoint or the next, or entries wait for room, and on busy cores one that stands back
     /// for other work takes tens of seconds.
     fn hurry_flush_for_peer(&mut self) {
-        if (self.is_checkpoint_awaited() || self.is_tight())
+        if (self.is_checkpoint_awaited() || self.budget().is_tight())
             && let Some(Taking {
                 retention, is_urgent, step: Step::Flushing { held_back, .. }, ..
             }) = &mut self.checkpoints.taking
@@ -225,10 +208,10 @@ impl Replica {
             && self.checkpoints.logged_bytes < 2 * self.tuning.checkpoint_log_bytes
             && self.table.unflushed_bytes() < self.tuning.checkpoint_table_bytes
             && !self.is_short_of_log()
-            && !self.is_tight()
+            && !self.budget().is_tight()
     }
 
-    pub(crate) fn is_checkpoint_due(&self) -> bool {
+    pub(super) fn is_checkpoint_due(&self) -> bool {
         let Checkpoints { latest, taking, logged_bytes, due_percent, compaction, .. } =
             &self.checkpoints;
         let reaches = |bytes: u64, limit: u64| bytes * 100 >= limit * due_percent;
@@ -237,7 +220,7 @@ impl Replica {
         let table_limit = (self.room.for_merges() / 8).clamp(usual / 8, usual);
         let is_full = reaches(*logged_bytes, self.tuning.checkpoint_log_bytes)
             || reaches(self.table.unflushed_bytes() as u64, table_limit)
-            || self.lacks_room_for_rows() && self.table.unflushed_bytes() > 0
+            || self.budget().lacks_room_for_rows() && self.table.unflushed_bytes() > 0
             || self.room.is_short() && !self.has_room_to_apply();
         // While merges are far behind, the table grows overfull, which holds back the writes.
         let is_held_back = match self.is_behind_with_outcomes() {
@@ -253,7 +236,7 @@ impl Replica {
 
     /// A shard finishes transactions in memory, but a decision group only by logging their outcomes. So while its
     /// merges are far behind, it goes on flushing for as long as it can. Its leader hands over, or else sheds new commits.
-    pub(crate) fn is_behind_with_outcomes(&self) -> bool {
+    pub(super) fn is_behind_with_outcomes(&self) -> bool {
         matches!(self.group.kind, GroupKind::Decision) && self.table.has_too_many_layers()
     }
 
@@ -264,7 +247,7 @@ impl Replica {
     }
 
     /// Whether a checkpoint or a merge is under way, or about to be.
-    pub(crate) fn is_freeing_room(&self) -> bool {
+    pub(super) fn is_freeing_room(&self) -> bool {
         let Checkpoints { taking, merged_frame, compaction, .. } = &self.checkpoints;
         (taking.is_some() || *compaction == Compaction::AwaitsCheckpoint)
             && !self.lacks_room_to_flush()
@@ -273,7 +256,7 @@ impl Replica {
     }
 
     /// Whether a compaction is wanted, or a merge or a checkpoint is unfinished.
-    pub(crate) fn has_merge_left(&self) -> bool {
+    pub(super) fn has_merge_left(&self) -> bool {
         self.checkpoints.compaction == Compaction::Due
             || self.table.has_unfinished_merge()
             || self.lacks_room_to_flush()
@@ -285,16 +268,16 @@ impl Replica {
         self.checkpoints.retention = retention;
     }
 
-    pub(crate) fn is_flushing(&self) -> bool {
+    pub(super) fn is_flushing(&self) -> bool {
         matches!(self.checkpoints.taking, Some(Taking { step: Step::Flushing { .. }, .. }))
     }
 
     /// The disk is not keeping up with checkpoints, so the leader must stop taking work.
-    pub(crate) fn is_table_overfull(&self) -> bool {
+    pub(super) fn is_table_overfull(&self) -> bool {
         self.table.unflushed_bytes() > 4 * self.tuning.checkpoint_table_bytes
     }
 
-    pub(crate) fn handle_flushed(&mut self, written: Written) {
+    pub(super) fn handle_flushed(&mut self, written: Written) {
         let has_given_up = written.has_given_up();
         if self.adopt(written) {
             if has_given_up {
@@ -324,7 +307,7 @@ impl Replica {
         held_back.insert(self.table.flush_again(retention)).is_urgent = *is_urgent;
     }
 
-    pub(crate) fn handle_merged(&mut self, written: Written) {
+    pub(super) fn handle_merged(&mut self, written: Written) {
         let has_given_up = written.has_given_up();
         if self.adopt(written) && !has_given_up {
             self.stats.merges += 1;
@@ -347,7 +330,7 @@ impl Replica {
     }
 
     /// The runs that were obsolete as of the checkpoint in this frame are gone.
-    pub(crate) fn handle_removed(&mut self, frame: u64) {
+    pub(super) fn handle_removed(&mut self, frame: u64) {
         self.checkpoints.is_cleaning_up = false;
         if self.checkpoints.merged_frame.take_if(|merged| *merged <= frame).is_some() {
             self.measure_room();
@@ -356,7 +339,7 @@ impl Replica {
     }
 
     /// Gives up the table for a copy of a peer's checkpoint, which lies within the log.
-    pub(crate) fn install(&mut self, Checkpoint { manifest, runs }: Checkpoint) {
+    pub(super) fn install(&mut self, Checkpoint { manifest, runs }: Checkpoint) {
         tracing::info!(group = self.group.name, manifest.position.index, "installing a snapshot");
         let is_replaced = |old: &&Arc<Run>| !runs.iter().any(|run| Arc::ptr_eq(run, old));
         let old_bytes: u64 = self.table.runs().filter(is_replaced).map(|it| it.info.bytes).sum();
@@ -366,11 +349,7 @@ impl Replica {
             self.table.set_obsolete_aside()
         });
         self.applied = manifest.position;
-        self.history.adopt(&manifest.outline);
-        self.history.samples.adopt(&manifest.samples);
-        if self.is_in_use {
-            self.history.note_in_use();
-        }
+        self.detector.adopt(&manifest.outline, &manifest.samples);
         self.to_restore = Some(manifest.state.clone());
         self.stats.snapshots_installed += 1;
         probe!("a snapshot is installed");
@@ -381,9 +360,9 @@ impl Replica {
     }
 
     /// Only for a hollow replica, whose table is of no use. A restart will find it hollow too.
-    pub(crate) fn give_up_table(&mut self) {
+    pub(super) fn give_up_table(&mut self) {
         assert!(self.is_copying());
-        self.table.drop_later(self.transfers.end_uploads());
+        self.table.drop_later(self.uploads.end_all());
         self.replace_table(Vec::new(), &[]);
         self.record_checkpoint(Position::default(), Bytes::new());
     }
@@ -394,7 +373,7 @@ impl Replica {
     }
 
     /// The runs have changed, or where the log begins.
-    pub(crate) fn record_latest_again(&mut self) {
+    pub(super) fn record_latest_again(&mut self) {
         let Manifest { position, state, .. } = &self.checkpoints.latest.manifest;
         self.record_checkpoint(*position, state.clone());
     }
@@ -403,8 +382,8 @@ impl Replica {
         let (runs, layers): (Vec<_>, _) =
             (self.table.runs().cloned().collect(), self.table.layers().collect());
         let (infos, outline) =
-            (runs.iter().map(|run| run.info), self.history.through(position.index));
-        let samples = Box::new(self.history.samples.through(position.index));
+            (runs.iter().map(|run| run.info), self.detector.history().through(position.index));
+        let samples = Box::new(self.detector.history().samples.through(position.index));
         let manifest =
             Manifest { position, runs: infos.collect(), layers, state, outline, samples };
         let latest = Checkpoint { manifest: manifest.clone(), runs };
@@ -416,7 +395,7 @@ impl Replica {
         self.table.drop_later(previous);
         self.checkpoints.latest_frame = frame;
         let (base, first_frame) = self.needed_log();
-        let copied = self.transfers.progress();
+        let copied = self.download.progress();
         self.log.append(&Record::Checkpoint { manifest, base, first_frame, copied });
 
         let (index, remove_obsolete) = (position.index, self.table.remove_obsolete());
@@ -430,7 +409,7 @@ impl Replica {
     }
 
     /// Only where the log begins has changed. A checkpoint must have been recorded since the start.
-    pub(crate) fn record_cut(&mut self) {
+    pub(super) fn record_cut(&mut self) {
         let (base, first_frame) = self.needed_log();
         self.log.append(&Record::Cut { base, first_frame });
         self.checkpoints.recorded.push_back(Recorded {
@@ -449,7 +428,7 @@ impl Replica {
         (base, frames.fold(self.checkpoints.latest_frame, u64::min))
     }
 
-    pub(crate) fn continue_merging(&mut self) {
+    pub(super) fn continue_merging(&mut self) {
         // A table that is going to be replaced is not worth the room, nor being held open.
         if self.checkpoints.merged_frame.is_some() || self.is_copying() || self.to_restore.is_some()
         {
@@ -459,7 +438,7 @@ impl Replica {
             return;
         }
         let room_bytes = self.room_for_merge();
-        self.table.lend_below(self.transfers.offered_below());
+        self.table.lend_below(self.uploads.offered_below());
         // Without its checkpoint it drops less, but that may be what makes room for the checkpoint.
         let is_due = self.checkpoints.compaction == Compaction::Due
             || self.checkpoints.compaction == Compaction::AwaitsCheckpoint
@@ -471,13 +450,13 @@ impl Replica {
             (self.checkpoints.compaction, self.checkpoints.insists) = (Compaction::Unwanted, false);
         }
         if let Some(mut job) = self.table.merge(&self.checkpoints.retention, room_bytes) {
-            job.is_urgent |= self.room.is_short() || self.is_tight();
+            job.is_urgent |= self.room.is_short() || self.budget().is_tight();
             self.spawn(job, Finished::Merge);
         }
     }
 
     /// Frees what only older checkpoints needed.
-    pub(crate) fn release_checkpointed(&mut self) {
+    pub(super) fn release_checkpointed(&mut self) {
         let synced = self.log.synced_frame();
         while let Some(done) = self.checkpoints.recorded.pop_front_if(|next| next.frame <= synced) {
             self.log.release_before(done.first_frame);
@@ -488,7 +467,7 @@ impl Replica {
 
     /// Closes and removes, in one job, all that has come due since the last. Merges wait for removals,
     /// so those must not queue up behind the garbage of many checkpoints.
-    pub(crate) fn clean_up(&mut self) {
+    pub(super) fn clean_up(&mut self) {
         if self.checkpoints.is_cleaning_up {
             return;
         }

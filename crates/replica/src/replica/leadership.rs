@@ -8,15 +8,14 @@ use ledgerline_model::{NodeId, Term};
 use ledgerline_protocol::probe;
 use raft::StateRole;
 use raft::eraftpb::{self, MessageType};
-use serde::{Deserialize, Serialize};
 
+use super::{Event, Replica, WINDOW};
+use crate::basics::{Fitness, Member, Round, TICK, reached_by};
 use crate::consensus::election::{
     ElectionTimer, LEASE_TICKS, PROMPT_TICKS, TIMELY_TICKS, would_be_quicker,
 };
 use crate::message::Message;
 use crate::rollback::content::{Author, Tag};
-use crate::rollback::rejoin::Standing;
-use crate::{Event, Member, Replica, TICK, WINDOW, reached_by};
 
 /// A peer that has been silent for this long is no heir.
 const SILENCE_TICKS: u32 = 9;
@@ -104,21 +103,6 @@ impl Wait {
     }
 }
 
-/// Whether a replica can lead at all. How well it would is for its owner to measure.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Fitness {
-    /// It has no table to serve from.
-    Hollow,
-    /// It is not sound, is draining or has not been heard from. Or it follows with a stalled disk, or
-    /// leads in a term that should end, or has no room in its table because a job has hung, or none on its disk.
-    Unfit,
-    Fit,
-}
-
-/// One check that the leader still leads.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Round(u64);
-
 impl Replica {
     /// Once [`confirmed`](Self::confirmed) reaches the round returned, this replica is known to
     /// have still been the leader at some instant after this call.
@@ -127,7 +111,7 @@ impl Replica {
         self.leadership.wanted
     }
 
-    pub(crate) fn next_round(&self) -> Round {
+    pub(super) fn next_round(&self) -> Round {
         Round(self.leadership.sent.0 + 1)
     }
 
@@ -137,12 +121,12 @@ impl Replica {
 
     /// Between an [`Event::Lead`] and the first sign that the term is over.
     pub fn is_serving(&self) -> bool {
-        self.is_raft_leader() && self.leadership.reign == Some(self.raft.term())
+        self.is_leader() && self.leadership.reign == Some(self.raft.term())
     }
 
     /// It has been elected, though it may not serve yet.
     pub fn is_leader(&self) -> bool {
-        self.is_raft_leader()
+        self.raft.role() == StateRole::Leader
     }
 
     /// Makes this replica unfit to lead until it restarts.
@@ -171,7 +155,7 @@ impl Replica {
 
     /// A replica that finds its disk up to date without a leader's help has probably lost power
     /// together with the others. It stands early, and the preferred leader first.
-    pub(crate) fn expect_no_leader(&mut self) {
+    pub(super) fn expect_no_leader(&mut self) {
         if self.leader().is_none() {
             self.leadership.timer.expect_no_leader(self.raft.term(), self.me.0);
         }
@@ -179,8 +163,8 @@ impl Replica {
 
     /// Somebody outside the group knows that it has had this term. Raft does the same on hearing so.
     pub fn hear_of_term(&mut self, Term(term): Term) {
-        if let Standing::Suspect { rejoin_round, .. } = &mut self.standing {
-            rejoin_round.hear_of_term(term);
+        if self.standing.is_suspect() {
+            self.standing.hear_of_term(term);
         } else if term > self.raft.term() {
             self.raft.follow_in(term);
         }
@@ -189,7 +173,7 @@ impl Replica {
     /// The followers that could take over at once, the furthest along first. `None` unless this
     /// replica leads, and no handover is under way.
     pub fn heirs(&self) -> Option<Vec<(NodeId, Fitness)>> {
-        if !self.is_raft_leader() || self.raft.is_handing_over() {
+        if !self.is_leader() || self.raft.is_handing_over() {
             return None;
         }
         // Nothing is proposed during a handover, which ends only when the heir has caught up.
@@ -208,7 +192,7 @@ impl Replica {
     /// Logs an empty entry, so that every replica finds out how quick its disk is.
     pub fn try_disks(&mut self) {
         // Raft would refuse it during a handover, and the next entry would name one that no log has.
-        if self.is_raft_leader() && !self.raft.is_handing_over() {
+        if self.is_leader() && !self.raft.is_handing_over() {
             let entry = self.leadership.author.bare_entry();
             self.raft.propose(entry);
         }
@@ -236,7 +220,7 @@ impl Replica {
     }
 
     pub fn fitness(&self) -> Fitness {
-        let is_unfit = match self.is_raft_leader() {
+        let is_unfit = match self.is_leader() {
             true => self.leadership.unwanted_term == Some(self.raft.term()),
             false => self.disk_wait().max(self.write_ended_within(2 * STALL)) >= STALL,
         } || self.leadership.is_leaving
@@ -254,7 +238,7 @@ impl Replica {
 
     /// Gives Raft a message. A late one from the leader is obeyed and answered, but does not keep that
     /// leader in office.
-    pub(crate) fn step(&mut self, from: Member, message: eraftpb::Message) {
+    pub(super) fn step(&mut self, from: Member, message: eraftpb::Message) {
         self.refounder().note_term(Term(message.term));
         if !self.standing.admits(&message) || self.has_no_room_for(&message) {
             return;
@@ -302,7 +286,7 @@ impl Replica {
             MessageType::MsgTimeoutNow if raft.log().last_index() < message.index => {}
             MessageType::MsgRequestVoteResponse if raft.role() == StateRole::Candidate => {
                 self.raft.step(message);
-                if self.is_raft_leader() {
+                if self.is_leader() {
                     self.note_victory();
                 }
             }
@@ -375,7 +359,7 @@ impl Replica {
         }
     }
 
-    pub(crate) fn note_victory(&mut self) {
+    pub(super) fn note_victory(&mut self) {
         let term = self.raft.term();
         assert!(std::mem::replace(&mut self.leadership.won_term, term) < term, "won twice");
         let tag = Tag::new(self.me, self.links[self.me.0].my_incarnation(), self.unix_ms);
@@ -387,14 +371,14 @@ impl Replica {
     }
 
     /// It has been elected and has applied its predecessors' entries, but its owner has not heard.
-    pub(crate) fn is_about_to_lead(&self) -> bool {
+    pub(super) fn is_about_to_lead(&self) -> bool {
         self.leadership.reign.is_none()
-            && self.is_raft_leader()
+            && self.is_leader()
             && self.applied.term == self.raft.term()
             && !self.is_hollow()
     }
 
-    pub(crate) fn poll_leadership(&mut self) -> Option<Event> {
+    pub(super) fn poll_leadership(&mut self) -> Option<Event> {
         let term = self.raft.term();
         match self.leadership.reign {
             Some(_) if !self.is_serving() => {
@@ -417,7 +401,7 @@ impl Replica {
         }
     }
 
-    pub(crate) fn tick_leadership(&mut self, is_late: bool) {
+    pub(super) fn tick_leadership(&mut self, is_late: bool) {
         for link in &mut self.links {
             link.silent_ticks = link.silent_ticks.saturating_add(1);
             if link.silent_ticks > SILENCE_TICKS {
@@ -427,7 +411,7 @@ impl Replica {
         self.leadership.overfull.tick(self.is_table_overfull(), self.stats.checkpoints);
         self.leadership.flushing.tick(self.is_flushing(), self.stats.checkpoints);
         self.leadership.merging.tick(self.table.is_merging(), self.stats.merges);
-        if self.is_raft_leader() {
+        if self.is_leader() {
             self.tick_as_leader(is_late);
         } else if !self.is_aloof() {
             self.tick_as_follower();
@@ -465,7 +449,7 @@ impl Replica {
         }
     }
 
-    pub(crate) fn note_outgoing(&mut self, message: &eraftpb::Message) {
+    pub(super) fn note_outgoing(&mut self, message: &eraftpb::Message) {
         if message.msg_type == MessageType::MsgRequestVote {
             self.leadership.vote_request = Some(message.clone());
         }
@@ -495,7 +479,7 @@ impl Replica {
         self.leadership.timer.tick_as_leader(self.raft.term());
         self.set_courtesy(0);
         self.raft.tick();
-        if !self.is_raft_leader() {
+        if !self.is_leader() {
             return;
         }
         // The followers' ticks are not late, so the heartbeat cannot wait for another of these.
@@ -513,7 +497,7 @@ impl Replica {
     }
 
     /// Few rounds are under way at a time, and each serves everyone who asked before it was sent.
-    pub(crate) fn send_confirm(&mut self) {
+    pub(super) fn send_confirm(&mut self) {
         let Leadership { wanted, sent, confirmed, .. } = self.leadership;
         if self.has_unannounced_sync() {
             self.leadership.sent = self.next_round();
@@ -530,13 +514,13 @@ impl Replica {
         }
     }
 
-    pub(crate) fn answer_confirm(&mut self, to: Member, round: Round) {
+    pub(super) fn answer_confirm(&mut self, to: Member, round: Round) {
         self.send(to, Message::Confirmed { round, term: self.raft.term() });
     }
 
     /// Once a majority has answered, it had not moved past this term, so no later leader had been elected.
-    pub(crate) fn handle_confirmed(&mut self, from: Member, round: Round, term: u64) {
-        if self.is_raft_leader() && term == self.raft.term() {
+    pub(super) fn handle_confirmed(&mut self, from: Member, round: Round, term: u64) {
+        if self.is_leader() && term == self.raft.term() {
             self.links[from.0].confirmed = self.links[from.0].confirmed.max(round);
             let followers = self.peers().map(|peer| self.links[peer.0].confirmed);
             let by_majority = reached_by(self.group.members.majority() - 1, followers);

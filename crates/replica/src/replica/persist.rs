@@ -1,75 +1,23 @@
 //! What a replica writes to its log, what waits for each sync, and how it reads the log back.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::{io, sync::Arc, time::Duration};
+use std::{collections::VecDeque, time::Duration};
 
-use bytes::Bytes;
 use ledgerline_model::{GroupKind, NodeId};
-use ledgerline_protocol::{Moment, Tuning, codec, probe, timing};
-use ledgerline_storage::table::Run;
-use ledgerline_storage::{
-    Disk, Fault, Job, Lane, Log, PAGE_BYTES, Provenance, SegmentSpec, Table, directory,
-};
-use raft::eraftpb::{self, Entry, MessageType};
-use serde::{Deserialize, Serialize};
+use ledgerline_protocol::{Moment, timing};
+use ledgerline_storage::{Job, Lane, PAGE_BYTES};
+use raft::eraftpb::{self, MessageType};
 
-use crate::catch_up::transfer::Progress;
-use crate::durable::checkpoint::Manifest;
-use crate::durable::scrub::{self, Scrub};
-use crate::rollback::history::History;
+use super::Replica;
+use crate::basics::{Member, Position};
+use crate::durable::record::{DurableState, Record};
+use crate::job::Finished;
+use crate::message::Envelope;
 use crate::rollback::marks::Marks;
-use crate::rollback::quarantine::Quarantine;
 use crate::rollback::tenures::Tenures;
-use crate::{Entries, Envelope, Finished, Member, Position, Replica};
 
 /// A log that has been quiet for this long gets one more frame, if that has something to say. It makes
 /// the marks durable. And damage to the last entries then shows as damage, and not as a torn write.
 const SEAL_AFTER: Duration = Duration::from_millis(100);
-
-#[derive(Serialize, Deserialize)]
-pub enum Record {
-    /// Replaces any entries at or after its index.
-    Entry(Position, Bytes),
-    /// Every earlier entry is void: the replica has skipped ahead.
-    Reset,
-    /// Recovery starts from the last of these, and needs the entries after `base`, which are in the
-    /// frames from `first_frame` on. If `base` is beyond the manifest, the replica is hollow.
-    Checkpoint { manifest: Manifest, base: Position, first_frame: u64, copied: Option<Progress> },
-    /// Ends every frame.
-    DurableState(Box<DurableState>),
-    /// An entry once more, so that its earlier frame can be released. It leaves the later entries alone.
-    Moved(Position, Bytes),
-    /// The last checkpoint again, with these in the place of its own.
-    Cut { base: Position, first_frame: u64 },
-    /// In every frame, once a member has changed hands.
-    Tenures(Tenures),
-}
-
-#[derive(Default, Serialize, Deserialize)]
-pub struct DurableState {
-    term: u64,
-    vote: u64,
-    /// Only a hint, to apply sooner after a restart.
-    replicated_index: u64,
-    lost: bool,
-    is_exposed: bool,
-    /// See [`Quarantine`].
-    last_loss: u64,
-    /// How many files the log had. If a start finds fewer, somebody has deleted one.
-    segments: usize,
-    scrubbed: scrub::Progress,
-    marks: Marks,
-    history: History,
-    is_in_use: bool,
-    /// The next frame overwrites the broken one.
-    has_broken_end: bool,
-}
-
-impl DurableState {
-    pub fn in_term(term: u64) -> Self {
-        Self { term, ..Self::default() }
-    }
-}
 
 pub struct Persistence {
     waiting: VecDeque<Waiting>,
@@ -134,7 +82,7 @@ struct Waiting {
 
 impl Replica {
     /// Takes the work that Raft has accumulated.
-    pub(crate) fn take_ready(&mut self) {
+    pub(super) fn take_ready(&mut self) {
         let mut ready = self.raft.ready();
         let frame = self.log.open_frame();
         if !ready.snapshot().is_empty() {
@@ -189,26 +137,26 @@ impl Replica {
     }
 
     /// Has the term, vote and standing written with the next frame.
-    pub(crate) fn log_durable_state(&mut self) {
+    pub(super) fn log_durable_state(&mut self) {
         self.persistence.needed_frame = self.log.open_frame();
     }
 
-    pub(crate) fn log_generations(&mut self) {
+    pub(super) fn log_generations(&mut self) {
         self.log_durable_state();
         self.persistence.generations_frame = self.persistence.needed_frame;
     }
 
-    pub(crate) fn is_logging_generations(&self) -> bool {
+    pub(super) fn is_logging_generations(&self) -> bool {
         self.persistence.generations_frame > self.log.synced_frame()
     }
 
     /// Whether this is a shard whose last frame had a batch of many commits, so that more are likely to follow.
-    pub(crate) fn is_streaming(&self) -> bool {
+    pub(super) fn is_streaming(&self) -> bool {
         matches!(self.group.kind, GroupKind::Shard { .. })
             && self.log.last_frame_bytes() > PAGE_BYTES as u64
     }
 
-    pub(crate) fn since_last_write(&self) -> Duration {
+    pub(super) fn since_last_write(&self) -> Duration {
         self.now - self.persistence.write_ended
     }
 
@@ -216,13 +164,13 @@ impl Replica {
         let Persistence { write_ended, written_marks, ends_in_entries, .. } = &self.persistence;
         // The others' marks never stop moving, and would fill the disk of a log that cannot be reused.
         let has_room = !self.room.is_short() || !self.log.is_outgrowing_its_file();
-        let has_news = *ends_in_entries || *written_marks != self.marks && has_room;
+        let has_news = *ends_in_entries || *written_marks != *self.detector.marks() && has_room;
         // A shard's log is not quiet merely because it is between two batches of a stream.
         let usual_gap = if self.is_streaming() { timing::SHARD_LOGS_AFTER } else { Duration::ZERO };
         self.now >= *write_ended + usual_gap + SEAL_AFTER && has_news
     }
 
-    pub(crate) fn write_frame(&mut self) {
+    pub(super) fn write_frame(&mut self) {
         let wanted = self.log.has_records()
             || self.persistence.needed_frame == self.log.open_frame()
             || self.persistence.courtesy_frame >= self.log.open_frame()
@@ -239,14 +187,14 @@ impl Replica {
             vote: raft.vote(),
             replicated_index: self.applied.index,
             lost: self.standing.is_lost(),
-            is_exposed: self.is_exposed,
+            is_exposed: self.standing.is_exposed(),
             last_loss: self.set_aside.last_loss(),
             segments: self.log.segment_count(),
             scrubbed: self.scrub.progress(),
-            marks: self.marks,
-            history: self.history.excerpt(self.history.reach()),
-            is_in_use: self.is_in_use,
-            has_broken_end: self.has_broken_end,
+            marks: *self.detector.marks(),
+            history: self.detector.history().excerpt(self.detector.history().reach()),
+            is_in_use: self.is_in_use(),
+            has_broken_end: self.standing.has_broken_end(),
         })));
         if self.standing.is_sound() {
             self.persistence.witnessed_from.get_or_insert(self.log.open_frame());
@@ -255,20 +203,20 @@ impl Replica {
         self.spawn(job, |()| Finished::Frame);
         self.persistence.write_began = self.now;
         self.persistence.written_end = self.raft.store().end();
-        self.persistence.written_marks = self.marks;
+        self.persistence.written_marks = *self.detector.marks();
         self.persistence.ends_in_entries = self.persistence.written_end != self.synced_position();
         self.stats.log_bytes += bytes;
         self.checkpoints.logged_bytes += bytes;
         self.prepare_segment();
     }
 
-    pub(crate) fn prepare_segment(&mut self) {
+    pub(super) fn prepare_segment(&mut self) {
         if let Some(job) = self.log.prepare_segment() {
             self.spawn(job, Finished::Segment);
         }
     }
 
-    pub(crate) fn handle_frame_synced(&mut self, took: Option<Duration>) {
+    pub(super) fn handle_frame_synced(&mut self, took: Option<Duration>) {
         self.log.handle_synced();
         self.persistence.synced_end = self.persistence.written_end;
         self.persistence.synced_marks = self.persistence.written_marks;
@@ -291,14 +239,14 @@ impl Replica {
     }
 
     /// The witness is in memory, so this does not wait. An error stops the node before its next frame counts.
-    pub(crate) fn disown_rival(&mut self) {
+    pub(super) fn disown_rival(&mut self) {
         if let Err(error) = self.log.disown_rival() {
             self.spawn(Job::new(Lane::Log, || Err::<(), _>(error)), |()| Finished::Chore);
         }
     }
 
     /// Whether this replica would be sound at once if it were restarted now.
-    pub(crate) fn is_witnessed(&self) -> bool {
+    pub(super) fn is_witnessed(&self) -> bool {
         self.persistence.witnessed_from.is_some_and(|frame| frame <= self.log.synced_frame())
     }
 
@@ -308,7 +256,7 @@ impl Replica {
     }
 
     /// Whether a vote, or a request for votes, waits for the disk.
-    pub(crate) fn is_syncing_vote(&self) -> bool {
+    pub(super) fn is_syncing_vote(&self) -> bool {
         self.persistence.vote_frame > self.log.synced_frame()
     }
 
@@ -318,31 +266,31 @@ impl Replica {
     }
 
     /// How long the last write took, if it ended so lately. A disk is no quicker for being between two slow writes.
-    pub(crate) fn write_ended_within(&self, time: Duration) -> Duration {
+    pub(super) fn write_ended_within(&self, time: Duration) -> Duration {
         if self.since_last_write() < time { self.persistence.last_write } else { Duration::ZERO }
     }
 
     /// Has this many syncs made from now on, though no message waits for them. None ends a courtesy.
-    pub(crate) fn set_courtesy(&mut self, syncs: u64) {
+    pub(super) fn set_courtesy(&mut self, syncs: u64) {
         self.persistence.courtesy_frame =
             if syncs == 0 { 0 } else { self.log.open_frame() + syncs - 1 };
     }
 
-    pub(crate) fn is_in_courtesy(&self) -> bool {
+    pub(super) fn is_in_courtesy(&self) -> bool {
         self.persistence.courtesy_frame > self.log.synced_frame()
     }
 
     /// Where the log on the disk ends.
-    pub(crate) fn synced_position(&self) -> Position {
+    pub(super) fn synced_position(&self) -> Position {
         self.persistence.synced_end
     }
 
     /// A generation that others knew of, and its own disk did not, would expose that disk after a crash.
-    pub(crate) fn marks_to_send(&self) -> Marks {
-        self.marks.with_generation_of(self.me, &self.persistence.synced_marks)
+    pub(super) fn marks_to_send(&self) -> Marks {
+        self.detector.marks().with_generation_of(self.me, &self.persistence.synced_marks)
     }
 
-    pub(crate) fn logged_marks(&self) -> Vec<u64> {
+    pub(super) fn logged_marks(&self) -> Vec<u64> {
         (0..self.links.len()).map(|it| self.persistence.synced_marks.index_of(Member(it))).collect()
     }
 
@@ -368,161 +316,4 @@ impl Replica {
         let message = self.wrap(message)?;
         Some((self.group.members[to.0], self.envelope(to, message)))
     }
-}
-
-pub struct Recovered {
-    pub log: Log,
-    pub table: Table,
-    pub entries: Entries,
-    pub checkpoint: Manifest,
-    /// Of a copy that was interrupted.
-    pub source: Option<Member>,
-    pub copied: Vec<Arc<Run>>,
-    pub provenance: Provenance,
-    pub lost: bool,
-    pub is_exposed: bool,
-    pub marks: Marks,
-    pub tenures: Tenures,
-    pub history: History,
-    pub is_in_use: bool,
-    pub has_broken_end: bool,
-    pub set_aside: Quarantine,
-    pub scrub: Scrub,
-    /// Nothing on the disk says that it was ever part of a working group.
-    pub unused: bool,
-}
-
-/// Reads the directory. A damaged one is set aside, and an empty one takes its place.
-pub fn recover(
-    disk: &Arc<dyn Disk>,
-    owner: &str,
-    tuning: &Tuning,
-    spec: SegmentSpec,
-    rng: &mut fastrand::Rng,
-) -> Result<Recovered, Fault> {
-    let mut attempt = || {
-        let salt = directory::occupy(&**disk, owner, rng.u64(..))?;
-        replay(disk, salt, rng.u64(1..), tuning, spec)
-    };
-    match attempt() {
-        Err(Fault::Damaged(damage)) => {
-            tracing::error!(owner, damage, "setting the files aside, to rebuild from the others");
-            directory::condemn(&**disk)?;
-            attempt()
-        }
-        result => result,
-    }
-}
-
-fn replay(
-    disk: &Arc<dyn Disk>,
-    salt: u64,
-    life: u64,
-    tuning: &Tuning,
-    spec: SegmentSpec,
-) -> Result<Recovered, Fault> {
-    let (mut log, frames, mut provenance) = Log::open(disk.clone(), salt, life, spec)?;
-    let damaged = |what: &str| Fault::Damaged(format!("the log {what}"));
-    // The frame has passed its checksum. To take this for damage would be to discard a good disk.
-    let unreadable = |_| Fault::Foreign("its log was written by an incompatible build".into());
-
-    let mut durable_state = DurableState { lost: true, ..DurableState::default() };
-    let (mut checkpoint, mut start, mut needed_from) =
-        (Manifest::default(), Position::default(), 1);
-    let (mut progress, mut tenures) = (None, Tenures::default());
-    let mut logged = BTreeMap::new();
-    let first_number = frames.first().map(|first| first.number);
-    for frame in frames {
-        for record in codec::decode_each(&frame.records) {
-            match record.map_err(unreadable)? {
-                Record::Entry(Position { term, index }, data) => {
-                    logged.split_off(&index);
-                    logged.insert(index, (term, data, frame.number));
-                }
-                Record::Moved(Position { term, index }, data) => {
-                    logged.insert(index, (term, data, frame.number));
-                }
-                Record::Reset => logged.clear(),
-                Record::Checkpoint { manifest, base, first_frame, copied } => {
-                    (checkpoint, start, needed_from, progress) =
-                        (manifest, base, first_frame, copied);
-                }
-                Record::Cut { base, first_frame } => (start, needed_from) = (base, first_frame),
-                Record::Tenures(latest) => tenures = latest,
-                Record::DurableState(latest) => durable_state = *latest,
-            }
-        }
-    }
-    if first_number.is_some_and(|first| first > needed_from) {
-        probe!("recovery finds a bad frame in mid-log");
-        return Err(damaged("has a bad frame before its end"));
-    }
-    log.release_before(needed_from);
-
-    let mut entries = Entries::after(start);
-    for (index, (term, data, frame)) in logged.split_off(&(start.index + 1)) {
-        if index != entries.end().index + 1 {
-            return Err(damaged("skips an entry"));
-        }
-        entries.put(Entry { term, index, data, ..Entry::default() }, frame);
-    }
-    (entries.recovered.term, entries.recovered.vote) = (durable_state.term, durable_state.vote);
-    entries.recovered.commit =
-        durable_state.replicated_index.max(start.index).max(checkpoint.position.index);
-
-    durable_state.history.adopt(&checkpoint.outline);
-    durable_state.history.samples.adopt(&checkpoint.samples);
-
-    let mut table = Table::open(disk.clone(), &checkpoint.runs, &checkpoint.layers, tuning)?;
-    let source = progress.as_ref().map(|it| it.source);
-    let copied = progress.map_or_else(Vec::new, |it| table.open_copies(&it.runs));
-    if provenance == Provenance::Unknown && log.segment_count() < durable_state.segments {
-        provenance = Provenance::Behind;
-    }
-    let is_current = provenance == Provenance::Current;
-    let is_settled = Quarantine::find(&**disk, durable_state.last_loss)?.is_settled();
-    clear_strays(&**disk, &table, &copied, is_current && is_settled)?;
-    let has_broken_end = !is_current && (durable_state.has_broken_end || log.has_broken_end());
-
-    let set_aside = Quarantine::find(&**disk, durable_state.last_loss)?;
-    let (lost, unused) = (durable_state.lost, durable_state.term == 0 && set_aside.is_empty());
-    // Only now, so that the build which wrote a directory can still have it if this one cannot read it.
-    let identity = directory::raise_format(&**disk)?;
-    let scrub = Scrub::resume(durable_state.scrubbed, identity);
-    Ok(Recovered {
-        log,
-        table,
-        entries,
-        checkpoint,
-        source,
-        copied,
-        provenance,
-        lost,
-        is_exposed: durable_state.is_exposed && provenance != Provenance::Behind,
-        marks: durable_state.marks,
-        tenures,
-        history: durable_state.history,
-        is_in_use: is_current && durable_state.is_in_use,
-        has_broken_end,
-        set_aside,
-        scrub,
-        unused,
-    })
-}
-
-/// A run that the last checkpoint does not name is waste only if the log is known to be complete. After
-/// an accepted loss it may also be part of a table that was about to be set aside.
-fn clear_strays(
-    disk: &dyn Disk,
-    table: &Table,
-    copied: &[Arc<Run>],
-    are_waste: bool,
-) -> io::Result<()> {
-    let mut strays = table.strays()?;
-    strays.retain(|name| copied.iter().all(|run| *name != Run::file_name(run.info.name)));
-    if are_waste || strays.is_empty() {
-        return strays.iter().try_for_each(|name| disk.remove(name));
-    }
-    tracing::warn!(files = strays.len(), "setting aside table files that the log does not name");
-    directory::set_aside(disk, &strays)
 }

@@ -15,55 +15,37 @@
 //! may have entries that only a dead leader shared with it. That is why it votes and stands as
 //! usual: if it wins, it serves nobody, but brings another replica up to date and hands over.
 
-use ledgerline_model::Membership;
 use ledgerline_protocol::probe;
 use raft::eraftpb::{self, MessageType};
-use serde::{Deserialize, Serialize};
 
+use super::Replica;
+use crate::basics::{Member, Position, reached_by};
 use crate::catch_up::gap::Gap;
-use crate::durable::persist::Record;
-use crate::{Finished, Member, Position, Replica, reached_by};
-
-/// What every message says of its sender's table.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Holding {
-    /// Its own disk can rebuild the table up to here.
-    pub applied_index: u64,
-    secured_index: u64,
-    /// See [`Archiving`](crate::catch_up::archiving::Archiving).
-    #[serde(with = "crate::consensus::by_member")]
-    checkpointed: [u64; Membership::MOST],
-    /// See [`Quarantine`](crate::rollback::quarantine::Quarantine).
-    last_loss: u64,
-    /// However old. See `replacing`.
-    has_table: bool,
-    /// See [`DiskSpace`](crate::space::DiskSpace).
-    is_short_of_disk: bool,
-    is_refusing: bool,
-}
+use crate::durable::record::Record;
+use crate::message::Holding;
 
 impl Replica {
     /// The log is close to its bound, because nothing is being secured. The owner must refuse new
     /// work, so that the rest of the room can go to finishing what has been begun.
-    pub(crate) fn is_short_of_log(&self) -> bool {
+    pub(super) fn is_short_of_log(&self) -> bool {
         self.raft.store().bytes() > self.tuning.log_bytes / 4 * 3
     }
 
-    pub(crate) fn is_log_full(&self) -> bool {
+    pub(super) fn is_log_full(&self) -> bool {
         self.raft.store().bytes() > self.tuning.log_bytes
     }
 
-    pub(crate) fn is_hollow(&self) -> bool {
+    pub(super) fn is_hollow(&self) -> bool {
         self.applied.index < self.raft.store().base().index
     }
 
     /// It is not hollow, and would not be after a crash either.
-    pub(crate) fn is_whole(&self) -> bool {
+    pub(super) fn is_whole(&self) -> bool {
         self.checkpoints.latest.manifest.position.index >= self.raft.store().base().index
             && self.checkpoints.whole_from_frame <= self.log.synced_frame()
     }
 
-    pub(crate) fn holding(&self) -> Holding {
+    pub(super) fn holding(&self) -> Holding {
         let applied_index = if self.is_whole() { self.applied.index } else { 0 };
         Holding {
             applied_index,
@@ -72,14 +54,16 @@ impl Replica {
             last_loss: self.set_aside.last_loss(),
             has_table: self.table.runs().next().is_some(),
             is_short_of_disk: self.room.is_short(),
-            is_refusing: self.is_raft_leader() && self.lacks_majority_with_room(),
+            is_refusing: self.is_leader() && self.lacks_majority_with_room(),
         }
     }
 
-    pub(crate) fn note_holding(&mut self, from: Member, theirs: Holding) {
+    pub(super) fn note_holding(&mut self, from: Member, theirs: Holding) {
         self.set_aside.hear_of_loss(theirs.last_loss);
         self.replacing.note_peer(from, theirs.has_table);
-        self.end_upload_if_held(from, theirs.applied_index);
+        if let Some(upload) = self.uploads.end_if_held(from, theirs.applied_index) {
+            self.table.drop_later(upload);
+        }
         for peer in self.peers() {
             self.archiving.note_checkpoint(peer, theirs.checkpointed[peer.0]);
         }
@@ -95,7 +79,7 @@ impl Replica {
 
     /// Has a follower skip although the log still reaches it. It must be behind the secured position, and
     /// some member must have the room to make a smaller table for it.
-    pub(crate) fn have_skip(&mut self, peer: Member) {
+    pub(super) fn have_skip(&mut self, peer: Member) {
         if !self.is_serving() || self.are_all_short() {
             return;
         }
@@ -111,8 +95,8 @@ impl Replica {
 
     /// Raft would wait for an answer, and then probe with one message at a time. A slow follower
     /// would miss the entries that came meanwhile, and have to skip again.
-    pub(crate) fn follow_up_skip(&mut self, message: &eraftpb::Message) {
-        if message.msg_type != MessageType::MsgSnapshot || !self.is_raft_leader() {
+    pub(super) fn follow_up_skip(&mut self, message: &eraftpb::Message) {
+        if message.msg_type != MessageType::MsgSnapshot || !self.is_leader() {
             return;
         }
         let peer = Member::from_raft(message.to).expect("it is addressed");
@@ -120,13 +104,12 @@ impl Replica {
     }
 
     /// Gives up the log. The table stays until there is a better one, or its room is needed.
-    pub(crate) fn skip_to(&mut self, position: Position) {
+    pub(super) fn skip_to(&mut self, position: Position) {
         tracing::info!(group = self.group.name, position.index, "skipping ahead of the table");
         if self.is_hollow() {
             probe!("a hollow replica skips again");
         } else {
-            let leader = self.raft.leader();
-            self.transfers.source = leader.unwrap_or(self.transfers.source);
+            self.download.begin_with(self.raft.leader());
             self.gap = Gap::after(&self.table);
         }
         self.raft.mut_store().reset(position);
@@ -137,7 +120,7 @@ impl Replica {
     }
 
     /// Whether it has a table, and every other member has said that it has none which reaches the log.
-    pub(crate) fn has_the_last_table(&self) -> bool {
+    pub(super) fn has_the_last_table(&self) -> bool {
         let base = self.raft.store().base().index;
         let is_of_no_use =
             |peer: Member| self.links[peer.0].applied_index.is_some_and(|it| it < base);
@@ -149,35 +132,37 @@ impl Replica {
     /// An operator has accepted the loss of all that follows the table. The log is set aside, since it
     /// builds on the gap. Raft cannot go back, so a new term of empty entries takes the place of both.
     /// To whoever has one of the real entries, that is another history.
-    pub(crate) fn go_on_from_the_table(&mut self) {
+    pub(super) fn go_on_from_the_table(&mut self) {
         tracing::warn!(group = self.group.name, self.applied.index, "going on from the old table");
         self.void_marks();
-        self.set_copies_aside();
+        if let Some((bytes, rename)) = self.download.set_aside() {
+            self.set_aside.note_more(bytes);
+            self.spawn_chores([rename]);
+        }
         let end = Position { term: self.raft.term() + 1, index: self.last_index() + 1 };
         self.raft.follow_in(end.term);
         self.raft.spend_vote();
         self.raft.drop_messages();
         self.raft.replace_log(end);
-        self.history.replace_after(self.applied.index, end);
+        self.detector.replace_after(self.applied.index, end);
         self.take_ready();
         self.applied = end;
     }
 
     /// The furthest entry that the log can do without.
-    pub(crate) fn dispensable_index(&self) -> u64 {
+    pub(super) fn dispensable_index(&self) -> u64 {
         let entries = self.raft.store();
         let checkpointed = self.checkpoints.latest.manifest.position.index;
         checkpointed.min(entries.secured_index).max(entries.base().index)
     }
 
     /// Frees memory, keeping what would spare a peer a copy.
-    pub(crate) fn trim_entries(&mut self) {
+    pub(super) fn trim_entries(&mut self) {
         let (limit, dispensable) = (self.tuning.catch_up_bytes, self.dispensable_index());
-        let unneeded = dispensable.min(self.checkpointed_by_all());
+        let unneeded = dispensable.min(self.archiving.checkpointed_by_all());
         self.archive_through(self.raft.store().trimmed_base(dispensable, limit));
-        if let Some(removal) = self.archiving.archive.remove_released() {
-            self.spawn(removal, |()| Finished::Chore);
-        }
+        let removal = self.archiving.remove_released();
+        self.spawn_chores(removal);
         let entries = self.raft.mut_store();
         entries.trim(unneeded, limit / 8);
         entries.trim(dispensable, limit);

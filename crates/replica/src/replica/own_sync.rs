@@ -12,7 +12,9 @@
 
 use std::collections::VecDeque;
 
-use crate::{Member, Position, Replica, Round, TICK, message::Message};
+use super::Replica;
+use crate::basics::{Member, Position, Round, TICK};
+use crate::message::Message;
 
 /// What a leader has synced and does not count yet, oldest first: how far, and the round that came next.
 #[derive(Default)]
@@ -20,16 +22,16 @@ pub struct OwnSyncs(VecDeque<(u64, Round)>);
 
 impl Replica {
     /// Must come before Raft hears of the sync, or it would count that at once.
-    pub(crate) fn note_own_sync(&mut self, end: Position) {
-        if self.is_raft_leader() && self.raft.note_synced(end) {
+    pub(super) fn note_own_sync(&mut self, end: Position) {
+        if self.is_leader() && self.raft.note_synced(end) {
             let round = self.next_round();
             self.own_syncs.0.pop_back_if(|last| last.1 == round);
             self.own_syncs.0.push_back((end.index, round));
         }
     }
 
-    pub(crate) fn count_own_syncs(&mut self) {
-        if !self.is_raft_leader() {
+    pub(super) fn count_own_syncs(&mut self) {
+        if !self.is_leader() {
             self.own_syncs.0.clear();
         }
         while let Some(&(index, round)) = self.own_syncs.0.front() {
@@ -46,7 +48,7 @@ impl Replica {
     }
 
     /// Whether a sync waits for a round that is to be sent now.
-    pub(crate) fn has_unannounced_sync(&self) -> bool {
+    pub(super) fn has_unannounced_sync(&self) -> bool {
         self.own_syncs
             .0
             .back()
@@ -62,7 +64,7 @@ impl Replica {
 
     /// The question or its answer may have been lost. Only those that it would help are asked, so that
     /// a slow link is not filled with repeats.
-    pub(crate) fn repeat_own_sync(&mut self) {
+    pub(super) fn repeat_own_sync(&mut self) {
         let Some(&(index, round)) = self.own_syncs.0.front() else { return };
         if round == self.next_round() {
             return;

@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use ledgerline_storage::Miss;
 
-use crate::{Finished, Replica, TICK};
+use super::Replica;
+use crate::basics::TICK;
+use crate::job::Finished;
 
 /// The owner's name for a request. An older one has a lower number.
 type Ticket = u64;

@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use ledgerline_model::{GroupId, NodeId};
 use ledgerline_protocol::Nonce;
 
-use crate::{Replica, Round};
+use super::Replica;
+use crate::basics::Round;
 
 /// The latest question of each member of each group.
 #[derive(Default)]

@@ -23,12 +23,12 @@
 use ledgerline_model::Term;
 use ledgerline_protocol::probe;
 
+use super::Replica;
+use super::leadership::STALL;
+use crate::basics::{Member, Position};
 use crate::consensus::election::LEASE_TICKS;
-use crate::consensus::leadership::STALL;
 use crate::message::Message;
 use crate::rollback::muster::{Muster, Report};
-use crate::rollback::rejoin::Standing;
-use crate::{Member, Position, Replica};
 
 /// A peer whose echo is older than this does not hear this replica, and is of no use to it.
 const DEAF_TICKS: u64 = 40;
@@ -118,7 +118,7 @@ impl Refounder<'_> {
         self.0.refounding.muster.end_founding();
     }
 
-    pub(crate) fn tick(&mut self) {
+    pub(super) fn tick(&mut self) {
         if self.0.group.store().is_none() {
             return;
         } else if !self.may_take_part() {
@@ -135,7 +135,7 @@ impl Refounder<'_> {
         self.found_if_followed();
     }
 
-    pub(crate) fn handle_report(&mut self, from: Member, report: Report) {
+    pub(super) fn handle_report(&mut self, from: Member, report: Report) {
         let link = &self.0.links[from.0];
         if link.lateness < DEAF_TICKS {
             self.0.refounding.muster.hear(from, link.their_incarnation(), report);
@@ -144,14 +144,14 @@ impl Refounder<'_> {
     }
 
     /// Its link has shown that the invitation is for this life.
-    pub(crate) fn handle_invitation(&mut self, era: Term) {
+    pub(super) fn handle_invitation(&mut self, era: Term) {
         if self.0.group.store().is_some() && self.may_take_part() {
             self.accept(era);
         }
     }
 
     /// To be called before Raft sees a message of this term.
-    pub(crate) fn note_term(&mut self, term: Term) {
+    pub(super) fn note_term(&mut self, term: Term) {
         if self.0.awaits_a_founders_log() && term.era() > self.0.refounding.accepted {
             probe!("an invitation lapses");
             self.0.refounding.accepted = Term::default();
@@ -167,7 +167,7 @@ impl Refounder<'_> {
     fn may_take_part(&self) -> bool {
         let replica = &self.0;
         replica.leader().is_none()
-            && !replica.history.is_forked
+            && !replica.detector.is_forked()
             && !replica.is_discarding_log
             && replica.ticks >= replica.stands_back_until
     }
@@ -178,9 +178,9 @@ impl Refounder<'_> {
         Report {
             term: Term(replica.raft.term()),
             end: replica.raft.store().end(),
-            floor: match replica.standing {
+            floor: match replica.standing.floor() {
                 // A founder's invitation has replaced it, and the feeds were asked about that.
-                Standing::CatchingUp { floor, .. } if !replica.awaits_a_founders_log() => floor,
+                Some(floor) if !replica.awaits_a_founders_log() => floor,
                 _ => Position::default(),
             },
             is_sound: replica.standing.is_sound(),
@@ -190,7 +190,7 @@ impl Refounder<'_> {
                 && !replica.is_hollow()
                 && replica.to_restore.is_none()
                 && !replica.may_have_a_second_life(),
-            is_outdated: replica.is_of_a_past_era(),
+            is_outdated: replica.detector.is_of_a_past_era(&replica.raft),
             is_stalled: replica.disk_wait() >= STALL,
             is_founding: replica.refounding.muster.is_founding(),
             accepted: if is_synced { replica.refounding.accepted } else { Term::default() },
@@ -262,7 +262,7 @@ impl Refounder<'_> {
             probe!("a shard is refounded");
             tracing::warn!(group = self.0.group.name, era = first, "refounding the shard");
             self.give_up();
-            self.0.overrule_earlier_histories(first);
+            self.0.detector.overrule_earlier_histories(first);
             self.0.become_sound();
             self.0.raft.seize_next_term();
             self.0.note_victory();

@@ -1,0 +1,45 @@
+//! The results of a replica's jobs, which its driver runs and hands back.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_storage::table::Written;
+use ledgerline_storage::{Excerpt, Fault, Segment};
+
+use crate::basics::Member;
+use crate::catch_up::check::Check;
+use crate::catch_up::transfer::Stored;
+use crate::durable::scrub::Findings;
+use crate::lending;
+
+/// The result of a job.
+pub struct Done {
+    pub(crate) result: Result<Finished, Fault>,
+    pub(crate) took: Option<Duration>,
+}
+
+impl Done {
+    /// Says how long the job took, for the statistics. Otherwise that is taken to be until the turn
+    /// that hears of it.
+    pub fn after(self, took: Duration) -> Self {
+        Self { took: Some(took), ..self }
+    }
+}
+
+pub(crate) enum Finished {
+    Frame,
+    Segment(Segment),
+    Flush(Written),
+    Merge(Written),
+    Removed { frame: u64 },
+    Archived,
+    ArchiveRead { to: Member, index: u64, offset: u64, excerpt: Option<Excerpt> },
+    ChunkRead { to: Member, run: u64, offset: u64, bytes: Bytes },
+    ChunkWritten(Stored),
+    Scrubbed(Findings),
+    Checked(Box<Check>),
+    Lending(lending::Finished),
+    Fetched,
+    Digest { applied_index: u64, digest: u64 },
+    Chore,
+}

@@ -1,0 +1,320 @@
+//! [`Replica`], which joins the parts: it shows each what it needs of the others, and sends and spawns what they ask for.
+//!
+//! - `open`, `turn` and `status`: its life, as its owner sees it;
+//! - `envelopes`, `leadership`, `own_sync`, `callers` and `large_entry`: agreeing on the log;
+//! - `persist`, `checkpoint`, `fetches` and `scrub`: writing and reading its disk;
+//! - `space` and `log_files`: as that fills;
+//! - `hollow`, `missed_log`, `transfer` and `replacing`: catching up;
+//! - `rollback`, `rejoin`, `refounding` and `quarantine`: old and empty disks.
+//!
+//! An entry's way from a proposal to its owner is in this file, `turn` and `persist`.
+
+pub mod callers;
+mod checkpoint;
+mod envelopes;
+pub mod fetches;
+mod hollow;
+mod large_entry;
+mod leadership;
+mod log_files;
+mod missed_log;
+mod open;
+mod own_sync;
+mod persist;
+mod quarantine;
+pub mod refounding;
+mod rejoin;
+mod replacing;
+mod rollback;
+mod scrub;
+mod space;
+mod status;
+mod transfer;
+mod turn;
+
+use std::{collections::VecDeque, io, sync::Arc};
+
+use bytes::Bytes;
+use ledgerline_model::status::StorageStats;
+use ledgerline_model::{Group, GroupId, NodeId, Term, Timestamp};
+use ledgerline_protocol::work::Allowance;
+use ledgerline_protocol::{Moment, Tuning};
+use ledgerline_storage::{Disk, Fault, Job, Log, Table, directory};
+
+use self::checkpoint::Checkpoints;
+use self::fetches::Reading;
+use self::leadership::Leadership;
+use self::own_sync::OwnSyncs;
+use self::persist::Persistence;
+use self::refounding::{Refounder, Refounding};
+use crate::basics::{Chore, Member, Position};
+use crate::bundling::Bundling;
+use crate::catch_up::archiving::Archiving;
+use crate::catch_up::check::Checks;
+use crate::catch_up::gap::Gap;
+use crate::catch_up::replacing::Replacing;
+use crate::catch_up::transfer::Download;
+use crate::catch_up::uploads::Uploads;
+use crate::consensus::effort::Effort;
+use crate::consensus::pulse::Pulse;
+use crate::consensus::raft::Raft;
+use crate::durable::scrub::Scrub;
+use crate::job::{Done, Finished};
+use crate::lending::Lender;
+use crate::link::Link;
+use crate::message::Envelope;
+use crate::rollback::content;
+use crate::rollback::detector::Detector;
+use crate::rollback::hearsay::Hearsay;
+use crate::rollback::losses::Losses;
+use crate::rollback::quarantine::Quarantine;
+use crate::rollback::rejoin::Standing;
+use crate::rollback::tenures::Tenures;
+use crate::space::ballast::Ballast;
+use crate::space::disk_space::DiskSpace;
+use crate::space::log_files::Rewriting;
+
+/// How many entries, and how many rounds of confirmation, may be under way at once.
+const WINDOW: u64 = 3;
+
+pub struct Replica {
+    group: Group,
+    me: Member,
+    tuning: Tuning,
+    rng: fastrand::Rng,
+    now: Moment,
+    unix_ms: u64,
+    pulse: Pulse,
+    /// Since it started.
+    ticks: u64,
+    effort: Effort,
+
+    raft: Raft,
+    disk: Arc<dyn Disk>,
+    log: Log,
+    table: Table,
+    /// The last entry handed to the owner.
+    applied: Position,
+    /// See [`Self::allowance`].
+    allowance: Option<Allowance>,
+    to_restore: Option<Bytes>,
+    /// What the owner has proposed in this reign, by index, so that a leader need not unpack its own entries.
+    proposed: VecDeque<(u64, Vec<u8>)>,
+
+    /// By member. This replica's own is not used.
+    links: Vec<Link>,
+    hearsay: Hearsay,
+    standing: Standing,
+    refounding: Refounding,
+    /// A tick. See [`Self::stand_back`].
+    stands_back_until: u64,
+    detector: Detector,
+    tenures: Tenures,
+    is_discarding_log: bool,
+    is_excused: bool,
+    losses: Losses,
+    persistence: Persistence,
+    own_syncs: OwnSyncs,
+    bundling: Bundling,
+    checkpoints: Checkpoints,
+    archiving: Archiving,
+    /// A hollow replica has one, unless it has settled for a copy of the table.
+    gap: Option<Gap>,
+    download: Download,
+    uploads: Uploads,
+    checks: Checks,
+    replacing: Replacing,
+    leadership: Leadership,
+    room: DiskSpace,
+    ballast: Ballast,
+    rewriting: Rewriting,
+    scrub: Scrub,
+    set_aside: Quarantine,
+
+    pub lender: Lender,
+    reading: Reading,
+    /// See [`Self::take_digest`].
+    digest: Option<(u64, u64)>,
+    output: Output,
+    stats: StorageStats,
+}
+
+/// What the owner must do next. Its replicated state changes through these and in no other way.
+pub enum Event {
+    /// The table is now a checkpoint's, and this is the state that was saved with it.
+    Restore(Bytes),
+    /// The next replicated entry, and the term of the leader that proposed it.
+    Apply(Term, Bytes),
+    /// This replica leads, and every entry of an earlier term has been applied.
+    Lead(Term),
+    /// It no longer does. Whatever the owner kept as leader must go.
+    Yield,
+    /// Call [`Replica::checkpoint`] or [`Replica::begin_checkpoint`] now.
+    CheckpointDue,
+}
+
+#[derive(Default)]
+pub struct Output {
+    pub messages: Vec<(NodeId, Envelope)>,
+    pub jobs: Vec<Job<Done>>,
+}
+
+impl Replica {
+    /// Whether a leader sends heartbeats in this turn, so that its followers wake in any case.
+    pub fn is_about_to_beat(&self) -> bool {
+        self.pulse.is_about_to_beat(self.now)
+    }
+
+    /// The owner has timers of its own running, and needs a turn at every tick for a while.
+    pub fn stay_awake(&mut self) {
+        self.pulse.rouse();
+    }
+
+    /// The group as a later layout has it, in which this node has the same tenure.
+    pub fn set_group(&mut self, group: &Group) {
+        self.group = group.clone();
+        self.note_tenures(group.into());
+    }
+
+    pub fn tenure(&self) -> Timestamp {
+        self.group.tenure(self.me.0).since
+    }
+
+    /// Another node has been given its member. It must be dropped at once, with all that it has yet to say.
+    pub fn has_successor(&self) -> bool {
+        self.tenures.of(self.me) > self.tenure()
+    }
+
+    /// Whether the leader should close its batch. Few entries are under way at a time, so batches
+    /// grow with the load.
+    pub fn can_propose(&self) -> bool {
+        self.is_serving()
+            && !self.raft.is_handing_over()
+            && self.has_room_for_entry()
+            && !self.is_table_overfull()
+            && !self.waits_for_merges()
+            && self.budget().has_room_to_propose()
+            && !self.is_log_full()
+    }
+
+    /// The entry will come back as an [`Event::Apply`], unless an [`Event::Yield`] comes first.
+    pub fn propose(&mut self, entry: Vec<u8>) {
+        assert!(self.can_propose() && !entry.is_empty());
+        self.raft.propose(self.leadership.author.entry_with(&entry));
+        // The owner may keep what it is given for long, and counts only its length.
+        if entry.capacity() <= 3 * entry.len() {
+            self.proposed.push_back((self.last_index(), entry));
+        }
+    }
+
+    pub fn refounder(&mut self) -> Refounder<'_> {
+        Refounder(self)
+    }
+
+    pub fn table(&self) -> &Table {
+        &self.table
+    }
+
+    /// For applying entries, and for a leader's rows that are ahead of the log.
+    pub fn table_mut(&mut self) -> &mut Table {
+        &mut self.table
+    }
+
+    /// Runs a job of the owner's, which leaves its result where the owner will look.
+    pub fn run(&mut self, job: Job<Result<(), Fault>>) {
+        self.spawn(job, |()| Finished::Chore);
+    }
+
+    /// Runs a job that hashes the table and the owner's state as they are now.
+    pub fn begin_digest(&mut self, job: Job<Result<u64, Fault>>) {
+        let applied_index = self.applied.index;
+        self.spawn(job, move |digest| Finished::Digest { applied_index, digest });
+    }
+
+    /// The applied index at which a digest began, and the digest, once it is done.
+    pub fn take_digest(&mut self) -> Option<(u64, u64)> {
+        self.digest.take()
+    }
+
+    /// If a read has met damage, has the next start rebuild the disk from the other replicas.
+    pub fn condemn_if_damaged(&self) -> io::Result<()> {
+        if self.table.is_damaged() { directory::condemn(&*self.disk) } else { Ok(()) }
+    }
+
+    pub fn group(&self) -> GroupId {
+        self.group.id
+    }
+
+    pub fn last_index(&self) -> u64 {
+        self.raft.log().last_index()
+    }
+
+    pub fn last_term(&self) -> Term {
+        Term(self.raft.store().end().term)
+    }
+
+    /// The last of the owner's entries in the log, unless it has been applied. It may never be.
+    pub fn last_unapplied(&self) -> Option<Vec<u8>> {
+        let entries = self.raft.store();
+        let unapplied = (self.applied.index + 1..=entries.end().index).rev();
+        unapplied.map_while(|it| entries.entry(it)).find_map(|it| content::owners(&it.data))
+    }
+
+    pub fn applied_index(&self) -> u64 {
+        self.applied.index
+    }
+
+    pub fn applied_term(&self) -> Term {
+        Term(self.applied.term)
+    }
+
+    /// This replica has voted in no later term. `None` while it cannot be sure of that.
+    pub fn term(&self) -> Option<Term> {
+        (!self.is_aloof()).then_some(Term(self.raft.term()))
+    }
+
+    pub fn leader(&self) -> Option<NodeId> {
+        self.raft.leader().map(|member| self.group.members[member.0])
+    }
+
+    /// The last entry that is known to be replicated, and is synced here. Raft takes it for applied.
+    fn replicated_index(&self) -> u64 {
+        self.raft.log().applied()
+    }
+
+    /// How much this turn may spend on applying entries and on indexing the table, counted from
+    /// the first of those. A backlog takes several turns, so that messages are answered meanwhile.
+    fn allowance(&mut self) -> Allowance {
+        *self.allowance.get_or_insert_with(|| Allowance::of(self.tuning.turn_work))
+    }
+
+    /// An entry that would only queue for the disk here had better go on growing.
+    fn has_room_for_entry(&self) -> bool {
+        let log = self.raft.log();
+        log.last_index() - self.applied.index < WINDOW && log.persisted() == log.last_index()
+    }
+
+    fn peers(&self) -> impl Iterator<Item = Member> + Clone + use<> {
+        self.me.others(self.group.members.len())
+    }
+
+    fn member_of(&self, node: NodeId) -> Option<Member> {
+        self.group.member_of(node).map(Member)
+    }
+
+    fn spawn<T: 'static, E: Into<Fault> + 'static>(
+        &mut self,
+        job: Job<Result<T, E>>,
+        finished: impl FnOnce(T) -> Finished + Send + 'static,
+    ) {
+        let done = |result: Result<T, E>| Done {
+            result: result.map(finished).map_err(Into::into),
+            took: None,
+        };
+        self.output.jobs.push(job.map(done));
+    }
+
+    fn spawn_chores(&mut self, chores: impl IntoIterator<Item = Chore>) {
+        chores.into_iter().for_each(|chore| self.spawn(chore, |()| Finished::Chore));
+    }
+}

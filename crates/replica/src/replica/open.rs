@@ -1,0 +1,135 @@
+//! Puts a replica together from what its disk holds.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use ledgerline_model::status::StorageStats;
+use ledgerline_model::{GroupId, GroupKind, NodeId, Topology};
+use ledgerline_protocol::{Moment, Tuning};
+use ledgerline_storage::{Archive, Disk, Fault, Provenance, SegmentSpec};
+
+use super::checkpoint::Checkpoints;
+use super::fetches::Reading;
+use super::leadership::Leadership;
+use super::own_sync::OwnSyncs;
+use super::persist::Persistence;
+use super::{Output, Replica};
+use crate::basics::Member;
+use crate::bundling::Bundling;
+use crate::catch_up::archiving::Archiving;
+use crate::catch_up::check::Checks;
+use crate::catch_up::gap::Gap;
+use crate::catch_up::replacing::Replacing;
+use crate::catch_up::transfer::Download;
+use crate::catch_up::uploads::Uploads;
+use crate::consensus::effort::Effort;
+use crate::consensus::election::ElectionTimer;
+use crate::consensus::pulse::Pulse;
+use crate::consensus::raft::Raft;
+use crate::durable::recovery::recover;
+use crate::lending::Lender;
+use crate::lending::trail::Trail;
+use crate::link::Link;
+use crate::rollback::detector::Detector;
+use crate::rollback::hearsay::Hearsay;
+use crate::rollback::losses::Losses;
+use crate::rollback::rejoin::Standing;
+use crate::space::ballast::Ballast;
+use crate::space::disk_space::DiskSpace;
+use crate::space::log_files::Rewriting;
+
+impl Replica {
+    /// Recovers from `disk`. `seed` must differ on every start.
+    pub fn open(
+        topology: &Topology,
+        group: GroupId,
+        node: NodeId,
+        disk: Arc<dyn Disk>,
+        tuning: Tuning,
+        seed: u64,
+        now: Moment,
+    ) -> Result<Self, Fault> {
+        let group = topology.group(group).clone();
+        let me = Member(group.member_of(node).expect("a member"));
+        let owner = topology.describe_replica(&group, node);
+        let mut rng = fastrand::Rng::with_seed(seed);
+        // Buyers wait for the syncs of decision groups, and of nothing else.
+        let is_filled = matches!(group.kind, GroupKind::Decision);
+        let spec = SegmentSpec { bytes: tuning.segment_bytes, is_filled };
+        let mut found = recover(&disk, &owner, &tuning, spec, &mut rng)?;
+        let size = group.members.len();
+        found.entries.group_size = size;
+        found.scrub = found.scrub.slowed_by(tuning.scrub_rests, seed);
+
+        let applied = found.checkpoint.position;
+        let applied_or_skipped = applied.index.max(found.entries.base().index);
+        let timer = ElectionTimer::new(me == Member(0), found.entries.recovered.term, rng.fork());
+        let incarnation = rng.u64(1..);
+        let archive = Archive::open(disk.clone())?;
+        let mut archiving = Archiving::new(archive, me.others(size), tuning.catch_up_bytes);
+        archiving.note_checkpoint(me, applied.index);
+        let may_fetch_log = applied.index < found.entries.base().index && found.copied.is_empty();
+        let source = found.source.unwrap_or(Member((me.0 + 1) % size));
+        let standing = Standing::at_start(found.past, &mut rng);
+        let is_shard = group.store().is_some();
+        let detector =
+            Detector::new(me, size, is_shard, found.marks, found.history, found.is_in_use);
+        let mut replica = Self {
+            persistence: Persistence::new(found.entries.end(), found.marks, standing.is_sound()),
+            raft: Raft::new(me, applied_or_skipped, found.entries),
+            own_syncs: OwnSyncs::default(),
+            bundling: Bundling::default(),
+            log: found.log,
+            applied,
+            allowance: None,
+            proposed: VecDeque::new(),
+            to_restore: (applied.index > 0).then(|| found.checkpoint.state.clone()),
+            links: Vec::from_iter((0..size).map(|_| Link::new(incarnation))),
+            hearsay: Hearsay::default(),
+            standing,
+            refounding: Default::default(),
+            stands_back_until: 0,
+            detector,
+            tenures: found.tenures,
+            is_discarding_log: false,
+            is_excused: false,
+            losses: Losses::open(&*disk, size, incarnation)?,
+            checkpoints: Checkpoints::new(found.checkpoint, &found.table, &mut rng),
+            gap: Gap::after(&found.table).filter(|_| may_fetch_log),
+            table: found.table,
+            archiving,
+            download: Download::new(disk.clone(), source, found.copied),
+            uploads: Uploads::default(),
+            checks: Checks::default(),
+            leadership: Leadership::new(timer),
+            replacing: Replacing::default(),
+            room: DiskSpace::default(),
+            ballast: Ballast::default(),
+            rewriting: Rewriting::default(),
+            scrub: found.scrub,
+            unix_ms: 0,
+            set_aside: found.set_aside,
+            lender: Lender::new(Trail::open(disk.clone(), group.kind, applied, &tuning)?, &tuning),
+            reading: Reading::default(),
+            digest: None,
+            output: Output::default(),
+            stats: StorageStats::default(),
+            pulse: Pulse::new(now),
+            ticks: 0,
+            effort: Effort::default(),
+            group,
+            me,
+            tuning,
+            rng,
+            now,
+            disk,
+        };
+        replica.measure_room();
+        replica.note_tenures((&replica.group).into());
+        if found.past.provenance == Provenance::Behind {
+            // Only the witness knows, and a reboot would silence it.
+            replica.log_durable_state();
+        }
+        replica.introduce();
+        Ok(replica)
+    }
+}

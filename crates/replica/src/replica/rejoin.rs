@@ -1,0 +1,280 @@
+//! Asks and answers for a replica that doubts its disk, and takes an operator's word. See [`crate::rollback::rejoin`].
+
+use std::io;
+
+use ledgerline_model::loss::Cause;
+use ledgerline_protocol::probe;
+use raft::StateRole;
+
+use super::Replica;
+use crate::basics::{Member, Position};
+use crate::consensus::election::LEASE_TICKS;
+use crate::message::Message;
+use crate::rollback::rejoin::{AfterRound, Answer, Answerer};
+
+impl Replica {
+    /// Declares that an empty disk is new rather than lost. It still asks the others, so a
+    /// mistaken call on one replica of a living group does no harm.
+    pub fn bootstrap(&mut self) {
+        if !self.is_newcomer() && self.standing.bootstrap() {
+            self.log_durable_state();
+        }
+    }
+
+    /// Vouches only if the replica waits to be told that its disk is current, and has found nothing
+    /// wrong with it. Returns whether that was so.
+    ///
+    /// It still catches up to what it has heard of, in case the operator is mistaken. But one of five
+    /// or more may then lower its floor on the word of any majority that has lost nothing.
+    pub fn vouch_if_rebooted(&mut self) -> bool {
+        let has_broken_end = self.standing.has_broken_end();
+        if self.detector.is_forked() || self.standing.is_lost() || self.standing.is_sound() {
+            return false;
+        } else if self.standing.is_suspect() {
+            self.end_inquiry(true);
+        } else if !self.may_go_unasked() {
+            return false;
+        }
+        if has_broken_end {
+            self.note_loss(Cause::BrokenWrite);
+            self.keep_set_aside();
+        }
+        probe!("an operator vouches for a disk");
+        tracing::warn!(group = self.group.name, "an operator vouched that this replica rebooted");
+        self.standing.note_vouch();
+        true
+    }
+
+    /// Vouches only if the replica has lost data, every other has answered, and one that has lost none has
+    /// all that is known to be replicated. Returns whether that was so.
+    ///
+    /// No mark is voided, and no history overruled. So if the missing disks had more, they can still be put back.
+    pub fn vouch_if_covered(&mut self) -> bool {
+        let marks = self.peers().chain([self.me]).map(|it| self.detector.marks().index_of(it));
+        let is_covered = self.standing.is_covered(self.peers(), marks.fold(0, u64::max));
+        if self.detector.is_forked() || !is_covered {
+            return false;
+        }
+        tracing::warn!(
+            group = self.group.name,
+            "an operator vouched for a rebuild from the others"
+        );
+        self.keep_set_aside();
+        self.end_inquiry(true);
+        true
+    }
+
+    /// Whether the log was found to end in a frame that is not intact. That may be a write which a power
+    /// cut interrupted, or an acknowledged one that has been damaged since. No operator can know which.
+    pub fn has_broken_end(&self) -> bool {
+        self.standing.has_broken_end()
+    }
+
+    /// It has been given its member, and has yet to catch up. See `tenures`.
+    fn is_newcomer(&self) -> bool {
+        self.group.tenure(self.me.0).is_new && self.standing.is_lost()
+    }
+
+    pub fn is_suspect(&self) -> bool {
+        self.standing.is_suspect()
+    }
+
+    /// As far as it knows. If it is hollow, a majority without it has the entries that it has skipped.
+    pub fn has_all_it_logged(&self) -> bool {
+        !self.standing.is_lost() && self.to_restore.is_none()
+    }
+
+    /// An operator's word that the replica may stop waiting for what it is waiting for.
+    pub fn vouch(&mut self) {
+        probe!("an operator vouches for a disk");
+        tracing::warn!(group = self.group.name, "an operator vouched for this replica");
+        if let Some(cause) = self.cost_of_a_vouch() {
+            self.note_loss(cause);
+        }
+        if self.standing.is_lost()
+            || self.detector.is_forked()
+            || self.standing.is_sound() && self.lacks_a_marked_entry()
+        {
+            self.void_marks();
+        }
+        if self.standing.is_suspect() {
+            self.end_inquiry(true);
+        } else if !self.standing.is_sound() {
+            self.become_sound();
+        } else if self.has_the_last_table() {
+            self.go_on_from_the_table();
+        }
+    }
+
+    fn cost_of_a_vouch(&self) -> Option<Cause> {
+        if self.detector.is_forked() {
+            Some(Cause::OtherHistory)
+        } else if self.standing.is_suspect() || self.standing.is_lost() {
+            Some(Cause::EmptyOrOldDisk)
+        } else if !self.standing.is_sound() {
+            Some(Cause::MissingEntries)
+        } else if self.has_the_last_table() {
+            Some(Cause::OldTable)
+        } else {
+            self.lacks_a_marked_entry().then_some(Cause::MissingEntries)
+        }
+    }
+
+    /// The others have proved the disk old. From here on this is a new life, which has lost data.
+    pub(super) fn doubt_disk(&mut self, why: &'static str) {
+        tracing::warn!(group = self.group.name, "{why}");
+        // A snapshot has the same dice each time that it is resumed.
+        self.rng.seed(self.rng.get_seed() ^ self.unix_ms);
+        self.standing.doubt(&mut self.rng);
+        self.detector.forget_use();
+        self.is_excused = false;
+        self.raft.step_down();
+        self.raft.drop_messages();
+        self.output.messages.clear();
+        self.persistence.forget_promises();
+        self.begin_new_life();
+        self.log_durable_state();
+    }
+
+    /// Another disk has been in this seat. That shows nothing new about one that is suspect anyway: it may
+    /// even be the newer of the two. But it must take a later generation.
+    pub(super) fn begin_inquiry_again(&mut self) {
+        if self.standing.is_suspect() {
+            self.standing.restart_inquiry(&mut self.rng);
+            self.begin_new_life();
+        }
+    }
+
+    /// The process is about to stop, and its next start must take the disk for an old one.
+    pub fn disown_disk(&mut self) -> io::Result<()> {
+        self.log.disown()
+    }
+
+    /// This process may have been resumed from a snapshot. It gives up its term, and with it all that it
+    /// has promised as leader. And it lets those who can prove that speak before it takes part again.
+    pub fn stand_back(&mut self) {
+        self.stands_back_until = self.ticks + LEASE_TICKS as u64;
+        if self.raft.role() != StateRole::Follower {
+            self.raft.step_down();
+            self.raft.drop_messages();
+        }
+    }
+
+    /// The others have proved its disk old though the witness vouched for it, and too few have answered since.
+    pub fn is_exposed(&self) -> bool {
+        self.standing.is_exposed() && self.standing.is_suspect()
+    }
+
+    /// What it remembers may be out of date, so it must not act on it.
+    pub(super) fn is_aloof(&self) -> bool {
+        self.standing.is_suspect() || self.ticks < self.stands_back_until
+    }
+
+    /// Those that have answered are asked again too, since their answers may have gained in worth.
+    pub(super) fn tick_rejoin(&mut self) {
+        self.peers().for_each(|peer| self.ask(peer));
+    }
+
+    pub(super) fn ask(&mut self, peer: Member) {
+        let may_lower_floor = self.may_go_unasked() && self.leader().is_none();
+        if !self.is_logging_generations()
+            && let Some(nonce) = self.standing.question(may_lower_floor)
+        {
+            self.send(peer, Message::Ask { nonce });
+        }
+    }
+
+    pub(super) fn answer_rejoiner(&mut self, from: Member, nonce: u64) {
+        // An answer promises that the asker's predecessors stay refused, even after a restart.
+        if self.is_logging_generations() || self.ticks < self.stands_back_until {
+            return;
+        }
+        let own = Answerer {
+            term: self.raft.term(),
+            synced: self.synced_position(),
+            has_leader: self.leader().is_some(),
+            is_whole: self.is_whole(),
+            has_forked: self.is_discarding_log || self.detector.is_forked(),
+            is_newcomer: self.is_newcomer(),
+            awaits_a_founders_log: self.awaits_a_founders_log(),
+        };
+        let Some(answer) = self.standing.answer(own) else { return };
+        self.hearsay.note_answer(from, self.links[from.0].their_incarnation());
+        self.send(from, Message::Answer { nonce, answer });
+    }
+
+    pub(super) fn handle_answer(&mut self, from: Member, nonce: u64, answer: Answer) {
+        let sender = (from, self.links[from.0].their_incarnation());
+        let (members, is_newcomer) = (self.links.len(), self.is_newcomer());
+        match self.standing.hear(sender, nonce, answer, members, is_newcomer, &mut self.rng) {
+            Some(AfterRound::TakeGeneration) => {
+                self.disown_rival();
+                self.take_generation();
+            }
+            Some(AfterRound::AskAgain) => self.tick_rejoin(),
+            Some(AfterRound::EndInquiry { is_informed }) => self.end_inquiry(is_informed),
+            Some(AfterRound::CheckFloor) => self.check_floor(),
+            None => {}
+        }
+    }
+
+    /// Whether a replica of this group can rejoin without an answer from every other.
+    pub(super) fn may_go_unasked(&self) -> bool {
+        self.group.members.majority() < self.group.members.len() - 1
+    }
+
+    /// A founder's invitation takes the place of the answers that a suspect waits for.
+    pub(super) fn catch_up_to(&mut self, floor: Position) {
+        if self.standing.is_suspect() {
+            self.standing.hear_of_floor(floor);
+            self.end_inquiry(true);
+        }
+    }
+
+    /// The invitation has lapsed, so it needs those answers after all.
+    pub(super) fn resume_inquiry(&mut self) {
+        self.standing.resume_inquiry(&mut self.rng);
+        self.raft.step_down();
+    }
+
+    pub(super) fn awaits_a_founders_log(&self) -> bool {
+        !self.standing.is_sound() && self.refounding.is_awaited_by(self.synced_position())
+    }
+
+    fn take_generation(&mut self) {
+        self.detector.claim_generation(self.unix_ms);
+        self.log_generations();
+    }
+
+    fn end_inquiry(&mut self, is_informed: bool) {
+        self.disown_rival();
+        // A vouch may come before the first round is over.
+        if self.standing.needs_generation() {
+            self.take_generation();
+        }
+        let Some(term) = self.standing.end_inquiry(is_informed, &mut self.rng) else { return };
+        self.raft.follow_in(self.raft.term().max(term));
+        self.raft.spend_vote();
+        self.check_floor();
+    }
+
+    pub(super) fn check_floor(&mut self) {
+        if let Some(floor) = self.standing.floor()
+            && self.synced_position() >= floor
+            && !self.detector.is_below_mark(self.own_log())
+            && !self.detector.is_forked()
+            && !self.may_have_a_second_life()
+            && (self.is_whole() || !self.standing.is_lost())
+        {
+            self.become_sound();
+        }
+    }
+
+    pub(super) fn become_sound(&mut self) {
+        tracing::info!(group = self.group.name, "the disk is up to date");
+        self.standing.become_sound();
+        self.expect_no_leader();
+        // The frame that carries this also brings the witness back.
+        self.log_durable_state();
+    }
+}

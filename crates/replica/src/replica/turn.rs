@@ -1,0 +1,251 @@
+//! One turn: what comes in, what the owner must do next, and what goes out.
+
+use bytes::Bytes;
+use ledgerline_model::{GroupKind, NodeId, Term};
+use ledgerline_protocol::work::{self, Allowance};
+use ledgerline_protocol::{Clock, Moment, probe};
+use ledgerline_storage::Fault;
+
+use super::checkpoint::Checkpoints;
+use super::{Event, Output, Replica};
+use crate::basics::{EntryId, Fitness, Member, Position};
+use crate::catch_up::gap::Gap;
+use crate::consensus::pulse::Outlook;
+use crate::job::{Done, Finished};
+use crate::lending;
+use crate::message::{Envelope, Message};
+use crate::rollback::content;
+
+impl Replica {
+    pub fn set_clock(&mut self, clock: Clock) {
+        self.unix_ms = clock.unix_ms;
+        while let Some(at) = self.pulse.take_dozed_tick(clock.now) {
+            self.now = at;
+            self.tick(false);
+        }
+        self.now = clock.now;
+        self.effort.observe(clock);
+    }
+
+    pub fn handle_message(&mut self, from: NodeId, mut envelope: Envelope) {
+        let Some(from) = self.member_of(from).filter(|&member| member != self.me) else { return };
+        if !self.is_between_present_holders(from, &mut envelope) {
+            return;
+        }
+        let (marks, last) = (envelope.marks, envelope.last);
+        let Some(message) = self.unwrap_envelope(from, envelope) else { return };
+        match message {
+            Message::Hello => {
+                // The peer has dropped a message. If that was the leader's probe, Raft would send nothing
+                // more until the next heartbeat.
+                self.raft.probe_again(from);
+                self.ask(from);
+            }
+            Message::Ask { nonce } => self.answer_rejoiner(from, nonce),
+            Message::Answer { nonce, answer } => self.handle_answer(from, nonce, answer),
+            Message::Leaderless(report) => self.refounder().handle_report(from, report),
+            Message::Invite(era) => self.refounder().handle_invitation(era),
+            _ if self.is_aloof() || self.is_from_a_fork(from, &message, &marks, last) => {}
+            Message::Raft(message) => {
+                self.step(from, message.into_raft(from, self.me, self.links.len()))
+            }
+            Message::Announce(announcement) => self.handle_announcement(from, announcement),
+            Message::WantPiece { entry, offset, most } => {
+                self.send_piece(from, entry, offset, most)
+            }
+            Message::Piece { entry, offset, bytes } => {
+                self.handle_piece(from, entry, offset, bytes)
+            }
+            Message::Confirm(round) => self.answer_confirm(from, round),
+            Message::Confirmed { round, term } => self.handle_confirmed(from, round, term),
+            Message::WantSkip => self.have_skip(from),
+            Message::FetchLog { index, offset, most } => {
+                self.handle_fetch_log(from, index, offset, most)
+            }
+            Message::LogChunk { index, offset, batch_bytes, bytes } => {
+                self.handle_log_chunk(from, index, offset, batch_bytes, bytes)
+            }
+            Message::NotKept { index } => self.handle_not_kept(from, index),
+            Message::Want { index } => self.handle_want(from, index),
+            Message::Offer(manifest, state) => self.handle_offer(from, manifest, state),
+            Message::Fetch { run, offset, most } => self.handle_fetch(from, run, offset, most),
+            Message::Chunk { run, offset, bytes } => self.handle_chunk(run, offset, bytes),
+            Message::BadCopy { run } => self.handle_bad_copy(from, run),
+            Message::WhoKeeps => self.send(from, Message::Hello),
+            Message::Check(request) => self.handle_check(from, request),
+            Message::Checking { request, is_done } => self.handle_checking(from, request, is_done),
+            Message::Decline { is_too_large } => self.handle_decline(from, is_too_large),
+        }
+    }
+
+    pub fn handle_done(&mut self, Done { result, took }: Done) -> Result<(), Fault> {
+        match result? {
+            Finished::Frame => self.handle_frame_synced(took),
+            Finished::Segment(segment) => self.log.handle_segment(segment),
+            Finished::Flush(written) => self.handle_flushed(written),
+            Finished::Merge(written) => self.handle_merged(written),
+            Finished::Removed { frame } => self.handle_removed(frame),
+            Finished::Archived => self.archiving.handle_written(),
+            Finished::ArchiveRead { to, index, offset, excerpt } => {
+                self.handle_archive_read(to, index, offset, excerpt);
+            }
+            Finished::ChunkRead { to, run, offset, bytes } => {
+                self.handle_chunk_read(to, run, offset, bytes);
+            }
+            Finished::ChunkWritten(stored) => self.handle_chunk_written(stored),
+            Finished::Scrubbed(findings) => self.handle_scrubbed(findings)?,
+            Finished::Checked(check) => self.handle_checked(check)?,
+            Finished::Digest { applied_index, digest } => {
+                self.digest = Some((applied_index, digest))
+            }
+            Finished::Lending(finished) => self.lender.handle_done(finished),
+            Finished::Fetched => self.reading.end(),
+            Finished::Chore => {}
+        }
+        Ok(())
+    }
+
+    pub fn poll(&mut self) -> Option<Event> {
+        if let Some(is_late) = self.pulse.take_tick(self.now) {
+            self.tick(is_late);
+        }
+        self.finish_download();
+        loop {
+            self.count_own_syncs();
+            // First, because the checkpoint may be what lets a hollow leader serve.
+            if let Some(state) = self.to_restore.take() {
+                self.lender.trail.skip_to(self.applied);
+                return Some(Event::Restore(state));
+            } else if let Some(change) = self.poll_leadership() {
+                if let Event::Yield = change {
+                    self.table.expect_no_lookups();
+                    self.proposed.clear();
+                } else if let Some(job) = self.table.preload() {
+                    self.spawn(job, |()| Finished::Chore);
+                }
+                return Some(change);
+            } else if let Some((position, data)) = self.next_to_apply()
+                && !self.allowance().is_spent()
+            {
+                self.note_applied(position, &data);
+                self.lender.trail.push(position, &data);
+                let own = self.proposed.pop_front_if(|it| it.0 == position.index);
+                if let Some(entry) = own.map(|it| it.1).or_else(|| content::owners(&data)) {
+                    work::charge(entry.len() as u64 / 2);
+                    return Some(Event::Apply(Term(position.term), entry.into()));
+                }
+            } else if self.raft.has_ready() {
+                self.take_ready();
+            } else if self.is_checkpoint_due() {
+                self.lender.trail.note_checkpoint();
+                return Some(Event::CheckpointDue);
+            } else {
+                return None;
+            }
+        }
+    }
+
+    /// Ends a turn. Returns the work to be done, to be drained, and when the next turn is due.
+    pub fn flush(&mut self) -> (&mut Output, Moment) {
+        self.allowance = None;
+        self.send_confirm();
+        self.continue_gap();
+        self.detector.raise_marks(&self.raft);
+        let job = self.losses.write(&self.disk);
+        self.spawn_chores(job);
+        self.write_frame();
+        self.lend();
+        let is_indexing = self.advance_checkpoint();
+        self.table.trim_cache(Allowance::of(self.tuning.turn_work));
+        self.clean_up();
+        // Only now, because an acknowledgment may have waited for its sync while an answer left.
+        let marks = self.marks_to_send();
+        for (_, envelope) in &mut self.output.messages {
+            (envelope.rejoins, envelope.marks) = (self.hearsay.rejoins(), marks);
+            envelope.tenures = self.tenures;
+        }
+        self.bundling.sift(&self.raft, self.me, &self.group.members, &mut self.output.messages);
+        let has_more = self.next_to_apply().is_some() || self.is_about_to_lead() || is_indexing;
+        let wakes_at = self.pulse.plan(self.outlook());
+        let due = if has_more { self.now } else { wakes_at };
+        (&mut self.output, due)
+    }
+
+    fn lend(&mut self) {
+        let is_trusted =
+            self.standing.is_sound() && !self.detector.is_forked() && self.to_restore.is_none();
+        let (now, is_flushing) = (self.now, self.is_flushing());
+        let (Checkpoints { latest, wanted_index, .. }, room) = (&mut self.checkpoints, &self.room);
+        let cx = lending::Context { now, is_trusted, is_flushing, latest, wanted_index, room };
+        for job in self.lender.turn(cx) {
+            self.spawn(job, Finished::Lending);
+        }
+    }
+
+    fn tick(&mut self, is_late: bool) {
+        self.ticks += 1;
+        let keeps_up = |peer: Member| {
+            let link = &self.links[peer.0];
+            self.raft.matched(peer) == self.last_index()
+                && link.fitness == Fitness::Fit
+                && link.lateness == 0
+        };
+        let is_calm = self.is_serving() && !is_late && self.peers().all(keeps_up);
+        self.pulse.count_tick((self.last_index(), self.next_round()), is_calm);
+        self.tick_rejoin();
+        self.refounder().tick();
+        self.tick_leadership(is_late);
+        self.bundling.tick(&self.raft, self.me, &self.group.members);
+        self.reading.tick();
+        self.tick_gap();
+        self.tick_transfers();
+        self.tick_room();
+        self.tick_scrub();
+        self.tidy_set_aside();
+        self.trim_entries();
+        self.detector.thin_samples(self.raft.store());
+        if self.raft.has_just_beaten() && !self.pulse.keeps_heartbeat() {
+            self.raft.drop_heartbeats();
+        }
+    }
+
+    fn outlook(&self) -> Outlook {
+        // A coordinator's timers rely on its replicas' ticks.
+        let may_doze = matches!(self.group.kind, GroupKind::Shard { .. })
+            && self.leader().is_some()
+            && self.fitness() == Fitness::Fit
+            && self.room.is_ample()
+            && !self.log.is_writing();
+        match self.is_leader() {
+            _ if !may_doze => Outlook::Watchful,
+            true => Outlook::Leads((self.last_index(), self.next_round())),
+            false => Outlook::Follows { silent_ticks: self.raft.silent_ticks() },
+        }
+    }
+
+    /// The next replicated entry. A hollow replica has it only if a peer has sent it.
+    fn next_to_apply(&self) -> Option<(Position, Bytes)> {
+        if !self.has_room_to_apply() {
+            return None;
+        }
+        if let Some(gap) = &self.gap {
+            return gap.next_entry();
+        }
+        let index = self.applied.index + 1;
+        let entry = self.raft.store().entry(index).filter(|_| index <= self.replicated_index())?;
+        Some((Position { term: entry.term, index }, entry.data.clone()))
+    }
+
+    fn note_applied(&mut self, position: Position, data: &[u8]) {
+        self.applied = position;
+        if self.gap.is_some() {
+            let entry_id = EntryId { position, checksum: ledgerline_storage::checksum(data) };
+            self.add_to_outline(entry_id, data);
+        }
+        self.gap.iter_mut().for_each(Gap::note_applied);
+        if !self.is_hollow() && self.gap.take().is_some() {
+            probe!("a hollow replica catches up from an archive");
+            tracing::info!(group = self.group.name, position.index, "applied the missed log");
+        }
+    }
+}

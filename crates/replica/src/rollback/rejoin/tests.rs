@@ -1,0 +1,110 @@
+use super::*;
+
+/// Of a group of five. Each answer is from the life of that number, and `earlier` were all from life 1.
+fn ends_the_last_round(answers: &[(Worth, u64)], verified: Worth) -> bool {
+    let mut rejoin_round = RejoinRound::default();
+    for (member, &(worth, life)) in answers.iter().enumerate() {
+        let answer = Answer {
+            term: 1,
+            end: Position::default(),
+            floor: Position::default(),
+            worth,
+            is_whole: true,
+        };
+        (rejoin_round.answers[member], rejoin_round.earlier[member]) =
+            (Some((answer, life)), Some((answer, 1)));
+    }
+    rejoin_round.suffices(true, verified, false, 5)
+}
+
+#[test]
+fn a_round_needs_a_verified_majority_or_everybody_in_the_life_that_answered_before() {
+    use Worth::*;
+    let (sound, unverified) = ((Sound, 1), (Unverified, 1));
+    assert!(ends_the_last_round(&[sound, sound, (Floor, 1)], Floor));
+    assert!(!ends_the_last_round(&[sound, sound, (Floor, 1)], Sound));
+    assert!(!ends_the_last_round(&[sound, sound, (Sound, 2)], Floor));
+    assert!(!ends_the_last_round(&[sound, sound, unverified], Floor));
+    assert!(ends_the_last_round(&[unverified, unverified, (Lost, 1), (Exposed, 1)], Floor));
+    assert!(!ends_the_last_round(&[unverified, unverified, (Lost, 1), (Lost, 1)], Floor));
+    assert!(!ends_the_last_round(&[sound, (Exposed, 1), (Exposed, 1), (Exposed, 1)], Floor));
+}
+
+#[test]
+fn in_a_group_of_any_size_a_round_needs_just_enough_answers_to_meet_every_quorum() {
+    let (end, floor) = Default::default();
+    let answer = Some((Answer { term: 1, end, floor, worth: Worth::Sound, is_whole: true }, 1));
+    for members in (0..=Membership::MOST).filter(|&it| Membership::is_size(it)) {
+        let mut rejoin_round = RejoinRound::default();
+        for answers in 1..members {
+            rejoin_round.answers[answers] = answer;
+            let meets_every_quorum = answers + (members / 2 + 1) > members;
+            assert_eq!(
+                rejoin_round.suffices(false, Worth::Floor, false, members),
+                meets_every_quorum
+            );
+        }
+    }
+}
+
+fn started(provenance: Provenance, rng: &mut fastrand::Rng) -> Standing {
+    let past = DiskPast {
+        provenance,
+        lost: false,
+        unused: false,
+        is_exposed: false,
+        has_broken_end: false,
+    };
+    Standing::at_start(past, rng)
+}
+
+/// In a group of three, both peers answer. The first's log ends at index 10 of term 1, and the second's at 20 of term 2.
+fn round(
+    asker: &mut Standing,
+    peers: [&Standing; 2],
+    rng: &mut fastrand::Rng,
+) -> Option<AfterRound> {
+    let nonce = asker.question(false).unwrap();
+    let [first, second] = [1, 2].map(|term| {
+        let synced = Position { term, index: 10 * term };
+        let own = Answerer { term, synced, is_whole: true, ..Answerer::default() };
+        let answer = peers[term as usize - 1].answer(own).unwrap();
+        asker.hear((Member(term as usize), 1), nonce, answer, 3, false, rng)
+    });
+    assert_eq!(first, None, "one answer is never enough");
+    second
+}
+
+#[test]
+fn an_old_disk_takes_a_generation_and_after_another_round_the_highest_term_and_floor() {
+    let rng = &mut fastrand::Rng::with_seed(0);
+    let [mut old, sound] = [Provenance::Behind, Provenance::Current].map(|it| started(it, rng));
+    assert_eq!(round(&mut old, [&sound; 2], rng), Some(AfterRound::TakeGeneration));
+    assert_eq!(
+        round(&mut old, [&sound; 2], rng),
+        Some(AfterRound::EndInquiry { is_informed: true })
+    );
+    let request = |index| eraftpb::Message {
+        msg_type: MessageType::MsgRequestVote,
+        log_term: 2,
+        index,
+        ..Default::default()
+    };
+    assert!(!old.admits(&request(20)));
+    assert_eq!(old.end_inquiry(true, rng), Some(2));
+    assert_eq!([19, 20].map(|index| old.admits(&request(index))), [false, true]);
+}
+
+#[test]
+fn three_rebooted_replicas_take_each_others_word_but_two_old_disks_wait() {
+    let rng = &mut fastrand::Rng::with_seed(0);
+    let [mut rebooted, other] = [(); 2].map(|()| started(Provenance::Unknown, rng));
+    assert_eq!(round(&mut rebooted, [&other; 2], rng), Some(AfterRound::TakeGeneration));
+
+    let [mut old, mut exposed, sound] =
+        [Provenance::Behind, Provenance::Current, Provenance::Current].map(|it| started(it, rng));
+    exposed.doubt(rng);
+    assert_eq!(round(&mut old, [&exposed, &sound], rng), None);
+    assert_eq!([1, 2].map(|peer| old.has_heard(Member(peer))), [false, true]);
+    assert_eq!([20, 21].map(|mark| old.is_covered(Member(0).others(3), mark)), [true, false]);
+}
