@@ -3,7 +3,7 @@
 use ledgerline_protocol::work;
 
 use super::memtable::{self, Indexed, Row};
-use super::{Cursor, Miss, Source, Table, cost, family_of};
+use super::{Cursor, Miss, Table, cost, cursor::Source, family_of};
 use crate::Fault;
 
 impl Table {
