@@ -46,6 +46,9 @@ enum Task {
     Plant {
         /// Files in testing/planted, without their ending [default: all]
         names: Vec<String>,
+        /// Only check that every one applies and compiles, as `lint` does
+        #[arg(long, conflicts_with = "names")]
+        check: bool,
     },
     /// Run a workload on PostgreSQL and then on Ledgerline, and print both side by side
     Compare(compare::Args),
@@ -96,7 +99,8 @@ fn main() -> Result<()> {
             cargo("run --release -p ledgerline-chaos --", &rest.arguments)
         }
         Task::Search(args) => search::run(&args),
-        Task::Plant { names } => plant::run(root(), &names),
+        Task::Plant { check: true, .. } => plant::lint(root()),
+        Task::Plant { names, .. } => plant::run(root(), &names),
         Task::Audit(rest) => audit::run(&rest.arguments),
         Task::Compare(args) => compare::run(&args),
         Task::Lint => {
