@@ -83,14 +83,19 @@ fn a_shard_is_not_handed_back_on_the_word_of_a_leader_that_has_lost_its_majority
 /// The answers were true when they were given.
 #[test]
 fn a_shard_is_not_handed_back_on_an_answer_that_was_delayed() -> Result<()> {
-    for delayed in ["Intact", "Accept"] {
+    // After 260 ms the offer has lapsed, but the heir has yet to miss the group.
+    for (delayed, late) in [("Intact", 260), ("Accept", 260), ("Intact", 1_000), ("Accept", 1_000)]
+    {
         let mut it = StandIn::new()?;
         it.script.hold(move |_, message| message.contains(delayed));
         it.script.run_for(ms(4_000));
         it.deciders.into_iter().for_each(|node| it.script.cluster.crash(node));
-        it.script.run_for(ms(1_000));
+        it.script.run_for(ms(late));
+        let stand_in = it.script.cluster.leader(it.shard).context(LOST_TRACK)?;
         it.script.release();
-        it.script.run_for(ms(1_000));
+        it.script.run_for(ms(200));
+        ensure!(it.script.cluster.leader(it.shard) == Some(stand_in), "{delayed} moved the shard");
+        it.script.run_for(ms(800));
 
         let first = it.script.setup.topology.decision_groups()[0].members[0];
         let sale = it.script.led_by(first, vec![ops::take("block", "1", "ann")]);
