@@ -6,7 +6,7 @@ use anyhow::Result;
 use ledgerline_api::json::Change;
 use ledgerline_client::Error;
 use ledgerline_local::note;
-use ledgerline_model::{Invalid, Timestamp};
+use ledgerline_model::Timestamp;
 
 use crate::cluster::ClusterArg;
 
@@ -32,8 +32,9 @@ enum Start {
     After(Timestamp),
 }
 
-fn start(text: &str) -> Result<Start, Invalid> {
-    if text == "now" { Ok(Start::Now) } else { text.parse().map(Start::After) }
+fn start(text: &str) -> Result<Start, &'static str> {
+    let start = if text == "now" { Some(Start::Now) } else { text.parse().ok().map(Start::After) };
+    start.ok_or("it must be `now` or a timestamp. `ledgerline timestamp DATE` gives a date's")
 }
 
 pub fn run(Args { cluster, after, follow, stores }: Args) -> Result<()> {

@@ -100,6 +100,12 @@ impl Add {
     /// Returns all the nodes that the host has been given.
     async fn join(&self, client: &Client, root: Option<Token>) -> Result<Vec<NodeEntry>> {
         let (topology, keys) = (client.topology(), Keys::beside(self.cluster.path()));
+        let has_zones = topology.nodes().any(|it| topology.node(it).zone.is_some());
+        ensure!(
+            self.host.zone.is_some() || !has_zones,
+            "the cluster's hosts have zones, so write this one as {}@ZONE",
+            self.host.name
+        );
         let (mut file, mut new, mut parts) = (with_every_node(topology), Vec::new(), Vec::new());
         for (pool, count) in self.wanted(topology) {
             let is_here = |node: &&NodeEntry| {

@@ -81,7 +81,6 @@ fn describe(topology: &Topology, nodes: &[NodeId], status: &ClusterStatus) -> St
     let held: usize = nodes.iter().map(|&node| topology.groups_of(node).count()).sum();
     let is_ours = |name: &String| nodes.iter().any(|&node| topology.node(node).name == *name);
     let moves = status.layout.moves.iter().filter(|it| it.from.iter().any(is_ours));
-    let summary =
-        format!("{} nodes are left, with {held} replicas that have yet to move.", nodes.len());
+    let summary = format!("Nodes left: {}. Replicas that have yet to move: {held}.", nodes.len());
     moves.fold(summary, |text, it| format!("{text}\n  {it}"))
 }
