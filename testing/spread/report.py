@@ -12,9 +12,9 @@ Sample = dict[str, Any]
 
 
 def describe(hosts: list[list[Sample]]) -> str:
-    busy, stolen, segments = (
+    busy, stolen, packets = (
         [fmean(sample[key] for sample in samples) for samples in hosts]
-        for key in ("busy", "stolen", "segments")
+        for key in ("busy", "stolen", "packets")
     )
     threads: defaultdict[str, float] = defaultdict(float)
     for samples in hosts:
@@ -28,7 +28,7 @@ def describe(hosts: list[list[Sample]]) -> str:
     cuts = quantiles(trips, n=100, method="inclusive") if len(trips) > 1 else [float("nan")] * 99
     return (
         f"{sum(busy):5.1f} {sum(threads.values()):5.1f} {max(busy):5.1f} {max(stolen):6.2f}"
-        f" {max(segments):8.0f} {cuts[49]:5.1f} {cuts[98]:5.1f}  {busiest}"
+        f" {max(packets):8.0f} {cuts[49]:5.1f} {cuts[98]:5.1f}  {busiest}"
     )
 
 
@@ -45,7 +45,7 @@ def main() -> None:
             sample = json.loads(line)
             spans[int(sample["at"]) // args.span * args.span][file].append(sample)
     print("           cores, in all  on the worst host  round trip, ms")
-    print("time        busy nodes  busy stolen segments   p50   p99  busiest threads")
+    print("time        busy nodes  busy stolen  packets   p50   p99  busiest threads")
     for start, hosts in sorted(spans.items()):
         print(start, describe(list(hosts.values())))
 

@@ -32,17 +32,15 @@ def answer(echoes: socket.socket, round_trips_ms: list[float]) -> None:
             echoes.sendto(ECHO.pack(True, sent), sender)
 
 
-def machine() -> dict[str, float]:
-    """Seconds of CPU time, and TCP segments, since the machine started."""
+def machine(interface: str) -> dict[str, float]:
+    """Seconds of CPU time, and packets sent, since the machine started."""
     user, nice, system, _, _, irq, soft, stolen = map(
         int, Path("/proc/stat").read_text().split()[1:9]
     )
-    snmp = Path("/proc/net/snmp").read_text().splitlines()
-    names, counts = (line.split() for line in snmp if line.startswith("Tcp:"))
     return {
         "busy": (user + nice + system + irq + soft) / TICKS,
         "stolen": stolen / TICKS,
-        "segments": int(counts[names.index("OutSegs")]),
+        "packets": int(Path("/sys/class/net", interface, "statistics/tx_packets").read_text()),
     }
 
 
@@ -67,6 +65,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--data", type=Path, required=True, help="as given to host.py")
     parser.add_argument("--host", required=True, help="this host's name, to listen on")
+    parser.add_argument("--interface", default="eth0", help="whose packets to count")
     parser.add_argument("--peers", required=True, help="hosts to send echoes to, with commas")
     parser.add_argument("--port", type=int, default=7399, help="UDP, for the echoes")
     parser.add_argument("--seconds", type=int, required=True)
@@ -78,12 +77,12 @@ def main() -> None:
     round_trips_ms: list[float] = []
     threading.Thread(target=answer, args=(echoes, round_trips_ms), daemon=True).start()
 
-    then, machine_then, threads_then = time.monotonic(), machine(), threads(data)
+    then, machine_then, threads_then = time.monotonic(), machine(args.interface), threads(data)
     for _ in range(args.seconds):
         for _ in range(ECHOES_A_SECOND):
             echoes.sendto(ECHO.pack(False, time.monotonic()), (random.choice(peers), args.port))
             time.sleep(1 / ECHOES_A_SECOND)
-        now, machine_now, threads_now = time.monotonic(), machine(), threads(data)
+        now, machine_now, threads_now = time.monotonic(), machine(args.interface), threads(data)
         used = rates(threads_then, threads_now, now - then)
         line = {
             "at": round(time.time(), 1),
