@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use ledgerline_history::Ask;
 use ledgerline_model::cluster::{ClusterFile, NodeEntry};
 use ledgerline_model::layout::{Change, OldHost};
-use ledgerline_model::{Group, NodeId, Timestamp, Topology, status::Standing};
+use ledgerline_model::{Group, GroupId, NodeId, Timestamp, Topology, status::Standing};
 use ledgerline_protocol::{Admin, Request, Response, probe};
 
 use crate::clients::{Clients, Everyday};
@@ -18,14 +18,55 @@ use crate::cluster::network::both_ways;
 use crate::cluster::{Cluster, Doubt};
 use crate::nemesis::Nemesis;
 use crate::plots::spread_out;
-use crate::{Agenda, Dice, Setup, Sim, Story, both, group_size, ms, recovery, trace};
+use crate::{Agenda, Dice, Setup, Sim, Story, Time, both, group_size, ms, recovery, trace};
 
-enum Step {
+pub(crate) enum Step {
     /// A holder falls silent for longer than the planner waits.
     Silence,
     Wake(NodeId),
     Empty,
     Keep(NodeId),
+}
+
+impl Step {
+    /// Returns the step that ends it, and when.
+    pub fn take(
+        self,
+        cluster: &mut Cluster,
+        group: GroupId,
+        dice: &mut Dice,
+    ) -> Option<(Time, Self)> {
+        let (now, topology) = (cluster.now(), cluster.topology.clone());
+        let (node, via) =
+            (dice.pick(&topology.group(group).members), dice.pick(topology.coordinators()));
+        match self {
+            Self::Silence => {
+                let until = now + cluster.tuning.replace_after + dice.within(ms(4_000));
+                trace!(now, "FAULT: {node} is silent until {until:?}");
+                let links = both_ways(&[node], &Vec::from_iter(topology.nodes()));
+                match dice.u32(..3) {
+                    0 => cluster.crash(node),
+                    1 => cluster.pause(node),
+                    _ => cluster.network.clog(&links, until),
+                }
+                Some((until, Self::Wake(node)))
+            }
+            Self::Wake(node) => {
+                cluster.start(node);
+                cluster.resume(node, ms(0));
+                None
+            }
+            Self::Empty => {
+                cluster.ask(via, removal(&topology, node, false));
+                Some((now + dice.span(ms(1_000), ms(2_500)), Self::Keep(node)))
+            }
+            Self::Keep(node) if topology.has_node(node) && topology.is_leaving(node) => {
+                cluster.ask(via, removal(&topology, node, true));
+                Some((now + ms(300), self))
+            }
+            Self::Keep(_) => None,
+        }
+    }
 }
 
 impl Setup {
@@ -92,37 +133,11 @@ fn move_through_a_storm(sim: &mut Sim, clients: &mut Clients, dice: &mut Dice) {
         clients.run_until(sim, nemesis.next_due().min(agenda.next_due()).min(end));
         let cluster = &mut sim.cluster;
         nemesis.act(cluster);
-        while let Some((now, step)) = agenda.take_due(cluster.now()) {
-            let topology = cluster.topology.clone();
-            let group =
-                if dice.bool() { nemesis.favourite() } else { dice.pick(topology.groups()).id };
-            let (node, via) =
-                (dice.pick(&topology.group(group).members), dice.pick(topology.coordinators()));
-            match step {
-                Step::Silence => {
-                    let until = now + cluster.tuning.replace_after + dice.within(ms(4_000));
-                    trace!(now, "FAULT: {node} is silent until {until:?}");
-                    let links = both_ways(&[node], &Vec::from_iter(topology.nodes()));
-                    match dice.u32(..3) {
-                        0 => cluster.crash(node),
-                        1 => cluster.pause(node),
-                        _ => cluster.network.clog(&links, until),
-                    }
-                    agenda.add(until, Step::Wake(node));
-                }
-                Step::Wake(node) => {
-                    cluster.start(node);
-                    cluster.resume(node, ms(0));
-                }
-                Step::Empty => {
-                    cluster.ask(via, removal(&topology, node, false));
-                    agenda.add(now + dice.span(ms(1_000), ms(2_500)), Step::Keep(node));
-                }
-                Step::Keep(node) if topology.has_node(node) && topology.is_leaving(node) => {
-                    cluster.ask(via, removal(&topology, node, true));
-                    agenda.add(now + ms(300), Step::Keep(node));
-                }
-                Step::Keep(_) => {}
+        while let Some((_, step)) = agenda.take_due(cluster.now()) {
+            let groups = cluster.topology.groups();
+            let group = if dice.bool() { nemesis.favourite() } else { dice.pick(groups).id };
+            if let Some((at, next)) = step.take(cluster, group, dice) {
+                agenda.add(at, next);
             }
         }
     }
@@ -130,7 +145,7 @@ fn move_through_a_storm(sim: &mut Sim, clients: &mut Clients, dice: &mut Dice) {
 }
 
 /// Ends the faults. Returns false if a group has had too few good disks left, and still waits.
-fn settle(sim: &mut Sim, dice: &mut Dice) -> Result<bool> {
+pub(crate) fn settle(sim: &mut Sim, dice: &mut Dice) -> Result<bool> {
     sim.cluster.heal();
     sim.cluster.topology.nodes().for_each(|node| sim.cluster.start(node));
     let unaided_until = sim.now() + recovery::BOUND;
@@ -151,7 +166,7 @@ fn settle(sim: &mut Sim, dice: &mut Dice) -> Result<bool> {
 }
 
 /// The whole history can be checked only once every id has settled, which a group that waits prevents.
-fn every_outcome_stands(sim: &mut Sim) -> Result<()> {
+pub(crate) fn every_outcome_stands(sim: &mut Sim) -> Result<()> {
     let told = BTreeMap::from_iter(sim.history.calls.iter().filter_map(|call| match call.answer {
         Some((_, Response::Decided(outcome))) => Some((call.ask.id()?, outcome)),
         _ => None,

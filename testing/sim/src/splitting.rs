@@ -15,7 +15,7 @@ use crate::cluster::network::both_ways;
 use crate::healing::{clear_losses, has_no_leftovers};
 use crate::nemesis::Nemesis;
 use crate::plots::spread_out;
-use crate::{Agenda, Dice, Setup, Sim, Story, both, group_size, ms, recovery, trace, us};
+use crate::{Agenda, Dice, Setup, Sim, Story, Time, both, group_size, ms, recovery, trace, us};
 
 enum Step {
     Look,
@@ -24,7 +24,7 @@ enum Step {
     Restart(NodeId),
 }
 
-struct Operator {
+pub(crate) struct Operator {
     dice: Dice,
     agenda: Agenda<Step>,
     seen: Vec<Succession>,
@@ -38,7 +38,7 @@ pub fn replacement(topology: &Topology, parents: &[GroupId], cancel: bool) -> Re
     )
 }
 
-fn under_way(topology: &Topology) -> Vec<Succession> {
+pub(crate) fn under_way(topology: &Topology) -> Vec<Succession> {
     topology.layout().successions.iter().filter(|it| it.stage != Stage::Done).cloned().collect()
 }
 
@@ -56,7 +56,7 @@ pub(crate) fn tell(story: Story, seed: u64) -> Result<Sim> {
         seed.is_multiple_of(2).then(|| Story::Archive.start_readers(&mut sim, seed)).flatten();
     spread_out(&mut sim, &mut dice);
     let mut clients = Clients::new(&mut sim, Everyday::new, dice.fork());
-    let mut operator = Operator { dice: dice.fork(), agenda: Agenda::default(), seen: Vec::new() };
+    let mut operator = Operator::new(dice.fork());
     operator.work_through_a_storm(&mut sim, &mut clients, heals);
     // A newcomer beside a broken minority may leave too few.
     let told = if heals {
@@ -70,6 +70,19 @@ pub(crate) fn tell(story: Story, seed: u64) -> Result<Sim> {
 }
 
 impl Operator {
+    pub fn new(dice: Dice) -> Self {
+        Self { dice, agenda: Agenda::default(), seen: Vec::new() }
+    }
+
+    pub fn begin(&mut self, now: Time) {
+        self.agenda.add(now, Step::Look);
+        self.agenda.add(now + self.dice.within(ms(3_000)), Step::Ask);
+    }
+
+    pub fn next_due(&self) -> Time {
+        self.agenda.next_due()
+    }
+
     fn work_through_a_storm(&mut self, sim: &mut Sim, clients: &mut Clients, heals: bool) {
         let end = sim.now() + self.dice.span(ms(6_000), ms(30_000));
         let mut nemesis = Nemesis::new(&mut sim.cluster, end, self.dice.fork());
@@ -77,8 +90,7 @@ impl Operator {
             nemesis = nemesis.sparing_disks();
         }
         clients.plan(sim.now(), end, nemesis.moments());
-        self.agenda.add(sim.now(), Step::Look);
-        self.agenda.add(sim.now() + self.dice.within(ms(3_000)), Step::Ask);
+        self.begin(sim.now());
         while sim.now() < end {
             clients.run_until(sim, nemesis.next_due().min(self.agenda.next_due()).min(end));
             self.act(&mut sim.cluster, &mut nemesis);
@@ -87,7 +99,8 @@ impl Operator {
         nemesis.end_starved_pause(&mut sim.cluster);
     }
 
-    fn act(&mut self, cluster: &mut Cluster, nemesis: &mut Nemesis) {
+    /// Returns the changes that have just entered a stage.
+    pub fn act(&mut self, cluster: &mut Cluster, nemesis: &mut Nemesis) -> Vec<Succession> {
         while let Some((now, step)) = self.agenda.take_due(cluster.now()) {
             match step {
                 Step::Look => self.agenda.add(now + ms(10), Step::Look),
@@ -100,7 +113,8 @@ impl Operator {
             }
         }
         let seen = std::mem::replace(&mut self.seen, under_way(&cluster.topology));
-        for it in self.seen.iter().filter(|it| !seen.contains(it)) {
+        let begun = Vec::from_iter(self.seen.iter().filter(|it| !seen.contains(it)).cloned());
+        for it in &begun {
             let decision_group = self.dice.pick(cluster.topology.decision_groups()).id;
             let groups =
                 [&it.parents, &it.heirs, &[Topology::CATALOG, decision_group][..]].concat();
@@ -113,6 +127,7 @@ impl Operator {
         if cluster.topology.find_group(nemesis.favourite()).is_none() {
             nemesis.favour(self.dice.pick(cluster.topology.groups()).id, cluster);
         }
+        begun
     }
 
     fn strike(&mut self, cluster: &mut Cluster, group: GroupId) {
@@ -166,7 +181,7 @@ impl Operator {
     }
 }
 
-fn await_the_end(sim: &mut Sim) -> Result<()> {
+pub(crate) fn await_the_end(sim: &mut Sim) -> Result<()> {
     let unaided_until = sim.now() + recovery::BOUND;
     sim.wait(recovery::PATIENCE, |sim| {
         clear_losses(sim);

@@ -14,6 +14,9 @@ impl Story {
         if self == Self::Carts {
             return crate::carts::tell(seed);
         }
+        if self == Self::Upheaval {
+            return crate::upheaval::tell(seed);
+        }
         if self == Self::Tangle {
             return crate::tangle::tell(seed);
         }
@@ -42,6 +45,7 @@ impl Story {
             | Self::Split
             | Self::SplitAlone
             | Self::Frames
+            | Self::Upheaval
             | Self::Tangle
             | Self::Carts
             | Self::Archive => setup,
@@ -71,6 +75,7 @@ impl Story {
             | Self::Split
             | Self::SplitAlone
             | Self::Frames
+            | Self::Upheaval
             | Self::Tangle
             | Self::Carts
             | Self::Archive => {

@@ -88,6 +88,11 @@ fn the_same_seeds_meet_the_five_seconds_without_healing() {
 }
 
 #[test]
+fn ordinary_seeds_pass_while_every_kind_of_change_overlaps() {
+    assert_all_pass(&seeds_of_all_sizes(1_000_000..1_000_020), &[Story::Upheaval]);
+}
+
+#[test]
 fn ordinary_seeds_pass_with_whole_frames() {
     assert_all_pass(&seeds_of_all_sizes(1_000_000..1_000_030), &[Story::Frames]);
 }
