@@ -68,7 +68,7 @@ Read in this order, they explain the system.
 - [Catching up without a pause](catching-up-without-a-pause.md), and [for the price of what was missed](catching-up-from-the-log.md)
 - [One disk lost, and another machine rebooted](one-lost-and-one-rebooted.md)
 - [Refounding a shard](refounding.md)
-- [Closing a decision group](closing-a-decision-group.md)
+- [Closing a decision group](closing-a-decision-group.md), and [a leader's farewell](a-leaders-farewell.md)
 - [A whole group on old disks](a-whole-group-on-old-disks.md)
 - [Groups of five, and how one of them rejoins](groups-of-five.md)
 - [One placement policy](one-placement-policy.md), [quick failover](quick-failover.md), [pings in turns](pings-in-turns.md), and [links that half work](links-that-half-work.md)

@@ -5,7 +5,8 @@
 **How it shows.** A decision group loses its majority, and a shard's leader fails before it has [parked](../closing-a-decision-group.md) that group, which takes about two seconds. The shard then serves nobody until the group is back.
 
 [An independent check](../runs/promises-on-the-final-build.md) saw such a wait twice with no leader failing: after a voluntary handover, and when a merge committed 0.08 s before the groups failed.
-The second cost 16 s, and 155,442 buyers gave up. We take both for this fault, and have not confirmed it. In both the old leader is alive and knows its votes, so they should be curable. Neither has a test yet.
+The second cost 16 s, and 155,442 buyers gave up. Scripts reproduced both, and [both are cured](../a-leaders-farewell.md): the shard serves once the group is closed.
+A handover still counts as a failure if the leader's log is stalled, or if the leader had not finished its own takeover.
 
 **Why it waits.** The leader may have voted for any seat just before it failed, and the group may have acknowledged that sale. The shard's other replicas hold the same bytes either way.
 Only votes that reach a follower before they are given would cure that, at the price of another round trip in every commit.

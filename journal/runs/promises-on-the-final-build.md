@@ -56,7 +56,7 @@ Run 17 failed `takeover-5s`, `resend-5s` and all three `literal-*`, for up to 13
 | 16.2 | The merge is done. 155,442 buyers give up in all. |
 
 So the new shard seems to wait for every decision group before it first serves, closed or not, as a new leader does in `group-and-leader-fail-together`. No shard's leader need fail for that.
-It breaks N36 and N37. **It is not fixed, and has no test but this run**, whose timing differs each time:
+It breaks N36 and N37. It has been [fixed since](../a-leaders-farewell.md). This run's timing differs each time:
 
 ```sh
 ONCE=true RATE=0.2 REPLICAS=3 CHANGE=true FAULTS='^reshape' testing/promises/run.sh ledgerline 1500 17

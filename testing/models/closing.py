@@ -3,7 +3,7 @@
 The catalog closes and reopens group 0 at any moment, though that may be running. Group 1 is always
 open. Meanwhile a shard with one seat changes leader, and its deposed leaders run on. News of a
 closing or a reopening may come at any later time. Each log takes an entry in one step, and feeds
-drop nothing.
+drop nothing. A leader may also bid farewell, which is what a parent's seal is to its heirs.
 
     python3 testing/models/closing.py
 """
@@ -23,6 +23,8 @@ class Log(NamedTuple):
     places: tuple[int, ...] = (0, 0)
     closing: int = 0
     intents: frozenset[int] = frozenset()
+    # The term whose leader has bid farewell with those intents.
+    farewell: int = 0
 
 
 class Leader(NamedTuple):
@@ -35,6 +37,7 @@ class Leader(NamedTuple):
     held: frozenset[int] = frozenset()
     parked_for: int = 0
     reopened: int = 0
+    has_left: bool = False
 
 
 class Attempt(NamedTuple):
@@ -135,7 +138,9 @@ class Model(NamedTuple):
                 yield f"sale {sale} {'stamped' if way.phase == attempt.phase else way.phase}", after
 
     def take_over(self, world: World, me: Leader) -> Steps:
-        if me.term >= world.fence and me.told is None:
+        is_next = me.term == me.log.farewell + 1 or self.mistake == "any-farewell-will-do"
+        inherits = me.log.farewell > 0 and is_next
+        if me.term >= world.fence and (me.told is None or inherits and not me.told):
             told = me._replace(told=world.closing * world.is_closed)
             yield "asks the catalog", with_leader(world, told)._replace(fence=me.term)
         for group in (it for it in (0, 1) if me.term >= world.fences[it]):
@@ -147,23 +152,31 @@ class Model(NamedTuple):
             "any-closing-will-do": bool(me.told),
             "closed-feed-replayed": me.told == me.log.closing and me.ends[0] is None,
         }.get(self.mistake, me.told == me.log.closing)
+        if inherits and me.told and me.ends[0] is None:
+            skips, me = True, me._replace(log=me.log._replace(closing=me.told))
         first, second = me.log.places[0] if skips else me.ends[0], me.ends[1]
         if me.told is None or first is None or second is None:
             return
         ends = (first, second)
         missed = [it for g in (0, 1) for it in self.feed(world, g)[me.log.places[g] : ends[g]]]
         buyer = self.run(me.log.buyer, sorted(missed, key=world.commits.index))
-        log = (me.log if skips else Log())._replace(buyer=buyer or "", places=ends)
+        log = (me.log if skips else Log())._replace(buyer=buyer or "", places=ends, farewell=0)
         serving = Leader(me.term, log, serves=True, held=log.intents, parked_for=log.closing)
         yield "serves", with_leader(world, serving)._replace(has_erred=buyer is None)
 
     def serve(self, world: World, me: Leader) -> Steps:
-        for sale in range(len(self.sales)):
-            yield from self.handle(world, me, sale)
         if me.term == len(world.leaders):
             yield "logs", world._replace(replicated=me.log)
+        if me.has_left:
+            return
+        for sale in range(len(self.sales)):
+            yield from self.handle(world, me, sale)
+        intents = frozenset(it for it in me.held if self.sales[it][0] == 0)
+        if self.fault == "handover":
+            log = me.log._replace(intents=intents, farewell=me.term)
+            gone = me._replace(log=log, has_left=self.mistake != "votes-after-its-farewell")
+            yield "bids farewell", with_leader(world, gone)
         for closing in range(max(me.parked_for, me.reopened) + 1, world.closing + 1):
-            intents = frozenset(it for it in me.held if self.sales[it][0] == 0)
             log = me.log._replace(closing=closing, intents=intents)
             yield "parks", with_leader(world, me._replace(log=log, parked_for=closing))
         is_later = world.reopened >= me.parked_for or self.mistake == "any-reopening-unparks"
@@ -226,6 +239,9 @@ MISTAKES = {
     Model(((0, "ann"), (1, REFUND)), terms=3): ["closed-feed-replayed"],
     RACE._replace(closings=2): ["any-closing-will-do"],
     Model(((0, "ann"),), terms=3, fault="refounding"): ["founder-keeps-a-parking"],
+    RACE._replace(terms=3, fault="handover"): ["any-farewell-will-do", "votes-after-its-farewell"],
+    RACE._replace(closings=2, fault="handover"): [],
+    RESALE._replace(fault="handover"): [],
     # The second is no mistake in the rules, but a history that none of them prevents.
     RACE._replace(fault="resumed"): ["closed-group-gets-timestamps", "resumed-after-the-timestamp"],
 }

@@ -240,6 +240,7 @@ impl Node {
     pub fn turn(&mut self, output: &mut Output) -> Result<Moment, Fault> {
         self.follow_layout(output).inspect_err(|fault| self.mark(fault))?;
         self.placement.turn(&mut self.role, &mut output.messages);
+        self.placement.hand_the_shard_over(&mut self.role)?;
         self.settle(output).inspect_err(|fault| self.mark(fault))?;
         output.responses.append(&mut self.responses);
         output.wants_new_connections = mem::take(&mut self.wants_new_connections);

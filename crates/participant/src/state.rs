@@ -47,6 +47,11 @@ pub struct Parking {
     pub intents: Vec<ParkedIntent>,
 }
 
+impl Parking {
+    /// In place of a closing, from a leader that has handed over. No closing has this name.
+    pub const FAREWELL: Timestamp = Timestamp(0);
+}
+
 /// What it takes to hold an [`Intent`]'s keys and to finish it. It is never voted for again.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ParkedIntent {
@@ -92,6 +97,10 @@ impl State {
         let places = groups.map(|group| (group.id, FeedOffset::default())).collect();
         let (newest, horizon, parkings, inheritance) = Default::default();
         Self { progress: Progress { places, newest, work: 0 }, horizon, parkings, inheritance }
+    }
+
+    pub fn has_farewell_of(&self, term: Term) -> bool {
+        self.parkings.values().any(|it| (it.closing, it.term) == (Parking::FAREWELL, term))
     }
 
     /// For a checkpoint.

@@ -9,6 +9,12 @@
 //! 5. A shard's leader takes the group back only on that leader's word that its own fence is in force.
 //!
 //! So while a log's parking and the catalog agree, each of the group's commits is in that log or among those intents.
+//!
+//! A closing takes a second or two, and a leader may hand over meanwhile. So it first bids *farewell*: it parks every
+//! group, for no closing in particular, and does nothing more in its term. The leader of the very next term then has all
+//! the votes that were ever given, and may do without any group that is closed during its takeover. So may the leader
+//! that an heir has had since before its split or merge was committed: the parents were sealed with no intents.
+//!
 //! `testing/models/closing.py` models these rules. Change it first.
 
 use ledgerline_model::{ByGroup, GroupId, NodeId, Term, Timestamp};

@@ -78,8 +78,10 @@ impl Successions {
         // Its record would go with the files.
         let has_loss = |&it| census.leader(topology.group(it)).is_some_and(|it| it.has_loss);
         let next = match *stage {
+            // An heir has held its log against no feed of a group that is down.
             Stage::Committed(since)
                 if heirs().all(|it| has_taken_over(it, since, view))
+                    && topology.decision_groups().iter().all(serves)
                     && !parents.iter().any(has_loss) =>
             {
                 Stage::Done

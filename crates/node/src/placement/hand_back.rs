@@ -4,7 +4,7 @@
 //! hand-back that met a group's outage, or an heir that is cut off from it, would stop a healthy shard.
 //! The leader therefore only *offers* the shard. The heir has each group's leader *check* that it still
 //! has a majority, and *accepts* on the last answer. Each of these names the offer, which soon lapses.
-//! So only a majority that is lost in the moment before the heir's fence can stop the shard.
+//! So only a majority that is lost in the moment before the heir's fence can stop the shard, until it is closed.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

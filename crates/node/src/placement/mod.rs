@@ -8,7 +8,7 @@
 //! - `prober` and `cpu` measure;
 //! - `policy` decides;
 //! - `hand_back` finds a safe moment for a shard's return to its preferred leader;
-//! - this file carries their messages, and has the one call that transfers leadership.
+//! - this file carries their messages, and transfers leadership.
 
 mod cpu;
 mod hand_back;
@@ -20,6 +20,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use ledgerline_model::{Group, GroupId, GroupKind, NodeId, Topology};
 use ledgerline_protocol::{Clock, Every, Moment, probe, timing::BRANCH_WAIT};
 use ledgerline_replica::{Fitness, Replica, Round};
+use ledgerline_storage::Fault;
 use serde::{Deserialize, Serialize};
 
 use self::cpu::CpuMeter;
@@ -44,6 +45,8 @@ const SLOW_READ: Duration = Duration::from_millis(50);
 /// Leading may make a read wait this long. Beyond it the disk is to blame: the request has been refused
 /// by then, so to change leader every few seconds is no worse than to keep this one.
 const HUNG_READ: Duration = BRANCH_WAIT;
+/// A shard's handover waits so long at most for the log to take its leader's [farewell](ledgerline_protocol::closing).
+const FAREWELL_PATIENCE: Duration = Duration::from_millis(100);
 
 /// Each goes with a group: the one that is pinged or checked, or else the sender's own.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -85,6 +88,8 @@ pub struct Placement {
     prober: Prober,
     replicas: BTreeMap<GroupId, Watched>,
     hand_back: HandBack,
+    /// Whom this node's shard is to be handed to, and since when.
+    shards_heir: Option<(NodeId, Moment)>,
     /// On a coordinator: who has asked for a check, and the round of confirmation that will answer it.
     checks: BTreeMap<(GroupId, NodeId), (Offer, Round)>,
     /// Each may be for this node itself.
@@ -164,6 +169,7 @@ impl Placement {
             next_round: clock.now,
             ticks: Every::new(TICK),
             hand_back: HandBack::default(),
+            shards_heir: None,
             checks: BTreeMap::new(),
             signals: Vec::new(),
             topology,
@@ -230,6 +236,21 @@ impl Placement {
                 messages.push((to, Message::Placement(group, signal)));
             }
         }
+    }
+
+    pub fn hand_the_shard_over(&mut self, role: &mut Role) -> Result<(), Fault> {
+        let (Some((heir, since)), Role::Store(shard)) = (self.shards_heir.take(), role) else {
+            return Ok(());
+        };
+        if shard.replica.heirs().is_some_and(|heirs| heirs.iter().any(|it| it.0 == heir)) {
+            let waited = (self.now - since).max(shard.replica.disk_wait());
+            if shard.bid_farewell()? || waited >= FAREWELL_PATIENCE {
+                shard.replica.transfer_leadership(heir);
+            } else {
+                self.shards_heir = Some((heir, since));
+            }
+        }
+        Ok(())
     }
 
     /// A shard's leader pings with the nearest heartbeat.
@@ -321,9 +342,9 @@ impl Placement {
         }
     }
 
-    /// The one place where leadership is transferred.
+    /// The one place where a handover is decided.
     fn place(&mut self, replica: &mut Replica, may_hand_back: bool) {
-        let Some(heirs) = replica.heirs() else { return };
+        let Some(heirs) = replica.heirs().filter(|_| self.shards_heir.is_none()) else { return };
         let policy = &mut self.watched(replica.group()).policy;
         let Some((heir, reason)) = policy.choose(replica.fitness(), &heirs, may_hand_back) else {
             return;
@@ -347,7 +368,10 @@ impl Placement {
                 );
             }
         }
-        replica.transfer_leadership(heir);
+        match is_shard(self.topology.group(replica.group())) {
+            true => self.shards_heir = Some((heir, self.now)),
+            false => replica.transfer_leadership(heir),
+        }
     }
 
     fn tick(&mut self, replica: &mut Replica) {

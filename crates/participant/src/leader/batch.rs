@@ -112,6 +112,11 @@ impl Batches {
         !self.closed.is_empty() && cx.replica.can_propose()
     }
 
+    /// Whether the log could take all that has been committed so far, in one entry and at once.
+    pub fn can_propose_all(&self, cx: &Context) -> bool {
+        self.closed.is_empty() && cx.replica.can_propose()
+    }
+
     pub fn propose(&mut self, cx: &mut Context) {
         let is_due = |since: Moment| {
             let has_its_turn = cx.now >= next_turn_at_the_disk(cx.replica.group(), since);
@@ -127,9 +132,10 @@ impl Batches {
     }
 
     /// Ends the batch here, so that the log has the tail right after all that has been committed so far.
-    pub fn close_with(&mut self, tail: &Tail, cx: &Context) {
+    pub fn close_with(&mut self, tail: &[Tail], cx: &Context) {
         self.close(cx);
-        codec::encode_into(tail, self.closed.back_mut().expect("there is one now"));
+        let entry = self.closed.back_mut().expect("there is one now");
+        tail.iter().for_each(|part| codec::encode_into(part, entry));
     }
 
     fn close(&mut self, cx: &Context) {

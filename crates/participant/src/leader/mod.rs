@@ -46,7 +46,7 @@ use crate::locks::{Locks, Ticket};
 use crate::mvcc::totals::RecentTotals;
 use crate::mvcc::view::View;
 use crate::read::{Progress, SnapshotRead};
-use crate::state::{State, Tail};
+use crate::state::State;
 
 /// The longest that a branch waits after a long one has given up its key. Not tuned.
 const DEFERRED_WAKES_EVERY: Duration = Duration::from_millis(10);
@@ -81,6 +81,8 @@ pub struct Leader {
     issued: Timestamp,
     /// The last turn ended with work still to do.
     has_more: bool,
+    /// It has bid farewell, and must not act again.
+    pub has_left: bool,
     heat: observe::Heat,
 }
 
@@ -139,7 +141,15 @@ impl Leader {
             inquirer: inquiry::Inquirer::new(),
             issued: Timestamp::default(),
             has_more: false,
+            has_left: false,
             heat: observe::Heat::default(),
+        }
+    }
+
+    /// Nobody has voted since the log's last entry, which has every intent.
+    pub fn note_that_the_log_is_complete(&mut self) {
+        if let Phase::TakingOver(takeover) = &mut self.phase {
+            takeover.has_every_vote = true;
         }
     }
 
@@ -362,9 +372,8 @@ impl Leader {
         if takeover.is_done() {
             let adoption = self.adoption.get_or_insert_with(|| {
                 let mut adoption = adoption::Adoption::default();
-                for parked in
-                    takeover.skipped().keys().flat_map(|it| &cx.state.parkings[it].intents)
-                {
+                let parkings = takeover.skipped().keys().filter_map(|it| cx.state.parkings.get(it));
+                for parked in parkings.flat_map(|it| &it.intents) {
                     self.next_ticket += 1;
                     adoption.push(parked.attempt, parked.revive(self.next_ticket));
                 }
@@ -378,9 +387,7 @@ impl Leader {
             for (group, closing) in takeover.skipped().clone() {
                 self.shut_out(group, closing, cx.now);
             }
-            for &group in cx.state.parkings.keys().filter(|it| !self.parked.contains(**it)) {
-                self.batches.close_with(&Tail::Parking(group, None), cx);
-            }
+            self.log_parkings(cx);
             self.phase = Phase::Serving { since: cx.now };
             // A branch that depends on one of the predecessors' commits must commit above it.
             self.issued = self.issued.max(self.batches.progress.newest);

@@ -52,18 +52,60 @@ impl Leader {
 
     fn park(&mut self, group: GroupId, closing: Timestamp, cx: &mut Context) {
         while self.apply_decision(cx) {}
-        let first = AttemptId { group, term: Term::default(), sequence: 0 };
-        let holders = self.holders.iter_mut_from(first).take_while(|(it, _)| it.group == group);
         let mut room = cx.setup.tuning.backlog_bytes / BACKLOG_DIVISOR;
-        let intents = holders.map(|(attempt, holder)| {
-            room = room.checked_sub(size_of::<ParkedIntent>() + holder.intent.effects.len())?;
-            Some(ParkedIntent::new(attempt, &holder.intent))
-        });
-        let Some(intents) = intents.collect() else { return };
+        let Some(parking) = self.parking(group, closing, &mut room) else { return };
         probe!("a shard parks a decision group");
         self.shut_out(group, closing, cx.now);
-        let parking = Parking { closing, term: self.term, intents };
-        self.batches.close_with(&Tail::Parking(group, Some(parking)), cx);
+        self.batches.close_with(&[parking], cx);
+    }
+
+    /// `None` if the group's intents do not fit.
+    fn parking(&mut self, group: GroupId, closing: Timestamp, room: &mut usize) -> Option<Tail> {
+        let first = AttemptId { group, term: Term::default(), sequence: 0 };
+        let holders = self.holders.iter_mut_from(first).take_while(|(it, _)| it.group == group);
+        let intents = holders.map(|(attempt, holder)| {
+            *room = room.checked_sub(size_of::<ParkedIntent>() + holder.intent.effects.len())?;
+            Some(ParkedIntent::new(attempt, &holder.intent))
+        });
+        let intents = intents.collect::<Option<_>>()?;
+        Some(Tail::Parking(group, Some(Parking { closing, term: self.term, intents })))
+    }
+
+    /// Logs all that its successor needs, unless that is too much. Returns false if the log cannot take it just now.
+    pub fn bid_farewell(&mut self, cx: &mut Context) -> bool {
+        if !self.is_serving() {
+            return true;
+        }
+        if !self.batches.can_propose_all(cx) {
+            return false;
+        }
+        let mut room = cx.setup.tuning.backlog_bytes / BACKLOG_DIVISOR;
+        let groups = cx.setup.topology.decision_groups().iter().map(|group| group.id);
+        let open = Vec::from_iter(groups.filter(|&group| !self.parked.contains(group)));
+        let parkings = open.into_iter().map(|it| self.parking(it, Parking::FAREWELL, &mut room));
+        if let Some(parkings) = parkings.collect::<Option<Vec<_>>>() {
+            probe!("a shard's leader bids farewell");
+            self.batches.close_with(&parkings, cx);
+            self.batches.propose(cx);
+            (self.has_left, self.has_more) = (true, false);
+        }
+        true
+    }
+
+    /// After a takeover, the log is to have the groups parked that it did without, and no others.
+    pub(super) fn log_parkings(&mut self, cx: &Context) {
+        let mut tail = Vec::new();
+        for group in cx.setup.topology.decision_groups().iter().map(|group| group.id) {
+            let logged = cx.state.parkings.get(&group).map(|it| it.closing);
+            match self.parked.closings.get(&group).copied() {
+                closing if closing == logged => {}
+                Some(closing) => tail.extend(self.parking(group, closing, &mut { usize::MAX })),
+                None => tail.push(Tail::Parking(group, None)),
+            }
+        }
+        if !tail.is_empty() {
+            self.batches.close_with(&tail, cx);
+        }
     }
 
     /// The group may lack a successor's fence, and would then pass on a refusal that is no longer true.
@@ -109,7 +151,7 @@ impl Leader {
         probe!("a shard takes a decision group back");
         self.parked.closings.remove(&group);
         self.parked.reopened[group] = reopened;
-        self.batches.close_with(&Tail::Parking(group, None), cx);
+        self.batches.close_with(&[Tail::Parking(group, None)], cx);
         self.inquirer.note_new_leader(group, Term(u64::MAX));
     }
 }

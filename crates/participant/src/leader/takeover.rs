@@ -6,7 +6,8 @@
 //! The catalog logs a fence too, which keeps the predecessors from answering reads.
 //!
 //! It does without a group that its log has [parked](ledgerline_protocol::closing), if the catalog says that this is
-//! still closed. It does so even if the group answers, since its own successor would.
+//! still closed. It does so even if the group answers, since its own successor would. After a farewell, it also does
+//! without any other that is closed before it has answered.
 //!
 //! It keeps asking every replica, but only for a small page. The rest of a long feed it has from one
 //! of those that answer, a full page at a time. If a page is late, it turns to the next replica that
@@ -42,7 +43,7 @@ use crate::Setup;
 use crate::branch::evaluation::{Evaluation, Verdict};
 use crate::locks::Owner;
 use crate::mvcc::view::BYTE_WORK;
-use crate::state::{Progress, State};
+use crate::state::{Parking, Progress, State};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 /// A page may take this long for each byte before another replica is asked for it. That is 8 Mbit/s.
@@ -56,6 +57,8 @@ pub struct Takeover {
     /// The closings that the log is parked for. Once the catalog has answered, only those that are in force.
     skipped: BTreeMap<GroupId, Timestamp>,
     awaits_closings: bool,
+    /// The log has the intent or the commit of each, so it is as good as parked for any closing.
+    pub has_every_vote: bool,
     stage: Stage,
     /// What has been fetched for the next commit.
     pins: Pins,
@@ -162,6 +165,7 @@ impl Takeover {
         let stage = Stage::Fencing { since: now, asking: Every::new(ASK_AGAIN_AFTER) };
         // A founder's log may have a parking that was never replicated, from a leader that had been deposed.
         let parkings = state.parkings.iter().filter(|(_, it)| it.term.era() == nonce.term.era());
+        let parkings = parkings.filter(|(_, it)| it.closing != Parking::FAREWELL);
         let skipped = BTreeMap::from_iter(parkings.map(|(&group, it)| (group, it.closing)));
         let awaits_closings = !skipped.is_empty();
         Self {
@@ -169,6 +173,7 @@ impl Takeover {
             feeds,
             skipped,
             awaits_closings,
+            has_every_vote: false,
             stage,
             pins: Pins::default(),
             is_vouched: false,
@@ -196,19 +201,34 @@ impl Takeover {
 
     /// It counts only once the catalog has this leader's fence, which any reopening will then pass on.
     pub fn handle_closed(&mut self, closed: &Closed, log: &Progress) {
-        if !self.awaits_closings
+        if !matches!(self.stage, Stage::Fencing { .. })
             || closed.nonce != Some(self.nonce)
             || closed.fence != self.nonce.term
         {
             return;
         }
-        self.awaits_closings = false;
-        self.skipped.retain(|&group, &mut closing| closed.closings.contains(&(group, closing)));
+        if std::mem::take(&mut self.awaits_closings) {
+            self.skipped.retain(|&group, &mut closing| closed.closings.contains(&(group, closing)));
+        }
+        if self.may_skip_any_closed_group() {
+            let is_awaited = |group| self.feeds.get(group).is_some_and(|it| !it.is_complete);
+            for &(group, closing) in closed.closings.iter().filter(|it| is_awaited(&it.0)) {
+                probe!("a takeover does without a group that no predecessor has seen closed");
+                self.skipped.insert(group, closing);
+            }
+        }
         for group in self.skipped.keys() {
             probe!("a takeover does without a closed group");
             self.feeds.remove(group);
         }
         self.replay_if_ready(log);
+    }
+
+    /// On old disks this term could be won a second time. A decision group would then not have answered.
+    fn may_skip_any_closed_group(&self) -> bool {
+        let has_answered =
+            |(&id, feed): (&GroupId, &Feed)| id != Topology::CATALOG && feed.is_complete;
+        self.has_every_vote && self.feeds.iter().any(has_answered)
     }
 
     fn replay_if_ready(&mut self, log: &Progress) {
@@ -316,11 +336,12 @@ impl Takeover {
         if !asking.is_due(cx.now) {
             return;
         }
-        if self.awaits_closings {
+        let waited = cx.now - *since;
+        if self.awaits_closings || waited >= ASK_AGAIN_AFTER && self.may_skip_any_closed_group() {
             let question = AboutClosing::WhichAreClosed(cx.replica.group(), self.nonce);
             cx.setup.ask_group(Topology::CATALOG, ToCoordinator::Closing(question), cx.out);
         }
-        let needs_help = cx.now - *since >= ASK_FOR_HELP_AFTER;
+        let needs_help = waited >= ASK_FOR_HELP_AFTER;
         for (&group, feed) in self.feeds.iter().filter(|(_, feed)| !feed.is_complete) {
             let fence = feed.fence(group, self.nonce, PageSize::Small, cx);
             ask_for_page(fence, cx.setup, cx.out);

@@ -55,6 +55,8 @@ pub struct Heir {
     early: Vec<(NodeId, ToShard)>,
     /// Begun once the change is committed.
     confirming: Option<Round>,
+    /// It has logged a part of the copy. So it was elected before the change was committed, and nobody else has taken over.
+    pub has_copied: bool,
 }
 
 struct Pull {
@@ -114,6 +116,7 @@ impl Heir {
             reporting: Every::new(REPORT_PERIOD),
             early: Vec::new(),
             confirming: None,
+            has_copied: false,
         })
     }
 
@@ -248,6 +251,7 @@ impl Heir {
 
     fn entry(&mut self, at: usize, parcel: Parcel, topology: &Topology) -> Vec<u8> {
         probe!("an heir logs its parent's rows");
+        self.has_copied = true;
         let Inheritance { cursors, horizon } = &mut self.inheritance;
         (cursors[at], *horizon) = (parcel.to, parcel.horizon.max(*horizon));
         let parents = cursors.iter().filter_map(|it| codec::decode::<Progress>(&it.progress).ok());

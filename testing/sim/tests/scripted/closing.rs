@@ -11,15 +11,15 @@ use ledgerline_sim::{Setup, Shape, Time, clients::ops, ms};
 use crate::{C0, C2, LOST_TRACK, SEATS, Script, Sent, forgetful};
 
 /// `C2` leads it at first, and `C0` the other decision group and the catalog.
-const CLOSED: GroupId = GroupId(1);
-const SHARD: GroupId = GroupId(3);
+pub const CLOSED: GroupId = GroupId(1);
+pub const SHARD: GroupId = GroupId(3);
 
 /// The group may run, but not on the catalog's leader, and cannot ask that to reopen it.
 fn keeps_it_closed(link: Link, message: &Sent) -> bool {
     message.is_reopen() || message.is_within(CLOSED) && (link.0 == C0 || link.1 == C0)
 }
 
-fn is_an_entry_of_the_shard(message: &Sent) -> bool {
+pub fn is_an_entry_of_the_shard(message: &Sent) -> bool {
     message.is_within(SHARD) && message.contains("MsgAppend,")
 }
 
@@ -40,7 +40,7 @@ impl Script {
         Ok(script)
     }
 
-    fn close_the_group(&mut self) {
+    pub fn close_the_group(&mut self) {
         self.cluster.silenced.insert(CLOSED);
         self.run_for(ms(3_000));
     }
@@ -57,7 +57,7 @@ impl Script {
         self.shard_stats(leader).context(LOST_TRACK)
     }
 
-    fn change_the_leader_of_seats(&mut self) -> Result<()> {
+    pub fn change_the_leader_of_seats(&mut self) -> Result<()> {
         let leader = self.await_leader(SHARD)?;
         self.cluster.crash(leader);
         self.run_for(ms(700));
@@ -66,7 +66,7 @@ impl Script {
     }
 
     /// In the group that this coordinator leads at first.
-    fn is_committed_in(&mut self, group_of: NodeId, op: Op) -> bool {
+    pub fn is_committed_in(&mut self, group_of: NodeId, op: Op) -> bool {
         let ask = self.led_by(group_of, vec![op]);
         matches!(self.call(C0, ask, ms(1_000)), Some(Response::Decided(Outcome::Committed(_))))
     }

@@ -138,8 +138,8 @@ impl<'a> Sent<'a> {
     }
 
     fn fence(&self) -> Option<&Fence> {
-        match self.message {
-            Protocol(Shard(ToShard::Fence(it)) | Coordinator(ToCoordinator::Fence(it))) => Some(it),
+        match self.message.protocol()? {
+            Shard(ToShard::Fence(it)) | Coordinator(ToCoordinator::Fence(it)) => Some(it),
             _ => None,
         }
     }

@@ -518,3 +518,67 @@ fn an_heirs_deposed_leader_does_not_take_its_short_log_for_a_loss() -> Result<()
     script.commit(C0, sale("last"))?;
     script.finish()
 }
+
+impl Script {
+    fn shards_of_seats(&self) -> Vec<GroupId> {
+        self.cluster.topology.stores()[0].shards.clone()
+    }
+
+    fn sells_without_the_first_group(&mut self, seat: &str) -> bool {
+        let ask = self.led_by(C0, sale(seat));
+        self.decide(C0, ask).is_ok()
+    }
+}
+
+fn two_decision_groups() -> Setup {
+    Setup::steady(Shape { decision_groups: 2, ..Shape::default() })
+}
+
+#[test]
+fn heirs_serve_though_a_decision_group_fails_as_a_split_or_a_merge_commits() -> Result<()> {
+    let mut script = Script::ready_to_split(two_decision_groups())?;
+    for _ in ["split", "merge"] {
+        let parents = &script.shards_of_seats();
+        let before = script.led_by(C2, sale(&format!("before {parents:?}")));
+        script.decide(C0, before)?;
+        script.hold(|_, message| message.is_fence_of(DECISION));
+        script.ask_to_replace(parents, false);
+        script.await_stage("it is committed", |it| matches!(it, Stage::Committed(_)))?;
+        script.run_for(ms(80));
+        script.lose_held();
+        script.close_the_group();
+        let is_sold = script.sells_without_the_first_group(&format!("after {parents:?}"));
+        ensure!(is_sold, "the heirs wait for the group");
+        ensure!(script.stage() != Some(Stage::Done), "the parents go before a feed is checked");
+        script.cluster.silenced.clear();
+        script.replace(parents)?;
+    }
+    script.finish()
+}
+
+/// The first leader has sold seats and logged nothing, and the second is elected before it hears of the decision.
+#[test]
+fn an_heirs_second_leader_waits_for_a_group_that_the_first_may_have_voted_for() -> Result<()> {
+    let mut script = Script::ready_to_split(two_decision_groups())?;
+    script.replace(&script.shards_of_seats())?;
+    script.ask_to_replace(&script.shards_of_seats(), false);
+    script.cluster.hold = Some(Box::new(|_, it| is_sealed_report(it)));
+    script.await_stage("it is sealing", |it| matches!(it, Stage::Sealing(_)))?;
+    script.run_for(ms(100));
+    let heir = script.cluster.topology.shards().last().context(LOST_TRACK)?.clone();
+    let (first, members) = (script.await_leader(heir.id)?, heir.members);
+    let is_news =
+        move |to, it: &Message| to != first && members.contains(&to) && is_about_layout(it);
+    script.release();
+    script.cluster.hold = Some(Box::new(move |(from, to), it| {
+        is_news(to, it) || from == first && format!("{it:?}").contains("MsgAppend,")
+    }));
+    let ask = script.led_by(C2, sale("second"));
+    script.decide(C0, ask)?;
+    script.cluster.crash(first);
+    script.cluster.silenced.insert(DECISION);
+    script.run_for(ms(1_000));
+    script.lose_held();
+    ensure!(!script.sells_without_the_first_group("second"), "a seat is sold twice");
+    script.finish()
+}
