@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Upgrades five hosts in turn under load, rolls them back, upgrades them again and finishes.
 
-The next release is played by the same build, which claims the next cluster version.
+With --from, that earlier build makes the cluster, and is the one to roll back to. Otherwise the
+next release is played by the same build, which claims the next cluster version.
 With --made-by, that earlier build makes and fills the cluster, which is then stopped and
 upgraded as the changelog says. It takes two minutes, and wants a release build and six quiet cores.
 """
@@ -30,11 +31,12 @@ def stop(cluster: Cluster, names: list[str]) -> None:
         child.wait()
 
 
-def restart(cluster: Cluster, host: str, options: list[str]) -> None:
+def restart(cluster: Cluster, host: str, binary: Path, options: list[str]) -> None:
     ask = [str(cluster.binary), "status", "--before-restart", host]
     while subprocess.run(ask, capture_output=True, check=False).returncode:
         time.sleep(1)
     stop(cluster, cluster.nodes(host))
+    cluster.binary = binary
     cluster.start(host, *options)
 
 
@@ -48,7 +50,7 @@ def upgrade_all_at_once(cluster: Cluster, binary: Path) -> None:
     print(f"Serving {time.monotonic() - began:.1f} s after the earlier build was told to stop")
 
 
-def drill(cluster: Cluster, binary: Path, rate: int) -> None:
+def drill(cluster: Cluster, old: Path, new: Path, rate: int) -> None:
     network = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
     hosts = [f"{network}.{number}" for number in range(1, 6)]
     stores = ["--store=seats:kv:2", "--store=payments:ledger:2", "--store=orders:documents:2"]
@@ -57,14 +59,15 @@ def drill(cluster: Cluster, binary: Path, rate: int) -> None:
     cluster.start()
     time.sleep(2)
     cluster.run("bootstrap")
-    if cluster.binary != binary:
+    if cluster.binary != old:
         cluster.bench(cluster.binary, rate, 1, True).wait()
-        upgrade_all_at_once(cluster, binary)
-    load, start = cluster.bench(binary, rate, 8, False), time.monotonic()
+        upgrade_all_at_once(cluster, old)
+    load, start = cluster.bench(old, rate, 8, False), time.monotonic()
     time.sleep(20)
-    for step, options in [("upgraded", NEXT), ("rolled back", []), ("upgraded again", NEXT)]:
+    up = (new, NEXT if new == old else [])
+    for step, build in [("upgraded", up), ("rolled back", (old, [])), ("upgraded again", up)]:
         for host in hosts:
-            restart(cluster, host, options)
+            restart(cluster, host, *build)
             time.sleep(2)
         print(f"{time.monotonic() - start:4.0f} s: {step}", flush=True)
     began = time.monotonic()
@@ -77,13 +80,15 @@ def drill(cluster: Cluster, binary: Path, rate: int) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path)
+    parser.add_argument("--from", dest="old", type=Path)
     parser.add_argument("--made-by", type=Path)
     parser.add_argument("--rate", type=int, default=10_000, help="checkouts a second")
     options = parser.parse_args()
+    old, new = (options.old or options.binary).resolve(), options.binary.resolve()
     with tempfile.TemporaryDirectory(prefix="ledgerline-") as directory:
-        cluster = Cluster(Path(directory), (options.made_by or options.binary).resolve())
+        cluster = Cluster(Path(directory), (options.made_by or old).resolve())
         try:
-            drill(cluster, options.binary.resolve(), options.rate)
+            drill(cluster, old, new, options.rate)
         finally:
             cluster.kill(list(cluster.children))
         conclude(json.loads((cluster.directory / "report.json").read_text()))

@@ -44,6 +44,7 @@ def check(binary: Path, directory: Path, expected: Json, *, has_rebooted: bool) 
             if "archived" in expected:
                 compare_pin(shop, expected)
                 compare_timers(shop)
+            finish_upgrade(cluster)
             sell_more(shop, expected)
             compare_replicas(cluster)
         finally:
@@ -122,11 +123,20 @@ def compare_timers(shop: Shop) -> None:
     shop.cluster.wait_for("timers to fire", lambda: states("due") == {None})
     keys = ["due", "cancelled", "failed", "open"]
     assert list(map(states, keys)) == [{None}, {None}, {"failed"}, {"pending"}]
+    # A registrar has never heard of these.
+    finish_upgrade(shop.cluster)
     shop.commit([timer("cancel", it, "open") for it in CARTS])
     counters = shop.read([kv("get", "fired", key) for key in keys])
     assert [row["value"] for (row,) in counters] == [len(CARTS), None, None, None]
     documents = shop.read([doc("get", "fired", key) for key in keys])
     assert [row["body"] for (row,) in documents] == [1, None, None, None]
+
+
+def finish_upgrade(cluster: Cluster) -> None:
+    """It is rejected while any node is slow to answer."""
+    finish = partial(cluster.insist, "POST", "/v1/layout/upgrade")
+    cluster.wait_for("the upgrade to finish", lambda: finish().is_success)
+    assert all(any(cluster.path(node).glob("version-*")) for node in cluster.urls)
 
 
 def sell_more(shop: Shop, expected: Json) -> None:

@@ -237,6 +237,7 @@ pub mod tests {
         let file = ClusterFile {
             spares: Vec::new(),
             spare_coordinators: Vec::new(),
+            first_version: Default::default(),
             security: None,
             id: "test".into(),
             retention: Default::default(),

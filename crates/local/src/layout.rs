@@ -108,6 +108,7 @@ impl Layout {
             nodes,
             spares: Vec::new(),
             spare_coordinators: Vec::new(),
+            first_version: ledgerline_model::layout::ClusterVersion::NEWEST,
             security: None,
         };
         Topology::new(file.clone())?;

@@ -6,6 +6,7 @@ use std::num::NonZeroU16;
 
 use serde::{Deserialize, Serialize};
 
+use crate::layout::ClusterVersion;
 use crate::{Invalid, StoreKind};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,6 +14,9 @@ use crate::{Invalid, StoreKind};
 pub struct ClusterFile {
     /// Chosen at random when the file is first written. Disks and peers are checked against it.
     pub id: String,
+    /// The cluster version at which it began. Upgrades change only the layout's.
+    #[serde(default, skip_serializing_if = "ClusterVersion::is_first")]
+    pub first_version: ClusterVersion,
     #[serde(default)]
     pub retention: Retention,
     /// The coordinator nodes that issue timestamps.
@@ -141,6 +145,7 @@ impl ClusterFile {
             nodes: nodes.collect(),
             spares: Vec::new(),
             spare_coordinators: Vec::new(),
+            first_version: ClusterVersion::FIRST,
             ..self.clone()
         }
     }

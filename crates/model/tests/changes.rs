@@ -23,6 +23,7 @@ fn cluster(homes: &str) -> Topology {
         (vec![catalog.clone()], Default::default());
     Topology::new(ClusterFile {
         spare_coordinators: Vec::new(),
+        first_version: Default::default(),
         id,
         retention,
         catalog,

@@ -4,8 +4,9 @@
 
 use std::sync::LazyLock;
 
+use ledgerline_model::layout::{ClusterVersion, SLOTS, Versions};
 use ledgerline_model::timer::{self, Change, Event, Seal};
-use ledgerline_model::{Action, Op, StoreKind, Text, Topology, layout::SLOTS, partition_hash};
+use ledgerline_model::{Action, Op, StoreKind, Text, Topology, partition_hash};
 
 use crate::codec;
 
@@ -25,10 +26,14 @@ static PARTITIONS: LazyLock<[Text; RANGES]> = LazyLock::new(|| {
 #[inline]
 pub(crate) fn registration(topology: &Topology, op: &Op) -> Option<Op> {
     let Action::Timer(timer::Op { partition, key, change }) = &op.action else { return None };
+    // Gateways learn of an upgrade at different times. All must register settings before any registers an
+    // ending, or a name that is used again would have a timer that its registrar takes for ended.
+    let Versions { required, active } = topology.layout().versions;
+    let [sets, ends] = [required, active].map(|it| it >= ClusterVersion::REGISTRARS);
     let event = match *change {
-        Change::Set { seal, .. } => Event::Set(seal),
-        Change::Cancel => Event::Cancelled,
-        Change::Fire(seal) => Event::Fired(seal),
+        Change::Set { seal, .. } if sets => Event::Set(seal),
+        Change::Cancel if ends => Event::Cancelled,
+        Change::Fire(seal) if ends => Event::Fired(seal),
         _ => return None,
     };
     let change = Change::Register(Seal::of(&op.store, &codec::encode(&(partition, key))), event);

@@ -188,6 +188,7 @@ impl Shape {
             id: "simulated".into(),
             spares: Vec::new(),
             spare_coordinators: Vec::new(),
+            first_version: ledgerline_model::layout::ClusterVersion::NEWEST,
             security: None,
             retention: self.retention,
             catalog,

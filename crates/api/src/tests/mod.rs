@@ -40,6 +40,7 @@ static TOPOLOGY: LazyLock<Arc<Topology>> = LazyLock::new(|| {
         id: "test".into(),
         spares: Vec::new(),
         spare_coordinators: Vec::new(),
+        first_version: Default::default(),
         security: None,
         retention: Default::default(),
         catalog: members("c"),

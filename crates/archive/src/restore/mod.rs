@@ -72,6 +72,11 @@ impl<P: Place> Restore<'_, P> {
             "a restore makes a new cluster, and this is the archived one's own file"
         );
         let layout = archive.layout(point.base.layout).await?;
+        let version = point.layout.versions.required.max(layout.versions.required);
+        ensure!(
+            topology.file().first_version >= version,
+            "the new cluster needs version {version}: make its file with this build's `init`"
+        );
         for store in point.layout.stores.iter().chain(&layout.stores) {
             self.shards_of(store)?;
         }

@@ -213,6 +213,7 @@ mod tests {
             id: "test".into(),
             spares: Vec::new(),
             spare_coordinators: Vec::new(),
+            first_version: Default::default(),
             security: None,
             retention: Default::default(),
             catalog: members("c"),

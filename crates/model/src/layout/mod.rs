@@ -182,7 +182,14 @@ impl Layout {
     /// Nodes are numbered in the file's order, spares last. The catalog is the first group, then come the decision
     /// groups, and then each store's shards.
     pub(crate) fn first(file: &ClusterFile) -> Result<Self, Invalid> {
-        let (mut layout, mut numbers) = (Self::default(), BTreeMap::new());
+        let (first, oldest, newest) =
+            (file.first_version, ClusterVersion::FIRST, ClusterVersion::NEWEST);
+        if !(oldest..=newest).contains(&first) {
+            let problem = format!("this build has only versions {oldest} to {newest}");
+            return Err(Invalid::new("first_version", problem));
+        }
+        let versions = Versions { required: first, active: first };
+        let (mut layout, mut numbers) = (Self { versions, ..Self::default() }, BTreeMap::new());
         for entry in &file.nodes {
             numbers.insert(&entry.name, layout.push_node(entry.clone(), Pool::Coordinators)?);
         }

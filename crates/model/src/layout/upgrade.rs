@@ -24,9 +24,15 @@ pub struct Versions {
 impl ClusterVersion {
     /// That of a cluster which has finished no upgrade.
     pub const FIRST: Self = Self(12);
+    /// Timers have [registrars](crate::timer).
+    pub const REGISTRARS: Self = Self(13);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
-    pub const NEWEST: Self = Self(12);
+    pub const NEWEST: Self = Self::REGISTRARS;
+
+    pub(crate) fn is_first(&self) -> bool {
+        *self == Self::FIRST
+    }
 }
 
 impl Default for ClusterVersion {

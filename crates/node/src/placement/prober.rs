@@ -332,6 +332,7 @@ mod tests {
             nodes: names("abcdef").into_iter().map(node).collect(),
             spares: Vec::new(),
             spare_coordinators: Vec::new(),
+            first_version: Default::default(),
             security: None,
             retention: Default::default(),
         };

@@ -19,6 +19,7 @@ fn topology() -> Topology {
         id: "test".into(),
         spares: Vec::new(),
         spare_coordinators: Vec::new(),
+        first_version: Default::default(),
         security: None,
         retention: Default::default(),
         catalog: members("c"),

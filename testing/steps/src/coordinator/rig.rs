@@ -255,6 +255,7 @@ fn topology() -> Arc<Topology> {
         id: "steps".into(),
         spares: Vec::new(),
         spare_coordinators: Vec::new(),
+        first_version: ledgerline_model::layout::ClusterVersion::NEWEST,
         security: None,
         retention: Default::default(),
         catalog: three("c"),

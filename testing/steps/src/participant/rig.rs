@@ -299,6 +299,7 @@ fn topology(kind: StoreKind) -> Arc<Topology> {
         id: "steps".into(),
         spares: Vec::new(),
         spare_coordinators: Vec::new(),
+        first_version: ledgerline_model::layout::ClusterVersion::NEWEST,
         security: None,
         retention: Default::default(),
         catalog: three("c").into(),

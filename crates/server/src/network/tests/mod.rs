@@ -36,6 +36,7 @@ fn cluster() -> (ClusterFile, [TcpListener; 3]) {
         id: "test".into(),
         spares: Vec::new(),
         spare_coordinators: Vec::new(),
+        first_version: Default::default(),
         security: None,
         retention: Retention::default(),
         catalog: names.clone().into(),
