@@ -15,6 +15,34 @@ const INTERMEDIATES: usize = 2;
 /// Of the whole chain. A certificate with the largest usual key has about 2 KiB.
 const CHAIN_BYTES: usize = 12 << 10;
 
+/// The rest of a verifier that wraps another, and adds only a check of the certificates.
+macro_rules! leave_signatures_to_inner {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            message: &[u8],
+            leaf: &CertificateDer,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            self.0.verify_tls12_signature(message, leaf, signature)
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            leaf: &CertificateDer,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            self.0.verify_tls13_signature(message, leaf, signature)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            self.0.supported_verify_schemes()
+        }
+    };
+}
+pub(crate) use leave_signatures_to_inner;
+
 /// A verifier that is shown only short chains.
 #[derive(Debug)]
 pub struct Short<V: ?Sized>(pub Arc<V>);
@@ -44,27 +72,7 @@ impl<V: ClientCertVerifier + ?Sized> ClientCertVerifier for Short<V> {
         self.0.root_hint_subjects()
     }
 
-    fn verify_tls12_signature(
-        &self,
-        message: &[u8],
-        leaf: &CertificateDer,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, Error> {
-        self.0.verify_tls12_signature(message, leaf, signature)
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        message: &[u8],
-        leaf: &CertificateDer,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, Error> {
-        self.0.verify_tls13_signature(message, leaf, signature)
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.0.supported_verify_schemes()
-    }
+    leave_signatures_to_inner!();
 }
 
 impl<V: ServerCertVerifier + ?Sized> ServerCertVerifier for Short<V> {
@@ -80,25 +88,5 @@ impl<V: ServerCertVerifier + ?Sized> ServerCertVerifier for Short<V> {
         self.0.verify_server_cert(leaf, intermediates, name, ocsp_response, now)
     }
 
-    fn verify_tls12_signature(
-        &self,
-        message: &[u8],
-        leaf: &CertificateDer,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, Error> {
-        self.0.verify_tls12_signature(message, leaf, signature)
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        message: &[u8],
-        leaf: &CertificateDer,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, Error> {
-        self.0.verify_tls13_signature(message, leaf, signature)
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.0.supported_verify_schemes()
-    }
+    leave_signatures_to_inner!();
 }
