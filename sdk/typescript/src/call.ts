@@ -2,7 +2,6 @@
 
 import { BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
 import type { Id } from "./id.js";
-import type { Link } from "./link.js";
 import { RejectedError } from "./outcome.js";
 import * as pb from "./schema.js";
 
@@ -55,7 +54,7 @@ export class Call implements Ending {
   tag = 0;
   state: State = "resting";
   /** Where the call is queued or in flight. */
-  link: Link | undefined;
+  link: { laneOf(call: Call): { inWindow: number } } | undefined;
   /** When the call left, or while it rests, when it may go again. */
   since = 0;
   response: Response;
