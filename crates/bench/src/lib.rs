@@ -6,6 +6,7 @@
 //! implements both through the public client.
 
 mod audit;
+mod bench;
 mod crew;
 mod draw;
 mod findings;
@@ -21,11 +22,13 @@ mod record;
 pub mod report;
 mod run;
 mod sale;
+mod servers;
 mod spool;
 mod target;
 mod watch;
 mod workload;
 
+pub use bench::Bench;
 pub use findings::{Rule, Violations};
 pub use generator::generator_threads;
 pub use meter::{Machine, Process, bytes_under};
@@ -33,8 +36,8 @@ pub use overrides::Overrides;
 pub use part::Part;
 pub use record::Clock;
 pub use report::Report;
-pub use run::{Bench, Servers};
 pub use sale::{Account, Places, Sale, Section, Ticket, Venue};
+pub use servers::Servers;
 pub use target::{Payment, ReadError, Seat, Sold, StoredOrder, Target, Trace};
 pub use watch::Look;
 pub use workload::Workload;

@@ -1,6 +1,9 @@
-//! Changes to a workload from the command line. The report repeats them.
+//! Reads a workload, with its changes from the command line. The report repeats them.
+
+use std::path::Path;
 
 use anyhow::{Context, Result};
+use ledgerline_text_file as text_file;
 use serde::Serialize;
 
 use crate::Workload;
@@ -30,8 +33,24 @@ impl Default for Overrides {
     }
 }
 
+impl Workload {
+    /// Returns the file's name too, as a title for the report.
+    pub fn read(path: &Path, overrides: &Overrides) -> Result<(String, Self)> {
+        let text = text_file::read(path).map_err(Into::into);
+        let workload = text.and_then(|text| Self::parse(&text, overrides));
+        let title = path.file_name().unwrap_or_default().display().to_string();
+        Ok((title, workload.with_context(|| path.display().to_string())?))
+    }
+
+    pub fn parse(text: &str, overrides: &Overrides) -> Result<Self> {
+        let workload = overrides.apply(toml::from_str(text)?)?;
+        workload.check()?;
+        Ok(workload)
+    }
+}
+
 impl Overrides {
-    pub(crate) fn apply(&self, workload: Workload) -> Result<Workload> {
+    fn apply(&self, workload: Workload) -> Result<Workload> {
         let mut workload = self.set.iter().try_fold(workload, |workload, setting| {
             with_setting(workload, setting).with_context(|| format!("--set {setting}"))
         })?;

@@ -5,9 +5,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{iter, thread};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
-use ledgerline_model::overview::ClusterStatus;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -15,80 +14,20 @@ use crate::audit::{self, Audit, Record};
 use crate::crew::Crew;
 use crate::findings::{Findings, Rule};
 use crate::generator::{Generator, LaneLog, MAX_LANES};
-use crate::meter::{Machine, Meter, Process, Usage};
+use crate::meter::{Machine, Meter, Usage};
 use crate::probe::probe_ms;
 use crate::progress::Progress;
 use crate::record::{Clock, Request};
 use crate::report::{AuditPass, Measured, Report, Waits};
 use crate::spool::Spool;
-use crate::watch::{Look, Watch};
-use crate::{Overrides, Part, Target, Venue, Workload, load};
+use crate::watch::Watch;
+use crate::{Bench, Part, Servers, Target, Venue, load};
 
 /// From agreeing to start until the first arrival: time for every lane to connect.
 const LEAD: Duration = Duration::from_secs(1);
 /// From the last request until unanswered ids are resolved.
 const SETTLE: Duration = Duration::from_secs(5);
 const METER_INTERVAL: Duration = Duration::from_secs(1);
-
-/// What a run can see of the system's servers, and do to them. Everything is optional.
-pub trait Servers: Sync {
-    /// For the report's heading.
-    fn describe(&self) -> String;
-
-    /// Called between loading and the first phase. Its time counts as loading.
-    fn loaded(&self) -> Result<()> {
-        Ok(())
-    }
-
-    /// Called on each of the generator's threads, to keep it out of the servers' way.
-    fn place_lane(&self) -> Result<()> {
-        Ok(())
-    }
-
-    /// Those that run on this machine now. Asked every second.
-    fn processes(&self) -> Vec<Process> {
-        Vec::new()
-    }
-
-    fn disk_bytes(&self) -> Option<u64> {
-        None
-    }
-
-    /// Ledgerline's own figures. Asked between phases.
-    fn status(&self) -> Option<ClusterStatus> {
-        None
-    }
-
-    /// Looks at locks and elections again and again, until the load has ended and settled.
-    fn watch(&self, _clock: &Clock, _is_over: &dyn Fn() -> bool) -> Result<Vec<Look>> {
-        Ok(Vec::new())
-    }
-
-    /// Injects faults while the load runs, telling `note` of each, and then undoes them all.
-    fn disturb(&self, _clock: &Clock, _until: Duration, _note: &dyn Fn(String)) -> Result<()> {
-        Ok(())
-    }
-
-    /// Kills every server, starts them again, and waits. False if they are not ours to kill.
-    fn crash_and_restart(&self) -> Result<bool> {
-        Ok(false)
-    }
-
-    /// Publishes this part's message on a topic, and waits for every other part's.
-    fn gather(&self, _part: Part, _topic: &str, _message: &[u8]) -> Result<Vec<Vec<u8>>> {
-        bail!("this system cannot be driven by a generator in several parts")
-    }
-}
-
-pub struct Bench {
-    /// Of the workload, for the report.
-    pub title: String,
-    pub workload: Workload,
-    pub overrides: Overrides,
-    /// Goes into every stored name. No earlier run on the same system may have had it.
-    pub run: String,
-    pub part: Part,
-}
 
 /// What one part brings to the report.
 #[derive(Serialize, Deserialize)]

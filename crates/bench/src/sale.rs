@@ -7,9 +7,7 @@ use rand::{Rng as _, RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::draw::Rng;
-
-pub const MAX_PARTY: usize = 8;
+use crate::{draw::Rng, workload::MAX_PARTY};
 
 /// One block of an event, or a general-admission event's counter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -1,13 +1,11 @@
 //! A workload file, as `workloads/FORMAT.md` defines it.
 
-use std::{path::Path, time::Duration};
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use ledgerline_text_file as text_file;
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::Overrides;
-use crate::sale::MAX_PARTY;
+pub const MAX_PARTY: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
@@ -105,20 +103,6 @@ impl Default for Phase {
 }
 
 impl Workload {
-    /// Returns the file's name too, as a title for the report.
-    pub fn read(path: &Path, overrides: &Overrides) -> Result<(String, Self)> {
-        let text = text_file::read(path).map_err(Into::into);
-        let workload = text.and_then(|text| Self::parse(&text, overrides));
-        let title = path.file_name().unwrap_or_default().display().to_string();
-        Ok((title, workload.with_context(|| path.display().to_string())?))
-    }
-
-    pub fn parse(text: &str, overrides: &Overrides) -> Result<Self> {
-        let workload = overrides.apply(toml::from_str(text)?)?;
-        workload.check()?;
-        Ok(workload)
-    }
-
     /// Accounts below this number open with the balance, and the rest empty. One in a hundred
     /// rounds up, so that even a tiny workload has an empty account.
     pub fn funded_accounts(&self) -> u32 {
@@ -148,7 +132,7 @@ impl Workload {
         self.phases.iter().map(|phase| (phase.rate.peak() * phase.seconds) as u64).sum()
     }
 
-    fn check(&self) -> Result<()> {
+    pub(crate) fn check(&self) -> Result<()> {
         let amount = |value: f64| (0.0..1e12).contains(&value);
         for (key, share) in [
             ("underfunded_share", self.underfunded_share),
@@ -239,6 +223,7 @@ impl Rate {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Overrides;
 
     #[test]
     fn overrides_scale_ramps_and_leave_races_alone() {

@@ -12,7 +12,7 @@ use arc_swap::ArcSwap;
 use rand::RngExt;
 
 use crate::draw::Rng;
-use crate::sale::MAX_PARTY;
+use crate::workload::MAX_PARTY;
 use crate::workload::Sellout;
 use crate::{Places, Section, Workload};
 

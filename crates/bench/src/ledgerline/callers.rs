@@ -3,18 +3,17 @@
 
 mod batches;
 
-use std::{cell::Cell, collections::BTreeMap, time::Duration};
+use std::{cell::Cell, collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail};
-use ledgerline_client::{Client, HttpConnection, Verdict};
+use ledgerline_client::{Client, Credentials, HttpConnection, Verdict};
 use ledgerline_model::{
-    Action, Condition, NodeId, Op, Outcome, Reason, Rejection, Timestamp, Transaction, TxnId, doc,
-    kv, ledger,
+    Action, Condition, NodeId, Op, Outcome, Reason, Rejection, Timestamp, Topology, Transaction,
+    TxnId, doc, kv, ledger,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::Address;
 use batches::Batches;
 
 /// Longer than a visitor waits, so that nobody leaves the client's backlog only to come back as new.
@@ -46,6 +45,26 @@ pub enum Manners {
     Http,
     /// In HTTP batches that keep to their windows, each to its leader. Reads and interactive buyers use gRPC
     Batch,
+}
+
+#[derive(Clone)]
+pub struct Address {
+    pub topology: Arc<Topology>,
+    pub credentials: Credentials,
+    pub callers: Callers,
+}
+
+/// Of a cluster without tokens.
+impl From<Arc<Topology>> for Address {
+    fn from(topology: Arc<Topology>) -> Self {
+        Self { topology, credentials: Credentials::default(), callers: Callers::default() }
+    }
+}
+
+impl Address {
+    pub fn client(&self) -> Client {
+        Client::new_as(self.topology.clone(), self.credentials.clone())
+    }
 }
 
 /// One thread's clients.

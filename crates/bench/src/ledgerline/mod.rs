@@ -9,8 +9,8 @@ mod schema;
 mod target;
 mod watcher;
 
-pub use callers::{Callers, Manners};
+pub use callers::{Address, Callers, Manners};
 pub use cluster::Cluster;
 pub use fault::Fault;
 pub use schema::Schema;
-pub use target::{Address, Connection};
+pub use target::Connection;
