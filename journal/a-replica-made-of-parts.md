@@ -42,7 +42,6 @@ Other crates have cycles that pass through a re-export, and so show only once ea
 |---|---|---|
 | `model` | 15 | The types are recursive: a timer is an operation, and holds operations. The layout's files are tied in by `StoreKind` and `SLOTS`. |
 | `protocol` | 10 | `message.rs` has both the enum of all messages and the small types that they share. |
-| `api` | 6, in `channel` | Windows take the whole `NodeHandle`, for its clock and one lock. |
 | `storage` | 4, 2 and 2 | A `Fault` can hold a `Miss`, which holds runs. Cursors and bookmarks nest. |
 | `participant` | 3 and 2 | `Stop` stands beside `Store`, and a shard's state holds its `Inheritance`. |
 | `node` | 2 | `placement` makes whole messages. |

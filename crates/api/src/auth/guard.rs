@@ -51,7 +51,9 @@ pub async fn admit(
 fn check_wait(api: &Api, need: Need, request: &Request) -> Result<(), Denial> {
     let connection = request.extensions().get::<Arc<Multiplexed>>();
     match (need, connection, request.extensions().get()) {
-        (Need::Data, Some(it), Some(&arrival)) if it.sheds_undecoded(&api.node, arrival) => {
+        (Need::Data, Some(it), Some(&arrival))
+            if it.sheds_undecoded(api.node.shared(), arrival) =>
+        {
             Err(Denial::Overloaded)
         }
         _ => Ok(()),

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::{collections::VecDeque, future::poll_fn, task::Waker, time::Duration};
 
 use ledgerline_model::Topology;
-use ledgerline_protocol::{Moment, Request, Response, Unavailable};
+use ledgerline_protocol::{Request, Response, Unavailable};
 use tokio::time::{Instant, sleep};
 
 use super::warrant::Phase;
@@ -105,8 +105,8 @@ impl NodeHandle {
         self.shared.shed(tag, why)
     }
 
-    pub(super) fn now(&self) -> Moment {
-        Moment::default() + self.shared.began.elapsed()
+    pub(crate) fn shared(&self) -> &Shared {
+        &self.shared
     }
 
     /// The response in place of a read's answer for which there is no room.
@@ -126,7 +126,7 @@ impl NodeHandle {
     pub(crate) async fn exchange(&self, request: Request, timeout: Duration) -> Delivery {
         let letter = Letter::new(0, request, timeout);
         let Some(connection) = &self.connection else { return self.post(letter).await };
-        let Some((call, counted)) = connection.admit(self, &letter.request) else {
+        let Some((call, counted)) = connection.admit(&self.shared, &letter.request) else {
             return self.turn_away(0, Shed::BeyondWindow);
         };
         let delivery = self.post(Letter { counted, ..letter }).await;

@@ -49,9 +49,9 @@ impl Intake {
     ) {
         let Self { node, topology, mailbox, window, excess, ready, .. } = self;
         let (earlier, mut letters) = (window.unanswered(), Vec::with_capacity(calls.len()));
-        window.update(node, earlier + calls.len(), 0);
+        window.update(node.shared(), earlier + calls.len(), 0);
         let (room, is_swamped) = (node.room_for(mailbox), node.is_swamped());
-        let mut window = window.room(node);
+        let mut window = window.room(node.shared());
         for (before, (tag, kind, call)) in (earlier..).zip(calls) {
             let is_work = matches!(kind, Some(Kind::Work));
             if is_swamped && before >= ASSURED_CALLS || is_work && letters.len() >= room {
@@ -94,12 +94,16 @@ impl Intake {
     /// So many responses are on their way to the client. Returns the window to name with them.
     pub fn answered(&mut self, count: usize) -> usize {
         self.ready.shrink_to(4 * self.ready.len());
-        self.window.update(&self.node, self.unanswered() - count, mem::take(&mut self.served))
+        self.window.update(
+            &self.node.shared,
+            self.unanswered() - count,
+            mem::take(&mut self.served),
+        )
     }
 }
 
 impl Drop for Intake {
     fn drop(&mut self) {
-        self.window.update(&self.node, 0, 0);
+        self.window.update(self.node.shared(), 0, 0);
     }
 }

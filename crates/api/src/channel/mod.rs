@@ -29,7 +29,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use ledgerline_model::Topology;
-use ledgerline_protocol::{ClientWindows, Response, Unavailable};
+use ledgerline_protocol::{ClientWindows, Moment, Response, Unavailable};
 use tokio::{sync::watch, time::Instant};
 
 pub(crate) use self::intake::Intake;
@@ -64,7 +64,7 @@ pub fn channel(wake: impl Fn() + Send + Sync + 'static) -> (NodeHandle, Inbox) {
     (NodeHandle::new(shared.clone()), Inbox::new(shared))
 }
 
-struct Shared {
+pub(crate) struct Shared {
     queue: Mutex<Queue>,
     last_turn: Mutex<Instant>,
     /// The date as the node last knew it, and when that was.
@@ -105,6 +105,10 @@ impl Shared {
             Shed::TimedOutInQueue => Unavailable::TimedOut,
         };
         Delivery::new(tag, Response::Unavailable(cause))
+    }
+
+    fn now(&self) -> Moment {
+        Moment::default() + self.began.elapsed()
     }
 }
 

@@ -20,7 +20,7 @@ use ledgerline_protocol::{Moment, Request, Response, timing::TIMELY};
 use tokio::time::Instant;
 
 use super::window::{Counted, Kind, STUCK, Window, is_served};
-use super::{NodeHandle, Shed, lock};
+use super::{Shared, Shed, lock};
 use crate::limits::batched::Excess;
 
 /// Well below the wait of calls that are held to their windows, and above that of an idle cluster. Guessed.
@@ -48,7 +48,7 @@ pub struct Service {
 /// A call is among its connection's unanswered until this is dropped.
 pub struct Unanswered<'a> {
     connection: &'a Multiplexed,
-    node: &'a NodeHandle,
+    node: &'a Shared,
     groups: Vec<GroupId>,
     since: Moment,
     counts: bool,
@@ -61,7 +61,7 @@ impl Multiplexed {
     }
 
     /// Whether a commit or a read must be turned away as it is.
-    pub fn sheds_undecoded(&self, node: &NodeHandle, Arrival(at): Arrival) -> bool {
+    pub fn sheds_undecoded(&self, node: &Shared, Arrival(at): Arrival) -> bool {
         let mut window = lock(&self.window);
         let sheds = at.elapsed() > LONGEST_WAIT && window.is_a_limit(node);
         if sheds {
@@ -69,7 +69,7 @@ impl Multiplexed {
             let unanswered = window.unanswered();
             window.update(node, unanswered + 1, 0);
             window.update(node, unanswered, 0);
-            node.turn_away(0, Shed::BeyondWindow);
+            node.shed(0, Shed::BeyondWindow);
         }
         sheds
     }
@@ -77,12 +77,12 @@ impl Multiplexed {
     /// `None` if the request must be turned away.
     pub fn admit<'a>(
         &'a self,
-        node: &'a NodeHandle,
+        node: &'a Shared,
         request: &Request,
     ) -> Option<(Unanswered<'a>, Counted)> {
         let (groups, since) = (self.groups_of(request), node.now());
         let (counts, is_prompt) = {
-            let Service { served, prompt } = &*lock(&node.shared.service);
+            let Service { served, prompt } = &*lock(&node.service);
             let all_within = |times: &HashMap<_, Moment>, span| {
                 groups.iter().all(|it| times.get(it).is_some_and(|&at| since < at + span))
             };
@@ -97,7 +97,7 @@ impl Multiplexed {
         Some((call, counted.unwrap_or_default()))
     }
 
-    fn take_place(&self, node: &NodeHandle) -> Option<Counted> {
+    fn take_place(&self, node: &Shared) -> Option<Counted> {
         let mut window = lock(&self.window);
         let unanswered = window.unanswered() + 1;
         window.update(node, unanswered, 0);
@@ -123,7 +123,7 @@ impl Unanswered<'_> {
         if matches!(response, Response::Decided(Outcome::Committed(_)) | Response::Gathered(_)) {
             let now = self.node.now();
             let times = self.groups.iter().map(|&group| (group, now));
-            let mut service = lock(&self.node.shared.service);
+            let mut service = lock(&self.node.service);
             service.served.extend(times.clone());
             service.prompt.extend(times.filter(|_| now - self.since <= PROMPT));
         }

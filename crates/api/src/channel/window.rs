@@ -14,7 +14,7 @@ use std::time::Duration;
 use ledgerline_model::{GroupId, Outcome, Reason};
 use ledgerline_protocol::{ClientWindow, Moment, Response, Unavailable};
 
-use super::{NodeHandle, lock};
+use super::{Shared, lock};
 
 /// A call that has waited this long no longer counts: it waits for a key, or for a group that is away.
 pub const STUCK: Duration = Duration::from_millis(500);
@@ -59,21 +59,21 @@ impl Window {
     }
 
     /// See [`ClientWindows::update`](ledgerline_protocol::ClientWindows::update).
-    pub fn update(&mut self, node: &NodeHandle, unanswered: usize, served: usize) -> usize {
-        lock(&node.shared.windows).update(&mut self.client, unanswered, served, node.now())
+    pub fn update(&mut self, node: &Shared, unanswered: usize, served: usize) -> usize {
+        lock(&node.windows).update(&mut self.client, unanswered, served, node.now())
     }
 
-    pub fn is_a_limit(&self, node: &NodeHandle) -> bool {
-        lock(&node.shared.windows).limit(&self.client, node.now()).is_some()
+    pub fn is_a_limit(&self, node: &Shared) -> bool {
+        lock(&node.windows).limit(&self.client, node.now()).is_some()
     }
 
-    pub fn room(&mut self, node: &NodeHandle) -> Room<'_> {
+    pub fn room(&mut self, node: &Shared) -> Room<'_> {
         let now = node.now();
         while self.counts.pop_front_if(|(since, _)| now - *since >= STUCK).is_some() {}
         if self.counts.back().is_none_or(|(since, _)| now - *since >= GRAIN) {
             self.counts.push_back((now, Default::default()));
         }
-        let limit = lock(&node.shared.windows).limit(&self.client, now);
+        let limit = lock(&node.windows).limit(&self.client, now);
         let counted = |kind: usize| self.counts.iter().map(|it| it.1[kind].load(Relaxed)).sum();
         let left = |kind| limit.map_or(usize::MAX, |limit| limit.saturating_sub(counted(kind)));
         Room { left: [0, 1].map(left), window: self, now, limit: limit.unwrap_or(usize::MAX) }

@@ -62,7 +62,7 @@ async fn a_message_that_is_too_large_is_refused_at_its_first_bytes() {
 #[tokio::test(start_paused = true)]
 async fn streams_that_swamp_the_node_leave_each_other_stream_a_thousand_calls() {
     let scene = Scene::new().await;
-    Window::default().update(&scene.api.node, 1 << 20, 0);
+    Window::default().update(scene.api.node.shared(), 1 << 20, 0);
     let call = Call { tag: 1, timeout_ms: 0, request: Some(Encoded::Leaders(pb::Empty {})) };
     let (sender, response) = scene.open("Stream").await;
     sender.send(framed(&pb::Calls { calls: vec![call; 1_030] }.encode_to_vec()).into()).unwrap();
