@@ -4,8 +4,7 @@
 //! long, that order makes everybody wait as long, and serves each just as its caller leaves. The backlog
 //! is then a *crowd* until it is empty: new calls go first, and old ones get the capacity that those leave.
 //!
-//! A full window is a queue in the cluster, in which new calls wait too. So the old ones may fill it only
-//! during a surge and for a short time after, which clears most crowds. [`Pace`] holds back the rest.
+//! Their [`pace`](crate::pace) says how much of the window they may take for that.
 //!
 //! Commits and reads wait apart. A read can cost a hundred times what a commit does, and in one line
 //! a crowd that refreshes a large seat map would keep the buyers out.
@@ -17,14 +16,11 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use crate::pace::{Allowance, calls_in};
+
 /// It is a crowd once the oldest has waited this long, or a caller has left. That is about what the
 /// slowest failover takes. Measured: `journal/a-window-for-each-client.md`.
 const CROWD_AFTER: Duration = Duration::from_millis(1_500);
-/// From when the most calls waited. The cluster's queues are then short well within five seconds of a surge.
-const PACED_AFTER: Duration = Duration::from_secs(3);
-/// A paced crowd holds this part of the window, whatever new calls hold, so no slowness of the cluster
-/// starves it. That is what the cluster answers in about 30 ms.
-const PACED_PART: usize = 8;
 /// While commits wait, reads have this part of the window. A paced crowd of reads has that part of its own.
 const READS_PART: usize = 8;
 
@@ -52,38 +48,9 @@ struct Line<T> {
     new: VecDeque<Place>,
     serial: u64,
     is_crowd: bool,
-    /// The window before pacing began. A window follows what is served, so on a slow cluster a fixed
-    /// part of the present one would shrink without end.
-    unpaced_size: usize,
-}
-
-/// Whether a client's crowds must be paced. It is one for all groups, whose calls meet at the shards, and
-/// it counts the calls that were turned away too, since they come back.
-pub struct Pace {
-    /// When the newest call was made.
-    latest: Instant,
-    /// The most calls that have waited since none did, and when.
-    peak: (usize, Instant),
-}
-
-impl Pace {
-    pub fn new(now: Instant) -> Self {
-        Self { latest: now, peak: (0, now) }
-    }
-
-    pub fn note_call(&mut self, made: Instant) {
-        self.latest = self.latest.max(made);
-    }
-
-    pub fn note_waiting(&mut self, calls: usize, now: Instant) {
-        if calls == 0 || calls > self.peak.0 {
-            self.peak = (calls, now);
-        }
-    }
-
-    pub fn holds_back(&self, now: Instant) -> bool {
-        now - self.latest < CROWD_AFTER && now - self.peak.1 >= PACED_AFTER
-    }
+    /// The largest window since the line was empty. A window follows what is served, so on a cluster that has
+    /// become slow a fixed part of the present one would shrink without end.
+    largest_size: usize,
 }
 
 /// A coordinator's window, and the calls that count against it.
@@ -152,14 +119,14 @@ impl<T> Backlog<T> {
     }
 
     /// The next call that may go.
-    pub fn pop(&mut self, window: Window, is_paced: bool, now: Instant) -> Option<(T, Age)> {
+    pub fn pop(&mut self, window: Window, allowance: Allowance, now: Instant) -> Option<(T, Age)> {
         let kinds = match window.out.reads * READS_PART < window.size {
             true => [Kind::Read, Kind::Other],
             false => [Kind::Other, Kind::Read],
         };
         kinds
             .into_iter()
-            .find_map(|kind| self.lines[kind as usize].pop(kind, window, is_paced, now))
+            .find_map(|kind| self.lines[kind as usize].pop(kind, window, allowance, now))
     }
 
     pub fn pop_expired(&mut self, now: Instant) -> Option<T> {
@@ -173,13 +140,13 @@ impl<T> Backlog<T> {
 
 impl<T> Line<T> {
     fn new() -> Self {
-        let (calls, expiries, new, serial, is_crowd, unpaced_size) = Default::default();
-        Self { calls, expiries, new, serial, is_crowd, unpaced_size }
+        let (calls, expiries, new, serial, is_crowd, largest_size) = Default::default();
+        Self { calls, expiries, new, serial, is_crowd, largest_size }
     }
 
     fn push(&mut self, call: T, made: Instant, leave_by: Instant, now: Instant) {
         if self.calls.is_empty() {
-            (self.is_crowd, self.unpaced_size) = (false, 0);
+            (self.is_crowd, self.largest_size) = (false, 0);
             self.new.clear();
         }
         self.serial += 1;
@@ -193,15 +160,13 @@ impl<T> Line<T> {
         &mut self,
         kind: Kind,
         window: Window,
-        is_paced: bool,
+        allowance: Allowance,
         now: Instant,
     ) -> Option<(T, Age)> {
         let (&oldest, Window { size, out }) = (self.calls.first_key_value()?.0, window);
         self.is_crowd |= now - oldest.0 >= CROWD_AFTER;
         self.new.drain(..self.new.len().saturating_sub(size));
-        if !is_paced {
-            self.unpaced_size = size;
-        }
+        self.largest_size = self.largest_size.max(size);
         if out.all >= size {
             return None;
         } else if !self.is_crowd {
@@ -212,8 +177,10 @@ impl<T> Line<T> {
                 return Some((call, Age::New));
             }
         }
-        let part = if let Kind::Read = kind { PACED_PART * READS_PART } else { PACED_PART };
-        if is_paced && out.old[kind as usize] * part >= size.max(self.unpaced_size) {
+        let part = if let Kind::Read = kind { READS_PART } else { 1 };
+        if out.all >= calls_in(allowance.all, size)
+            && out.old[kind as usize] * part >= calls_in(allowance.old, self.largest_size)
+        {
             return None;
         }
         Some((self.remove(oldest)?, Age::Old))
@@ -240,6 +207,9 @@ mod tests {
 
     const PATIENCE: Duration = Duration::from_secs(10);
     const SIZE: usize = 16;
+    /// An eighth of the window, and all of it.
+    const PACED: Allowance = Allowance { all: Duration::ZERO, old: Duration::from_millis(31) };
+    const UNPACED: Allowance = Allowance { all: Duration::from_millis(250), ..PACED };
 
     /// Each call is named by its age in milliseconds.
     fn backlog_of(ages_ms: &[u64]) -> (Backlog<u64>, Instant) {
@@ -254,7 +224,7 @@ mod tests {
     /// Those that may go while so many calls are out, so many of them old.
     fn leaving(backlog: &mut Backlog<u64>, [all, old]: [usize; 2], now: Instant) -> Vec<u64> {
         let window = Window { size: SIZE, out: Out { all, reads: 0, old: [0, old] } };
-        from_fn(|| Some(backlog.pop(window, false, now)?.0)).collect()
+        from_fn(|| Some(backlog.pop(window, UNPACED, now)?.0)).collect()
     }
 
     #[test]
@@ -264,7 +234,7 @@ mod tests {
     }
 
     #[test]
-    fn new_calls_overtake_a_crowd_which_at_first_may_fill_the_window() {
+    fn new_calls_overtake_a_crowd_that_may_fill_the_window() {
         let (mut backlog, now) = backlog_of(&[6_000, 4_000, 10, 0]);
         let rounds = [16, 15].map(|out| leaving(&mut backlog, [out, out], now));
         assert_eq!(rounds, [vec![], vec![0, 10, 6_000, 4_000]]);
@@ -276,7 +246,7 @@ mod tests {
             let (mut backlog, now) = backlog_of(&[4_000, 0]);
             let window = Window { size: SIZE, out: Out { all, reads: 0, old: [0, old] } };
             assert_eq!(
-                Vec::from_iter(from_fn(|| Some(backlog.pop(window, true, now)?.0))),
+                Vec::from_iter(from_fn(|| Some(backlog.pop(window, PACED, now)?.0))),
                 expected
             );
         }
@@ -286,19 +256,19 @@ mod tests {
     fn a_paced_crowds_part_does_not_shrink_with_the_window() {
         let (mut backlog, now) = backlog_of(&[6_000, 4_000]);
         let window = |size| Window { size, out: Out { all: 4, reads: 0, old: [0, 4] } };
-        assert!(backlog.pop(window(5 * PACED_PART), false, now).is_some());
-        assert!(backlog.pop(window(PACED_PART), true, now).is_some());
+        assert!(backlog.pop(window(40), UNPACED, now).is_some());
+        assert!(backlog.pop(window(8), PACED, now).is_some());
     }
 
     /// How many reads and commits fill an empty window of 640, if so many old ones wait.
-    fn filling(waiting: [usize; 2], is_paced: bool) -> [usize; 2] {
+    fn filling(waiting: [usize; 2], allowance: Allowance) -> [usize; 2] {
         let (mut backlog, now) = (Backlog::default(), Instant::now() + PATIENCE);
         for (kind, count) in [Kind::Read, Kind::Other].into_iter().zip(waiting) {
-            let times = [now - PACED_AFTER, now + PATIENCE];
+            let times = [now - 2 * CROWD_AFTER, now + PATIENCE];
             (0..count).for_each(|_| backlog.push(kind, kind, times, now));
         }
         let mut window = Window { size: 640, out: Out::default() };
-        while let Some((kind, age)) = backlog.pop(window, is_paced, now) {
+        while let Some((kind, age)) = backlog.pop(window, allowance, now) {
             window.out.add(kind, age);
         }
         window.out.old
@@ -306,9 +276,9 @@ mod tests {
 
     #[test]
     fn a_crowd_of_reads_leaves_most_of_the_window_to_commits_that_want_it() {
-        assert_eq!(filling([9_000, 1_000], false), [80, 560]);
-        assert_eq!(filling([9_000, 40], false), [600, 40]);
-        assert_eq!(filling([9_000, 1_000], true), [10, 80]);
+        assert_eq!(filling([9_000, 1_000], UNPACED), [80, 560]);
+        assert_eq!(filling([9_000, 40], UNPACED), [600, 40]);
+        assert_eq!(filling([9_000, 1_000], PACED), [10, 80]);
     }
 
     #[test]
@@ -318,21 +288,6 @@ mod tests {
 
         let (mut backlog, now) = backlog_of(&[[6_000, 900].as_slice(), &[0; SIZE]].concat());
         assert_eq!(leaving(&mut backlog, [0, 0], now)[SIZE..], [6_000, 900]);
-    }
-
-    #[test]
-    fn a_crowd_is_paced_only_once_it_has_stopped_growing_and_while_new_calls_come() {
-        let start = Instant::now();
-        let mut pace = Pace::new(start);
-        let seconds = (0..).map(|it| start + Duration::from_secs(it));
-        let waiting = [5, 9, 8, 7, 6, 5, 0, 1, 1, 1, 1];
-        let paced = seconds.zip(waiting).map(|(now, calls)| {
-            pace.note_call(now);
-            pace.note_waiting(calls, now);
-            u8::from(pace.holds_back(now))
-        });
-        assert_eq!(Vec::from_iter(paced), [0, 0, 0, 0, 1, 1, 0, 0, 0, 0, 1]);
-        assert!(!pace.holds_back(pace.latest + CROWD_AFTER));
     }
 
     #[test]

@@ -15,12 +15,13 @@ use ledgerline_proto::pb::{self, reply::Response};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
-use crate::backlog::{Age, Backlog, Pace, Window};
+use crate::backlog::{Age, Backlog, Window};
 use crate::call::{Call, OVERLOADED};
 use crate::dial::{Credentials, Dialler};
 use crate::flights::{Flights, MOST_BYTES, bytes_of};
 use crate::layout::LayoutWatch;
 use crate::link::{Link, SWEEP};
+use crate::pace::{Pace, calls_in};
 use crate::repeats::Repeats;
 use crate::routes::{Guide, Route, Routes};
 
@@ -28,8 +29,6 @@ use crate::routes::{Guide, Route, Routes};
 const QUEUED_CALLS: usize = 16_384;
 /// New work goes to one group for this long, because a message costs several times as much as a call in it.
 const STEERING: Duration = Duration::from_millis(1);
-/// A window is about what its coordinator serves in this time.
-const WINDOW_SPAN: Duration = Duration::from_millis(250);
 
 struct Driver {
     links: Vec<Link>,
@@ -176,18 +175,17 @@ impl Driver {
     fn window_of(&self, group: GroupId) -> Window {
         let link = self.routes.target(Route::Leader(group));
         let (size, round_trip) = (self.links[link].window(), SWEEP * self.links[link].distance());
-        let travelling = size * round_trip.as_millis() as usize / WINDOW_SPAN.as_millis() as usize;
-        Window { size, out: self.flights.in_window(link).less(travelling) }
+        Window { size, out: self.flights.in_window(link).less(calls_in(round_trip, size)) }
     }
 
     /// The groups take turns, because one coordinator may lead several.
     fn send_backlogs(&mut self) {
-        let (mut has_sent, is_paced) = (true, self.pace.holds_back(self.now));
+        let (mut has_sent, allowance) = (true, self.pace.allowance(self.now));
         while std::mem::take(&mut has_sent) {
             for at in 0..self.decision_groups.len() {
                 let group = self.decision_groups[at];
                 let window = self.window_of(group);
-                if let Some((call, age)) = self.backlogs[group].pop(window, is_paced, self.now) {
+                if let Some((call, age)) = self.backlogs[group].pop(window, allowance, self.now) {
                     if call.caller.is_closed() {
                         self.backlogs[group].note_caller_left(call.kind());
                     }
@@ -233,6 +231,10 @@ impl Driver {
                 self.repeats[from][usize::from(call.is_question())].push(call);
             }
             _ => {
+                if !flight.call.is_question() {
+                    let on_the_way = SWEEP * self.links[from].distance();
+                    self.pace.note_answer((self.now - flight.sent_at).saturating_sub(on_the_way));
+                }
                 if flight.call.ending.sends > 1 {
                     self.repeats[from][usize::from(flight.call.is_question())].note_served();
                 }

@@ -37,7 +37,7 @@ pub struct Flight {
     pub link: usize,
     /// `None` while the link has no stream with room for it.
     stream: Option<u32>,
-    sent_at: Instant,
+    pub sent_at: Instant,
     age: Age,
     is_in_window: bool,
 }

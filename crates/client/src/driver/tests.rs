@@ -188,3 +188,58 @@ fn a_call_ends_at_its_deadline_and_a_late_reply_does_not_answer_the_next() {
     driver.take_reply(0, pb::Reply { tag, response });
     assert!(driver.flights.iter().len() == 1 && next.try_recv().is_err());
 }
+
+/// One coordinator serves 27 calls a millisecond, and each takes `call_ms` when there is no queue. The client makes
+/// 7 a millisecond, and after 2 s gets the crowd that an outage of 12 s would leave. Returns how long that takes
+/// to clear, which is 4,200 ms at best, and the median wait of the new calls in its first 3 s.
+fn clearing_at(call_ms: u64) -> (u64, u64) {
+    const CROWD_AT: u64 = 2_000;
+    let mut driver = Driver::new(topology(), &Credentials::default(), guide());
+    let mut ends = Vec::from_iter(driver.links.iter_mut().map(Link::play));
+    let (mut windows, mut stream) = (ClientWindows::default(), ClientWindow::default());
+    let (mut queue, mut crowd, mut new, mut waits) = (VecDeque::new(), vec![], vec![], vec![]);
+    for ms in 0.. {
+        driver.now += Duration::from_millis(1);
+        new.extend((0..7).map(|_| (ms, start(&mut driver, COMMIT))));
+        for _ in 0..if ms == CROWD_AT { 84_000 } else { 0 } {
+            let ((caller, ending), made) = (oneshot::channel(), driver.now - TIMEOUT);
+            let (route, deadline) = (Route::Leader(GroupId(1)), made + 99 * TIMEOUT);
+            let (request, unsent) = (COMMIT, Ending::default());
+            driver.start(Call { request, route, made, deadline, caller, ending: unsent });
+            crowd.push(ending);
+        }
+        for (link, (calls, replies)) in ends.iter_mut().enumerate() {
+            let tags = std::iter::from_fn(|| Some(calls.try_recv().ok()?.tag));
+            let (mut answered, work): (Vec<_>, Vec<_>) = tags.partition(|&tag| tag == 0);
+            queue.extend(work.into_iter().map(|tag| (ms + call_ms, tag)));
+            let waiting = queue.len();
+            let due = (0..27).map_while(|_| queue.pop_front_if(|it| link == 0 && it.0 <= ms));
+            answered.extend(due.map(|(_, tag)| tag));
+            let (served, now) = (waiting - queue.len(), Moment(1_000 * ms));
+            let window = windows.update(&mut stream, queue.len(), served, now) as u32;
+            let response = Some(Response::Outcome(Default::default()));
+            let all = answered.into_iter().map(|tag| pb::Reply { tag, response: response.clone() });
+            replies.send(pb::Replies { replies: all.collect(), window }).unwrap();
+        }
+        driver.take_replies(&mut Context::from_waker(Waker::noop()));
+        if driver.now >= driver.next_sweep {
+            driver.sweep();
+        }
+        driver.send_backlogs();
+        let ended = new.extract_if(.., |(_, ending)| ending.try_recv().is_ok());
+        let judged = ended.filter(|(made, _)| (CROWD_AT..CROWD_AT + 3_000).contains(made));
+        waits.extend(judged.map(|(made, _)| ms - made));
+        if crowd.last_mut().is_some_and(|last| last.try_recv().is_ok()) {
+            waits.sort_unstable();
+            return (ms - CROWD_AT, waits[waits.len() / 2]);
+        }
+    }
+    unreachable!()
+}
+
+#[test]
+fn a_crowd_clears_at_nearly_full_speed_without_filling_the_window_however_long_a_call_takes() {
+    let results = [5, 30, 60, 90].map(|call_ms| (call_ms, clearing_at(call_ms)));
+    let is_good = |&(call_ms, (took_ms, wait_ms))| took_ms < 4_700 && wait_ms < call_ms + 130;
+    assert!(results.iter().all(is_good), "{results:?}");
+}

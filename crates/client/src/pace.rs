@@ -1,0 +1,122 @@
+//! How much of a window the old calls of a crowd may take.
+//!
+//! A full window is a queue in the cluster, in which new calls wait too. But a cluster needs as many calls as it
+//! answers in the time that one takes, or it stands idle. So a crowd gets that many and a queue besides: a fair
+//! one during a surge and for a short time after, which clears most crowds, and from then on a short one.
+//!
+//! `journal/clearing-a-crowd.md` has the measurements.
+
+use std::{mem, time::Duration};
+
+use tokio::time::Instant;
+
+/// A window is about what its coordinator serves in this time.
+const WINDOW_SPAN: Duration = Duration::from_millis(250);
+/// From when the most calls waited. The cluster's queues are then short well within five seconds of a surge.
+const PACED_AFTER: Duration = Duration::from_secs(3);
+/// Until then, old calls go while all the calls that are out make a shorter queue than this.
+const FAIR_QUEUE: Duration = Duration::from_millis(125);
+/// They may always make this one themselves, whatever new calls hold, so that nothing starves them.
+const SHORT_QUEUE: Duration = Duration::from_millis(30);
+/// With no new call for this long, there is nobody to keep a queue short for.
+const ALONE_AFTER: Duration = Duration::from_millis(1_500);
+/// The usual time rises by this much in a sweep at most, and only so far, since a queue that grows slowly looks the same.
+const USUAL_RISE: Duration = Duration::from_micros(200);
+const LONGEST_USUAL: Duration = Duration::from_millis(125);
+
+/// It is one for all groups, whose calls meet at the shards, and it counts the calls that were turned away
+/// too, since they come back.
+pub struct Pace {
+    /// When the newest call was made.
+    latest: Instant,
+    /// The most calls that have waited since none did, and when.
+    peak: (usize, Instant),
+    /// How long a call takes within the cluster when there is no queue.
+    usual: Option<Duration>,
+    /// The calls that have been answered since the last sweep, and how long they took in all.
+    answered: (u32, Duration),
+}
+
+/// An old call may go if either is not reached. Each is the time in which a coordinator serves so many calls.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Allowance {
+    pub all: Duration,
+    pub old: Duration,
+}
+
+/// How many calls the coordinator that named this window serves in that time.
+pub fn calls_in(time: Duration, window: usize) -> usize {
+    (window * time.as_millis() as usize).div_ceil(WINDOW_SPAN.as_millis() as usize)
+}
+
+impl Pace {
+    pub fn new(now: Instant) -> Self {
+        Self { latest: now, peak: (0, now), usual: None, answered: Default::default() }
+    }
+
+    pub fn note_call(&mut self, made: Instant) {
+        self.latest = self.latest.max(made);
+    }
+
+    pub fn note_answer(&mut self, took: Duration) {
+        self.answered = (self.answered.0 + 1, self.answered.1 + took.min(LONGEST_USUAL));
+    }
+
+    /// Once in each sweep.
+    pub fn note_waiting(&mut self, calls: usize, now: Instant) {
+        if calls == 0 || calls > self.peak.0 {
+            self.peak = (calls, now);
+        }
+        let (count, total) = mem::take(&mut self.answered);
+        let Some(mean) = total.checked_div(count) else { return };
+        let usual = self.usual.get_or_insert(mean);
+        if mean < *usual {
+            *usual -= (*usual - mean) / 8;
+        } else if calls == 0 {
+            *usual = mean.min(*usual + USUAL_RISE);
+        }
+    }
+
+    pub fn allowance(&self, now: Instant) -> Allowance {
+        let usual = self.usual.unwrap_or_default();
+        let all = if now - self.latest >= ALONE_AFTER {
+            WINDOW_SPAN
+        } else if now - self.peak.1 < PACED_AFTER {
+            usual + FAIR_QUEUE
+        } else {
+            Duration::ZERO
+        };
+        Allowance { all, old: usual + SHORT_QUEUE }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_crowd_is_paced_only_once_it_has_stopped_growing_and_while_new_calls_come() {
+        let start = Instant::now();
+        let mut pace = Pace::new(start);
+        let seconds = (0..).map(|it| start + Duration::from_secs(it));
+        let waiting = [5, 9, 8, 7, 6, 5, 0, 1, 1, 1, 1];
+        let paced = seconds.zip(waiting).map(|(now, calls)| {
+            pace.note_call(now);
+            pace.note_waiting(calls, now);
+            u8::from(pace.allowance(now).all.is_zero())
+        });
+        assert_eq!(Vec::from_iter(paced), [0, 0, 0, 0, 1, 1, 0, 0, 0, 0, 1]);
+        assert_eq!(pace.allowance(pace.latest + ALONE_AFTER).all, WINDOW_SPAN);
+    }
+
+    #[test]
+    fn the_queue_that_a_crowd_makes_does_not_earn_it_a_longer_one() {
+        let (now, usual) = (Instant::now(), Duration::from_millis(40));
+        let mut pace = Pace::new(now);
+        for (took, waiting) in [(usual, 0)].into_iter().chain([(WINDOW_SPAN, 9); 999]) {
+            pace.note_answer(took);
+            pace.note_waiting(waiting, now);
+        }
+        assert_eq!(pace.allowance(now).old, usual + SHORT_QUEUE);
+    }
+}
