@@ -48,7 +48,7 @@ def test_the_readme_installs_the_client_and_its_checkout_prints_what_it_says(cli
 
 def test_typescript_refuses_what_only_javascript_can_get_wrong():
     tool("npm")
-    run("node --test dist/test/input.test.js", ROOT / "sdk/typescript")
+    run("node --test dist/test/*.test.js", ROOT / "sdk/typescript")
 
 
 def test_go_refuses_what_only_go_can_get_wrong():

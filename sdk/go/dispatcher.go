@@ -107,8 +107,8 @@ func (d *dispatcher) start(c *call, contextErr error) {
 func (d *dispatcher) enqueue(c *call) {
 	d.move(c, resting)
 	if l := d.routes.Load().linkFor(c); l != nil {
-		lane := l.laneOf(c)
-		c.state, c.link, lane.waiting = queued, l, append(lane.waiting, c)
+		c.state, c.link = queued, l
+		l.laneOf(c).add(c)
 		l.wakeWriter()
 	}
 }
@@ -223,9 +223,7 @@ func (d *dispatcher) streamEnded(l *link, failure error, rejection *pb.Rejection
 
 // requeue sends elsewhere the calls that wait for a link.
 func (d *dispatcher) requeue(l *link) {
-	waiting := slices.Concat(l.questions.waiting, l.work.waiting)
-	l.questions.waiting, l.work.waiting = nil, nil
-	for _, c := range waiting {
+	for _, c := range slices.Concat(l.questions.takeAll(), l.work.takeAll()) {
 		if c.state == queued {
 			d.enqueue(c)
 		}

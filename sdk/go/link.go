@@ -83,7 +83,7 @@ func (l *link) laneOf(c *call) *lane {
 	return &l.work
 }
 
-func (l *link) load() int { return l.work.inWindow + len(l.work.waiting) }
+func (l *link) load() int { return l.work.inWindow + l.work.waiting() }
 
 // room is the window, plus the calls that are merely in the network and load nobody.
 func (l *link) room() int {

@@ -1,55 +1,52 @@
 package dev.ledgerline;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
-import dev.ledgerline.PendingCall.State;
-import java.util.ArrayDeque;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The calls that wait for room in one window. */
 final class Lane {
-  /**
-   * Once the oldest call has waited this long, which is about what the slowest failover takes, the
-   * newest go first. Otherwise a lasting overload would serve every call just as its caller leaves.
-   */
-  private static final long CROWDED_AFTER = MILLISECONDS.toNanos(1_500);
+  /** While both wait, so many commits go for each read, which can cost a hundred times as much. */
+  private static final int COMMITS_PER_READ = 7;
 
-  /** It may still list calls that have ended. */
-  private final ArrayDeque<PendingCall> calls = new ArrayDeque<>();
+  private Line reads = new Line();
+  private Line others = new Line();
+  private long sinceRead;
 
   /** Counts the calls in that state. */
   int inWindow;
 
   int waiting() {
-    return calls.size();
+    return reads.size() + others.size();
   }
 
   void add(PendingCall call) {
-    calls.add(call);
+    (call.isRead() ? reads : others).add(call);
   }
 
   /** Returns the call whose turn it is, or null if there is none or the window is full. */
   PendingCall next(long window, long now) {
     trim();
-    if (calls.isEmpty() || inWindow >= window) {
+    if (waiting() == 0 || inWindow >= window) {
       return null;
     }
-    return now - calls.getFirst().made >= CROWDED_AFTER ? calls.removeLast() : calls.removeFirst();
+    if (others.size() == 0 || (reads.size() > 0 && sinceRead >= COMMITS_PER_READ)) {
+      sinceRead = 0;
+      return reads.next(now);
+    }
+    sinceRead++;
+    return others.next(now);
   }
 
   List<PendingCall> takeAll() {
-    List<PendingCall> queued = calls.stream().filter(call -> call.state == State.QUEUED).toList();
-    calls.clear();
+    List<PendingCall> queued = Stream.concat(others.queued(), reads.queued()).toList();
+    reads = new Line();
+    others = new Line();
     return queued;
   }
 
-  /** Drops ended calls from both ends. */
+  /** Lets go of ended calls. */
   void trim() {
-    while (!calls.isEmpty() && calls.getFirst().state == State.ENDED) {
-      calls.removeFirst();
-    }
-    while (!calls.isEmpty() && calls.getLast().state == State.ENDED) {
-      calls.removeLast();
-    }
+    reads.trim();
+    others.trim();
   }
 }

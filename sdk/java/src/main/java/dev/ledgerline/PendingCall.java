@@ -70,6 +70,10 @@ final class PendingCall {
     this.isCancelled = isCancelled;
   }
 
+  boolean isRead() {
+    return request.hasRead();
+  }
+
   /** A lookup or a resolve never waits behind commits and reads. */
   boolean isQuestion() {
     return request.hasLookup() || request.hasResolve();
