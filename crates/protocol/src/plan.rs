@@ -10,10 +10,10 @@ use ledgerline_model::{
     Action, AppId, GroupId, Invalid, Operation, Query, Read, ReadRequest, Risk, Timestamp,
     Topology, Transaction, TxnId, partition_hash,
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use smallvec::SmallVec;
 
-use crate::{ContentDigest, EntryTag, check, codec, registrar, timer};
+use crate::{ContentDigest, EntryTag, check, codec, registrar, timer, work};
 
 /// An id within its application's own space, so that none can see or cancel another's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -63,6 +63,28 @@ pub struct Step<A = Action> {
     pub op: u16,
     pub leg: u8,
     pub action: A,
+}
+
+impl Branch {
+    pub fn has_reads(&self) -> bool {
+        // A list begins with its length.
+        self.head::<usize>().0.reads > 0
+    }
+
+    /// The body of a branch with the same reads and no operations.
+    pub fn reads_alone(&self) -> Bytes {
+        let (_, length) = self.head::<Vec<Query>>();
+        work::charge(4 * length as u64);
+        let mut body = self.body[..length].to_vec();
+        codec::encode_into(&Vec::<Step>::new(), &mut body);
+        body.into()
+    }
+
+    /// What comes before the operations, and its length.
+    fn head<Reads: DeserializeOwned>(&self) -> (BranchBody<Reads, ()>, usize) {
+        let (head, rest) = codec::decode_first(&self.body).expect("a coordinator encoded it");
+        (head, self.body.len() - rest.len())
+    }
 }
 
 impl CommitPlan {

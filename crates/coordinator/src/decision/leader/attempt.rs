@@ -66,6 +66,8 @@ enum Progress {
     Sent(Term, u64),
     /// The hash is `None` for a branch whose failure counts as a vote.
     Voted(Term, Option<WritesHash>),
+    /// It need not be sent: another has failed, and this one has no reads.
+    Spared,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -124,9 +126,19 @@ impl Attempt {
         self.targets.binary_search_by_key(&shard, |branch| branch.shard).ok()
     }
 
-    /// The branch that everything after it is held back for, if any is.
+    /// The branch that may queue, if any may. Everything after it is held back for it.
     fn front(&self) -> Option<usize> {
-        let awaited = |&at: &usize| !matches!(self.progress[at], Progress::Voted(..));
+        let awaited =
+            |&at: &usize| matches!(self.progress[at], Progress::Idle | Progress::Sent(..));
+        let holds_nothing =
+            |at: usize| matches!(self.progress[at], Progress::Voted(_, None) | Progress::Spared);
+        let mut others = (0..self.progress.len()).filter(|&at| !holds_nothing(at));
+        if self.blame.needs_only_reads(&self.plan)
+            && !self.blame.holds_failures()
+            && let (last, None) = (others.next(), others.next())
+        {
+            return last.filter(awaited);
+        }
         match self.order {
             Order::Together => None,
             Order::Guessed(first) | Order::Learned(first) => Some(first).filter(awaited),
@@ -135,7 +147,7 @@ impl Attempt {
     }
 
     fn may_hold_keys(&self) -> bool {
-        self.progress.iter().any(|progress| *progress != Progress::Idle)
+        self.progress.iter().any(|progress| progress.term().is_some())
     }
 
     /// A shard whose leader has been fenced since it was sent its branch.
@@ -173,7 +185,16 @@ impl Attempt {
         if self.phase == Phase::Validating {
             self.enter(Phase::Voting, cx);
         }
-        (self.progress[at] == Progress::Idle).then_some(reply)
+        if self.progress[at] == Progress::Idle {
+            return Some(reply);
+        } else if self.blame.needs_only_reads(&self.plan) {
+            for (branch, progress) in self.plan.branches.iter().zip(&mut self.progress) {
+                if *progress == Progress::Idle && !branch.has_reads() {
+                    *progress = Progress::Spared;
+                }
+            }
+        }
+        None
     }
 
     /// Chooses how the next attempt will go about it.
@@ -240,7 +261,9 @@ impl Attempt {
                 body: (),
             };
             work::charge(cost::MESSAGE);
-            cx.shared.waves.hold_branch(leader.node, prepare, &branch.body);
+            let is_cut = self.blame.needs_only_reads(&self.plan) && branch.has_reads();
+            let body = if is_cut { &branch.reads_alone() } else { &branch.body };
+            cx.shared.waves.hold_branch(leader.node, prepare, body);
             self.trying_since.get_or_insert(cx.now);
         }
     }
@@ -482,7 +505,7 @@ impl DecisionLeader {
         let (id, floor) = (self.attempt_id(sequence), self.attempts.floor());
         for (branch, progress) in attempt.plan.branches.iter().zip(&attempt.progress) {
             if let Some(leader) = cx.shared.directory.leader_of(branch.shard)
-                && *progress != Progress::Idle
+                && progress.term().is_some()
             {
                 // A commit has just been applied, so it is the last in its feeds.
                 let place = cx.state.feeds.of(branch.shard).end;

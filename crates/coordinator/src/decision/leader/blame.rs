@@ -7,6 +7,9 @@
 //! But a read may be good *again*. And of two shards that refuse, neither keeps its reads. Then the
 //! transaction has another attempt, in which a branch that fails holds its keys like one that votes.
 //! Once all have replied, everything that they said is true at once.
+//!
+//! Once an operation has failed, the branches that have yet to go are wanted only for their reads. Readers
+//! share a key, so a crowd that is doomed to fail does not take its turns at a busy one.
 
 use ledgerline_model::{Reason, Text};
 use ledgerline_protocol::{CommitPlan, Vote};
@@ -64,6 +67,11 @@ impl Blame {
     /// Whether the failure and all the reads were true together, unless a shard has been fenced.
     pub fn is_at_one_instant(&self) -> bool {
         self.holds_failures || !self.is_doubtful
+    }
+
+    /// Whether the attempt cannot commit, and only a stale read could still change its reason.
+    pub fn needs_only_reads(&self, plan: &CommitPlan) -> bool {
+        self.failure.is_some() && !plan.conditions_first
     }
 
     pub fn holds_failures(&self) -> bool {
