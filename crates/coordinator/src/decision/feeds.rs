@@ -137,47 +137,55 @@ pub struct Kept {
 
 /// The leader's account of the feeds' size, with the commits that are on their way to them.
 ///
-/// Half of the room is for whoever comes first, and the other half is divided among the shards. So
+/// Half of the room is divided among the shards, and the other half is for whoever first needs more than that. So
 /// a shard that is away cannot leave the others with none.
 pub struct FeedBudget {
     half: usize,
     share: usize,
     taken: ByGroup<usize>,
-    total: usize,
+    /// What all the shards have taken beyond their shares.
+    excess: usize,
 }
 
 impl FeedBudget {
     pub fn new(feeds: &Feeds, most_bytes: usize, shards: usize) -> Self {
         let taken = ByGroup::from_iter(feeds.0.iter().map(|(shard, feed)| (shard, feed.bytes)));
-        let (half, total) = (most_bytes / 2, taken.values().sum());
-        Self { half, share: half / shards.max(1), taken, total }
+        let mut budget = Self { half: most_bytes / 2, share: 0, taken, excess: 0 };
+        budget.share_among(shards);
+        budget
     }
 
     pub fn share_among(&mut self, shards: usize) {
         self.share = self.half / shards.max(1);
+        self.excess = self.taken.values().map(|it| it.saturating_sub(self.share)).sum();
     }
 
     /// Takes room for all of them, or returns false.
     pub fn take(&mut self, branches: &[Branch]) -> bool {
         let needs = branches.iter().map(|it| (it.shard, size(&it.body)));
-        let total = self.total + needs.clone().map(|(_, bytes)| bytes).sum::<usize>();
-        let fits = total <= self.half
-            || needs.clone().all(|(shard, bytes)| self.taken[shard] + bytes <= self.share);
+        let more: usize = needs.clone().map(|(shard, bytes)| self.beyond_share(shard, bytes)).sum();
+        let excess = self.excess + more;
+        let fits = more == 0 || excess <= self.half;
         if fits {
             needs.for_each(|(shard, bytes)| self.taken[shard] += bytes);
-            self.total = total;
+            self.excess = excess;
         }
         fits
     }
 
-    /// The share that is taken of the half that is for whoever comes first.
+    /// How much is taken of the half that is for whoever needs it. At one, commits are refused.
     pub fn fullness(&self) -> f64 {
-        self.total as f64 / self.half as f64
+        self.excess as f64 / self.half as f64
     }
 
     pub fn give_back(&mut self, shard: GroupId, bytes: usize) {
         self.taken[shard] -= bytes;
-        self.total -= bytes;
+        self.excess -= self.beyond_share(shard, bytes);
+    }
+
+    /// How many of so many more bytes the shard's share has no room for.
+    fn beyond_share(&self, shard: GroupId, bytes: usize) -> usize {
+        bytes.saturating_sub(self.share.saturating_sub(self.taken[shard]))
     }
 }
 
