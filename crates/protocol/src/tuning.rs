@@ -34,6 +34,9 @@ pub struct Tuning {
     pub scrub_rests: u64,
     /// One piece of a snapshot or of a feed in transit.
     pub chunk_bytes: usize,
+    /// A decision group's entry takes no more records once it is this large, unless its disk is slow. One of
+    /// over two chunks is not sent whole, and takes several round trips.
+    pub entry_bytes: usize,
     /// A shard takes no new branch while this much waits for its log. The branches and reads that it
     /// has yet to answer may hold four times as much.
     pub backlog_bytes: usize,
@@ -109,6 +112,7 @@ impl Default for Tuning {
             index_cache_bytes: 512 << 20,
             scrub_rests: 1,
             chunk_bytes: 512 << 10,
+            entry_bytes: 896 << 10,
             backlog_bytes: 32 << 20,
             waiters: 20_000,
             long_walk: 32,

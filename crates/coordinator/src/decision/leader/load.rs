@@ -17,7 +17,10 @@ impl DecisionLeader {
         // While many ids are being cancelled, commits must leave them the leader's time, since those
         // outcomes are owed in five seconds. With none at all, a flood of `resolve` would stop all sales.
         let room = cx.shared.tuning.transactions;
-        self.admission.narrow((self.cancelling >= room.div_ceil(16)).then(|| room.div_ceil(128)));
+        let is_flooded = self.cancelling >= room.div_ceil(16);
+        self.admission.narrow(is_flooded.then(|| room.div_ceil(128)));
+        self.proposals.note_sync(cx.replica.recent_write());
+        self.admission.hold(self.proposals.is_behind() && !is_flooded);
         let slice = cx.shared.budget.slice();
         while cx.shared.budget.allows(slice)
             && let Some(verdict) = self.admission.poll(self.is_crowded(cx), cx.now)

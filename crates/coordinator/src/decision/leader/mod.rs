@@ -153,7 +153,7 @@ impl DecisionLeader {
                 shared.tuning.feed_bytes,
                 shared.topology.shards().len(),
             ),
-            proposals: Proposals::new(shared.tuning.turn_work),
+            proposals: Proposals::new(shared.tuning.turn_work, shared.tuning.entry_bytes),
             last_entry: TickNumber::default(),
             lookups: VecDeque::new(),
             cold: ColdRequests::default(),

@@ -5,9 +5,13 @@
 //! Only if records keep coming faster than that do the entries grow, or the log would fall behind.
 //!
 //! Nothing may overtake here, and a shard's new leader cannot serve until its fence is through. So
-//! however small the entries are meant to be, a backlog is never split into more than a few.
+//! however little work the entries are meant to be, that never splits a backlog into more than a few.
+//!
+//! Their bytes do. A large entry is fetched in pieces, which is so much slower that the backlog which made it
+//! would never end. What keeps that queue short is that the leader begins nothing while the log [is
+//! behind](Proposals::is_behind). `journal/more-load-fewer-sales.md` has the measurements.
 
-use std::{collections::VecDeque, mem};
+use std::{collections::VecDeque, mem, time::Duration};
 
 use ledgerline_protocol::codec;
 use ledgerline_protocol::work::Work;
@@ -21,9 +25,18 @@ const ENTRY_TURNS: Work = 2;
 /// if the table is overfull: 32 of those used up most of the five seconds in the simulator. With the
 /// default tuning, a full window of checkouts makes about as many entries of the usual size.
 const MOST_ENTRIES: Work = 8;
+/// Where a sync takes longer, entries may be larger in proportion: the disk then costs more than the pieces.
+const QUICK_SYNC: Duration = Duration::from_millis(20);
+/// The log is behind once so many full entries wait for it.
+const WAITING_ENTRIES: usize = 2;
 
 pub struct Proposals {
     entry_work: Work,
+    entry_bytes: usize,
+    /// The same, allowing for the disk's speed.
+    most_bytes: usize,
+    /// Of all the entries.
+    bytes: usize,
     /// Each entry, and the work of applying it. Only the last may still grow.
     entries: VecDeque<(Vec<u8>, Work)>,
     /// The work of all those entries, and the most that it has been since there were none.
@@ -37,21 +50,36 @@ pub struct Proposals {
 }
 
 impl Proposals {
-    pub fn new(turn_work: Work) -> Self {
+    pub fn new(turn_work: Work, entry_bytes: usize) -> Self {
         let entry_work = ENTRY_TURNS * turn_work;
         let (entries, backlog, peak_backlog, last_bytes, intake, last_limit) = Default::default();
-        Self { entry_work, entries, backlog, peak_backlog, last_bytes, intake, last_limit }
+        Self {
+            entry_work,
+            entry_bytes,
+            most_bytes: entry_bytes,
+            bytes: 0,
+            entries,
+            backlog,
+            peak_backlog,
+            last_bytes,
+            intake,
+            last_limit,
+        }
     }
 
     /// `work` is what applying the record takes, besides unpacking its bytes.
     pub fn push(&mut self, record: &Record, work: Work) {
-        if self.entries.back().is_none_or(|(_, work)| *work >= self.entry_work) {
+        let is_full = |(entry, work): &(Vec<u8>, Work)| {
+            *work >= self.entry_work || entry.len() >= self.entry_bytes
+        };
+        if self.entries.back().is_none_or(is_full) {
             self.entries.push_back((Vec::with_capacity(2 * self.last_bytes), 0));
         }
         let (entry, total) = self.entries.back_mut().expect("there is one by now");
         let before = entry.len();
         codec::encode_into(record, entry);
         let work = work + (entry.len() - before) as Work;
+        self.bytes += entry.len() - before;
         *total += work;
         self.backlog += work;
         self.peak_backlog = self.peak_backlog.max(self.backlog);
@@ -59,6 +87,16 @@ impl Proposals {
 
     pub fn note_intake(&mut self, work: Work) {
         self.intake += work;
+    }
+
+    pub fn note_sync(&mut self, took: Duration) {
+        let slowness = took.div_duration_f64(QUICK_SYNC).max(1.0);
+        self.most_bytes = (self.entry_bytes as f64 * slowness) as usize;
+    }
+
+    /// Whether a transaction that began now would only wait here, with its keys held.
+    pub fn is_behind(&self) -> bool {
+        self.bytes >= WAITING_ENTRIES * self.most_bytes
     }
 
     /// The next entry. It takes in those after it to match what has arrived since the last, but it
@@ -69,11 +107,15 @@ impl Proposals {
         let limit = mem::take(&mut self.intake).min(2 * self.last_limit);
         self.last_limit = limit.max(self.entry_work);
         let limit = limit.max(self.peak_backlog.div_ceil(MOST_ENTRIES));
-        while let Some((next, work)) = self.entries.pop_front_if(|_| total < limit) {
+        while let Some((next, work)) = self
+            .entries
+            .pop_front_if(|(next, _)| total < limit && entry.len() + next.len() <= self.most_bytes)
+        {
             entry.extend(next);
             total += work;
         }
         self.backlog -= total;
+        self.bytes -= entry.len();
         if self.is_empty() {
             self.peak_backlog = 0;
         }
@@ -83,7 +125,7 @@ impl Proposals {
 
     /// Whether what waits has come to a full entry, so that it should not wait for a tick too.
     pub fn has_backlog(&self) -> bool {
-        self.peak_backlog >= self.entry_work
+        self.peak_backlog >= self.entry_work || self.bytes >= self.entry_bytes
     }
 
     pub fn is_empty(&self) -> bool {
@@ -100,7 +142,7 @@ mod tests {
 
     #[test]
     fn records_keep_their_order_in_entries_that_are_small_unless_work_keeps_coming() {
-        let mut proposals = Proposals::new(5_000);
+        let mut proposals = Proposals::new(5_000, 1 << 20);
         let mut numbers = 0..;
         let places = |entry: Vec<u8>| {
             let place = |record| if let Ok(Record::Logged(_, it)) = record { it.0 } else { 99 };
@@ -118,8 +160,20 @@ mod tests {
     }
 
     #[test]
+    fn a_backlog_makes_no_entry_too_large_to_send_whole_unless_the_disk_is_slow() {
+        for (sync, expected) in [(QUICK_SYNC, (true, 300)), (10 * QUICK_SYNC, (false, 900))] {
+            let mut proposals = Proposals::new(u32::MAX.into(), 300);
+            (0..1_900).for_each(|_| proposals.push(&Record::Logged(GroupId(2), FeedOffset(1)), 1));
+            proposals.note_sync(sync);
+            assert_eq!((proposals.is_behind(), proposals.pop().unwrap().len()), expected);
+            while proposals.pop().is_some() {}
+            assert_eq!(proposals.bytes, 0);
+        }
+    }
+
+    #[test]
     fn a_burst_of_any_size_drains_in_a_few_entries_and_leaves_the_next_ones_small() {
-        let mut proposals = Proposals::new(500);
+        let mut proposals = Proposals::new(500, 1 << 20);
         let entries = [32_000, 320, 5].map(|records| {
             (0..records)
                 .for_each(|_| proposals.push(&Record::Logged(GroupId(2), FeedOffset(1)), 1_000));

@@ -57,6 +57,8 @@ pub struct Admission {
 
 struct AdmissionQueue {
     window: Window,
+    /// It counts as shut, whatever its window holds.
+    is_held: bool,
     waiting: VecDeque<Applicant>,
     weight: usize,
     /// When its group last answered any attempt.
@@ -92,7 +94,21 @@ fn weight_of(bytes: usize) -> usize {
 impl AdmissionQueue {
     fn new(window: Window, cause: Unavailable) -> Self {
         let (waiting, weight, last_answer, is_standing, trend, surplus) = Default::default();
-        Self { window, waiting, weight, last_answer, is_standing, trend, surplus, cause }
+        Self {
+            window,
+            is_held: false,
+            waiting,
+            weight,
+            last_answer,
+            is_standing,
+            trend,
+            surplus,
+            cause,
+        }
+    }
+
+    fn is_open(&self) -> bool {
+        !self.is_held && self.window.is_open()
     }
 
     fn short_length(&self) -> usize {
@@ -198,6 +214,11 @@ impl Admission {
         self.window(self.own).cap = most;
     }
 
+    /// Has transactions wait in the decision group's own lane, or ends that.
+    pub fn hold(&mut self, is_held: bool) {
+        self.lane_mut(self.own).is_held = is_held;
+    }
+
     /// The groups to probe now, each with the number to give to [`probe_answered`](Self::probe_answered).
     pub fn poll_probes(&mut self, now: Moment) -> impl Iterator<Item = (GroupId, u64)> {
         // A large transaction that is stuck keeps the next one out for no longer than a probe would.
@@ -236,15 +257,13 @@ impl Admission {
 
     /// The groups whose windows are shut.
     pub fn shut(&self) -> impl Iterator<Item = GroupId> {
-        self.lanes
-            .iter()
-            .filter_map(|(group, it)| (!it.as_ref()?.window.is_open()).then_some(group))
+        self.lanes.iter().filter_map(|(group, it)| (!it.as_ref()?.is_open()).then_some(group))
     }
 
     /// Has a transaction wait for [`poll`](Self::poll), unless its lane is full. While the leader
     /// `is_crowded`, lanes absorb only small bursts.
     pub fn offer(&mut self, applicant: Applicant, is_crowded: bool) -> Result<(), Unavailable> {
-        let holds_up = |lane: &AdmissionQueue| !lane.waiting.is_empty() || !lane.window.is_open();
+        let holds_up = |lane: &AdmissionQueue| !lane.waiting.is_empty() || !lane.is_open();
         let group = self.find_lane(&applicant.plan, holds_up).unwrap_or(self.own);
         self.check_room(group, is_crowded)?;
         self.push(group, applicant);
@@ -261,7 +280,7 @@ impl Admission {
         if is_shed {
             return Some(Verdict::TurnedAway(applicant, self.lane(from).cause));
         }
-        let Some(closed) = self.find_lane(&applicant.plan, |lane| !lane.window.is_open()) else {
+        let Some(closed) = self.find_lane(&applicant.plan, |lane| !lane.is_open()) else {
             return Some(Verdict::Admitted(applicant));
         };
         if let Err(cause) = self.check_room(closed, is_crowded) {
@@ -320,7 +339,7 @@ impl Admission {
 
     /// Takes the first lane that can move out of the rotation.
     fn next_ready(&mut self, now: Moment) -> Option<GroupId> {
-        let can_move = |lane: &AdmissionQueue| lane.window.is_open() || lane.sheds(now);
+        let can_move = |lane: &AdmissionQueue| lane.is_open() || lane.sheds(now);
         let at = self.occupied.iter().position(|&group| can_move(self.lane(group)))?;
         self.occupied.remove(at)
     }
