@@ -7,14 +7,16 @@ use futures_util::FutureExt;
 use ledgerline_archive::restore::{Destination, Instant, Point, Restore};
 use ledgerline_history::{Ask, check};
 use ledgerline_model::layout::Layout;
-use ledgerline_model::{Group, GroupId, NodeId, Outcome, Rejection, Timestamp, TxnId, limits};
+use ledgerline_model::{
+    Group, GroupId, NodeId, Outcome, Rejection, Timestamp, Transaction, TxnId, limits,
+};
 use ledgerline_node::HypervisorWatch;
 use ledgerline_protocol::{Response, changes::LoggedCommit};
 use ledgerline_storage::{Disk, MemoryDisk};
 
 use super::shelf::Shelf;
 use crate::cluster::{Doubt, platter::Directory};
-use crate::{Dice, Setup, Shape, Sim, ms, recovery, unix_ms};
+use crate::{Dice, Setup, Shape, Sim, clients::ops, ms, recovery, unix_ms};
 
 #[derive(Default)]
 struct Disks {
@@ -138,6 +140,13 @@ fn compare(old: &Sim, new: &mut Sim, through: Timestamp, dice: &mut Dice) -> Res
         let is_expired = matches!(answer, Some(Response::Rejected(Rejection::IdExpired)));
         ensure!(is_expired, "an id that the archive lacks, dated {ahead:?} ahead, gets {answer:?}");
     }
+    // It may have committed after the archive's end, so it must not run a second time.
+    let id = TxnId::from_parts(unix_ms(old.now()) - 1, dice.u128(..));
+    let ops = vec![ops::take("block", "resent", "ann")];
+    let resent = new.history.add(Transaction { id, ops, basis: None });
+    let answer = new.call(new.setup.topology.coordinators()[0], resent, ms(5_000));
+    let is_expired = matches!(answer, Some(Response::Rejected(Rejection::IdExpired)));
+    ensure!(is_expired, "a commit under an old id that the archive lacks gets {answer:?}");
     new.history = Default::default();
     new.unsettled.clear();
     recovery::converges(new)

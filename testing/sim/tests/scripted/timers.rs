@@ -186,8 +186,10 @@ fn a_store_node_cannot_invent_change_or_replay_a_timer() -> Result<()> {
     let hurried = Timer { after_ms: 0, ..timer.clone() };
     let invented =
         Timer { set_by: (TxnId::from_parts(1, 1), 0), ops: theft.clone(), ..timer.clone() };
+    // No registrar has heard of this name, so only the pledges stand in its way.
+    let unregistered = Timer { key: "unheard-of".into(), ..invented.clone() };
     let mut false_votes = 0;
-    for forgery in [never_set, hurried, invented] {
+    for forgery in [never_set, hurried, invented, unregistered] {
         false_votes += fire_with_a_false_vote(&mut script, &forgery)?;
         script.ann_has_after(0, 70)?;
     }
