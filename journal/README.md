@@ -119,5 +119,6 @@ Read in this order, they explain the system.
 - [Simulating the whole cluster](simulating-the-whole-cluster.md), and [why it missed two wrong answers](limits-in-the-simulator.md)
 - [A replica made of parts](a-replica-made-of-parts.md), and how to know that it behaves the same
 - [Searching for collapses](searching-for-collapses.md)
+- [One build for the planted bugs](one-build-for-the-planted-bugs.md)
 - [What the clients say under faults](clients-under-faults.md), and [when the simulator calls an operator](operators-in-the-simulator.md)
 - [Were the corrected checks as strict?](corrected-checks/README.md)

@@ -1,0 +1,59 @@
+# A newcomer's trial, the first release's clients and every script, on `d786d35b`
+
+An independent check ran these on a release build. Other work kept the machine's load between 25 and 90, on 32 cores.
+
+## The trial
+
+It had read only the README, the manual, the changelog and the clients' pages. It was given the binary, so it did not try `cargo install`. It started nodes from a shell, not from systemd, and used no S3.
+
+| step | result |
+|---|---|
+| Install the Python and TypeScript clients | Both worked as written. |
+| `init` six hosts on loopback in three zones, with TLS. Start 39 nodes, `bootstrap`, make tokens | The output was the manual's. |
+| The TypeScript example, and the Python shop with its carts | Both printed what their pages show. |
+| `host add`, `store add`, `shard split`, `backup` and `archive`, beside one buyer | All 867 sales committed. The slowest took 1.05 s. |
+| `host remove`, `changes`, `changes --follow`, `export`, `archive verify` and `prune` | They worked. A token's feed had only the stores that it may read. |
+| `restore --into` three hosts with fewer shards | The counter had all 867 sales, and an old token worked. |
+| Delete 580 seats in 20 transactions during sales, and recover | **The recipe lost paid seats, in two ways.** |
+
+### The recipe for a mass deletion
+
+- **A paid cart lapsed in the restored cluster.** It was filled before the chosen instant, and paid after it. Its timer was overdue, and fired at the start. So the export lacked the seat, and
+  the payment was refused when it was sent again from `undone.jsonl`. `restore` now stops such timers. A repeat with that fix kept the seat, and the payment committed.
+  The line of a cart that really lapsed is refused if its timer has fired again already, which does no harm.
+- **No export had one of the 580 seats.** It was sold after the first bad commit, and deleted by a later one. With its value from `undone.jsonl`, all 868 seats were back.
+  The recipe also called the second restore optional, and did not say to stop selling the freed seats. It has been rewritten.
+
+There is still no command that puts rows back. It took a script of ten lines.
+
+### Smaller things
+
+| what was missing or unclear | now |
+|---|---|
+| No page said which addresses an application is given, or that they begin with `https://`. | The installation says so. |
+| The commands need the cluster file, even with `LEDGERLINE_URLS` set. | The page on security says so. |
+| A restored cluster needs a new place for its archive, and its applications need a new `ca.crt`. `send` refuses a line of `undone.jsonl` as it stands. | The page on backups has all three. |
+| `host add` without a zone complained of `spares[0].zone`. | It says to write `HOST@ZONE`. |
+| `changes --after DATE` did not say how to get a date's timestamp. | It names the command. |
+| A split without spares begins its error with a warning about other coordinators, and gives the reason last. | Unchanged: the warning is true. |
+| `export` of an unknown store blames `reads[0].store`. | Unchanged. |
+
+## `f7c2f21`'s clients
+
+[The drill](../../testing/drills/earlier-clients.sh) passed, in three and a half minutes. That release's Rust client, Python shop and commands sold on a plain cluster and a secure one, before and after
+a host and a store were added and a shard was split. Its benchmark passed its audit before the split. Its own 57 tests of the Python client, the shop and the documents passed.
+
+Its `status` reports a split shard as down, and its commands refuse a cluster file that has spares. The changelog now says so.
+
+## The scripts
+
+All 110 of `testing/defects` ran once, three at a time. 104 passed, and none said `FAIL`. The seven that can pass by luck were not run ten times, and `generated-clients-fail` tried only Python's generator.
+These six gave no verdict:
+
+| script | why | on quiet cores |
+|---|---|---|
+| `jam-after-outage`, `late-generator-buys-nothing` | They looked for their workload in `testing/workloads`. Only that path has been changed. | Both passed. |
+| `compaction-inflates-the-table` | Out of time | It passed. |
+| `firewall-forgets-idle-links` | It gives no pass unless the whole machine's load is below its number of cores. | The same. Both changes of leader took 0.01 s. |
+| `four-of-five-stuck`, a known issue | The bug stops its control too. | |
+| `retries-outlast-the-surge`, a known issue | Its two cores could not carry the steady load. | |
