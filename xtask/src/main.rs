@@ -9,6 +9,7 @@ mod plant;
 mod python;
 mod sdk;
 mod search;
+mod sweep;
 
 use std::{ffi::OsString, path::Path, process::Command};
 
@@ -24,7 +25,7 @@ enum Task {
     Pytest(Rest),
     /// Run only the conformance suite, which tests all five clients: `-k java` picks one
     Conformance(Rest),
-    /// Measure each client's checkouts a second, and its CPU time for one
+    /// Time imports, reads, scans, exports and checkouts through each client and interface
     BenchClients(Rest),
     /// Bring the Go client's generated code up to date with the schema
     Generate,
@@ -52,6 +53,8 @@ enum Task {
     },
     /// Run a workload on PostgreSQL and then on Ledgerline, and print both side by side
     Compare(compare::Args),
+    /// Find the highest rates within a p99 of 50 ms, of Ledgerline and of PostgreSQL with batches
+    Sweep(sweep::Args),
     /// Check the dependencies against the RustSec advisories, with `cargo audit`, which it installs
     Audit(Rest),
     /// Check formatting and lints, the documents' links and cited commits, and the planted edits
@@ -103,6 +106,7 @@ fn main() -> Result<()> {
         Task::Plant { names, .. } => plant::run(root(), &names),
         Task::Audit(rest) => audit::run(&rest.arguments),
         Task::Compare(args) => compare::run(&args),
+        Task::Sweep(args) => sweep::run(&args),
         Task::Lint => {
             documents::lint(root())?;
             plant::lint(root())?;

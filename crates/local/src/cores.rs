@@ -34,7 +34,7 @@ pub enum GeneratorShare {
 }
 
 impl Cores {
-    pub(crate) fn new(all: usize, generator: GeneratorShare) -> Self {
+    pub fn new(all: usize, generator: GeneratorShare) -> Self {
         let spared = match generator {
             GeneratorShare::Threads(threads) => threads.min(all / 4),
             GeneratorShare::Cores(cores) => cores.min(all / 2),
@@ -54,6 +54,11 @@ impl Cores {
             affinity::narrow(0..self.for_generator())?;
         }
         Ok(has_own)
+    }
+
+    /// Keeps the calling thread, and the processes that it starts, to the other cores.
+    pub fn enter_as_server(self) -> io::Result<()> {
+        affinity::narrow(self.for_generator()..self.all).map(|_| ())
     }
 
     pub(crate) fn spawn(

@@ -1,6 +1,7 @@
 //! Finding PostgreSQL, and running one private server of it on loopback.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::net::TcpListener;
 use std::os::unix::{fs::chown, process::CommandExt};
 use std::path::{Path, PathBuf};
@@ -61,17 +62,21 @@ pub struct Server {
 
 impl Server {
     /// Makes a new database in `dir`, and does not start it.
-    pub fn create(installation: &Installation, dir: PathBuf, buffers_mib: u64) -> Result<Self> {
+    pub fn create(
+        installation: &Installation,
+        dir: PathBuf,
+        buffers_mib: u64,
+        segment_bytes: u64,
+    ) -> Result<Self> {
         let password = TxnId::generate().to_string();
         fs::create_dir(&dir)?;
         fs::set_permissions(&dir, std::os::unix::fs::PermissionsExt::from_mode(0o700))?;
         fs::write(dir.join("password"), &password)?;
-        if geteuid().is_root() {
-            chown(&dir, Some(NOBODY), Some(NOBODY))?;
-            chown(dir.join("password"), Some(NOBODY), Some(NOBODY))?;
-        }
+        hand_over(&dir)?;
+        hand_over(&dir.join("password"))?;
         let mut initdb = installation.command("initdb", &dir);
         initdb.args(["--pgdata=data", "--no-locale", "--no-sync", "--username", USER]);
+        initdb.arg(format!("--wal-segsize={}", segment_bytes >> 20));
         let output = initdb.args(["--auth=scram-sha-256", "--pwfile=password"]).output();
         let output = output.with_context(|| format!("running initdb in {}", dir.display()))?;
         ensure!(output.status.success(), "initdb: {}", String::from_utf8_lossy(&output.stderr));
@@ -79,6 +84,40 @@ impl Server {
         let settings = format!("{SETTINGS}\nshared_buffers = {buffers_mib}MB\n");
         fs::write(dir.join("data/postgresql.conf"), settings)?;
         Ok(Self { installation: installation.clone(), dir, port: 0, password, postmaster: None })
+    }
+
+    /// A copy of a server that is not running.
+    pub fn copy(&self, dir: PathBuf) -> Result<Self> {
+        let copied = Command::new("cp").arg("-a").args([&self.dir, &dir]).status()?;
+        ensure!(copied.success(), "copying {} failed", self.dir.display());
+        let (installation, password) = (self.installation.clone(), self.password.clone());
+        Ok(Self { installation, dir, port: 0, password, postmaster: None })
+    }
+
+    pub fn name(&self) -> String {
+        self.dir.file_name().unwrap_or_default().to_string_lossy().into()
+    }
+
+    /// From its next start, these override the earlier ones.
+    pub fn add_settings(&self, settings: &str) -> Result<()> {
+        let mut file = File::options().append(true).open(self.dir.join("data/postgresql.conf"))?;
+        Ok(writeln!(file, "{settings}")?)
+    }
+
+    /// A file of the server's own, in its data directory.
+    pub fn create_file(&self, name: &str) -> Result<File> {
+        let path = self.dir.join("data").join(name);
+        let file = File::create_new(&path)?;
+        hand_over(&path).map(|()| file)
+    }
+
+    /// Starts it as a standby of the server that it was copied from, which must be running.
+    pub fn follow(&mut self, Self { port, password, .. }: &Self) -> Result<()> {
+        self.create_file("standby.signal")?;
+        self.add_settings(&format!(
+            "primary_conninfo = 'host=127.0.0.1 port={port} user={USER} password={password}'"
+        ))?;
+        self.start()
     }
 
     /// Returns once it has recovered and accepts connections.
@@ -122,6 +161,11 @@ impl Server {
         let children = children.unwrap_or_default();
         children.split_whitespace().flat_map(str::parse).chain([pid]).collect()
     }
+}
+
+fn hand_over(path: &Path) -> Result<()> {
+    let owner = geteuid().is_root().then_some(NOBODY);
+    Ok(chown(path, owner, owner)?)
 }
 
 impl Drop for Server {

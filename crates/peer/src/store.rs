@@ -84,8 +84,7 @@ impl Store {
     }
 
     pub async fn query(&self, sql: &str, parameters: &[&(dyn ToSql + Sync)]) -> Result<Vec<Row>> {
-        let connection = self.connection().await?;
-        Ok(connection.query(&connection.prepare_cached(sql).await?, parameters).await?)
+        query(&self.reading, sql, parameters).await
     }
 
     /// For reads and chores.
@@ -120,6 +119,11 @@ impl Open<'_> {
         self.connection.batch_execute("ROLLBACK").await?;
         Ok(Err(reason))
     }
+}
+
+pub async fn query(pool: &Pool, sql: &str, parameters: &[&(dyn ToSql + Sync)]) -> Result<Vec<Row>> {
+    let connection = pool.get().await?;
+    Ok(connection.query(&connection.prepare_cached(sql).await?, parameters).await?)
 }
 
 /// Opens every connection now, so that no buyer waits for one. The latest used is used next,

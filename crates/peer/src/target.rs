@@ -13,7 +13,7 @@ use ledgerline_bench::{
 };
 use ledgerline_model::{Outcome, Reason, Timestamp, TxnId};
 use tokio_postgres::binary_copy::BinaryCopyInWriter;
-use tokio_postgres::types::Type;
+use tokio_postgres::{Row, types::Type};
 
 use crate::coordinator::Coordinator;
 use crate::schema::{Branches, View, key};
@@ -178,21 +178,25 @@ impl Session {
 
     async fn orders_of(&self, buyer: u32) -> Result<Vec<StoredOrder>> {
         let rows = self.coordinator.orders.query(ORDERS, &[&buyer.cast_signed()]).await?;
-        let orders = rows.iter().map(|row| StoredOrder {
-            order: Ticket::from_number(row.get::<_, i64>(0) as u64),
-            amount: row.get::<_, i32>(1).into(),
-            refunded: row.get(2),
-            digest: Venue::digest(row.get(3)),
-        });
-        Ok(orders.collect())
+        Ok(rows.iter().map(stored_order).collect())
     }
 }
 
-fn is_slot(account: Account) -> bool {
+/// From a row that begins with the columns of [`ORDERS`].
+pub fn stored_order(row: &Row) -> StoredOrder {
+    StoredOrder {
+        order: Ticket::from_number(row.get::<_, i64>(0) as u64),
+        amount: row.get::<_, i32>(1).into(),
+        refunded: row.get(2),
+        digest: Venue::digest(row.get(3)),
+    }
+}
+
+pub fn is_slot(account: Account) -> bool {
     matches!(account, Account::Slot(_))
 }
 
-fn number(account: Account) -> i32 {
+pub fn number(account: Account) -> i32 {
     let (Account::Buyer(number) | Account::Slot(number)) = account;
     number.cast_signed()
 }

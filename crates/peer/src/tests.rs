@@ -3,7 +3,6 @@
 
 use std::io::{Write, stderr};
 use std::path::Path;
-use std::sync::Arc;
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
@@ -12,11 +11,11 @@ use ledgerline_model::{Outcome, Reason, Timestamp, TxnId};
 
 use crate::coordinator::Coordinator;
 use crate::decisions::{Decisions, aborted};
-use crate::{postgres::Installation, system::System, target::Session};
+use crate::{Peer, postgres::Installation, run, site::Site, system::System};
 
-fn start() -> Result<Option<Arc<System>>> {
+fn find() -> Result<Option<Installation>> {
     match Installation::find() {
-        Ok(installation) => System::start(installation, 0).map(Some),
+        Ok(installation) => Ok(Some(installation)),
         Err(error) if std::env::var_os("LEDGERLINE_REQUIRE_POSTGRES").is_some() => Err(error),
         // The test harness would hide `eprintln!`.
         Err(error) => Ok(writeln!(stderr(), "SKIPPED a test of the peer: {error}").map(|()| None)?),
@@ -29,14 +28,26 @@ fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
 
 #[test]
 fn the_smoke_workload_passes_the_audit_before_and_after_a_crash() -> Result<()> {
-    let Some(system) = start()? else { return Ok(()) };
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads/smoke.toml");
-    let overrides = Overrides::default();
+    passes_audits(2, Peer::TwoPhase, "smoke.toml", Overrides::default())
+}
+
+/// The buyers are few and poor, so batches race for the last of their money.
+#[test]
+fn batched_checkouts_pass_the_audit() -> Result<()> {
+    let (accounts, set) = (Some(100), vec!["balance=2000".into()]);
+    let overrides =
+        Overrides { rate_scale: 0.03, time_scale: 0.1, accounts, set, ..Overrides::default() };
+    passes_audits(1, Peer::Batched { workers: 4.try_into().ok() }, "checkout.toml", overrides)
+}
+
+fn passes_audits(audits: usize, peer: Peer, file: &str, overrides: Overrides) -> Result<()> {
+    let Some(installation) = find()? else { return Ok(()) };
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads").join(file);
     let (title, workload) = Workload::read(&path, &overrides)?;
     let bench = Bench { title, workload, overrides, run: "peer".into(), part: Part::WHOLE };
-    let report = bench.run::<Session>(&system, &*system)?;
+    let report = run(peer, &bench, Site::new()?, installation)?;
 
-    assert!(report.passed() && report.audits.len() == 2, "{report}");
+    assert!(report.passed() && report.audits.len() == audits, "{report}");
     let waits = &report.phases[1].waits;
     assert!(waits.bought > 0 && waits.taken > 0 && waits.funds > 0, "{report}");
     Ok(())
@@ -44,7 +55,8 @@ fn the_smoke_workload_passes_the_audit_before_and_after_a_crash() -> Result<()> 
 
 #[test]
 fn recovery_commits_what_was_decided_and_rolls_back_the_rest() -> Result<()> {
-    let Some(system) = start()? else { return Ok(()) };
+    let Some(installation) = find()? else { return Ok(()) };
+    let system = System::start(Site::new()?, installation, 0)?;
     let [decided, refused, undecided] = [(); 3].map(|()| TxnId::generate());
     let committed = Outcome::Committed(Timestamp(7));
     let coordinator = system.coordinator()?;
