@@ -179,6 +179,12 @@ groups:
         annotations:
           summary: "New connections to {{ $labels.instance }} fail in {{ $value | humanizeDuration }}, when its {{ $labels.certificate }} certificate expires."
 
+      - alert: LedgerlineTimersFailed
+        expr: increase(ledgerline_timers_failed_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Timers have failed, so their carts keep their seats and money. The log of {{ $labels.instance }} names up to one a second."
+
       - alert: LedgerlineArchiveStalled
         expr: max(ledgerline_archive_age_seconds) >= 180
         labels: {severity: page}

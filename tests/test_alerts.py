@@ -9,7 +9,7 @@ from contextlib import suppress
 import httpx
 
 from harness import ROOT, eventually, orders, running, seats, tool
-from ledgerline import ABSENT
+from ledgerline import ABSENT, PRESENT
 
 RULES = ROOT / "docs/alerts.yml"
 
@@ -60,5 +60,7 @@ def test_prometheus_scrapes_every_node_and_notices_a_lost_shard(cluster, client,
             )
             eventually("the alerts", lambda: raised() >= expected)
         eventually("calm again", lambda: not raised() & expected)
+        client.commit(seats.set_timer("A", "t", seats.check("A", "none", if_=PRESENT), seconds=0))
+        eventually("the timer's alert", lambda: ("TimersFailed", None) in raised())
         [group] = ask("rules")["groups"]
         assert {rule["health"] for rule in group["rules"]} == {"ok"}

@@ -483,6 +483,7 @@ mod tests {
                 reads,
                 turns,
                 generation_id_source: None,
+                timers_failed: 0,
                 newest_version: Default::default(),
                 layout: topology.version(),
             });

@@ -11,7 +11,7 @@ use ledgerline_model::timer::{Failure, Seal};
 use ledgerline_model::{AppId, GroupId, Op, Outcome, Reason, Text, Transaction, TxnId};
 use ledgerline_protocol::timing::FIRING_TIMEOUT;
 use ledgerline_protocol::{
-    CommitPlan, Every, Request, RequestId, Response, Timer, TimerOffer, probe, work,
+    CommitPlan, Every, Moment, Request, RequestId, Response, Timer, TimerOffer, probe, work,
 };
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
@@ -32,7 +32,7 @@ const WARNING_PERIOD: Duration = Duration::from_secs(1);
 pub struct Firing {
     offers: VecDeque<(GroupId, TimerOffer)>,
     offered_bytes: usize,
-    under_way: BTreeMap<RequestId, (usize, Option<Try>)>,
+    under_way: BTreeMap<RequestId, (usize, Purpose)>,
     under_way_bytes: usize,
     failed: VecDeque<(Try, Failure)>,
     /// The operations that clear up after some cancelled timers, and what those count as.
@@ -41,6 +41,14 @@ pub struct Firing {
     warnings: Every,
     /// Counts the ids that have been drawn.
     draws: u64,
+    /// How many timers it has marked as failed.
+    pub failures: u64,
+}
+
+enum Purpose {
+    Fire(Try),
+    Fail(Try, Failure),
+    Clear,
 }
 
 struct Try {
@@ -63,6 +71,7 @@ impl Firing {
             clearings: Every::new(CLEARING_PERIOD),
             warnings: Every::new(WARNING_PERIOD),
             draws: 0,
+            failures: 0,
         }
     }
 
@@ -81,21 +90,28 @@ impl Firing {
     }
 
     /// Takes its own out of the gateway's responses.
-    pub fn take_responses(&mut self, responses: &mut Vec<(RequestId, Response)>) {
+    pub fn take_responses(&mut self, responses: &mut Vec<(RequestId, Response)>, now: Moment) {
         if self.under_way.is_empty() {
             return;
         }
         responses.retain(|(id, response)| {
-            let Some((bytes, tried)) = self.under_way.remove(id) else { return true };
+            let Some((bytes, purpose)) = self.under_way.remove(id) else { return true };
             self.under_way_bytes -= bytes;
+            let abort = match *response {
+                Response::Decided(Outcome::Aborted { reason, op }) => Some((reason, op)),
+                _ => None,
+            };
             // The first operation fails if the timer has been fired or cancelled meanwhile.
-            if let (Some(tried), &Response::Decided(Outcome::Aborted { reason, op })) =
-                (tried, response)
-                && !reason.is_transient()
-                && op != Some(0)
-            {
-                let op = op.and_then(|op| op.checked_sub(tried.preamble));
-                self.failed.push_back((tried, Failure { reason, op }));
+            match (purpose, abort) {
+                (Purpose::Fire(tried), Some((reason, op)))
+                    if !reason.is_transient() && op != Some(0) =>
+                {
+                    let op = op.and_then(|op| op.checked_sub(tried.preamble));
+                    self.failed.push_back((tried, Failure { reason, op }));
+                }
+                // An unknown outcome may be a commit, after which the timer is not offered again.
+                (Purpose::Fail(tried, failure), None) => self.report(&tried, failure, now),
+                _ => {}
             }
             false
         });
@@ -110,17 +126,19 @@ impl Firing {
             && self.under_way_bytes < BYTES
             && shared.budget.allows(slice)
         {
-            let (ops, bytes, tried) = if let Some((tried, failure)) = self.failed.pop_front() {
-                (self.fail(&tried, failure, shared), TIMER_BYTES, None)
+            let (ops, bytes, purpose) = if let Some((tried, failure)) = self.failed.pop_front() {
+                probe!("a timer fails");
+                let ops = tried.timer.ending(&tried.store, tried.seal, Some(failure));
+                (ops, TIMER_BYTES, Purpose::Fail(tried, failure))
             } else if self.clearing.1 >= CLEARING_BYTES
                 || self.clearing.1 > 0 && self.clearings.is_due(shared.clock.now)
             {
                 let (ops, bytes) = mem::take(&mut self.clearing);
-                (ops, bytes, None)
+                (ops, bytes, Purpose::Clear)
             } else if let Some((shard, offer)) = self.offers.pop_front() {
                 self.offered_bytes -= bytes_of(&offer);
                 let Some((ops, tried)) = self.consider(shard, &offer, shared) else { continue };
-                (ops, bytes_of(&offer), Some(tried))
+                (ops, bytes_of(&offer), Purpose::Fire(tried))
             } else {
                 return;
             };
@@ -129,13 +147,15 @@ impl Firing {
             match CommitPlan::new(&shared.topology, AppId::default(), &txn) {
                 Ok(plan) => {
                     let id = RequestId(FIRST_REQUEST + self.draws);
-                    self.under_way.insert(id, (bytes, tried));
+                    self.under_way.insert(id, (bytes, purpose));
                     self.under_way_bytes += bytes;
                     gateway.accept(id, Request::Commit(plan), FIRING_TIMEOUT, shared);
                 }
                 Err(_) => {
-                    let failure = Failure { reason: Reason::TooLarge, op: None };
-                    self.failed.extend(tried.map(|it| (it, failure)));
+                    if let Purpose::Fire(tried) = purpose {
+                        self.failed
+                            .push_back((tried, Failure { reason: Reason::TooLarge, op: None }));
+                    }
                 }
             }
         }
@@ -169,18 +189,12 @@ impl Firing {
         })
     }
 
-    fn fail(
-        &mut self,
-        Try { store, seal, timer, .. }: &Try,
-        failure: Failure,
-        shared: &Shared,
-    ) -> Vec<Op> {
-        probe!("a timer fails");
-        if self.warnings.is_due(shared.clock.now) {
+    fn report(&mut self, Try { store, timer, .. }: &Try, failure: Failure, now: Moment) {
+        self.failures += 1;
+        if self.warnings.is_due(now) {
             let Timer { partition, key, .. } = timer;
             tracing::warn!(%store, ?partition, ?key, ?failure, "a timer's transaction was refused");
         }
-        timer.ending(store, *seal, Some(failure))
     }
 
     fn draw_id(&mut self, groups: &[GroupId], shared: &Shared) -> TxnId {

@@ -239,7 +239,7 @@ impl Coordinator {
 
     /// Responses to accepted requests, to be drained.
     pub fn responses(&mut self) -> &mut Vec<(RequestId, Response)> {
-        self.firing.take_responses(&mut self.gateway.responses);
+        self.firing.take_responses(&mut self.gateway.responses, self.shared.clock.now);
         &mut self.gateway.responses
     }
 

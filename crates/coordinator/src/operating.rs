@@ -22,6 +22,10 @@ impl Coordinator {
         (replicas.collect(), self.gateway.read_times.clone())
     }
 
+    pub fn timers_failed(&self) -> u64 {
+        self.firing.failures
+    }
+
     pub fn digest(&self, group: GroupId) -> Job<Result<u64, Fault>> {
         match self
             .decision_replicas

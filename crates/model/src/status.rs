@@ -18,6 +18,9 @@ pub struct NodeStatus {
     pub replicas: Vec<ReplicaStatus>,
     /// How long snapshot reads took, on a coordinator.
     pub reads: Histogram,
+    /// How many timers a coordinator has marked as failed since it started. Only its own metrics show it.
+    #[serde(skip)]
+    pub timers_failed: u64,
     #[serde(default)]
     pub turns: TurnStats,
     /// Without one, the hypervisor cannot tell the node that it was resumed from a snapshot.

@@ -48,6 +48,7 @@ fn render(api: &Api, status: &NodeStatus) -> String {
     node.turns(&status.turns);
     if topology.is_coordinator(status.node) {
         node.histogram("read_seconds", "How long snapshot reads took", &status.reads);
+        node.counter("timers_failed", "Timers whose operations were refused", status.timers_failed);
         node.api(channel);
     }
     for replica in &status.replicas {

@@ -129,6 +129,7 @@ async fn no_answer_from_a_store_node_stops_a_coordinator() {
                         reads,
                         turns,
                         generation_id_source: None,
+                        timers_failed: 0,
                         newest_version: Default::default(),
                     }
                     .into(),
