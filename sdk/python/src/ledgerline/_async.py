@@ -68,7 +68,7 @@ class AsyncClient:
         return cast(T, (await self.read_all(read, snapshot=snapshot))[0])
 
     async def read_all(self, *reads: Read[Any], snapshot: str | None = None) -> Results:
-        return await self._run(self._cluster.read(reads, snapshot))
+        return await self._run(self._cluster.read_with_others(reads, snapshot))
 
     async def scan(self, read: Read[Page[T]], *, snapshot: str | None = None) -> AsyncIterator[T]:
         pages = Pages(self._cluster, read, snapshot)

@@ -1,4 +1,4 @@
-"""Gathers commits that are sent at about the same time into one `POST /v1/batch`.
+"""Gathers the commits that are sent at about the same time into one request, and so the reads.
 
 A request costs Python many times what a commit in it does. A call knows nothing of this: it gets
 the reply that it would have got alone, as soon as the coordinator has it. Nothing here does I/O.
@@ -13,7 +13,8 @@ from contextlib import suppress
 import httpx
 
 from ._ids import DECIDING_HEADER
-from ._sends import Answer, Kind, Pending, Reply, Send, Silence, json_or_none
+from ._json import decode
+from ._sends import READS_PATH, Answer, Kind, Pending, Reply, Send, Silence, json_or_none
 from ._window import Window
 
 # A batch takes in commits for this long for each earlier one that is unanswered. So a lone commit
@@ -22,6 +23,8 @@ LINGER = 0.001
 # Proxies refuse bodies of over 1 MiB by default.
 MOST_BYTES = 512 << 10
 MOST_COMMITS = 1024
+# In one request, and in one call that shares it.
+MOST_READS, MOST_READS_EACH = 1000, 10
 FIRST_WINDOW, LEAST_WINDOW, LARGEST_WINDOW = 256, 32, 2048
 # The coordinator stops counting a commit after this long.
 STUCK = 0.5
@@ -31,6 +34,8 @@ OVERDUE = Silence("ReadTimeout", timed_out=True)
 
 
 class Batch:
+    most = MOST_COMMITS
+
     def __init__(self, first: Send, pending: Pending) -> None:
         self.members = [(first, pending)]
         self.route, self.timeout = (first.coordinator, first.kind), first.timeout
@@ -40,7 +45,7 @@ class Batch:
 
     def take(self, send: Send, pending: Pending) -> bool:
         size = self.bytes + len(send.content or b"")
-        if size > MOST_BYTES or len(self.members) == MOST_COMMITS:
+        if size > MOST_BYTES or len(self.members) == self.most:
             return False
         self.members.append((send, pending))
         self.bytes, self.timeout = size, min(self.timeout, send.timeout)
@@ -63,12 +68,15 @@ class Batch:
         for text in lines:
             # A line of any other shape is not Ledgerline's, and answers nothing.
             with suppress(TypeError, LookupError, ValueError):
-                line = json.loads(text)
-                for result in line["results"]:
-                    send, _ = self.members[index := result["index"]]
-                    self._tell(index, send.reply(int(result["status"]), result, deciding))
-                window = int(line["window"])
+                window = self._hear_line(text, deciding)
         return window
+
+    def _hear_line(self, text: bytes, deciding: str) -> int | None:
+        line = json.loads(text)
+        for result in line["results"]:
+            send, _ = self.members[index := result["index"]]
+            self._tell(index, send.reply(int(result["status"]), result, deciding))
+        return int(line["window"])
 
     def hear_problem(self, status: int, body: bytes) -> None:
         """What is said of the whole batch is true of each member."""
@@ -91,6 +99,27 @@ class Batch:
             pending.set_result(reply)
 
 
+class SharedRead(Batch):
+    """Its members get one snapshot. Each joins before it departs, so that is fresh for them all."""
+
+    most = MOST_READS // MOST_READS_EACH
+
+    def request(self, connection: httpx.Client | httpx.AsyncClient) -> httpx.Request:
+        reads = ",".join([read for send, _ in self.members for read in send.reads])
+        content = f'{{"reads":[{reads}],"timeout_ms":{math.ceil(1000 * self.timeout)}}}'
+        return connection.build_request(
+            "POST", self.route[0] + READS_PATH, content=content, timeout=self.timeout
+        )
+
+    def _hear_line(self, text: bytes, deciding: str) -> None:
+        body, end = decode(text), 0
+        if len(body["results"]) == sum(len(send.reads) for send, _ in self.members):
+            for index, (send, _) in enumerate(self.members):
+                start, end = end, end + len(send.reads)
+                own = body | {"results": body["results"][start:end]}
+                self._tell(index, send.reply(200, own, deciding))
+
+
 class Batches:
     """Those that still take in commits, and how many are unanswered."""
 
@@ -106,7 +135,7 @@ class Batches:
         with self._lock:
             if (batch := self._open.get(key)) and batch.take(send, pending):
                 return batch, False
-            batch = self._open[key] = Batch(send, pending)
+            batch = self._open[key] = (SharedRead if send.reads else Batch)(send, pending)
             batch.linger = LINGER * len(self._unanswered[batch.route])
             return batch, True
 
@@ -119,7 +148,8 @@ class Batches:
     def hear(self, batch: Batch, response: httpx.Response, chunk: bytes) -> None:
         """The coordinator gives each batch a window, and this client has their sum."""
         if (window := batch.hear(response, chunk)) is not None:
-            total = window * sum(map(len, list(self._unanswered.values())))
+            routes = self._unanswered.copy().items()
+            total = window * sum(len(it) for (_, kind), it in routes if kind != "shared")
             self._window.size = max(LEAST_WINDOW, min(total, LARGEST_WINDOW))
 
     def end(self, batch: Batch, reply: Reply) -> None:

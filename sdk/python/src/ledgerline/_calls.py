@@ -15,11 +15,12 @@ from urllib.parse import quote, urlencode
 
 import httpx
 
+from ._batches import MOST_READS_EACH
 from ._changes import Change, Changes
 from ._ids import is_same_id, new_id_among
 from ._json import Json, encode
 from ._outcomes import Aborted, Committed, OutcomeUnknown, Rejected, Unavailable, Unresolvable
-from ._sends import COMMIT_PATH, Answer, Kind, Pending, Send, Silence, Start, Step, Wait
+from ._sends import COMMIT_PATH, READS_PATH, Answer, Kind, Pending, Send, Silence, Start, Step, Wait
 from ._stores import Op, Page, Read
 from ._tls import trusting
 
@@ -34,6 +35,10 @@ SLOW_UPLOAD = 400_000
 # this much more. The margin is the one at which the cluster itself moves a leader.
 SLOW_ANSWERS = 5
 SLOW_MARGIN = 0.04
+# A read shares a request once so many others are under way, unless it wants larger pages.
+CROWD, SHARED_PAGE = 2, 100
+# It is sent again alone if that takes this much more than two of the quickest answers.
+SHARED_WAIT = 0.1
 LONGEST_SERVER_TIMEOUT = 60.0
 # The cluster gets this share of the time that is left, so that its last word can still arrive.
 SERVER_SHARE = 0.9
@@ -87,11 +92,11 @@ class Favourite:
 
     def __init__(self, count: int) -> None:
         self.index, self._count = random.randrange(count), count
-        self._quickest, self._slow_answers = math.inf, 0
+        self.quickest, self._slow_answers = math.inf, 0
 
     def note_answer(self, index: int, seconds: float) -> None:
-        self._quickest = min(self._quickest, seconds)
-        is_slow = index == self.index and seconds > 2 * self._quickest + SLOW_MARGIN
+        self.quickest = min(self.quickest, seconds)
+        is_slow = index == self.index and seconds > 2 * self.quickest + SLOW_MARGIN
         self.index, self._slow_answers = index, self._slow_answers + 1 if is_slow else 0
         if self._slow_answers == SLOW_ANSWERS:
             self.index, self._slow_answers = (index + 1) % self._count, 0
@@ -186,6 +191,7 @@ class Cluster:
             raise ValueError("a token is never sent in the clear, so every URL must be https://")
         self._favourite = Favourite(len(self._urls))
         self._deciding = ""
+        self._readers: set[object] = set()
         self.timeout = timeout
         bearer = {"Authorization": f"Bearer {token}"} if token else {}
         self.http_options: dict[str, Any] = {
@@ -260,9 +266,47 @@ class Cluster:
             raise Unresolvable(id, rejection.detail, rejection.status)
         return exchange.outcome(id)
 
-    def read(self, reads: Sequence[Read[Any]], snapshot: str | None) -> Call[Results]:
+    def read_with_others(self, reads: Sequence[Read[Any]], snapshot: str | None) -> Call[Results]:
+        """As `read`, but other calls may get the same snapshot, so it is not for transactions."""
+        wait, began = SHARED_WAIT + 2 * self._favourite.quickest, time.monotonic()
+        is_small = 0 < len(reads) <= MOST_READS_EACH and all(
+            (read.json.get("limit") or 0) in range(SHARED_PAGE + 1) for read in reads
+        )
+        has_time = wait < min(PATIENCE, self.timeout / 4)
+        self._readers.add(reader := object())
+        try:
+            if snapshot is None and is_small and has_time and len(self._readers) > CROWD:
+                if (exchange := (yield from self._share(reads, wait))).status == 200:
+                    return self._results(reads, exchange)
+            return (yield from self.read(reads, snapshot, time.monotonic() - began))
+        finally:
+            self._readers.discard(reader)
+
+    def _share(self, reads: Sequence[Read[Any]], wait: float) -> Call[Exchange]:
+        """Only a success counts: a rejection or a delay may be due to another call's reads."""
+        texts, index, sent = (
+            [encode(it.json) for it in reads],
+            self._favourite.index,
+            time.monotonic(),
+        )
+        body = f'{{"reads":[{",".join(texts)}]}}'
+        exchange = Exchange("POST", READS_PATH, body, None, len(reads), sent + wait)
+        send = exchange.send_to(self._urls[index], wait, "shared")
+        send.reads = texts
+        if isinstance(reply := (yield send), Answer) and reply.status == 200:
+            exchange.status, exchange.body, self._deciding = 200, reply.body, reply.deciding
+            self._favourite.note_answer(index, time.monotonic() - sent)
+        return exchange
+
+    def read(
+        self, reads: Sequence[Read[Any]], snapshot: str | None, spent: float = 0
+    ) -> Call[Results]:
         body = encode({"snapshot": snapshot, "reads": [read.json for read in reads]})
-        exchange = yield from self._exchange("POST", "/v1/reads", body, None, len(reads))
+        exchange = yield from self._exchange("POST", READS_PATH, body, None, len(reads), spent)
+        return self._results(reads, exchange)
+
+    @staticmethod
+    def _results(reads: Sequence[Read[Any]], exchange: Exchange) -> Results:
         if exchange.status != 200:
             raise exchange.rejection() or Unavailable(exchange.failure)
         answers = zip(reads, exchange.body["results"], strict=True)
@@ -298,13 +342,19 @@ class Cluster:
         return str(exchange.body["timestamp"])
 
     def _exchange(
-        self, method: str, path: str, body: str | None, id: str | None, results: int = 0
+        self,
+        method: str,
+        path: str,
+        body: str | None,
+        id: str | None,
+        results: int = 0,
+        spent: float = 0,
     ) -> Call[Exchange]:
         """Silence may mean a frozen coordinator, which must be passed quickly, or a slow answer,
         which must be waited for. So after one, a *patient* send stays open, for twice as long each
         time, while short ones go round the coordinators.
         """
-        deadline, first = time.monotonic() + self.timeout, self._favourite.index
+        deadline, first = time.monotonic() + self.timeout - spent, self._favourite.index
         exchange = Exchange(method, path, body, id, results, deadline)
         short, tries, silences = PATIENCE + len(body or "") / SLOW_UPLOAD, 0, 0
         patient: Pending | None = None

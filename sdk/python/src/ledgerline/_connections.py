@@ -21,7 +21,7 @@ import httpx
 
 from . import _batches
 from ._batches import GRACE, OVERDUE, Batch, Batches
-from ._sends import COMMIT_PATH, Answer, Pending, Reply, Send, Silence, Start, Step, Wait
+from ._sends import Answer, Pending, Reply, Send, Silence, Start, Step, Wait
 from ._window import Window
 
 C = TypeVar("C")
@@ -156,7 +156,7 @@ class Connections:
         return pending
 
     def _send(self, send: Send) -> Reply:
-        if send.path != COMMIT_PATH:
+        if not send.is_batched():
             return self._send_alone(send)
         pending: concurrent.futures.Future[Reply] = concurrent.futures.Future()
         batch, is_new = self._batches.join(send, pending)
@@ -263,7 +263,7 @@ class AsyncConnections:
             await connection.aclose()
 
     def _send(self, send: Send) -> Awaitable[Reply]:
-        if send.path != COMMIT_PATH:
+        if not send.is_batched():
             return self._send_in_turn(send)
         pending: asyncio.Future[Reply] = self.loop.create_future()
         batch, is_new = self._batches.join(send, pending)

@@ -2,7 +2,7 @@
 
 import asyncio
 import concurrent.futures
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any, Literal, TypeAlias
 
@@ -12,6 +12,7 @@ from ._ids import DECIDING_HEADER
 from ._json import Json, decode
 
 COMMIT_PATH = "/v1/transactions"
+READS_PATH = "/v1/reads"
 
 
 @dataclass(slots=True)
@@ -38,7 +39,7 @@ class Silence:
 
 
 Reply: TypeAlias = Answer | Silence
-Kind: TypeAlias = Literal["first", "again", "patient"]
+Kind: TypeAlias = Literal["shared", "first", "again", "patient"]
 Pending: TypeAlias = "concurrent.futures.Future[Reply] | asyncio.Future[Reply]"
 
 
@@ -52,6 +53,11 @@ class Send:
     # Whether a status and a body can be Ledgerline's answer to this very request.
     accepts: Callable[[int, Json], bool]
     kind: Kind
+    # Those in the content, if it is shared.
+    reads: Sequence[str] = ()
+
+    def is_batched(self) -> bool:
+        return self.path == COMMIT_PATH or self.kind == "shared"
 
     def request(
         self, connection: httpx.Client | httpx.AsyncClient, timeout: float

@@ -89,7 +89,7 @@ class Client:
 
     def read_all(self, *reads: Read[Any], snapshot: str | None = None) -> Results:
         """Answers reads of any stores as of one instant."""
-        return self._run(self._cluster.read(reads, snapshot))
+        return self._run(self._cluster.read_with_others(reads, snapshot))
 
     def scan(self, read: Read[Page[T]], *, snapshot: str | None = None) -> Iterator[T]:
         """The items of every page, as of one instant."""
