@@ -2,7 +2,7 @@
 """Opens a million carts on a local cluster, and kills leaders while half of them lapse.
 
     cargo build --release -p ledgerline -p ledgerline-client --bins --example carts
-    testing/carts.py [--shape S] [--carts N] [--rate N]
+    testing/carts.py [--shape S] [--carts N] [--rate N] [--beside 'WORKLOAD [OPTIONS]']
 
 It fails unless the audit of every cart passes, and says how late the lapses were.
 """
@@ -10,6 +10,7 @@ It fails unless the audit of every cart passes, and says how late the lapses wer
 import argparse
 import json
 import os
+import shlex
 import signal
 import subprocess
 import tempfile
@@ -38,6 +39,16 @@ def start(stack: ExitStack, *command: str | Path, log: Path | None) -> "subproce
     return process
 
 
+def start_sale(stack: ExitStack, directory: Path, arguments: list[str]) -> "subprocess.Popen[str]":
+    """Returns once its accounts are loaded."""
+    log, file = directory.with_name("sale"), directory / "cluster.toml"
+    sale = start(stack, BINARY, "bench", "--cluster", file, *arguments, log=log)
+    while "running" not in log.read_text():
+        assert sale.poll() is None, log.read_text()
+        time.sleep(0.1)
+    return sale
+
+
 def leader_of(group: str, directory: Path) -> str:
     command = [str(BINARY), "status", "--json", "--cluster", f"{directory}/cluster.toml"]
     status = json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)
@@ -49,6 +60,7 @@ def main() -> None:
     parser.add_argument("--shape", default="groups=2,seats=3,payments=2,orders=1")
     parser.add_argument("--gap", type=int, default=12, help="seconds between kills")
     parser.add_argument("--freeze", type=int, default=0, help="seconds of silence before each kill")
+    parser.add_argument("--beside", type=shlex.split, help="for a `ledgerline bench` meanwhile")
     options, load_options = parser.parse_known_args()
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory())) / "cluster"
@@ -57,6 +69,7 @@ def main() -> None:
         assert dev.stdout and dev.stdout.readline().startswith("ready"), log.read_text()
         nodes = {it["name"]: it for it in json.loads((directory / "nodes.json").read_text())}
         urls = ",".join(it["http"] for it in nodes.values() if it["role"] == "coordinator")
+        sale = options.beside and start_sale(stack, directory, options.beside)
         load = start(stack, RELEASE / "examples/carts", "--urls", urls, *load_options, log=None)
         assert load.stdout
         first_deadline = json.loads(load.stdout.readline())["first_deadline_ms"] / 1000
@@ -72,6 +85,9 @@ def main() -> None:
             node["pid"] = start(stack, *node["command"], log=log).pid
         printed = load.stdout.read()
         assert load.wait() == 0, "the audit failed"
+        if sale:
+            print(sale.communicate()[0])
+            assert sale.returncode == 0, "the audit of the sale failed"
     report = json.loads(printed)
     calm: list[int] = []
     disturbed: list[int] = []
