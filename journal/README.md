@@ -97,10 +97,10 @@ Read in this order, they explain the system.
 - [What a write costs, and why one machine stops short of 200,000 a second](what-a-write-costs.md)
 - [A bounded edge](a-bounded-edge.md)
 - [The API moves batches](the-api-moves-batches.md), and [what a checkout costs at the edge](cost-at-the-edge.md)
-- [Batches over HTTP, and a Python client that uses them](batches-over-http.md)
+- [Batches over HTTP, and a Python client that uses them](batches-over-http.md), and [timing every interface](timing-every-interface.md)
 - [How much is left in decoding and planning?](what-decoding-costs.md)
 - [Fencing the generator](fencing-the-generator.md)
-- [The generator and its audit](benchmark-generator.md), and [a fair PostgreSQL peer](a-fair-postgres-peer.md)
+- [The generator and its audit](benchmark-generator.md), [a fair PostgreSQL peer](a-fair-postgres-peer.md), and [a batched one](a-batched-postgres-peer.md)
 
 **Users and security**
 

@@ -61,4 +61,4 @@ With twelve busy loops on the client's core, in one run each, the old client com
 
 ## Not done
 
-Reads are still one request each. The Python client sends to any coordinator, which forwards what it does not lead, and that hop was not timed.
+[Reads came later](timing-every-interface.md). The Python client sends to any coordinator, which forwards what it does not lead, and that hop was not timed.

@@ -35,6 +35,11 @@ COMMANDS: dict[str, list[str | Path]] = {
         "conformance.Driver",
     ],
 }
+# These are only for the benchmark.
+PLAIN: dict[str, list[str | Path]] = {
+    way: [sys.executable, ROOT / "sdk/conformance/plain_driver.py", way]
+    for way in ("http", "grpc", "command")
+}
 
 
 class Driver:
@@ -104,7 +109,7 @@ def driving(
         env = cluster.env | {f"LEDGERLINE_{name}": value for name, value in variables.items()}
         pipe = subprocess.PIPE
         process = subprocess.Popen(
-            COMMANDS[language], stdin=pipe, stdout=pipe, encoding="utf-8", env=env
+            (COMMANDS | PLAIN)[language], stdin=pipe, stdout=pipe, encoding="utf-8", env=env
         )
         try:
             yield (driver := Driver(process))

@@ -139,7 +139,9 @@ async def perform(request: Message) -> Message:
             await client.unpin(request["key"])
             return {}
         case "rows":
-            return {"results": await rows(client, request["key"], request["snapshot"])}
+            return {
+                "results": await rows(client, request["key"], request["snapshot"], request["limit"])
+            }
         case "changes":
             heard: list[Any] = []
             async for page in client.changes(request["snapshot"]):
@@ -154,11 +156,11 @@ async def perform(request: Message) -> Message:
     return {"outcome": "committed", "id": committed.id, "timestamp": committed.timestamp}
 
 
-async def rows(client: AsyncClient, name: str, snapshot: str) -> list[Any]:
+async def rows(client: AsyncClient, name: str, snapshot: str, limit: int) -> list[Any]:
     store = next(it for it in (seats, orders, payments) if it.name == name)
     found: list[Any] = []
     for part in range(3):
-        async for it in client.scan(store.rows(part=part, parts=3, limit=2), snapshot=snapshot):
+        async for it in client.scan(store.rows(part=part, parts=3, limit=limit), snapshot=snapshot):
             if store is payments:
                 currency = it.get("currency") or ""
                 found.append([it["account"], currency, str(it["balance"]), it["overdraft"]])
@@ -233,8 +235,10 @@ async def answer(request: Message) -> None:
 
 async def main() -> None:
     client_with(10_000)  # Bad settings end the driver at once.
-    tasks = []
-    while line := await asyncio.to_thread(sys.stdin.readline):
+    tasks, lines = [], asyncio.StreamReader(limit=sys.maxsize)
+    protocol = asyncio.StreamReaderProtocol(lines)
+    await asyncio.get_running_loop().connect_read_pipe(lambda: protocol, sys.stdin)
+    while line := await lines.readline():
         tasks.append(asyncio.create_task(answer(json.loads(line))))
 
 

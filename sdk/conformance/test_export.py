@@ -44,7 +44,7 @@ def test_each_store_is_read_whole_in_parts_as_of_a_pin(language, shop, name):
         snapshot = driver.call("pin", key=name, for_ms=MINUTE_MS)["snapshot"]
         client.commit(seats.put("later", name, ""))
         for store, expected in rows.items():
-            found = driver.call("rows", key=store, snapshot=snapshot)["results"]
+            found = driver.call("rows", key=store, snapshot=snapshot, limit=2)["results"]
             assert sorted(found) == sorted(expected)
     client.commit(seats.delete("later", name))
 

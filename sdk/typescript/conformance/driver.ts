@@ -43,6 +43,7 @@ interface Request extends Record<"call" | "id" | "partition" | "key" | "sale", s
   most: number;
   unix_ms: number;
   callers: number;
+  limit: number;
   for_ms: number;
   timeout_ms: number;
   cancel_after_ms?: number;
@@ -163,7 +164,7 @@ async function perform(request: Request): Promise<object> {
       await client.unpin(request.key, options);
       return {};
     case "rows":
-      return { results: await rows(request.key, { ...options, snapshot: request.snapshot }) };
+      return { results: await rows(request, { ...options, snapshot: request.snapshot }) };
     case "changes": {
       const results = [];
       for await (const { transactions } of client.changes({
@@ -184,12 +185,12 @@ async function perform(request: Request): Promise<object> {
   }
 }
 
-async function rows(name: string, at: ledgerline.ReadOptions): Promise<unknown[]> {
+async function rows({ key: name, limit }: Request, at: ledgerline.ReadOptions): Promise<unknown[]> {
   const store = name === "seats" ? seats : name === "orders" ? orders : payments;
   const text = name === "orders" ? ledgerline.stringifyJson : String;
   const found = [];
   for (const part of [0, 1, 2]) {
-    const scan = store.rows({ part, parts: 3, limit: 2 });
+    const scan = store.rows({ part, parts: 3, limit });
     for await (const it of client.scan<ledgerline.Row<unknown> | ledgerline.Account>(scan, at)) {
       if ("account" in it)
         found.push([it.account, it.currency ?? "", `${it.balance}`, it.overdraft]);

@@ -107,8 +107,9 @@ async fn scan(client: &Client, request: &Value) -> Result<Value> {
 
 async fn rows(client: &Client, request: &Value) -> Result<Value> {
     let (at, mut found) = (text(request, "snapshot").parse()?, Vec::new());
+    let limit = request["limit"].as_u64().unwrap_or(0) as u32;
     let mut scans =
-        Vec::from_iter((0..3).map(|part| StoreScan { part, parts: 3, after: None, limit: 2 }));
+        Vec::from_iter((0..3).map(|part| StoreScan { part, parts: 3, after: None, limit }));
     while let Some(scan) = scans.pop() {
         let page = client.scan_store(text(request, "key"), at, scan.clone()).await?;
         scans.extend(page.next.map(|next| StoreScan { after: Some(next), ..scan }));

@@ -35,6 +35,7 @@ type request struct {
 	Most                 int64
 	UnixMs               int64 `json:"unix_ms"`
 	Callers              int
+	Limit                uint32
 	TimeoutMs            int `json:"timeout_ms"`
 	CancelAfterMs        int `json:"cancel_after_ms"`
 	ForMs                int `json:"for_ms"`
@@ -103,31 +104,32 @@ func changes(ctx context.Context, client *ledgerline.Client, r request) (answer,
 	panic("the feed ends only with an error")
 }
 
-func export(ctx context.Context, at ledgerline.Snapshot, store string) (answer, error) {
+func export(ctx context.Context, at ledgerline.Snapshot, store string, limit uint32) (answer, error) {
 	switch store {
 	case "seats":
-		return rows(ctx, at, seats.Rows, func(it ledgerline.Row[ledgerline.Item]) []any {
+		return rows(ctx, at, limit, seats.Rows, func(it ledgerline.Row[ledgerline.Item]) []any {
 			if it.Item.IsCounter {
 				it.Item.Text = fmt.Sprint(it.Item.Counter)
 			}
 			return []any{it.Partition, it.Item.Key, it.Item.Text, it.Item.Version}
 		})
 	case "orders":
-		return rows(ctx, at, orders.Rows, func(it ledgerline.Row[ledgerline.Document]) []any {
+		return rows(ctx, at, limit, orders.Rows, func(it ledgerline.Row[ledgerline.Document]) []any {
 			return []any{it.Partition, it.Item.Key, string(it.Item.Body), it.Item.Version}
 		})
 	}
-	return rows(ctx, at, payments.Rows, func(it ledgerline.Account) []any {
+	return rows(ctx, at, limit, payments.Rows, func(it ledgerline.Account) []any {
 		return []any{it.Name, it.Currency, fmt.Sprint(it.Balance), it.Overdraft}
 	})
 }
 
 func rows[T any](
-	ctx context.Context, at ledgerline.Snapshot, scan func(part, parts uint32) ledgerline.Scan[T], show func(T) []any,
+	ctx context.Context, at ledgerline.Snapshot, limit uint32,
+	scan func(part, parts uint32) ledgerline.Scan[T], show func(T) []any,
 ) (answer, error) {
 	var found [][]any
 	for part := range uint32(3) {
-		for row, err := range scan(part, 3).Limit(2).All(ctx, at) {
+		for row, err := range scan(part, 3).Limit(limit).All(ctx, at) {
 			if err != nil {
 				return nil, err
 			}
@@ -173,7 +175,7 @@ func perform(ctx context.Context, client *ledgerline.Client, r request) (answer,
 	case "unpin":
 		return answer{}, client.Unpin(ctx, r.Key)
 	case "rows":
-		return export(ctx, client.At(*r.Snapshot), r.Key)
+		return export(ctx, client.At(*r.Snapshot), r.Key, r.Limit)
 	case "changes":
 		return changes(ctx, client, r)
 	case "count":

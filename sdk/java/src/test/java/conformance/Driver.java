@@ -100,6 +100,7 @@ public final class Driver {
       long most,
       long unixMs,
       int callers,
+      int limit,
       long forMs,
       long timeoutMs,
       long cancelAfterMs) {}
@@ -165,7 +166,7 @@ public final class Driver {
         client.unpin(request.key());
         yield Map.of();
       }
-      case "rows" -> rows(client.at(Timestamp.parse(request.snapshot())), request.key());
+      case "rows" -> rows(client.at(Timestamp.parse(request.snapshot())), request);
       case "changes" -> changes(client, request);
       case "count" -> count(client, request, ops);
       default -> new Sale(client, request).run();
@@ -179,16 +180,16 @@ public final class Driver {
         : client.pin(request.key(), ttl, Timestamp.parse(request.snapshot()));
   }
 
-  private static Map<String, ?> rows(Reader reader, String store) {
+  private static Map<String, ?> rows(Reader reader, Request request) {
     List<List<?>> rows = new ArrayList<>();
     for (int part = 0; part < 3; part++) {
       Scan<?> scan =
-          switch (store) {
+          switch (request.key()) {
             case "seats" -> SEATS.rows(part, 3);
             case "orders" -> ORDERS.rows(part, 3);
             default -> PAYMENTS.rows(part, 3);
           };
-      reader.scan(scan.limit(2)).forEach(it -> rows.add(row(it)));
+      reader.scan(scan.limit(request.limit())).forEach(it -> rows.add(row(it)));
     }
     return Map.of("results", rows);
   }
