@@ -49,7 +49,7 @@ The host was busy, and the last column says for how long the guest's cores waite
 
 Only the last two can be compared: the archive cost 15% more CPU and 43% more p99, against a goal of 15% for each. One pair on this host proves little.
 The export's run does not tell its own harm from the host's. The feed missed its goal of a second by far. A stream fetches, merges and encodes
-one page of 2 MiB at a time, each after a round trip to the catalog and the leaders. That is the likely limit, but it has not been profiled.
+one page of 2 MiB at a time, each after a round trip to the catalog and the leaders. That was [only part of the cause](a-feed-that-keeps-up.md).
 
 ## What went wrong
 

@@ -16,6 +16,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     prost_build::Config::new()
         .prost_path("crate::inline")
         .extern_path(".ledgerline.v1.Call", "crate::Call")
+        .extern_path(".ledgerline.v1.ChangePage", "crate::change::ChangePage")
         .extern_path(".ledgerline.v1.ItemPage", "crate::page::ItemPage")
         .extern_path(".ledgerline.v1.TimerSet", "crate::timer::TimerSet")
         .service_generator(Box::new(Ends([client, server])))

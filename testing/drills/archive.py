@@ -138,18 +138,18 @@ class Drill:
 
     def check_the_backup(self, instant: str) -> None:
         old = self.contents(*self.cluster, "--snapshot", instant)
-        self.time_a_restore()
+        self.time_a_restore("--at", instant)
         self.serve("restored")
         new = self.contents("--cluster", "restored/cluster.toml")
         assert new == old, f"the restored stores have {new}, and not {old}"
         print(f"restored: the same {[rows for rows, _ in new]} rows")
 
-    def time_a_restore(self) -> None:
+    def time_a_restore(self, *options: str) -> None:
         self.dev.terminate()
         self.dev.wait()
         size = sum(it.stat().st_size for it in Path(self.place).rglob("*"))
         began = time.monotonic()
-        assert self.start("restore", "--from", self.place, stdout=DEVNULL).wait() == 0
+        assert self.start("restore", "--from", self.place, *options, stdout=DEVNULL).wait() == 0
         print(f"restore: {size / 1e6:.0f} MB in {time.monotonic() - began:.1f} s")
 
 

@@ -1,15 +1,19 @@
 //! The change feed, for both fronts.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use anyhow::bail;
-use futures_util::future::join_all;
-use ledgerline_follow::{FeedReader, NotKept, Replicas};
-use ledgerline_model::{Changes, GroupId, Invalid, NodeId, Rejection, Timestamp, Topology, limits};
+use futures_util::FutureExt;
+use futures_util::future::{join_all, try_join};
+use ledgerline_follow::{Backlog, FeedReader, NotKept, Replicas};
+use ledgerline_model::{
+    Changes, Committed, GroupId, Invalid, NodeId, Rejection, Timestamp, Topology, limits,
+};
 use ledgerline_protocol::lending::{Borrow, Hold, Lent};
-use ledgerline_protocol::{Admin, Request, Response, Unavailable, changes};
+use ledgerline_protocol::{Admin, Request, Response, Unavailable};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::Api;
 use crate::auth::caller::Caller;
@@ -23,10 +27,16 @@ const PAGES_AT_ONCE: usize = 8;
 /// Between two looks at a feed that had nothing.
 const POLL: Duration = Duration::from_millis(100);
 const BORROW_TIMEOUT: Duration = Duration::from_millis(750);
+/// So many backlogs are kept for their consumers' next pages, each until it is so old.
+const BACKLOGS: usize = 4;
+const BACKLOG_LIFE: Duration = Duration::from_secs(3);
+const LATE: Response = Response::Unavailable(Unavailable::TimedOut);
 
 pub struct Feed {
     reader: FeedReader,
     pages: Semaphore,
+    /// Each with the end of its life.
+    backlogs: Mutex<Vec<(Backlog, Instant)>>,
 }
 
 /// What one consumer wants of the feed.
@@ -39,7 +49,27 @@ pub struct Subscription {
 
 impl Feed {
     pub fn new(topology: &Topology, me: NodeId) -> Self {
-        Self { reader: FeedReader::new(topology, me), pages: Semaphore::new(PAGES_AT_ONCE) }
+        let (reader, pages) = (FeedReader::new(topology, me), Semaphore::new(PAGES_AT_ONCE));
+        Self { reader, pages, backlogs: Mutex::default() }
+    }
+
+    fn backlogs(&self) -> MutexGuard<'_, Vec<(Backlog, Instant)>> {
+        let mut backlogs = self.backlogs.lock().expect("a panic ends the process");
+        backlogs.retain(|(_, end)| Instant::now() < *end);
+        backlogs
+    }
+
+    fn take_backlog(&self, after: Timestamp) -> Option<(Backlog, Instant)> {
+        self.backlogs().extract_if(.., |(it, _)| it.after() == after).next()
+    }
+
+    fn keep_backlog(self: Arc<Self>, backlog: Backlog, end: Instant) {
+        let mut backlogs = self.backlogs();
+        if !backlog.has_ended() && backlogs.len() < BACKLOGS {
+            backlogs.push((backlog, end));
+            drop(backlogs);
+            tokio::spawn(sleep_until(end).map(move |()| drop(self.backlogs())));
+        }
     }
 }
 
@@ -81,21 +111,22 @@ impl Replicas for Api {
 }
 
 impl Api {
-    /// The page that follows `after`, or else the present, with its cursor. It waits so long for a transaction.
+    /// The page that follows `after`, or else the present. It waits so long for a transaction.
     pub(crate) async fn next_changes<T: Send + 'static>(
         &self,
         wanted: &Arc<Subscription>,
         mut after: Option<Timestamp>,
         wait: Duration,
-        encode: fn(Changes) -> T,
-    ) -> Result<(T, Timestamp), Response> {
+        encode: fn(Committed) -> T,
+    ) -> Result<Changes<T>, Response> {
         let (wait_until, mut empty) = (Instant::now() + wait, None);
         let deadline = wait_until + limits::TIMEOUT_DEFAULT;
         while let Ok(page) = timeout_at(deadline, self.try_changes(wanted, after, encode)).await {
             match page {
-                Ok((page, through, _, true)) => return Ok((page, through)),
-                Ok((page, through, is_behind, false)) => {
-                    (after, empty) = (Some(through), Some((page, through)));
+                Ok(page) if !page.transactions.is_empty() => return Ok(page),
+                Ok(page) => {
+                    let is_behind = page.through < page.latest;
+                    (after, empty) = (Some(page.through), Some(page));
                     if is_behind && Instant::now() < wait_until {
                         continue;
                     }
@@ -111,16 +142,26 @@ impl Api {
         empty.ok_or(Response::Unavailable(Unavailable::TimedOut))
     }
 
-    /// With the page go its cursor, whether more has committed already, and whether it has any transaction.
     async fn try_changes<T: Send + 'static>(
         &self,
         wanted: &Arc<Subscription>,
-        after: Option<Timestamp>,
-        encode: fn(Changes) -> T,
-    ) -> Result<(T, Timestamp, bool, bool), Response> {
-        const LATE: Response = Response::Unavailable(Unavailable::TimedOut);
+        mut after: Option<Timestamp>,
+        encode: fn(Committed) -> T,
+    ) -> Result<Changes<T>, Response> {
         wanted.check(&self.topology())?;
-        let latest = self.fresh_timestamp(limits::TIMEOUT_DEFAULT).await?;
+        let fresh = || self.fresh_timestamp(limits::TIMEOUT_DEFAULT);
+        let mut kept = after.and_then(|it| self.feed.take_backlog(it));
+        // A consumer that is a page behind waits for neither the catalog nor the leaders.
+        if let Some(backlog) = kept.take_if(|(it, _)| !it.is_shorter_than(PAGE_BYTES)) {
+            let page = self.take_page(wanted, backlog, encode);
+            let (latest, (transactions, through)) = try_join(fresh(), page).await?;
+            // An empty page could be taken for the end of the feed.
+            if !transactions.is_empty() {
+                return Ok(Changes { transactions, through, latest });
+            }
+            after = Some(through);
+        }
+        let latest = fresh().await?;
         let (after, topology) = (after.unwrap_or(latest), self.topology());
         if after > latest {
             return Err(Response::Rejected(
@@ -129,23 +170,39 @@ impl Api {
         }
         let groups = Vec::from_iter(topology.decision_groups().iter().map(|it| it.id));
         join_all(groups.into_iter().map(|group| self.follow(group, latest, Hold::Feed))).await;
+        let backlog = match kept {
+            Some((rest, _)) => rest.extended_to(latest),
+            None => Backlog::new(&topology, after, latest),
+        };
+        let backlog = (backlog, Instant::now() + BACKLOG_LIFE);
+        let (transactions, through) = self.take_page(wanted, backlog, encode).await?;
+        Ok(Changes { transactions, through, latest })
+    }
 
+    /// With the transactions goes the cursor that follows them.
+    async fn take_page<T: Send + 'static>(
+        &self,
+        wanted: &Arc<Subscription>,
+        (mut backlog, end): (Backlog, Instant),
+        encode: fn(Committed) -> T,
+    ) -> Result<(Vec<T>, Timestamp), Response> {
         let _turn = self.feed.pages.acquire().await;
         if !answers::may_send(self.node.answers(), PAGE_BYTES) {
             return Err(self.node.drop_answer());
         }
-        let pages = self.feed.reader.read(self, &topology, (after, latest), PAGE_BYTES).await;
-        let pages = pages.map_err(|_| LATE)?;
-        let pages = pages.map_err(|NotKept| Response::Rejected(Rejection::CursorExpired))?;
+        let filled = self.feed.reader.fill(self, &self.topology(), &mut backlog, PAGE_BYTES).await;
+        filled
+            .map_err(|_| LATE)?
+            .map_err(|NotKept| Response::Rejected(Rejection::CursorExpired))?;
         let (topology, wanted) = (self.topology(), wanted.clone());
         wanted.check(&topology)?;
-        let bytes = pages.iter().flatten().map(|it| it.commits.len()).sum();
-        let assemble = move || {
-            let most = (wanted.limit.unwrap_or(MOST_TRANSACTIONS) as usize, PAGE_BYTES);
-            let page = changes::merge(&pages, topology.layout(), most, |it| wanted.wants(it))?;
-            let (through, has_any) = (page.through, !page.transactions.is_empty());
-            Some((encode(Changes { latest, ..page }), through, through < latest, has_any))
-        };
-        self.costly.encode(bytes, assemble).await.ok_or(LATE)
+        let (most, bytes) =
+            ((wanted.limit.unwrap_or(MOST_TRANSACTIONS) as usize, PAGE_BYTES), backlog.bytes());
+        let take =
+            move || backlog.take_page(topology.layout(), most, |it| wanted.wants(it), encode);
+        let (transactions, backlog) = self.costly.encode(bytes, take).await.ok_or(LATE)?;
+        let through = backlog.after();
+        self.feed.clone().keep_backlog(backlog, end);
+        Ok((transactions, through))
     }
 }

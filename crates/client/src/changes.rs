@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ledgerline_model::{Changes, Invalid, Rejection, Timestamp};
+use ledgerline_proto::change::ChangePage;
 use ledgerline_proto::pb::{self, ledgerline_client::LedgerlineClient};
 use tokio::time::{Instant, sleep, timeout};
 use tonic::{Code, Status, Streaming};
@@ -18,7 +19,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 pub struct Feed {
     client: Client,
     request: pb::ChangesRequest,
-    stream: Option<Streaming<pb::ChangePage>>,
+    stream: Option<Streaming<ChangePage>>,
     /// How many coordinators have failed it.
     passed_over: usize,
 }
@@ -62,7 +63,10 @@ impl Feed {
             Some(stream) => stream,
             none => {
                 let (client, nodes) = (&self.client, Vec::from_iter(self.client.coordinators()));
-                let node = nodes[self.passed_over % nodes.len()];
+                // The first decision groups are the busy ones. This node is the likeliest to follow them all.
+                let best = client.topology().decision_groups()[0].members.into_iter().next_back();
+                let first = nodes.iter().position(|&it| Some(it) == best).unwrap_or(0);
+                let node = nodes[(first + self.passed_over) % nodes.len()];
                 let dialler = Dialler::node(client.topology(), node, &client.shared.credentials);
                 let node = LedgerlineClient::new(dialler.connect().await?);
                 let mut node = node.max_decoding_message_size(usize::MAX);

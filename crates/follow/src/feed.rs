@@ -5,9 +5,9 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use futures_util::future::join_all;
 use ledgerline_model::{ByGroup, Group, NodeId, Timestamp, Topology};
-use ledgerline_protocol::lending::{Borrow, ChangePage, Lent};
+use ledgerline_protocol::lending::{Borrow, Lent};
 
-use crate::{Lenders, NotKept, Replicas};
+use crate::{Backlog, Lenders, NotKept, Replicas, backlog::Fetched};
 
 /// For one replica to apply a watermark.
 const PATIENCE: Duration = Duration::from_millis(150);
@@ -23,33 +23,29 @@ impl FeedReader {
         Self { lenders: groups.map(|it| (it.id, Lenders::preferring(it, me))).collect() }
     }
 
-    /// Each group's commits after the one timestamp, as far towards the other as about so many bytes go.
-    /// The groups must have been asked to move their marks to `until`.
-    pub async fn read(
+    /// Fetches until about so many bytes can be merged, or all that is left. The groups are asked side by side.
+    pub async fn fill(
         &self,
         replicas: &impl Replicas,
         topology: &Topology,
-        (after, until): (Timestamp, Timestamp),
-        most_bytes: usize,
-    ) -> Result<Result<Vec<Vec<ChangePage>>, NotKept>> {
-        let groups = topology.decision_groups();
-        let mut all = vec![vec![ChangePage { through: after, ..<_>::default() }]; groups.len()];
-        let end_of = |pages: &Vec<ChangePage>| pages.last().map_or(after, |it| it.through);
+        backlog: &mut Backlog,
+        bytes: usize,
+    ) -> Result<Result<(), NotKept>> {
+        let until = backlog.until;
         loop {
-            let after = all.iter().map(end_of).min().unwrap_or(until);
-            let bytes: usize = all.iter().flatten().map(|it| it.commits.len()).sum();
-            if after >= until || bytes >= most_bytes {
-                return Ok(Ok(all));
+            let groups = topology.decision_groups().iter().zip(&mut backlog.groups);
+            let mut open = Vec::from_iter(groups);
+            open.retain(|(_, it)| it.through < until);
+            let share = bytes.div_ceil(open.len().max(1));
+            // Nothing can be merged beyond the group that has come least far.
+            if open.iter().min_by_key(|(_, it)| it.through).is_none_or(|(_, it)| it.bytes >= share)
+            {
+                return Ok(Ok(()));
             }
             let mut reads = Vec::new();
-            for (group, pages) in groups.iter().zip(&mut all) {
-                if end_of(pages) == after {
-                    reads.push(self.read_page(
-                        replicas,
-                        group,
-                        Borrow::Changes { after, until },
-                        pages,
-                    ));
+            for (group, fetched) in open {
+                if fetched.bytes < share {
+                    reads.push(self.read_page(replicas, group, until, fetched));
                 }
             }
             for result in join_all(reads).await {
@@ -64,11 +60,12 @@ impl FeedReader {
         &self,
         replicas: &impl Replicas,
         group: &Group,
-        next: Borrow,
-        pages: &mut Vec<ChangePage>,
+        until: Timestamp,
+        fetched: &mut Fetched,
     ) -> Result<Result<(), NotKept>> {
+        let next = Borrow::Changes { after: fetched.through, until };
         match self.lenders[group.id].borrow(replicas, group, next, PATIENCE).await? {
-            Ok(Lent::Changes(page)) => pages.push(page),
+            Ok(Lent::Changes(page)) => fetched.add(page),
             Ok(other) => bail!("{} answered {other:?}", group.name),
             Err(NotKept) => return Ok(Err(NotKept)),
         }

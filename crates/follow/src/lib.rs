@@ -4,6 +4,7 @@
 
 #![allow(async_fn_in_trait, reason = "callers know the types of its futures")]
 
+mod backlog;
 mod feed;
 mod lenders;
 
@@ -13,6 +14,7 @@ use anyhow::Result;
 use ledgerline_model::{GroupId, NodeId};
 use ledgerline_protocol::lending::{Borrow, Lent};
 
+pub use self::backlog::Backlog;
 pub use self::feed::FeedReader;
 pub use self::lenders::{Lenders, NotKept};
 

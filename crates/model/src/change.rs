@@ -12,10 +12,10 @@ pub struct Committed {
 }
 
 /// A page of the feed.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Changes {
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Changes<T = Committed> {
     /// In commit order.
-    pub transactions: Vec<Committed>,
+    pub transactions: Vec<T>,
     /// The cursor for the next page. Nothing else has committed, or ever will, at or below it.
     pub through: Timestamp,
     /// It is above every commit that had been acknowledged when the page was asked for.

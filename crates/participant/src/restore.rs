@@ -93,15 +93,12 @@ impl RestoredShard {
             };
             *change = Change::Fail(Seal::ANY, failure);
             body.steps = [step].into_iter().collect();
-            match self.evaluate(undone.txn, &mut body, table)? {
-                Some(intent) if has_fired => {
-                    intent.release(&mut self.locks);
-                    self.fired.insert(name);
-                }
-                Some(intent) if !self.fired.contains(&name) => {
-                    self.write(&intent, undone.at, table);
-                }
-                _ => {}
+            let Some(intent) = self.evaluate(undone.txn, &mut body, table)? else { continue };
+            if has_fired || self.fired.contains(&name) {
+                intent.release(&mut self.locks);
+                self.fired.insert(name);
+            } else {
+                self.write(&intent, undone.at, table);
             }
         }
         Ok(())

@@ -1,37 +1,48 @@
 //! Pages of the change feed.
 
+use bytes::Bytes;
 use ledgerline_model::{Changes, Committed, Invalid, Timestamp, TxnId};
+use prost::Message;
 
-use crate::{convert_all, pb, try_all};
+use crate::{codec, convert_all, pb, try_all};
 
-impl From<Changes> for pb::ChangePage {
-    fn from(Changes { transactions, through, latest }: Changes) -> Self {
-        Self { transactions: convert_all(transactions), through: through.0, latest: latest.0 }
+/// The `ChangePage` of the `.proto` file; on the wire they are the same. Its transactions stay encoded,
+/// so that only one at a time need exist as a message, and the thread that sends a page only copies it.
+#[derive(Message)]
+pub struct ChangePage {
+    #[prost(bytes = "bytes", repeated, tag = "1")]
+    transactions: Vec<Bytes>,
+    #[prost(fixed64, tag = "2")]
+    through: u64,
+    #[prost(fixed64, tag = "3")]
+    latest: u64,
+}
+
+pub fn encode(Committed { id, timestamp, ops }: Committed) -> Bytes {
+    let (id, timestamp) = (id.to_bytes().into(), timestamp.0);
+    pb::Change { id, timestamp, ops: convert_all(ops) }.encode_to_vec().into()
+}
+
+fn decode(bytes: &[u8]) -> Result<Committed, Invalid> {
+    let pb::Change { id, timestamp, ops } = codec::decode(bytes)?;
+    let (id, timestamp) = (TxnId::from_bytes(&id)?, Timestamp(timestamp));
+    Ok(Committed { id, timestamp, ops: try_all("ops", ops)? })
+}
+
+impl From<Changes<Bytes>> for ChangePage {
+    fn from(Changes { transactions, through, latest }: Changes<Bytes>) -> Self {
+        Self { transactions, through: through.0, latest: latest.0 }
     }
 }
 
-impl TryFrom<pb::ChangePage> for Changes {
+impl TryFrom<ChangePage> for Changes {
     type Error = Invalid;
 
-    fn try_from(
-        pb::ChangePage { transactions, through, latest }: pb::ChangePage,
-    ) -> Result<Self, Invalid> {
-        let transactions = try_all("transactions", transactions)?;
+    fn try_from(ChangePage { transactions, through, latest }: ChangePage) -> Result<Self, Invalid> {
+        let each = transactions.iter().enumerate();
+        let each =
+            each.map(|(index, it)| decode(it).map_err(|bad| bad.within("transactions", index)));
+        let transactions = each.collect::<Result<_, _>>()?;
         Ok(Self { transactions, through: Timestamp(through), latest: Timestamp(latest) })
-    }
-}
-
-impl From<Committed> for pb::Change {
-    fn from(Committed { id, timestamp, ops }: Committed) -> Self {
-        Self { id: id.to_bytes().into(), timestamp: timestamp.0, ops: convert_all(ops) }
-    }
-}
-
-impl TryFrom<pb::Change> for Committed {
-    type Error = Invalid;
-
-    fn try_from(pb::Change { id, timestamp, ops }: pb::Change) -> Result<Self, Invalid> {
-        let (id, timestamp) = (TxnId::from_bytes(&id)?, Timestamp(timestamp));
-        Ok(Self { id, timestamp, ops: try_all("ops", ops)? })
     }
 }

@@ -3,7 +3,7 @@
 //! Conversions take their argument by value and move its strings: a long one is allocated once,
 //! and a short one never.
 
-mod change;
+pub mod change;
 pub mod codec;
 mod export;
 mod inline;

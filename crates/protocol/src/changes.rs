@@ -1,12 +1,9 @@
-//! The change feed: the decision groups' commits in one order, each put together again from its branches.
+//! A commit of the change feed, which is put together again from its branches.
 
-use ledgerline_model::{
-    Action, Changes, Committed, GroupId, Op, Timestamp, TxnId, layout::Layout, timer,
-};
+use ledgerline_model::{Action, Committed, GroupId, Op, Timestamp, TxnId, layout::Layout, timer};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::lending::ChangePage;
 use crate::{BranchBody, codec};
 
 #[derive(Serialize, Deserialize)]
@@ -61,30 +58,4 @@ fn as_sent(action: Action, wanted: &dyn Fn(&str) -> bool) -> Option<Action> {
             Action::Timer(op)
         }
     })
-}
-
-/// Takes consecutive pages of each decision group, all from the same timestamp on. Gives at `most` so many
-/// transactions, and ends with the one that reaches so many bytes. `None` if it needs a later layout.
-pub fn merge(
-    groups: &[Vec<ChangePage>],
-    layout: &Layout,
-    (most, most_bytes): (usize, usize),
-    wanted: impl Fn(&str) -> bool,
-) -> Option<Changes> {
-    let resolved = groups.iter().filter_map(|pages| Some(pages.last()?.through)).min()?;
-    let commits = groups.iter().flatten().flat_map(|page| codec::decode_each(&page.commits));
-    let commits = commits.map(|it| it.expect("a coordinator sent it"));
-    let mut commits = Vec::from_iter(commits.filter(|it: &LoggedCommit| it.at <= resolved));
-    commits.sort_by_key(|it| it.at);
-    let (mut page, mut bytes) = (Changes { through: resolved, ..Changes::default() }, 0);
-    for commit in commits {
-        page.transactions
-            .extend(Some(commit.assemble(layout, &wanted)?).filter(|it| !it.ops.is_empty()));
-        bytes += commit.branches.iter().map(|(_, body)| body.len()).sum::<usize>();
-        if page.transactions.len() >= most || bytes >= most_bytes {
-            page.through = commit.at;
-            break;
-        }
-    }
-    Some(page)
 }

@@ -10,6 +10,7 @@ use axum::routing::{post, post_service};
 use axum::{middleware::map_response, response};
 use futures_util::stream::{BoxStream, Empty, try_unfold};
 use ledgerline_model::{Date, Invalid, Rejection, Timestamp, Topology, TxnId};
+use ledgerline_proto::change::{self, ChangePage};
 use ledgerline_proto::pb::ledgerline_server::{self, Ledgerline, LedgerlineServer};
 use ledgerline_proto::{DESCRIPTORS, MESSAGE_BYTES, pb};
 use ledgerline_protocol::{Request, Response, Unavailable};
@@ -72,7 +73,7 @@ pub fn routes(api: &Api) -> Vec<Route> {
 #[tonic::async_trait]
 impl Ledgerline for Api {
     type StreamStream = Empty<Result<pb::Replies, Status>>;
-    type ChangesStream = BoxStream<'static, Result<pb::ChangePage, Status>>;
+    type ChangesStream = BoxStream<'static, Result<ChangePage, Status>>;
 
     async fn commit(&self, request: tonic::Request<pb::CommitRequest>) -> Served<pb::Outcome> {
         let id = id_of(&request, &request.get_ref().id).map_err(rejected)?;
@@ -128,8 +129,10 @@ impl Ledgerline for Api {
         let pages = try_unfold((Timestamp(after), Duration::ZERO), move |(after, wait)| {
             let (api, wanted) = (api.clone(), wanted.clone());
             async move {
-                let next = api.next_changes(&wanted, Some(after), wait, pb::ChangePage::from).await;
-                next.map(|(page, through)| Some((page, (through, HEARTBEAT)))).map_err(failure)
+                let next = api.next_changes(&wanted, Some(after), wait, change::encode).await;
+                let page = next.map_err(failure)?;
+                let next = (page.through, HEARTBEAT);
+                Ok(Some((page.into(), next)))
             }
         });
         Ok(tonic::Response::new(Box::pin(pages)))

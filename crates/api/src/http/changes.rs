@@ -6,6 +6,7 @@ use axum::extract::Extension;
 use axum::{Json, http::Uri, response::IntoResponse};
 use ledgerline_model::{self as model, Invalid, Timestamp, TxnId};
 use serde::Serialize;
+use serde_json::value::{RawValue, to_raw_value};
 use utoipa::ToSchema;
 
 use super::decode::{in_query, number_in_query};
@@ -21,7 +22,8 @@ const LONGEST_WAIT_MS: u32 = 30_000;
 #[derive(Serialize, ToSchema)]
 pub struct Changes {
     /// In commit order.
-    transactions: Vec<Change>,
+    #[schema(value_type = Vec<Change>)]
+    transactions: Vec<Box<RawValue>>,
     /// The next page's `after`. Nothing else has committed, or ever will, at or below it.
     #[schema(value_type = schemas::Timestamp)]
     through: Timestamp,
@@ -78,9 +80,8 @@ pub async fn changes(
     let stores = in_query::<String>(&uri, "stores", "")?;
     let stores = stores.iter().flat_map(|it| it.split(',')).map(String::from).collect();
     let wanted = Arc::new(Subscription { caller, stores, limit: number_in_query(&uri, "limit")? });
-    let encode = |model::Changes { transactions, through, latest }| {
-        let transactions = transactions.into_iter().map(Change::from).collect();
-        Json(Changes { transactions, through, latest }).into_response()
-    };
-    Ok(api.next_changes(&wanted, after, Duration::from_millis(wait_ms.into()), encode).await?.0)
+    let encode = |it| to_raw_value(&Change::from(it)).expect("a committed document is JSON");
+    let model::Changes { transactions, through, latest } =
+        api.next_changes(&wanted, after, Duration::from_millis(wait_ms.into()), encode).await?;
+    Ok(Json(Changes { transactions, through, latest }))
 }

@@ -10,7 +10,7 @@ pub mod image;
 mod loans;
 pub mod trail;
 
-use std::{collections::VecDeque, ops::Range};
+use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use ledgerline_model::{NodeId, Timestamp};
 use ledgerline_protocol::lending::{AppliedEntry, Borrow, ChangePage, Lent, LogCursor, Stretch};
@@ -149,13 +149,14 @@ impl Lender {
             Borrow::Log { after } => {
                 let read = self.trail.read_beyond(after.index, |it| it.index);
                 Ok(read.ok_or(Lent::NotKept)?.map(move |stretch| {
-                    Ok(stretch.and_then(|it| rest_of(it, after)).unwrap_or(Lent::NotKept))
+                    Ok(stretch.and_then(|it| rest_of(&it, after)).unwrap_or(Lent::NotKept))
                 }))
             }
             Borrow::Changes { until, .. } if end.mark < until => Err(Lent::NotYet),
             Borrow::Changes { after, until } => {
                 let read = self.trail.read_beyond(after.0, |it| it.mark.0);
-                let page = move |it: Stretch| extract(&it.entries, after..until, chunk_bytes);
+                let page =
+                    move |it: Arc<Stretch>| extract(&it.entries, after..until, 2 * chunk_bytes);
                 Ok(read
                     .ok_or(Lent::NotKept)?
                     .map(move |stretch| Ok(stretch.map(page).map_or(Lent::NotKept, Lent::Changes))))
@@ -187,9 +188,9 @@ impl Lender {
 }
 
 /// What follows the cursor, if that is a place in this stretch.
-fn rest_of(mut stretch: Stretch, after: LogCursor) -> Option<Lent> {
+fn rest_of(stretch: &Stretch, after: LogCursor) -> Option<Lent> {
     let passed = (after.index - stretch.after.index) as usize;
-    cursor_after(&stretch, passed)
+    cursor_after(stretch, passed)
         .agrees_with(&after)
-        .then(|| Lent::Log(Box::new(Stretch { after, entries: stretch.entries.split_off(passed) })))
+        .then(|| Lent::Log(Box::new(Stretch { after, entries: stretch.entries[passed..].into() })))
 }

@@ -233,18 +233,29 @@ impl Trail {
         &self,
         passed: u64,
         measure: fn(Place) -> u64,
-    ) -> Option<Job<Option<Stretch>>> {
+    ) -> Option<Job<Option<Arc<Stretch>>>> {
         let has = |after, through| (measure(after)..measure(through)).contains(&passed);
         let closed = self.closed.iter().find(|it| has(it.span.after, it.span.through));
         let in_memory = closed.map(|it| it.stretch.clone()).or_else(|| {
-            has(self.open.after.into(), self.end().into()).then(|| Arc::new(self.open.clone()))
+            has(self.open.after.into(), self.end().into())
+                .then(|| self.open_beyond(passed, measure).into())
         });
         if let Some(stretch) = in_memory {
-            return Some(Job::new(Lane::Copy, move || Some(Arc::unwrap_or_clone(stretch))));
+            return Some(Job::new(Lane::Copy, move || Some(stretch)));
         }
         let span = self.files.get(self.files.partition_point(|it| measure(it.through) <= passed));
         let (span, disk) = (*span.filter(|it| has(it.after, it.through))?, self.disk.clone());
-        Some(Job::new(Lane::Copy, move || span.read(&*disk)))
+        Some(Job::new(Lane::Copy, move || span.read(&*disk).map(Arc::new)))
+    }
+
+    /// The core thread makes this copy, so it leaves out what the reader has passed.
+    fn open_beyond(&self, passed: u64, measure: fn(Place) -> u64) -> Stretch {
+        let Stretch { after, entries } = &self.open;
+        let place =
+            |at: usize| Place { index: after.index + at as u64 + 1, mark: entries[at].mark };
+        let count =
+            (0..entries.len()).rfind(|&at| measure(place(at)) <= passed).map_or(0, |at| at + 1);
+        Stretch { after: cursor_after(&self.open, count), entries: entries[count..].into() }
     }
 
     /// A job that writes the stretches which can wait no longer, if there are any.

@@ -4,11 +4,11 @@ use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_archive::Source;
-use ledgerline_follow::{FeedReader, NotKept, Replicas};
+use ledgerline_follow::{Backlog, FeedReader, NotKept, Replicas};
 use ledgerline_history::check::{order, outcomes};
 use ledgerline_model::{AppId, Changes, GroupId, NodeId, Op, Timestamp, Transaction, TxnId};
+use ledgerline_protocol::CommitPlan;
 use ledgerline_protocol::lending::{Borrow, Hold, Lent};
-use ledgerline_protocol::{CommitPlan, changes};
 
 use super::tasks::World;
 use crate::{Sim, ms, recovery};
@@ -93,17 +93,22 @@ impl Consumer {
         let most =
             world.roll(|dice| (dice.scale(1, 10_000) as usize, dice.scale(1, 1 << 24) as usize));
         let reader = FeedReader::new(&topology, node);
-        let pages = reader.read(&Via(world, node), &topology, (after, latest), most.1).await?;
-        let mut consumed = self.0.borrow_mut();
-        match pages {
-            Ok(pages) => {
-                let page = changes::merge(&pages, topology.layout(), most, |_| true);
-                let page = page.context("the layout is too old")?;
-                consumed.cursor = page.through;
-                consumed.pages.push((after, page));
+        let (via, mut backlog) = (Via(world, node), Backlog::new(&topology, after, latest));
+        // A coordinator keeps the backlog for the next few pages.
+        for _ in 0..world.roll(|dice| dice.usize(1..=4)) {
+            let filled = reader.fill(&via, &topology, &mut backlog, most.1).await?;
+            let (mut consumed, after) = (self.0.borrow_mut(), backlog.after());
+            if let Err(NotKept) = filled {
+                (consumed.cursor, consumed.expiries) = (latest, consumed.expiries + 1);
+                break;
             }
-            Err(NotKept) => (consumed.cursor, consumed.expiries) = (latest, consumed.expiries + 1),
+            let page = backlog.take_page(topology.layout(), most, |_| true, |it| it);
+            let (transactions, rest) = page.context("the layout is too old")?;
+            (consumed.cursor, backlog) = (rest.after(), rest);
+            consumed
+                .pages
+                .push((after, Changes { transactions, through: backlog.after(), latest }));
         }
-        Ok(consumed.cursor < latest)
+        Ok(self.0.borrow().cursor < latest)
     }
 }

@@ -1,0 +1,108 @@
+//! What has been fetched for a consumer of the change feed, and is yet to be merged into its pages.
+
+use std::collections::VecDeque;
+
+use ledgerline_model::{Committed, Timestamp, Topology, TxnId, layout::Layout};
+use ledgerline_protocol::{changes::LoggedCommit, codec, lending::ChangePage};
+
+pub struct Backlog {
+    after: Timestamp,
+    pub(crate) until: Timestamp,
+    /// In the order of the decision groups.
+    pub(crate) groups: Vec<Fetched>,
+}
+
+/// One group's commits from the consumer's cursor up to `through`.
+#[derive(Clone, Default)]
+pub(crate) struct Fetched {
+    pub through: Timestamp,
+    pub bytes: usize,
+    /// None is empty.
+    pages: VecDeque<ChangePage>,
+}
+
+impl Backlog {
+    /// The groups must have been asked to move their marks to `until`.
+    pub fn new(topology: &Topology, after: Timestamp, until: Timestamp) -> Self {
+        let nothing = Fetched { through: after, ..Fetched::default() };
+        Self { after, until, groups: vec![nothing; topology.decision_groups().len()] }
+    }
+
+    /// The consumer's cursor.
+    pub fn after(&self) -> Timestamp {
+        self.after
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.groups.iter().map(|it| it.bytes).sum()
+    }
+
+    /// Whether it is known to end within so many bytes.
+    pub fn is_shorter_than(&self, bytes: usize) -> bool {
+        self.groups.iter().all(|it| it.through >= self.until) && self.bytes() < bytes
+    }
+
+    pub fn extended_to(self, until: Timestamp) -> Self {
+        Self { until, ..self }
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.after >= self.until
+    }
+
+    /// Takes the next transactions, and moves the cursor past them. It gives at `most` so many, and ends with
+    /// the one that reaches so many bytes. Each is encoded at once, while it is in the processor's cache.
+    ///
+    /// `None` if it needs a later layout.
+    pub fn take_page<T>(
+        mut self,
+        layout: &Layout,
+        (most, most_bytes): (usize, usize),
+        wanted: impl Fn(&str) -> bool,
+        encode: impl Fn(Committed) -> T,
+    ) -> Option<(Vec<T>, Self)> {
+        self.after = self.groups.iter().map(|it| it.through).min()?;
+        let mut firsts = Vec::from_iter(self.groups.iter().map(Fetched::first));
+        let (mut page, mut bytes) = (Vec::new(), 0);
+        while let Some((group, first)) =
+            self.groups.iter_mut().zip(&mut firsts).min_by_key(|(_, first)| **first)
+            && *first <= self.after
+        {
+            let commits = &group.pages[0].commits;
+            let (commit, rest) =
+                codec::decode_first::<LoggedCommit>(commits).expect("a coordinator sent it");
+            let committed = commit.assemble(layout, &wanted)?;
+            page.extend(Some(committed).filter(|it| !it.ops.is_empty()).map(&encode));
+            let length = commits.len() - rest.len();
+            bytes += length;
+            if page.len() >= most || bytes >= most_bytes {
+                self.after = *first;
+            }
+            drop(commit);
+            group.skip(length);
+            *first = group.first();
+        }
+        Some((page, self))
+    }
+}
+
+impl Fetched {
+    pub fn add(&mut self, page: ChangePage) {
+        self.through = page.through;
+        self.bytes += page.commits.len();
+        self.pages.extend(Some(page).filter(|it| !it.commits.is_empty()));
+    }
+
+    /// The timestamp of its first commit, or else the highest there is.
+    fn first(&self) -> Timestamp {
+        self.pages.front().map_or(Timestamp::MAX, |page| {
+            codec::decode::<(TxnId, Timestamp)>(&page.commits).expect("a coordinator sent it").1
+        })
+    }
+
+    fn skip(&mut self, bytes: usize) {
+        self.bytes -= bytes;
+        _ = self.pages[0].commits.split_to(bytes);
+        self.pages.pop_front_if(|it| it.commits.is_empty());
+    }
+}
