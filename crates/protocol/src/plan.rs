@@ -15,6 +15,10 @@ use smallvec::SmallVec;
 
 use crate::{ContentDigest, EntryTag, check, codec, registrar, timer, work};
 
+/// Marks the branches of a plan that sets a timer without telling its registrar. It is a bit of
+/// [`Branch::risky_partition`], since nodes of cluster version 12 must be able to read such a plan.
+const UNREGISTERED: u16 = 1 << 15;
+
 /// An id within its application's own space, so that none can see or cancel another's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TxnKey {
@@ -41,7 +45,7 @@ pub struct CommitPlan {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Branch {
     pub shard: GroupId,
-    /// That of its riskiest operation, and a hash of that operation's partition.
+    /// That of its riskiest operation, and a hash of that operation's partition, below [`UNREGISTERED`].
     pub risk: Risk,
     pub risky_partition: u16,
     /// An encoded [`BranchBody`].
@@ -131,7 +135,9 @@ impl CommitPlan {
             riskiest.consider(Risk::Stale, read.query.partition());
         }
 
-        let branches = encode_together(&bodies.0);
+        let is_unregistered = !registrar::registers_settings(topology)
+            && ops.iter().any(|op| !op.action.later().is_empty());
+        let branches = encode_together(&bodies.0, is_unregistered);
         let digest =
             ContentDigest::of(txn.id, &ops[..txn.ops.len()], snapshot, &reads, conditions_first);
         let plan = Self { key, digest, token: None, snapshot, conditions_first, branches };
@@ -142,9 +148,17 @@ impl CommitPlan {
     pub fn bytes(&self) -> usize {
         self.branches.iter().map(|branch| branch.body.len()).sum()
     }
+
+    /// It may be wrongly so if an earlier build made it, whose plans have no registrations either.
+    pub(crate) fn is_unregistered(&self) -> bool {
+        self.branches.first().is_some_and(|it| it.risky_partition & UNREGISTERED != 0)
+    }
 }
 
-pub(crate) fn encode_together(bodies: &[(GroupId, (impl Serialize, Riskiest))]) -> Arc<[Branch]> {
+pub(crate) fn encode_together(
+    bodies: &[(GroupId, (impl Serialize, Riskiest))],
+    is_unregistered: bool,
+) -> Arc<[Branch]> {
     let (mut all, lengths) = codec::encode_shared(|all| {
         let encode = |(_, (body, _)): &(_, (_, _))| {
             let start = all.len();
@@ -156,7 +170,7 @@ pub(crate) fn encode_together(bodies: &[(GroupId, (impl Serialize, Riskiest))]) 
     let branch = |((shard, (_, riskiest)), &length): (&(_, (_, Riskiest)), _)| Branch {
         shard: *shard,
         risk: riskiest.0,
-        risky_partition: riskiest.partition_hash(),
+        risky_partition: riskiest.partition_hash() | if is_unregistered { UNREGISTERED } else { 0 },
         body: all.split_to(length),
     };
     bodies.iter().zip(&lengths).map(branch).collect()
@@ -175,7 +189,7 @@ impl<'a> Riskiest<'a> {
 
     /// The hash's high bits, since its low ones choose the shard.
     fn partition_hash(&self) -> u16 {
-        (partition_hash(self.1) >> 48) as u16
+        (partition_hash(self.1) >> 48) as u16 & !UNREGISTERED
     }
 }
 

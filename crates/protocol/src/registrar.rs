@@ -4,7 +4,7 @@
 
 use std::sync::LazyLock;
 
-use ledgerline_model::layout::{ClusterVersion, SLOTS, Versions};
+use ledgerline_model::layout::{ClusterVersion, SLOTS};
 use ledgerline_model::timer::{self, Change, Event, Seal};
 use ledgerline_model::{Action, Op, StoreKind, Text, Topology, partition_hash};
 
@@ -22,16 +22,19 @@ static PARTITIONS: LazyLock<[Text; RANGES]> = LazyLock::new(|| {
     found
 });
 
+/// Nodes learn of an upgrade at different times. All must register settings before any registers an ending,
+/// or a name that is used again would have a timer that its registrar takes for ended.
+pub(crate) fn registers_settings(topology: &Topology) -> bool {
+    topology.layout().versions.required >= ClusterVersion::REGISTRARS
+}
+
 /// What must go with an operation that sets, cancels or fires a timer.
 #[inline]
 pub(crate) fn registration(topology: &Topology, op: &Op) -> Option<Op> {
     let Action::Timer(timer::Op { partition, key, change }) = &op.action else { return None };
-    // Gateways learn of an upgrade at different times. All must register settings before any registers an
-    // ending, or a name that is used again would have a timer that its registrar takes for ended.
-    let Versions { required, active } = topology.layout().versions;
-    let [sets, ends] = [required, active].map(|it| it >= ClusterVersion::REGISTRARS);
+    let ends = topology.layout().versions.active >= ClusterVersion::REGISTRARS;
     let event = match *change {
-        Change::Set { seal, .. } if sets => Event::Set(seal),
+        Change::Set { seal, .. } if registers_settings(topology) => Event::Set(seal),
         Change::Cancel if ends => Event::Cancelled,
         Change::Fire(seal) if ends => Event::Fired(seal),
         _ => return None,

@@ -1,11 +1,14 @@
-//! Splits a plan again, once shards that it names have been replaced by their heirs.
+//! Splits a plan again, once shards that it names have been replaced by their heirs, or its timers have
+//! come to need registrars.
 //!
 //! The id, the digest and the operations' numbers stay, so a client cannot tell which plan was carried out.
 
-use ledgerline_model::{GroupId, Operation, Query, Topology};
+use ledgerline_model::{GroupId, Op, Operation, Query, Topology};
 
 use crate::plan::{ByShard, Riskiest, encode_together};
-use crate::{BranchBody, CommitPlan, ReadPart, ReadPlan, Risk, Step, codec, probe, work};
+use crate::{
+    BranchBody, CommitPlan, ReadPart, ReadPlan, Risk, Step, codec, probe, registrar, work,
+};
 
 fn owner(topology: &Topology, former: GroupId, partition: &str) -> GroupId {
     store_of(topology, former).shard_of(partition)
@@ -15,9 +18,22 @@ fn store_of(topology: &Topology, shard: GroupId) -> &ledgerline_model::Store {
     &topology.stores()[topology.group(shard).store().expect("a shard")]
 }
 
+fn registration(topology: &Topology, shard: GroupId, step: &Step) -> Option<(GroupId, Step)> {
+    let store = store_of(topology, shard).name.as_str().into();
+    let Op { store, action } =
+        registrar::registration(topology, &Op { store, action: step.action.clone() })?;
+    let registrar = topology.store_named(&store)?.shard_of(action.partitions().next()?);
+    Some((registrar, Step { op: step.op, leg: 0, action }))
+}
+
 impl CommitPlan {
     pub fn is_outdated(&self, topology: &Topology) -> bool {
         self.branches.iter().any(|it| topology.lineage().is_replaced(it.shard))
+            || self.lacks_registrations(topology)
+    }
+
+    fn lacks_registrations(&self, topology: &Topology) -> bool {
+        self.is_unregistered() && registrar::registers_settings(topology)
     }
 
     /// Returns whether it has changed. The topology must know each of its shards.
@@ -32,6 +48,11 @@ impl CommitPlan {
             let body: BranchBody = codec::decode(&branch.body).expect("a coordinator encoded it");
             steps.extend(body.steps.into_iter().map(|step| (branch.shard, step)));
             reads.extend(body.reads.into_iter().map(|query| (branch.shard, query)));
+        }
+        let is_to_register = self.lacks_registrations(topology);
+        if is_to_register {
+            let added = steps.iter().filter_map(|(shard, it)| registration(topology, *shard, it));
+            steps.extend(Vec::from_iter(added));
         }
         steps.sort_by_key(|(_, step)| (step.op, step.leg));
 
@@ -52,7 +73,7 @@ impl CommitPlan {
             body.reads.push(query);
             riskiest.consider(Risk::Stale, query.partition());
         }
-        self.branches = encode_together(&bodies.0);
+        self.branches = encode_together(&bodies.0, self.is_unregistered() && !is_to_register);
         true
     }
 }

@@ -2,10 +2,12 @@
 
 use anyhow::{Result, bail, ensure};
 use ledgerline_history::{Ask, check::firings};
+use ledgerline_model::layout::{Change, ClusterVersion, Versions};
 use ledgerline_model::timer::{Failure, State};
 use ledgerline_model::{
     Answer, Condition, NodeId, Outcome, Query, Read, ReadRequest, Reason, TxnId, doc, ledger,
 };
+use ledgerline_model::{Topology, cluster::ClusterFile};
 use ledgerline_node::Message;
 use ledgerline_protocol::{self as protocol, Response, Timer, TimerOffer, ToCoordinator, codec};
 use ledgerline_sim::{Setup, Shape, clients::ops, ms};
@@ -331,6 +333,91 @@ fn timers_that_wait_for_one_store_hold_up_no_others() -> Result<()> {
     script.run_for(ms(5_000));
     ensure!(script.read_one(ops::get_timer("others", "1499"))? == Answer::Timer(None));
     script.finish_with_timers()
+}
+
+impl Script {
+    /// The checkers know a timer by its receipt, so this one has its own.
+    fn with_a_cart_from_before_registrars() -> Result<Self> {
+        let setup = Setup::steady(Shape::default()).with_spares(6, 0);
+        let file =
+            ClusterFile { first_version: ClusterVersion::FIRST, ..setup.topology.file().clone() };
+        let setup = Setup { topology: Topology::new(file)?.into(), ..setup };
+        let mut script = Self::give_a_buyer(Self::with(setup))?;
+        let undo = vec![ops::transfer("held", "ann", 30, None)];
+        let set = ops::set_timer("ann", "cart", 600_000, undo, "first cart");
+        script.commit(C2, vec![set, ops::transfer("ann", "held", 30, None)]).map(|()| script)
+    }
+
+    fn finish_the_upgrade(&mut self) -> Result<()> {
+        let required = ClusterVersion::REGISTRARS;
+        for active in [ClusterVersion::FIRST, required] {
+            let versions = Versions { required, active };
+            self.cluster.ask(C0, protocol::Request::Reshape(Change::Upgrade(versions).into()));
+            self.until(self.now() + ms(500), "every coordinator has the version", |script| {
+                let has_it = |it| script.cluster.topology_of(it).layout().versions == versions;
+                [C0, C1, C2].into_iter().all(has_it)
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Ann has paid for one cart, and has another open.
+    fn end_the_second_cart(&mut self, is_paid: bool) -> Result<()> {
+        self.ann_has_after(0, 40)?;
+        if is_paid {
+            self.commit(C2, vec![ops::cancel_timer("ann", "cart")])?;
+        }
+        self.ann_has_after(8_000, if is_paid { 40 } else { 70 })?;
+        self.finish_with_timers()
+    }
+}
+
+#[test]
+fn a_cart_ends_though_its_gateway_had_gone_back_to_before_the_upgrade() -> Result<()> {
+    for (is_paid, is_split) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut script = Script::with_a_cart_from_before_registrars()?;
+        script.finish_the_upgrade()?;
+        script.commit(C2, vec![ops::cancel_timer("ann", "cart")])?;
+        if is_split {
+            script.replace(&[script.group_of(PAYMENTS[0])])?;
+        }
+        script.hold(|(_, to), _| to == C1);
+        let groups = Vec::from_iter(script.setup.topology.groups_of(C1).map(|it| it.id));
+        script.cluster.crash(C1);
+        for group in groups {
+            script.cluster.swap_files(C1, group, Default::default());
+        }
+        script.cluster.host(C1).layout = None;
+        script.cluster.start(C1);
+        ensure!(script.cluster.topology_of(C1).layout().versions == <_>::default(), LOST_TRACK);
+        let (ask, _) = script.cart(30, 5_000);
+        script.send(C1, ask, ms(5_000));
+        script.run_for(ms(50));
+        script.release();
+        script.run_for(ms(2_000));
+        script.end_the_second_cart(is_paid)?;
+    }
+    Ok(())
+}
+
+/// Its branches are held up until the cart that had its name has been paid for.
+#[test]
+fn a_cart_ends_though_it_was_being_filled_all_through_the_upgrade() -> Result<()> {
+    for is_paid in [false, true] {
+        let mut script = Script::with_a_cart_from_before_registrars()?;
+        let (ask, _) = script.cart(30, 5_000);
+        script.hold(|_, sent| sent.is_prepare());
+        script.send(C2, ask, ms(5_000));
+        script.run_for(ms(15));
+        script.finish_the_upgrade()?;
+        let held = script.lose_held();
+        script.commit_unlogged(C2, vec![ops::cancel_timer("ann", "cart")])?;
+        script.run_for(ms(15));
+        held.into_iter().for_each(|(link, bytes)| script.cluster.release(link, bytes));
+        script.run_for(ms(2_000));
+        script.end_the_second_cart(is_paid)?;
+    }
+    Ok(())
 }
 
 #[test]

@@ -63,6 +63,8 @@ impl DecisionLeader {
     pub fn handle_topology(&mut self, topology: &Topology) {
         self.admission.add_groups(kinds(topology));
         self.room.share_among(topology.shards().len());
+        // It may outdate the plans of attempts that are under way.
+        self.rerouting.request();
     }
 
     /// Logs the splits and merges that the catalog has committed, and sends what waits for their parents to the heirs.

@@ -1,0 +1,22 @@
+# A timer that was planned before an upgrade could never end
+
+**Fixed.** An independent check found it by reading. It needed a cluster that was upgraded to version 13.
+
+**How it showed.** A cart could neither be paid for nor lapse, so it kept its seats and its buyer's money for good. The payment was refused with a false `condition_failed`.
+
+**Cause.** A gateway adds the step for a timer's [registrar](lying-store-fires-a-cancelled-timer.md) only if its own layout requires version 13. That took every plan to be as new as the newest layout that its gateway had ever had.
+But a coordinator on an empty or old disk takes requests under an old layout until it hears of a later one, at any time after the upgrade. And a plan can be under way for longer than `upgrade finish` takes.
+If the name had been used before, the registrar went on saying that its timer had ended.
+
+| option | verdict |
+|---|---|
+| The gateway confirms its layout with the catalog first | It does nothing for a plan that is under way. |
+| The leader decodes every plan, to look for timers | Every sale of an upgraded cluster would pay for that. |
+| A new field in the plan | d786d35b could not read it, and it is needed just while that build may run. |
+| **A spare bit marks such a plan, and the leader plans it again** | Chosen. Splits have the mechanism already. A new layout now has the leader look over its attempts. |
+
+These were decided by argument.
+
+**What remains.** The decision leader must know of the upgrade. One on an old or empty disk would have to catch up, be elected and commit before it hears of the layout, which it is told four times a second.
+
+**Tests.** In `timers.rs`, the two that begin with `a_cart_ends_though`.
