@@ -1,6 +1,6 @@
 # A timer that was planned before an upgrade could never end
 
-**Fixed.** An independent check found it by reading. It needed a cluster that was upgraded to version 13.
+**Fixed.** An independent check found it by reading. It needed a cluster that was upgraded to version 13, or an edited cluster file.
 
 **How it showed.** A cart could neither be paid for nor lapse, so it kept its seats and its buyer's money for good. The payment was refused with a false `condition_failed`.
 
@@ -17,6 +17,9 @@ If the name had been used before, the registrar went on saying that its timer ha
 
 These were decided by argument.
 
+**A second way there.** A new cluster whose layout had never changed had its version only in the line `first_version` of its file. With that line deleted, as somebody might do for an older client, the nodes started at version 12.
+A cart that was filled then was stuck in the same way after `upgrade finish`. The fingerprint now covers the line, so a node refuses such a file. Files without it keep their fingerprints.
+
 **What remains.** The decision leader must know of the upgrade. One on an old or empty disk would have to catch up, be elected and commit before it hears of the layout, which it is told four times a second.
 
-**Tests.** In `timers.rs`, the two that begin with `a_cart_ends_though`.
+**Tests.** In `timers.rs`, the two that begin with `a_cart_ends_though`. In `plans.rs`, `a_file_that_has_lost_its_first_version_has_another_fingerprint`.

@@ -175,3 +175,11 @@ fn zones_are_kept_in_the_file_and_are_no_part_of_its_fingerprint() {
     let without = Topology::new(ClusterFile::parse(&file.to_toml()).unwrap()).unwrap();
     assert_eq!(without.fingerprint(), fingerprint);
 }
+
+#[test]
+fn a_file_that_has_lost_its_first_version_has_another_fingerprint() {
+    let file = wishes("abc", "").plan("id").unwrap().file;
+    let without = ClusterFile { first_version: Default::default(), ..file.clone() };
+    let [whole, edited] = [file, without].map(|it| Topology::new(it).unwrap().fingerprint());
+    assert_ne!(whole, edited);
+}

@@ -390,6 +390,11 @@ fn fingerprint(file: &ClusterFile) -> u64 {
         shards: &it.shards,
     }));
     let names: Vec<_> = nodes.iter().map(|node| &node.name).collect();
-    let agreed = serde_json::to_vec(&(id, catalog, decision_groups, stores, names));
-    xxh3_64(&agreed.expect("plain data"))
+    let mut agreed =
+        serde_json::to_vec(&(id, catalog, decision_groups, stores, names)).expect("plain data");
+    // Until the layout first changes, nothing else says which version is active.
+    if !file.first_version.is_first() {
+        agreed.extend(file.first_version.0.to_be_bytes());
+    }
+    xxh3_64(&agreed)
 }

@@ -92,7 +92,9 @@ impl Hello {
             ));
         }
         if self.fingerprint != ours.fingerprint {
-            return Err(format!("{from:?} has a cluster file with other nodes, groups or stores"));
+            return Err(format!(
+                "{from:?} has a cluster file with other nodes, groups, stores or first_version"
+            ));
         }
         for (wanted, found) in [(&self.to, &ours.from), (&ours.to, from)] {
             if let Some(wanted) = wanted.as_ref().filter(|&wanted| wanted != found) {
