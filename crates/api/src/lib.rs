@@ -29,7 +29,7 @@ mod routes;
 #[cfg(test)]
 mod tests;
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, ops::Deref, sync::Arc, time::Duration};
 
 use axum::http::Extensions;
 use bytes::Bytes;
@@ -76,22 +76,28 @@ pub async fn serve(
 ) -> io::Result<()> {
     assert_eq!(tls.is_some(), topology.file().security.is_some(), "tokens travel only in TLS");
     let trusts_loopback = tls.is_none() && port.listener.local_addr()?.ip().is_loopback();
-    let api = Api { trusts_loopback, process: process.into(), ..Api::new(topology, me, node) };
-    let Api { ids, node, .. } = api.clone();
+    let parts = Parts { trusts_loopback, process: process.into(), ..Parts::new(topology, me) };
+    let api = Api { node, parts: parts.into() };
+    let (ids, node) = (api.ids.clone(), api.node.clone());
     tokio::spawn(async move { ids.follow(me, &node).await });
-    let Api { keyring, node, .. } = api.clone();
+    let (keyring, node) = (api.keyring.clone(), api.node.clone());
     tokio::spawn(async move { keyring.follow(&node).await });
     limits::accept::for_ever(port, tls.map(TlsAcceptor::from), api).await;
     Ok(())
 }
 
-/// What every handler has.
+/// What every handler has. The router clones it several times for each request, so that must be cheap.
 #[derive(Clone)]
 struct Api {
+    node: NodeHandle,
+    parts: Arc<Parts>,
+}
+
+/// What is the same for every caller.
+struct Parts {
     /// That with which the node started. Handlers use [`Self::topology`].
     first_topology: Arc<Topology>,
     me: NodeId,
-    node: NodeHandle,
     console: Arc<http::Console>,
     feed: Arc<changes::Feed>,
     keyring: Arc<Keyring>,
@@ -105,8 +111,8 @@ struct Api {
     metrics: Arc<Latest<Result<Bytes, Response>>>,
 }
 
-impl Api {
-    fn new(topology: Arc<Topology>, me: NodeId, node: NodeHandle) -> Self {
+impl Parts {
+    fn new(topology: Arc<Topology>, me: NodeId) -> Self {
         let keyring = Arc::new(Keyring::new(&topology, me));
         let (console, uploads, costly, readiness, metrics, trusts_loopback) = Default::default();
         Self {
@@ -114,7 +120,6 @@ impl Api {
             feed: Arc::new(changes::Feed::new(&topology, me)),
             first_topology: topology,
             me,
-            node,
             console,
             keyring,
             uploads,
@@ -124,6 +129,21 @@ impl Api {
             readiness,
             metrics,
         }
+    }
+}
+
+impl Deref for Api {
+    type Target = Parts;
+
+    fn deref(&self) -> &Parts {
+        &self.parts
+    }
+}
+
+impl Api {
+    #[cfg(test)]
+    fn new(topology: Arc<Topology>, me: NodeId, node: NodeHandle) -> Self {
+        Self { node, parts: Parts::new(topology, me).into() }
     }
 
     /// The node's latest. Each call may give a later one.

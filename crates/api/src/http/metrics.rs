@@ -39,7 +39,7 @@ pub async fn metrics(api: State<Api>) -> Result<impl IntoResponse, Problem> {
 }
 
 fn render(api: &Api, status: &NodeStatus) -> String {
-    let (Api { node: channel, process, .. }, topology) = (api, &api.topology());
+    let (channel, process, topology) = (&api.node, &api.process, &api.topology());
     let mut families = Families::default();
     let mut node = Labelled { families: &mut families, labels: Vec::new() };
     node.gauge("ready", "Whether this node can do its work", status.ready.into());

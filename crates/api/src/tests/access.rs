@@ -106,7 +106,7 @@ async fn coordinator() -> (Api, Vec<(char, Token)>) {
         protocol::Request::Registry => Response::Registry(registry.clone().into()),
         _ => Response::Unavailable(Unavailable::Overloaded),
     });
-    let Api { keyring, node, .. } = api.clone();
+    let (keyring, node) = (api.keyring.clone(), api.node.clone());
     tokio::spawn(async move { keyring.follow(&node).await });
     tokio::time::sleep(Duration::from_millis(100)).await;
     (api, tokens)

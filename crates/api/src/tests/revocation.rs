@@ -76,7 +76,7 @@ impl Scene {
             }
         });
         let api = Api::new(Topology::new(file).unwrap().into(), NodeId(0), handle);
-        let Api { keyring, node: handle, .. } = api.clone();
+        let (keyring, handle) = (api.keyring.clone(), api.node.clone());
         tokio::spawn(async move { keyring.follow(&handle).await });
         sleep(MOMENT).await;
         Self { api, token, node }

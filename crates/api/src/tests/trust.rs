@@ -70,7 +70,7 @@ async fn a_coordinator_that_is_cut_off_stops_trusting_its_copy_of_the_tokens() {
         [read(&root).await, read(&known).await, read(&unknown).await]
     };
     assert_eq!(reads().await, [200, 503, 503], "before the first copy");
-    let Api { keyring, node, .. } = api.clone();
+    let (keyring, node) = (api.keyring.clone(), api.node.clone());
     tokio::spawn(async move { keyring.follow(&node).await });
     sleep(Duration::from_secs(30)).await;
     assert_eq!(reads().await, [200, 200, 401]);
