@@ -161,8 +161,7 @@ impl Link {
             self.close();
             return Poll::Ready(None);
         };
-        // A coordinator of an older build names none.
-        self.window = if window == 0 { QUEUED_CALLS } else { window as usize };
+        self.window = window.max(1) as usize;
         // The API's threads can turn calls away even while the node's own thread is stuck.
         let is_from_the_node = |reply: &pb::Reply| {
             !matches!(reply.response, Some(Response::Unavailable(_) | Response::Rejected(_)))
