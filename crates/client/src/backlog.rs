@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::pace::{Allowance, calls_in};
+use crate::pace::{Allowance, SHORT_QUEUE, calls_in};
 
 /// It is a crowd once the oldest has waited this long, or a caller has left. That is about what the
 /// slowest failover takes. Measured: `journal/a-window-for-each-client.md`.
@@ -48,9 +48,9 @@ struct Line<T> {
     new: VecDeque<Place>,
     serial: u64,
     is_crowd: bool,
-    /// The largest window since the line was empty. A window follows what is served, so on a cluster that has
-    /// become slow a fixed part of the present one would shrink without end.
-    largest_size: usize,
+    /// The window before pacing began. A window follows what is served, so on a cluster that has become slow a fixed
+    /// part of the present one would shrink without end. An earlier one may be of far cheaper calls than are left.
+    unpaced_size: usize,
 }
 
 /// A coordinator's window, and the calls that count against it.
@@ -140,13 +140,13 @@ impl<T> Backlog<T> {
 
 impl<T> Line<T> {
     fn new() -> Self {
-        let (calls, expiries, new, serial, is_crowd, largest_size) = Default::default();
-        Self { calls, expiries, new, serial, is_crowd, largest_size }
+        let (calls, expiries, new, serial, is_crowd, unpaced_size) = Default::default();
+        Self { calls, expiries, new, serial, is_crowd, unpaced_size }
     }
 
     fn push(&mut self, call: T, made: Instant, leave_by: Instant, now: Instant) {
         if self.calls.is_empty() {
-            (self.is_crowd, self.largest_size) = (false, 0);
+            (self.is_crowd, self.unpaced_size) = (false, 0);
             self.new.clear();
         }
         self.serial += 1;
@@ -166,7 +166,9 @@ impl<T> Line<T> {
         let (&oldest, Window { size, out }) = (self.calls.first_key_value()?.0, window);
         self.is_crowd |= now - oldest.0 >= CROWD_AFTER;
         self.new.drain(..self.new.len().saturating_sub(size));
-        self.largest_size = self.largest_size.max(size);
+        if !allowance.all.is_zero() {
+            self.unpaced_size = size;
+        }
         if out.all >= size {
             return None;
         } else if !self.is_crowd {
@@ -177,10 +179,11 @@ impl<T> Line<T> {
                 return Some((call, Age::New));
             }
         }
-        let part = if let Kind::Read = kind { READS_PART } else { 1 };
-        if out.all >= calls_in(allowance.all, size)
-            && out.old[kind as usize] * part >= calls_in(allowance.old, self.largest_size)
-        {
+        let assured = match kind {
+            Kind::Read => calls_in(SHORT_QUEUE, self.unpaced_size.max(size)).div_ceil(READS_PART),
+            Kind::Other => calls_in(allowance.old, self.unpaced_size.max(size)),
+        };
+        if out.all >= calls_in(allowance.all, size) && out.old[kind as usize] >= assured {
             return None;
         }
         Some((self.remove(oldest)?, Age::Old))
@@ -258,6 +261,15 @@ mod tests {
         let window = |size| Window { size, out: Out { all: 4, reads: 0, old: [0, 4] } };
         assert!(backlog.pop(window(40), UNPACED, now).is_some());
         assert!(backlog.pop(window(8), PACED, now).is_some());
+    }
+
+    #[test]
+    fn a_paced_crowd_has_no_part_of_a_window_that_had_shrunk_before() {
+        let (mut backlog, now) = backlog_of(&[6_000, 5_000, 4_000]);
+        let window = |size| Window { size, out: Out { all: 4, reads: 0, old: [0, 4] } };
+        let rounds = [(999, UNPACED), (8, UNPACED), (8, PACED)];
+        let goes = rounds.map(|(size, it)| backlog.pop(window(size), it, now).is_some());
+        assert_eq!(goes, [true, true, false]);
     }
 
     /// How many reads and commits fill an empty window of 640, if so many old ones wait.

@@ -17,7 +17,7 @@ const PACED_AFTER: Duration = Duration::from_secs(3);
 /// Until then, old calls go while all the calls that are out make a shorter queue than this.
 const FAIR_QUEUE: Duration = Duration::from_millis(125);
 /// They may always make this one themselves, whatever new calls hold, so that nothing starves them.
-const SHORT_QUEUE: Duration = Duration::from_millis(30);
+pub const SHORT_QUEUE: Duration = Duration::from_millis(30);
 /// With no new call for this long, there is nobody to keep a queue short for.
 const ALONE_AFTER: Duration = Duration::from_millis(1_500);
 /// The usual time rises by this much in a sweep at most, and only so far, since a queue that grows slowly looks the same.
