@@ -7,9 +7,9 @@ each second's p99 fell by one second a second, so some newcomers were waiting fo
 2. Old calls filled half of the window for as long as the crowd lasted, which is 125 ms of queue on average and a p99 over 250. Newcomers are steered to the group
    with the shortest backlog, so the other groups saw none, and filled their whole windows. Where a call takes over 125 ms, old calls were starved instead.
 3. Reads and commits stood in one line. On seed 2 a seat map costs many times a checkout, and the crowd's reads kept one partition's queue at the 250 ms at which it sheds.
-4. Old calls keep a contended key's queue full. **This one remains**: [bursts-clear-slowly](bugs/bursts-clear-slowly.md).
+4. Old calls keep a contended key's queue full. That was cured in the decision leader: [bursts-clear-slowly](bugs/bursts-clear-slowly.md).
 
-**Decision** (`crates/client/src/backlog.rs`).
+**Decision** (`crates/client/src/backlog.rs`). The second rule has [since been mended](#allowing-for-the-time-that-a-call-takes).
 
 - A call is new until a windowful of later calls waits too.
 - Old calls may fill the window until 3 s after the most calls waited. Then they hold an eighth of it, however many new calls are out. That is judged over the whole client, with the calls that were turned away.
@@ -75,6 +75,28 @@ But it failed the script of [retries-outlast-the-surge](bugs/retries-outlast-the
 and 2,378 and 1,005 from 20 s on. A run without it, beside the second, reached no verdict. We suspect that a paused socket could not carry that larger crowd, so calls arrived after their
 callers had left. **A count of commits does not show that: count the buyers who heard.** A pause that shortens as more is read is the next thing to try.
 
-## Not done
+## Allowing for the time that a call takes
 
-The five windows remain. None of the causes was in their number: all four are in the order in which the client lets calls go. The Go, TypeScript and Java clients serve a crowd newest first, with reads and commits in one line.
+A model in `crates/client/src/driver/tests.rs` runs the real client and the real windows. Its coordinator serves 27,000 calls a second, as one of the 54 machines' groups did. New calls come at 7,000 a second, and a crowd of 84,000 takes 4.2 s at best.
+
+| a call takes, ms | C: cleared in, s | C: newcomers' median, ms | now: cleared in | now: newcomers' median |
+|--:|--:|--:|--:|--:|
+| 5 | 4.2 | 250 | 4.2 | 130 |
+| 30 | 4.2 | 250 | 4.2 | 155 |
+| 60 | 4.7 | 250 | 4.3 | 185 |
+| 90 | 5.5 | 250 | 4.3 | 215 |
+| 150 | 7.3 | 250 | 4.4 | 250 |
+| 200 | 13.7 | 229 | 5.6 | 229 |
+
+The client now learns how long a call *usually* takes, while nothing waits (`crates/client/src/pace.rs`). For 3 s, old calls go while all that is out is under that time's worth and 125 ms more. After that they hold that time's worth and 30 ms more.
+
+**A version that lost.** We first took those parts of the crowd's largest window, and gave reads an eighth of them. The last two columns are of that version. It failed seed 2 in two runs of two, where `d786d35b` recovered in 4 s between them.
+The largest window had been earned by cheap commits, and what was left was costly reads. So the part is again of the window when pacing began, and reads have what they had under C.
+
+**The power cut on 54 machines** is not explained by C: the model makes it a tenth slower there. In each of the outage's first five seconds about one buyer in eleven gave up, while the median waited 6 to 8 s. That looks like one slow group.
+The run had 28,779 aborts as `busy`, which fits [a log that had gone over its cliff](more-load-fewer-sales.md), and one coordinator led two groups for the first second. We could not tell which mattered.
+
+## The other clients
+
+The Go, TypeScript and Java clients served a crowd newest first, so after an outage those with the least time left went last. Their old calls now go oldest first, behind the new ones, and reads get one turn in eight while commits wait.
+They do not pace a crowd, so their newcomers wait about 250 ms until it is gone. That was tested for order, and not timed. Python's client is unchanged: a call's time starts only with its turn, so nobody runs out of it in the queue.

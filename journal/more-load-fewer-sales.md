@@ -1,0 +1,69 @@
+# Why more load meant fewer sales
+
+**Problem.** [On 54 machines](runs/scale.md), commits fell from 294,000 a second to 223,000 when 358,000 were offered. On one machine a surge gave `decide` a p99 of 1 to 2 s, and opened all eleven groups.
+The nodes' own figures for those two steps showed where to look:
+
+| offered | `validate`, median | `decide`, median | a sync, median | syncs a second | aborted as `busy` |
+|--:|--:|--:|--:|--:|--:|
+| 299,000 | 13 ms | 31 ms | 1.2 ms | 6,407 | 0 |
+| 358,000 | 16 ms | 246 ms | 1.5 ms | 2,878 | 15,885 |
+
+So the shards and the disks were as quick as before, and the logs took fewer entries, each far more slowly.
+
+**Causes.**
+
+1. **Batches grew over a cliff.** With a backlog, the leader merged its entries, and two full ones are over 1 MiB. Such an entry is only announced, to spare slow links. Each follower fetches it in pieces
+   that begin at 64 KiB, and rejects later entries meanwhile. That is five round trips or more for one entry, where three had shared one. So the backlog grew, and kept the entries large. All who waited in it held their keys.
+2. **Half of the feeds' room stood empty.** A shard's own share counted only once the common half was full, and by then it had been passed. A commit stays in the feeds for two turns of `decide`, so with the first cause they filled.
+   Commits that had all their votes were aborted as `busy`, and came back. On a crowded machine the feeds' fullness is also what opens more groups.
+
+**Decision.**
+
+- An entry takes no more records once it has 896 KiB. Where a sync takes over 20 ms it may be larger in proportion, so that a slow disk still carries 45 MB a second.
+- While two such entries wait, the leader begins nothing. The queue is then in admission, where it holds no keys and no room.
+- A shard uses its share of the feeds first, and then the common half. The bound on their sum is as before.
+
+| option | verdict |
+|---|---|
+| Send a large entry whole on a link that has proved quick | Argued. Under overload an acknowledgment is late on any link, so the proof would be missing just when it is needed. |
+| Keep the size of the pieces from one entry to the next | Argued. It leaves one entry under way where there were three. |
+| Propose several whole entries for one sync | Not built. It would suit slow disks better, but changes a rule of the replica for every kind of group. |
+| Larger feeds | A checkpoint must fit in one message. |
+
+## Each change by itself
+
+One group of three and six shards on nine cores, with data in memory, offered 110,000 buyers a second for 4 s. [A patch](more-load-fewer-sales-switches.patch) switched the changes off. One run each, in this order, on a busy machine. Every audit passed.
+
+| with | commits a second | `decide`, p50 and p99 | seats held, p50 | `busy` | attempts restarted |
+|---|--:|--:|--:|--:|--:|
+| none | 41,876 | 180, 295 | 197 | 47,509 | 13,757 |
+| all three | 42,572 | 25, 45 | 53 | 0 | 7,978 |
+| only the bound on an entry | 49,229 | 21, 37 | 49 | 0 | 8,173 |
+| only the feeds' room | 45,118 | 23, 37 | 49 | 0 | 7,248 |
+
+The last run did not go over the cliff, though it could have. So a group has two steady states, and one run cannot say that the feeds' room alone keeps it in the good one. An earlier run of `d786d35b` was in the bad one, with a third of
+its commits aborted. The rates differ by no more than this machine's noise: the leader's thread is full in all four, and a round trip here is short. Holding admission back showed no gain of its own, since the log kept up. It is for a log that does not.
+
+**Wrong guess.** We had blamed the number of open groups for the long `decide`.
+
+## What the API's threads cost
+
+We had thought that decoding a request into two trees of objects was much of their 16 µs. In a profile of streams at twice the capacity, protobuf's functions and the conversions that were not inlined came to about 3% of those threads, checking UTF-8 to 3%,
+and the allocator to 5%. Switching threads was 28%. So [a second decoder](what-decoding-costs.md) still does not pay.
+
+Over HTTP, a tenth of their time went to cloning and dropping the handlers' state, which had a dozen counted parts. They are now behind one pointer. That was not timed by itself.
+
+## Twice the capacity: still missed
+
+`small`, with all nodes on two cores of a busy machine and the generator on four. One run each, with clean audits. Commits a second:
+
+| clients | just beyond its capacity | offered twice that | |
+|---|--:|--:|--:|
+| that keep their windows | 14,449 of 18,000 | 12,725 | 88% |
+| 10 a thread that just retry | 11,039 of 18,000 | 7,546 | 68% |
+| 4 a thread, over HTTP | 8,252 of 11,000 | 6,931 | 84% |
+
+That is 2.5 to 3.3 times the capacity, and in the last two the generator ran up to 0.7 and 1.8 s late. So small a cluster never reaches the cliff. Its loss is the cost of turning calls away on cores that the stores share:
+the API's threads took 15%, 36% and 52% of the nodes' time.
+
+**The five windows remain.** Neither cause was in them, and we saw no way to drop one that could be shown safe without long runs under faults.
