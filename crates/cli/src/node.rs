@@ -5,6 +5,7 @@ mod logging;
 
 use std::io;
 use std::os::unix::process::CommandExt;
+use std::process::ExitCode;
 use std::{env, num::NonZeroU32, panic, path::PathBuf, process, thread, time::Duration};
 
 use anyhow::{Context, Result, ensure};
@@ -63,13 +64,16 @@ pub struct Args {
     rehearse_next_version: bool,
 }
 
-pub fn run(args: Args) -> Result<()> {
+/// Tells a supervisor not to start the node again. `docs/ledgerline@.service` names it too.
+const REMOVED: u8 = 3;
+
+pub fn run(args: Args) -> Result<ExitCode> {
     let result = serve(args);
     logging::finish_for_last_words(|| process::exit(1));
     result
 }
 
-fn serve(args: Args) -> Result<()> {
+fn serve(args: Args) -> Result<ExitCode> {
     let Args { cluster, name, data_dir, listen_peer, listen_api, keys, insecure, .. } = args;
     let (hypervisor, unreadable) = args.generation_id.watch()?;
     let had_raw_access =
@@ -108,11 +112,12 @@ fn serve(args: Args) -> Result<()> {
         newest_version: ClusterVersion(
             ClusterVersion::NEWEST.0 + u32::from(args.rehearse_next_version),
         ),
-    });
+    })
+    .map(|()| ExitCode::SUCCESS);
     match result.as_ref().err().and_then(|error| error.downcast_ref()) {
         None if result.as_ref().is_err_and(|error| error.is::<Removed>()) => {
             tracing::warn!("stopping, because {Removed}");
-            Ok(())
+            Ok(REMOVED.into())
         }
         // Only the supervisor can grant the capabilities again.
         _ if could_lose_the_id => result,
@@ -145,7 +150,7 @@ fn abort_on_panic() {
 }
 
 /// Keeps the process id, so that whatever supervises the node need not notice.
-fn restart() -> Result<()> {
+fn restart() -> Result<ExitCode> {
     logging::finish();
     // An upgrade may have replaced the program's file, and this is not the moment to change builds.
     let program = env::current_exe().ok().filter(|it| it.exists());

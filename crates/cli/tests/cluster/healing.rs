@@ -1,6 +1,6 @@
 //! Nodes of a cluster that is selling are destroyed, added and removed.
 
-use std::{fs, sync::Arc, time::Duration};
+use std::{fs, process::Command, sync::Arc, time::Duration};
 
 use ledgerline_client::Verdict;
 use ledgerline_model::{Topology, overview::ClusterStatus};
@@ -8,6 +8,8 @@ use ledgerline_model::{Topology, overview::ClusterStatus};
 use crate::growing::{Added, new_host};
 use crate::harness::*;
 use crate::sales::{Load, audit};
+
+const UNIT: &str = include_str!("../../../../docs/ledgerline@.service");
 
 async fn until_whole_without(cluster: &Cluster, gone: &[&str]) -> Arc<Topology> {
     until("every group to be whole", async || {
@@ -24,6 +26,13 @@ async fn until_whole_without(cluster: &Cluster, gone: &[&str]) -> Arc<Topology> 
 
 fn kill(cluster: &Cluster, names: &[&str]) {
     names.iter().for_each(|name| cluster.kill(cluster.topology().node_named(name).unwrap()));
+}
+
+fn exit_code(cluster: &Cluster, name: &str) -> i32 {
+    let mut node = Command::new(env!("CARGO_BIN_EXE_ledgerline"));
+    node.args(["node", "--name", name, "--cluster"]).arg(cluster.cluster_file());
+    node.arg("--data-dir").arg(cluster.dir().join("data").join(name));
+    node.output().unwrap().status.code().unwrap()
 }
 
 fn directories(cluster: &Cluster, name: &str) -> usize {
@@ -80,6 +89,10 @@ async fn every_coordinator_is_replaced_under_a_running_client() {
         assert_eq!(remove().unwrap(), told);
         until("the node to stop", async || cluster.pid(node).is_none()).await;
         assert_eq!(directories(&cluster, cluster.name(node)), 0);
+        assert!(UNIT.contains(&format!(
+            "\nRestartPreventExitStatus={}\n",
+            exit_code(&cluster, cluster.name(node))
+        )));
         // The audit's client must be in use too, if it is to follow.
         for _ in 0..20 {
             cluster.get(payments().balance("gala")).await;
