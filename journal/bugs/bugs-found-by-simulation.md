@@ -205,3 +205,8 @@ cure: see [a whole group on old disks](../a-whole-group-on-old-disks.md). Each i
 A node in a loop of crashes died four times in a row after it had written a frame and before it told its witness (`limits`, 63). Each start
 took up the new frame, until the last one that the witness knew was overwritten. The replica then took its good disk for an old one. A start now
 tells the witness of the newest frame that it has secured.
+
+## A split that began after its request had failed
+
+A catalog that waited for a vouch kept a request to split, and began it six seconds after its timeout (`upheaval`, 916997800178). It could as well have been an hour later.
+A catalog that can log nothing now drops the changes that time out.

@@ -149,7 +149,9 @@ impl Coordinator {
             return Ok(());
         }
         match (gateway::group_for(&request, &shared.topology), &mut self.catalog) {
-            (Some(Topology::CATALOG), Some(catalog)) => catalog.handle(caller, request, shared),
+            (Some(Topology::CATALOG), Some(catalog)) => {
+                catalog.handle(caller, request, timeout, shared)
+            }
             (Some(group), _) => {
                 if !decision::roll_call::is_too_soon_for(&request, shared)
                     && !self.is_held_up(group)

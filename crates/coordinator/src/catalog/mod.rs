@@ -18,7 +18,7 @@ pub mod roll_call;
 pub mod successions;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::{cmp::Ordering, mem, sync::Arc};
+use std::{cmp::Ordering, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use ledgerline_model::status::{ReplicaStatus, Work};
@@ -319,7 +319,13 @@ impl Catalog {
         self.replica.hear_of_term(Term(issued.term().0 + u64::from(is_spent)));
     }
 
-    pub fn handle(&mut self, caller: Caller, request: Request, shared: &mut Shared) {
+    pub fn handle(
+        &mut self,
+        caller: Caller,
+        request: Request,
+        timeout: Duration,
+        shared: &mut Shared,
+    ) {
         let Some(reign) = &mut self.reign else { return };
         if reign.changes.len() + reign.readers.len() + reign.pinning.orders.len()
             >= PENDING_REQUESTS
@@ -339,7 +345,7 @@ impl Catalog {
             }
             Request::Date(it) => reign.dating.ask(caller, it, self.replica.confirm(), shared),
             Request::Pin(order) => reign.pinning.orders.push((caller, *order)),
-            Request::Reshape(change) => reign.reshaping.push(caller, *change, shared),
+            Request::Reshape(change) => reign.reshaping.push(caller, *change, timeout, shared),
             _ => reign.readers.push_back((self.replica.confirm(), caller)),
         }
     }
@@ -433,6 +439,7 @@ impl Catalog {
     fn next_layout(&mut self, shared: &mut Shared) -> Option<EncodedLayout> {
         let reign = self.reign.as_mut().filter(|it| it.proposed.is_none())?;
         if !self.replica.is_in_use() || !self.replica.can_propose() {
+            reign.reshaping.expire(shared.clock.now);
             return None;
         }
         match shared.topology.version().cmp(&self.layout.version) {

@@ -10,7 +10,9 @@ use std::{collections::VecDeque, time::Duration};
 
 use ledgerline_model::layout::{Change, Layout, Stage};
 use ledgerline_model::{ByGroup, Group, GroupId, Term, Timestamp};
-use ledgerline_protocol::{Admin, Every, Message, Request, RequestId, Response, Unavailable};
+use ledgerline_protocol::{
+    Admin, Every, Message, Moment, Request, RequestId, Response, Unavailable,
+};
 
 use super::planner::{self, View};
 use crate::{Caller, Shared};
@@ -19,7 +21,8 @@ const QUEUED_CHANGES: usize = 16;
 const BOOTSTRAP_PERIOD: Duration = Duration::from_millis(100);
 
 pub struct Reshaping {
-    changes: VecDeque<(Caller, Change)>,
+    /// With their deadlines.
+    changes: VecDeque<(Caller, Change, Moment)>,
     forming: Every,
 }
 
@@ -51,20 +54,26 @@ impl Reshaping {
         }
     }
 
-    pub fn push(&mut self, caller: Caller, change: Change, shared: &mut Shared) {
-        if self.changes.iter().any(|(queued, _)| *queued == caller) {
+    pub fn push(&mut self, caller: Caller, change: Change, timeout: Duration, shared: &mut Shared) {
+        if self.changes.iter().any(|(queued, ..)| *queued == caller) {
             return;
         }
         if self.changes.len() < QUEUED_CHANGES {
-            self.changes.push_back((caller, change));
+            self.changes.push_back((caller, change, shared.clock.now + timeout));
         } else {
             shared.respond(caller, Response::Unavailable(Unavailable::Overloaded));
         }
     }
 
+    /// For while the catalog can log nothing. An operator whose request has timed out does not expect
+    /// the change to begin whenever that ends.
+    pub fn expire(&mut self, now: Moment) {
+        self.changes.retain(|&(.., deadline)| now < deadline);
+    }
+
     /// The layout to follow this node's, which must be the log's. It has yet to be given its version.
     pub fn next(&mut self, view: View, shared: &mut Shared) -> Option<Layout> {
-        let &(caller, ref change) = self.changes.front()?;
+        let &(caller, ref change, _) = self.changes.front()?;
         // A fence outlives the layout of its shard if all coordinators lose that.
         let unused = GroupId(view.fences.values().len() as u16);
         // Cluster files may differ in their spares, so the first layout is not known to be everybody's.

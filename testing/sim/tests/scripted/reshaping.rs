@@ -283,3 +283,17 @@ fn a_spare_gives_no_orders_and_no_store_node_gives_a_layout() -> Result<()> {
     ensure!(script.cluster.topology.version() == Timestamp(0), "the layout has changed");
     Ok(())
 }
+
+#[test]
+fn a_change_that_has_timed_out_is_not_begun_when_the_catalog_recovers() -> Result<()> {
+    let mut script = Script::with_spares(Shape::default());
+    [C0, C1, C2].into_iter().for_each(|node| script.cluster.cut_power(node));
+    script.hold(|_, message| message.contains("WhoServes"));
+    script.start_all_for(1_000);
+    ensure!(script.add_store("orders", StoreKind::Documents).is_err(), "{LOST_TRACK}");
+    script.release();
+    script.run_for(ms(1_000));
+    ensure!(script.cluster.topology.store_named("orders").is_none(), "it has been begun");
+    script.add_payments()?;
+    script.finish()
+}
