@@ -93,12 +93,29 @@ impl Node {
         hypervisor: HypervisorWatch,
         mut disk_of: impl FnMut(&Group) -> Arc<dyn Disk>,
     ) -> Result<Self, Fault> {
-        let (mut holdings, mut replicas) = (Holdings::new(me, seed), Vec::new());
-        for vacancy in holdings.take_vacancies(&topology, clock.now) {
-            holdings.note_done(vacancy.group);
-            let disk = disk_of(topology.group(vacancy.group));
-            replicas.extend(vacancy.open(disk, tuning.clone())?);
-        }
+        Self::open_with(topology, me, tuning, seed, clock, hypervisor, |vacancies, tuning| {
+            let open = |it: Vacancy| {
+                let disk = disk_of(it.topology.group(it.group));
+                it.open(disk, tuning.clone()).transpose()
+            };
+            vacancies.into_iter().filter_map(open).collect()
+        })
+    }
+
+    /// The same for a driver that [opens](Vacancy::open) the replicas itself, and keeps their order.
+    pub fn open_with(
+        topology: Arc<Topology>,
+        me: NodeId,
+        tuning: Tuning,
+        seed: u64,
+        clock: Clock,
+        hypervisor: HypervisorWatch,
+        open_all: impl FnOnce(Vec<Vacancy>, &Tuning) -> Result<Vec<Replica>, Fault>,
+    ) -> Result<Self, Fault> {
+        let mut holdings = Holdings::new(me, seed);
+        let vacancies = holdings.take_vacancies(&topology, clock.now);
+        vacancies.iter().for_each(|vacancy| holdings.note_done(vacancy.group));
+        let mut replicas = open_all(vacancies, &tuning)?;
         let rng = &mut holdings.rng;
         let role = if topology.pool_of(me) == Pool::Coordinators {
             let (topology, tuning, first_number) =

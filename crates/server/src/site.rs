@@ -2,11 +2,11 @@
 
 mod steward;
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{io, path::PathBuf, sync::Arc, thread, time::Duration};
 
 use anyhow::{Context, Result};
 use ledgerline_model::{NodeId, Topology};
-use ledgerline_node::{HypervisorWatch, NewTopology, Node};
+use ledgerline_node::{HypervisorWatch, NewTopology, Node, Vacancy};
 use ledgerline_protocol::{Clock, Tuning};
 
 use self::steward::Steward;
@@ -65,9 +65,21 @@ impl Site {
         let (topology, data) = (self.topology.clone(), &self.data);
         let tuning = self.settings.tuning(&topology);
         let seed = fastrand::u64(..);
-        let node = Node::open(topology, me, tuning, seed, clock, hypervisor.clone(), |it| {
-            data.disk(it.id)
-        })?;
+        // After a power cut each group waits for its slowest member, so the logs are read side by side.
+        let open_all = |vacancies: Vec<Vacancy>, tuning: &Tuning| {
+            thread::scope(|scope| {
+                let open = |vacancy: Vacancy| {
+                    let (disk, tuning) = (data.disk(vacancy.group), tuning.clone());
+                    thread::Builder::new().spawn_scoped(scope, move || vacancy.open(disk, tuning))
+                };
+                let threads = vacancies.into_iter().map(open).collect::<io::Result<Vec<_>>>()?;
+                let opened =
+                    threads.into_iter().map(|it| it.join().expect("a panic stops the node"));
+                opened.filter_map(Result::transpose).collect()
+            })
+        };
+        let node =
+            Node::open_with(topology, me, tuning, seed, clock, hypervisor.clone(), open_all)?;
         data.warm()?;
         Ok(node.with_newest_version(self.version_file.newest))
     }
@@ -112,7 +124,7 @@ impl Settings {
             tuning
         };
         let replace_after = self.replace_after.unwrap_or(tuning.replace_after);
-        let cores = std::thread::available_parallelism().map_or(1, |it| it.get() as u32);
+        let cores = thread::available_parallelism().map_or(1, |it| it.get() as u32);
         let scrub_rests = memory::scrub_rests(topology, self.me);
         Tuning { scrub_rests, replace_after, cores, ..tuning }
     }

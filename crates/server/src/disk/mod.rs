@@ -59,7 +59,7 @@ impl DataDir {
         hypervisor: &HypervisorWatch,
     ) -> Result<Self> {
         let path = path::absolute(path)?;
-        create_durably(&path)?;
+        create_durably(&path, usize::MAX)?;
         file_system::warn_of_shortcomings(&path)?;
         let lock = fs::File::open(&path)?;
         outwait_predecessor(io::ErrorKind::WouldBlock, || Ok(lock.try_lock()?))
@@ -257,7 +257,8 @@ impl ReplicaDir {
     /// Once the directory bears this owner's label, whatever is in it counts as the replica's own.
     fn claim(&self, owner: &str) -> io::Result<()> {
         let path = &self.path;
-        create_durably(path)?;
+        // The data directory's own name is durable already.
+        create_durably(path, 1)?;
         self.hold()?;
         let is_named = !label::owners(path).is_empty()
             || directory::owner_in(&directory::identity(self).unwrap_or_default()).is_some();
@@ -345,12 +346,12 @@ fn create_private_directory(path: &Path) -> io::Result<()> {
 }
 
 /// A synced file is of no use if a power loss can take its directory. One that exists already may have
-/// been made by a process that was killed before it synced, so every start syncs the whole path.
-fn create_durably(path: &Path) -> io::Result<()> {
+/// been made by a process that was killed before it synced, so every start syncs so many of those above it.
+fn create_durably(path: &Path, levels: usize) -> io::Result<()> {
     create_private_directory(path)?;
     let path = path.canonicalize()?;
     let device = path.metadata()?.dev();
-    for parent in path.ancestors().skip(1) {
+    for parent in path.ancestors().skip(1).take(levels) {
         // What a file system is mounted on does not matter to the files in it.
         if parent.metadata()?.dev() != device {
             break;
@@ -379,7 +380,7 @@ mod tests {
 
     fn replica_in(dir: &Path) -> ReplicaDir {
         let path = dir.join("data/replica");
-        create_durably(&path).unwrap();
+        create_durably(&path, usize::MAX).unwrap();
         ReplicaDir::new(path, Witness::open(&dir.join("witness"), &Default::default()).unwrap())
     }
 

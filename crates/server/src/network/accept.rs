@@ -44,10 +44,15 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     }
 
     /// Takes the connections that must wait for a later turn out of `ready`, which is sorted. Those
-    /// that have yet to say hello are served in rotation, so that none of them starves.
+    /// that have yet to say hello are served in rotation, so that none of them starves. A coordinator's own few
+    /// dials to other coordinators never wait: when it starts, its groups need those, and every store node calls.
     pub(super) fn defer_handshakes(&mut self, ready: &mut Vec<usize>) -> Vec<usize> {
+        let is_colleague =
+            |peer| [self.me, peer].map(|it| self.topology.is_coordinator(it)) == [true; 2];
         let is_greeting = |key: &mut usize| {
-            self.connections.get(*key).is_some_and(|it| it.state != State::Greeted)
+            let connection = self.connections.get(*key);
+            connection
+                .is_some_and(|it| it.state != State::Greeted && !it.peer.is_some_and(is_colleague))
         };
         let mut greeting = Vec::from_iter(ready.extract_if(.., is_greeting));
         let served_lately = greeting.partition_point(|&key| key <= self.last_handshake);
