@@ -41,20 +41,15 @@ class Cluster:
 
     def start(self, host: str = ".*", *options: str) -> None:
         for name in set(self.nodes(host)) - set(self.children):
-            command = [
-                str(self.binary),
-                "node",
-                "--name",
-                name,
-                "--data-dir",
-                name,
-                "--exit-with-stdin",
-                *options,
-            ]
-            with open(self.directory / f"{name}.log", "a") as log:
-                self.children[name] = subprocess.Popen(
-                    command, cwd=self.directory, stdin=subprocess.PIPE, stderr=log
-                )
+            self.start_node(name, *options)
+
+    def start_node(self, name: str, *options: str) -> None:
+        command = [str(self.binary), "node", "--name", name, "--data-dir", name]
+        command += ["--exit-with-stdin", *options]
+        with open(self.directory / f"{name}.log", "a") as log:
+            self.children[name] = subprocess.Popen(
+                command, cwd=self.directory, stdin=subprocess.PIPE, stderr=log
+            )
 
     def kill(self, names: list[str]) -> None:
         children = [self.children.pop(name) for name in names]

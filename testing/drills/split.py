@@ -12,6 +12,7 @@ import shutil
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -61,8 +62,8 @@ def conclude(report: dict[str, Any]) -> None:
     sys.exit(report["audit"] != "passed" or any(phase["gave_up"] for phase in report["phases"]))
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+def main(drill: Callable[[Cluster, Path, int], dict[str, Any]], about: str | None) -> None:
+    parser = argparse.ArgumentParser(description=about)
     parser.add_argument("binary", type=Path)
     parser.add_argument("--made-by", type=Path)
     parser.add_argument("--rate", type=int, default=10_000, help="checkouts a second")
@@ -77,4 +78,4 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    main(drill, __doc__)
