@@ -13,6 +13,7 @@ Each page records runs as they went, failures included, with the commit and the 
 - [The check of the promises, after `f7c2f21`](promises-after-the-release.md)
 - [Reading the changes to the commit path and the layout](reading-the-commit-path.md)
 - [Reading frames, dozing and recovery in combination](reading-frames-and-recovery.md)
+- [Reading registrars, farewells, restores and the last speed work](reading-registrars-and-farewells.md)
 - [The check of the promises, while the system changes](promises-while-the-system-changes.md)
 - [Scale and faults on 54 machines and more, after the commit path was rebuilt](scale.md)
 - [The check of the promises, on `2d603e10`](promises-on-the-final-build.md)
