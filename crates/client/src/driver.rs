@@ -19,6 +19,7 @@ use crate::backlog::{Age, Backlog, Window};
 use crate::call::{Call, OVERLOADED};
 use crate::dial::{Credentials, Dialler};
 use crate::flights::{Flights, MOST_BYTES, bytes_of};
+use crate::laggards::Laggards;
 use crate::layout::LayoutWatch;
 use crate::link::{Link, SWEEP};
 use crate::pace::{Pace, calls_in};
@@ -46,6 +47,7 @@ struct Driver {
     decision_groups: Vec<GroupId>,
     bytes: usize,
     pace: Pace,
+    laggards: Laggards,
     now: Instant,
     next_sweep: Instant,
     next_steering: Instant,
@@ -86,6 +88,7 @@ impl Driver {
             layouts: LayoutWatch::new(credentials.clone()),
             connection_error: watch::Sender::default(),
             bytes: 0,
+            laggards: Laggards::new(Instant::now()),
             pace: Pace::new(Instant::now()),
             now: Instant::now(),
             next_sweep: Instant::now(),
@@ -252,6 +255,10 @@ impl Driver {
             self.routes.set_lag(index, link.lag());
         }
 
+        if let Some(resting) = self.laggards.poll(self.routes.needed().unwrap_or(0), self.now) {
+            self.routes.set_resting(resting);
+        }
+
         for call in self.flights.sweep(&self.links, &self.routes, self.now) {
             self.end(call);
         }
@@ -277,6 +284,9 @@ impl Driver {
         self.bytes -= bytes_of(&call);
         if let Route::Leader(group) = call.route {
             self.outstanding[group] -= 1;
+            if !call.is_question() && matches!(call.ending.response, Some(Response::Outcome(_))) {
+                self.laggards.note_wait(group, self.now - call.made);
+            }
         }
         let _ = call.caller.send(call.ending);
     }

@@ -56,15 +56,29 @@ pub struct Routes {
     targets: ByGroup<usize>,
     /// The decision groups that are fit for new work. There is at least one.
     fit: Vec<GroupId>,
+    /// These [laggards](crate::laggards) come last among them.
+    resting: Vec<GroupId>,
     guide: watch::Sender<Guide>,
 }
 
 impl Routes {
     pub fn new(topology: Arc<Topology>, guide: watch::Sender<Guide>) -> Self {
-        let (nodes, views, trusted, lags, needed, windows, targets, fit) = Default::default();
+        let (nodes, views, trusted, lags, needed, windows, targets, fit, resting) =
+            Default::default();
         let first = topology.clone();
-        let mut routes =
-            Self { topology, nodes, views, trusted, lags, needed, windows, targets, fit, guide };
+        let mut routes = Self {
+            topology,
+            nodes,
+            views,
+            trusted,
+            lags,
+            needed,
+            windows,
+            targets,
+            fit,
+            resting,
+            guide,
+        };
         routes.set_topology(first);
         routes
     }
@@ -129,6 +143,13 @@ impl Routes {
         self.needed[coordinator] = groups;
     }
 
+    pub fn set_resting(&mut self, groups: Vec<GroupId>) {
+        if self.resting != groups {
+            self.resting = groups;
+            self.choose();
+        }
+    }
+
     pub fn set_window(&mut self, coordinator: usize, window: usize) {
         self.windows[coordinator] = window;
     }
@@ -144,7 +165,7 @@ impl Routes {
 
     /// By most coordinators' word. One that a group has kept waiting names them all, for the sake of clients
     /// that draw evenly. This one leaves such a group by itself, and would only wake the others.
-    fn needed(&self) -> Option<usize> {
+    pub fn needed(&self) -> Option<usize> {
         let mut named = Vec::from_iter(self.needed.iter().copied().filter(|&it| it > 0));
         named.sort_unstable();
         named.get(named.len() / 2).copied()
@@ -184,6 +205,7 @@ impl Routes {
         });
         self.targets = targets.collect();
         self.fit = self.fit_groups(&leaders);
+        self.fit.sort_by_key(|group| self.resting.contains(group));
         self.guide.send_modify(|guide| {
             guide.leaders = leaders;
             guide.next = *self.fit.iter().find(|&&it| it == guide.next).unwrap_or(&self.fit[0]);
@@ -318,6 +340,9 @@ pub mod tests {
         routes.set_lag(1, LAG_MARGIN);
         assert_eq!(last_open(&routes), 3, "a leader is slow");
         routes.set_lag(1, 0);
+        routes.set_resting(vec![GroupId(1)]);
+        assert_eq!(routes.open_groups(&ByGroup::default()), [2, 3].map(GroupId), "one rests");
+        routes.set_resting(Vec::new());
         assert_eq!(last_open(&routes), 2);
         routes.set_view(2, led_by([3, 1, 1, 2, 3]));
         assert_eq!(last_open(&routes), 3, "two have one leader");
