@@ -19,6 +19,7 @@ use crate::backlog::{Age, Backlog, Window};
 use crate::call::{Call, OVERLOADED};
 use crate::dial::{Credentials, Dialler};
 use crate::flights::{Flights, MOST_BYTES, bytes_of};
+use crate::gathering::Gathering;
 use crate::laggards::Laggards;
 use crate::layout::LayoutWatch;
 use crate::link::{Link, SWEEP};
@@ -98,16 +99,22 @@ impl Driver {
 
     async fn run(mut self, mut calls: mpsc::Receiver<Call>) {
         let mut timer = pin!(sleep_until(self.next_sweep));
-        let mut arrived = Vec::new();
+        let (mut arrived, mut gathering) = (Vec::new(), Gathering::default());
         poll_fn(|context| {
             self.now = Instant::now();
             self.take_replies(context);
-            while let Poll::Ready(count) = calls.poll_recv_many(context, &mut arrived, 1_024) {
+            while !gathering.is_paused(context)
+                && let Poll::Ready(count) = calls.poll_recv_many(context, &mut arrived, 1_024)
+            {
                 if count == 0 {
                     return Poll::Ready(());
                 }
-                arrived.drain(..).for_each(|call| self.start(call));
+                for call in arrived.drain(..) {
+                    gathering.note(call.route);
+                    self.start(call);
+                }
             }
+            gathering.end_round(self.outstanding.values().sum(), self.now, context);
             if self.now >= self.next_steering {
                 self.routes.steer(&self.outstanding);
                 self.next_steering = self.now + STEERING;
