@@ -34,7 +34,7 @@ tunnels that run on their own cores. The hosts were crowded: the worst coordinat
 | 430,000 | 213,000 | 71,392 | 1,180 | | 0.77 | 0.68 |
 
 **Packets cost more than branches.** At the peak a decision leader took about 20,000 checkouts a second, and its machine sent 115,000 TCP segments a second. At three times the rate it was
-125,000. So the leader writes to all 50 shards about once a millisecond, whatever the load and the round trip. Its machine spent as much CPU outside Ledgerline as inside.
+125,000. We took that for a write to all 50 shards every millisecond, [which was wrong](../pacing-by-distance-and-cores.md#what-the-packets-were). Its machine spent as much CPU outside Ledgerline as inside.
 
 | faults at the peak, one run for each line | gave up | worst second's p99 | audit |
 |---|--:|--:|---|

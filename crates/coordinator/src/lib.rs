@@ -177,6 +177,7 @@ impl Coordinator {
     ) {
         self.shared.waves.note_reply(from);
         for (attempt, reply) in replies {
+            self.shared.waves.distance.note_reply(from, attempt, self.shared.clock.now);
             if let Some((decision_leader, mut cx)) = self.decision_leader_of(attempt.group) {
                 decision_leader.handle_reply(attempt, shard, reply, &mut cx);
             }

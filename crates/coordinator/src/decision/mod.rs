@@ -30,15 +30,13 @@ use crate::decision::outcomes::{Applied, Decided, State};
 use crate::decision::questions::{Question, Questions};
 use crate::decision::restarts::{Life, Restarts};
 use crate::decision::roll_call::{RollCall, Trust};
+use crate::shared::thread_load::CROWDED;
 
 /// Clients go by what most coordinators believe. One that has missed the news of a leader, and has no
 /// requests of its own to forward, would never find out.
 const ANNOUNCE_PERIOD: Duration = Duration::from_millis(500);
 /// Shards hear so many announcements in a row, and then only one in so many. Each wakes every shard's leader.
 const SHARDS_HEAR: u64 = 10;
-
-/// A machine is short of cores if a thread spends this share of its time queueing for one.
-const CROWDED: f64 = 0.2;
 
 /// How far ahead of its own log a decision group believes a shard about a term. A shard may lie, and terms can run out.
 const BELIEVED_TERMS: u64 = 4_096;

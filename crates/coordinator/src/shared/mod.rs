@@ -4,6 +4,7 @@ pub mod budget;
 pub mod dates;
 pub mod detours;
 pub mod directory;
+pub mod distance;
 pub mod numbered;
 pub mod open_groups;
 pub mod stamper;

@@ -12,6 +12,8 @@ use std::{mem, time::Duration};
 
 use ledgerline_protocol::{Clock, work::Work};
 
+/// A machine is short of cores if a thread spends this share of its time queueing for one.
+pub const CROWDED: f64 = 0.2;
 /// Load is measured over this long.
 pub const PERIOD: Duration = Duration::from_millis(100);
 /// A turn takes more CPU time than the usual tick only if work has piled up for it.

@@ -12,21 +12,33 @@
 //! A tick is as long as its wave was large. So a quiet node hardly waits, and a busy one makes a
 //! bounded number of writes and syncs a second. The clock only delays things, by one tick at most
 //! for each step, so no outcome depends on it. `journal/one-clock.md` has the measurements.
+//!
+//! Two things change that pace (`journal/pacing-by-distance-and-cores.md`). Where cores are short, ticks are *stretched*,
+//! and a long one has one entry only. Where the shards are far away, votes come all through the tick, so entries
+//! do not wait for the last.
 
 use std::{mem, time::Duration};
 
 use bytes::Bytes;
 use ledgerline_model::{ByNode, NodeId};
-use ledgerline_protocol::{FrameWriter, Message, Moment, Outbox, Prepare, ToShard, Tuning};
+use ledgerline_protocol::{
+    AttemptId, FrameWriter, Message, Moment, Outbox, Prepare, ToShard, Tuning,
+};
 
 use crate::shared::budget::cost;
+use crate::shared::distance::Distance;
 use crate::shared::stamper::Demand;
+use crate::shared::thread_load::CROWDED;
 
 /// What each shard that a wave goes to, and each message in it, adds to its tick.
 const TICK_PER_SHARD: Duration = Duration::from_micros(110);
 const TICK_PER_MESSAGE: Duration = Duration::from_micros(3);
 /// With fifty shards at the peak, 4 ms took 3% more CPU and made no wait shorter.
 const LONGEST_TICK: Duration = Duration::from_micros(5_500);
+/// On a crowded machine it is up to so many times as long.
+const MOST_STRETCH: f64 = 3.0;
+/// Between two entries for distant votes, as a share of the tick. At 0.3 no wait was shorter.
+const ENTRY_GAP: f64 = 0.45;
 /// Writes that may be made between two waves, for messages that are wanted soon.
 const EARLY_WRITES: usize = 24;
 /// A busy node makes one only for so many of those, as in a race. At the peak, a write for each took 5% more
@@ -38,6 +50,9 @@ const BUSY_MESSAGES: usize = 256;
 const READERS_WAIT: Duration = Duration::from_millis(1);
 
 pub struct Waves {
+    pub distance: Distance,
+    /// At least one.
+    stretch: f64,
     held: ByNode<Held>,
     /// The nodes for which something is held, and how many messages that is in all.
     recipients: Vec<NodeId>,
@@ -52,6 +67,8 @@ pub struct Waves {
     voters: Vec<NodeId>,
     /// A shard that takes longer misses the tick's entry, and so holds up nobody else.
     votes_due: Moment,
+    /// The length of this one, without the wait for its readers.
+    tick: Duration,
     tick_began: Moment,
     tick_ends: Moment,
     last_batch: Moment,
@@ -60,7 +77,9 @@ pub struct Waves {
     is_busy: bool,
     readers: Readers,
     /// The last tick that has come as far as its entry.
-    decided: TickNumber,
+    decided: u64,
+    /// When an entry that was put off in this turn may go, if that is by the gap.
+    entry_due: Option<Moment>,
     /// Somebody has been told to wait in this turn, and needs another.
     is_awaited: bool,
 }
@@ -73,7 +92,7 @@ struct Held {
     /// Each part of a frame counts as one.
     count: usize,
     wanted_soon: usize,
-    has_a_branch: bool,
+    first_branch: Option<AttemptId>,
 }
 
 /// Those who have come to read in this tick.
@@ -93,12 +112,18 @@ enum Phase {
     Deciding,
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct TickNumber(u64);
+/// When a leader was last granted one.
+#[derive(Default)]
+pub struct LastEntry {
+    tick: u64,
+    at: Moment,
+}
 
 impl Waves {
     pub fn new(tuning: &Tuning) -> Self {
         Self {
+            distance: Distance::default(),
+            stretch: 1.0,
             held: ByNode::default(),
             recipients: Vec::new(),
             messages: 0,
@@ -108,13 +133,15 @@ impl Waves {
             phase: Phase::Deciding,
             voters: Vec::new(),
             votes_due: Moment::default(),
+            tick: Duration::ZERO,
             tick_began: Moment::default(),
             tick_ends: Moment::default(),
             last_batch: Moment::default(),
             has_asked_again: false,
             is_busy: false,
             readers: Readers::None,
-            decided: TickNumber::default(),
+            decided: 0,
+            entry_due: None,
             is_awaited: false,
         }
     }
@@ -135,7 +162,7 @@ impl Waves {
 
     pub fn hold_branch(&mut self, to: NodeId, prepare: Prepare<()>, body: &Bytes) {
         let held = self.place_for(to, prepare.may_wait);
-        held.has_a_branch = true;
+        held.first_branch.get_or_insert(prepare.attempt);
         if FrameWriter::takes(body) {
             held.frame.prepare(prepare, body);
         } else {
@@ -157,11 +184,16 @@ impl Waves {
         self.recipients.retain(|&it| it != node);
     }
 
+    /// Takes the share of its time that the thread spends queueing for a core.
+    pub fn set_contention(&mut self, contention: f64) {
+        self.stretch = (contention / CROWDED).clamp(1.0, MOST_STRETCH);
+    }
+
     pub fn note_reply(&mut self, from: NodeId) {
         if let Some(at) = self.voters.iter().position(|&voter| voter == from) {
             self.voters.swap_remove(at);
             // Those who have missed the tick's entry get a second, or they would wait for a whole tick.
-            if self.voters.is_empty() {
+            if self.voters.is_empty() && !self.is_stretched() {
                 self.phase = Phase::Stamping;
             }
         }
@@ -169,7 +201,7 @@ impl Waves {
 
     /// Begins a turn. `is_fetching` says that a batch of timestamps is under way.
     pub fn advance(&mut self, demand: Demand, is_fetching: bool, now: Moment) {
-        self.is_awaited = false;
+        (self.is_awaited, self.entry_due) = (false, None);
         if self.readers == Readers::Awaited && !is_fetching {
             (self.readers, self.tick_ends) = (Readers::Served, self.tick_ends.min(now));
         }
@@ -182,14 +214,21 @@ impl Waves {
         let is_stamped = !is_fetching && (demand != Demand::Now || self.has_asked_again);
         if self.phase == Phase::Stamping && (is_stamped || self.tick_ends <= now) {
             self.phase = Phase::Deciding;
-            self.decided.0 += 1;
+            self.decided += 1;
         }
     }
 
-    /// Whether a leader may propose an entry now. `last` is the tick in which it last did.
-    pub fn grant_entry(&mut self, last: &mut TickNumber, now: Moment) -> bool {
+    /// Whether a leader may propose an entry now.
+    pub fn grant_entry(&mut self, last: &mut LastEntry, now: Moment) -> bool {
         let is_idle = self.tick_ends <= now && self.recipients.is_empty();
-        let is_granted = mem::replace(last, self.decided) != self.decided || is_idle;
+        let goes_by_gaps = self.is_busy && self.distance.is_far() && !self.is_stretched();
+        let due = goes_by_gaps.then(|| last.at + self.tick.mul_f64(ENTRY_GAP));
+        let is_granted = last.tick != self.decided || is_idle || due.is_some_and(|it| it <= now);
+        if is_granted {
+            *last = LastEntry { tick: self.decided, at: now };
+        } else {
+            self.entry_due = self.entry_due.into_iter().chain(due).min();
+        }
         self.is_awaited |= !is_granted;
         is_granted
     }
@@ -234,7 +273,8 @@ impl Waves {
         }
         for to in self.recipients.extract_if(.., |to| is_a_wave || self.early.contains(to)) {
             let held = &mut self.held[to];
-            if mem::take(&mut held.has_a_branch) && is_a_wave {
+            if let Some(attempt) = held.first_branch.take().filter(|_| is_a_wave) {
+                self.distance.note_branch(to, attempt, now);
                 self.voters.push(to);
             }
             held.wanted_soon = 0;
@@ -251,11 +291,17 @@ impl Waves {
 
     /// When the clock needs a turn, even if nothing arrives.
     pub fn due(&self) -> Option<Moment> {
-        match self.phase {
+        let step = match self.phase {
             _ if !self.is_awaited => self.next_wave(),
             Phase::Voting => Some(self.votes_due),
             Phase::Stamping | Phase::Deciding => Some(self.tick_ends),
-        }
+        };
+        step.into_iter().chain(self.entry_due).min()
+    }
+
+    /// A leader with a small machine to itself may be stretched a little, and still has cores for more entries.
+    fn is_stretched(&self) -> bool {
+        self.tick > LONGEST_TICK * 3 / 2
     }
 
     /// Counts one more message for the node.
@@ -280,6 +326,8 @@ impl Waves {
     fn begin_tick(&mut self, now: Moment) {
         let (shards, messages) = (self.recipients.len() as u32, self.messages as u32);
         let tick = LONGEST_TICK.min(TICK_PER_SHARD * shards + TICK_PER_MESSAGE * messages);
+        let tick = tick.mul_f64(self.stretch);
+        self.tick = tick;
         (self.tick_began, self.votes_due, self.tick_ends) = (now, now + tick / 2, now + tick);
         (self.phase, self.has_asked_again) = (Phase::Voting, false);
         self.is_busy = self.messages >= BUSY_MESSAGES;
@@ -290,138 +338,4 @@ impl Waves {
 }
 
 #[cfg(test)]
-mod tests {
-    use ledgerline_model::{GroupId, Term, Timestamp};
-    use ledgerline_protocol::{AttemptId, Decision, FeedOffset, Finish};
-
-    use super::*;
-
-    const COMMIT: Decision = Decision::Commit { at: Timestamp(1), place: FeedOffset(1) };
-    const START: Moment = Moment(5);
-
-    fn finish(decision: Decision, is_urgent: bool) -> ToShard {
-        let attempt = AttemptId { group: GroupId(1), term: Term(1), sequence: 1 };
-        ToShard::Finish(Finish { attempt, floor: 0, decision, timed: false, is_urgent })
-    }
-
-    fn release(waves: &mut Waves, now: Moment) -> Vec<u16> {
-        let mut out = Outbox::new();
-        waves.release(now, &mut out);
-        out.into_iter().map(|(to, _)| to.0).collect()
-    }
-
-    /// A clock whose wave has just gone to so many shards.
-    fn after_a_wave(shards: u16) -> Waves {
-        let mut waves = Waves::new(&Tuning::default());
-        (0..shards).for_each(|to| waves.hold(NodeId(to), finish(COMMIT, false)));
-        assert_eq!(release(&mut waves, START), Vec::from_iter(0..shards));
-        assert_eq!(waves.due(), None);
-        waves
-    }
-
-    #[test]
-    fn a_tick_is_in_proportion_to_its_wave_and_never_long() {
-        let each = TICK_PER_SHARD + TICK_PER_MESSAGE;
-        for (shards, tick) in [(1, each), (10, 10 * each), (999, LONGEST_TICK)] {
-            let (mut waves, end) = (after_a_wave(shards), START + tick);
-            waves.hold(NodeId(7), finish(COMMIT, false));
-            assert_eq!(waves.due(), Some(end));
-            assert!(release(&mut waves, Moment(end.0 - 1)).is_empty());
-            assert_eq!(release(&mut waves, end), [7]);
-        }
-    }
-
-    #[test]
-    fn only_so_many_writes_go_ahead_of_each_wave() {
-        let (mut waves, end) = (after_a_wave(99), START + LONGEST_TICK);
-        for _ in 0..EARLY_WRITES {
-            // Two in one turn share a write.
-            (0..2).for_each(|_| waves.hold(NodeId(0), finish(Decision::Abort, true)));
-            assert!(!release(&mut waves, START).is_empty() && waves.next_wave().is_none());
-        }
-        waves.hold(NodeId(1), finish(Decision::Abort, true));
-        assert!(release(&mut waves, START).is_empty());
-        assert_eq!(release(&mut waves, end), [1]);
-        waves.hold(NodeId(1), finish(Decision::Abort, true));
-        assert_eq!(release(&mut waves, end), [1]);
-    }
-
-    #[test]
-    fn only_an_urgent_abort_goes_ahead_of_the_next_wave() {
-        let mut waves = after_a_wave(1);
-        waves.hold(NodeId(1), finish(Decision::Abort, false));
-        waves.hold(NodeId(2), finish(Decision::Abort, true));
-        waves.hold(NodeId(3), finish(COMMIT, false));
-        assert_eq!(release(&mut waves, START), [2]);
-    }
-
-    #[test]
-    fn a_tick_has_one_entry_after_its_last_vote_and_its_timestamps() {
-        let (mut waves, mut last) = (after_a_wave(2), TickNumber::default());
-        waves.voters = vec![NodeId(0), NodeId(1)];
-        for voter in [1, 0] {
-            waves.advance(Demand::Now, false, START);
-            assert!(!waves.grant_entry(&mut last, START) && !waves.grant_batch(Demand::Now, START));
-            waves.note_reply(NodeId(voter));
-        }
-        waves.advance(Demand::Now, false, START);
-        assert!(!waves.grant_entry(&mut last, START) && waves.grant_batch(Demand::Now, START));
-        waves.advance(Demand::None, true, START);
-        assert!(!waves.grant_entry(&mut last, START));
-        waves.advance(Demand::Now, false, START);
-        assert!(waves.grant_entry(&mut last, START));
-        assert!(!waves.grant_entry(&mut last, START) && !waves.grant_batch(Demand::Now, START));
-        let end = waves.due().expect("both wait for the tick's end");
-        assert!(waves.grant_entry(&mut last, end) && waves.grant_batch(Demand::Now, end));
-    }
-
-    #[test]
-    fn a_busy_wave_waits_for_its_readers_timestamps_but_only_briefly_and_once() {
-        for (is_fetching, wait) in [(false, Duration::ZERO), (true, READERS_WAIT)] {
-            let (mut waves, end) = (after_a_wave(BUSY_MESSAGES as u16), START + LONGEST_TICK);
-            waves.hold(NodeId(7), finish(COMMIT, false));
-            waves.advance(Demand::None, false, START);
-            assert!(!waves.grant_batch_to_readers(START) && waves.due() == Some(end));
-            assert!(waves.grant_batch_to_readers(end) && release(&mut waves, end).is_empty());
-            waves.advance(Demand::None, is_fetching, end);
-            assert_eq!(waves.due(), Some(end + wait));
-            assert!(waves.grant_batch_to_readers(end + wait));
-            assert_eq!(release(&mut waves, end + wait), [7]);
-        }
-    }
-
-    #[test]
-    fn late_votes_share_one_more_entry() {
-        let (mut waves, mut last) = (after_a_wave(99), TickNumber::default());
-        waves.voters = vec![NodeId(0), NodeId(1), NodeId(2)];
-        let entries = [0, 1, 2, 2].map(|voter| {
-            waves.note_reply(NodeId(voter));
-            waves.advance(Demand::None, false, START + LONGEST_TICK / 2);
-            waves.grant_entry(&mut last, START + LONGEST_TICK / 2)
-        });
-        assert_eq!(entries, [true, false, true, false]);
-    }
-
-    #[test]
-    fn a_busy_node_writes_early_only_for_a_crowd() {
-        let mut waves = after_a_wave(BUSY_MESSAGES as u16);
-        for count in 1..=2 * WORTH_A_WRITE {
-            waves.hold(NodeId(1), finish(Decision::Abort, true));
-            assert_eq!(release(&mut waves, START).len(), usize::from(count % WORTH_A_WRITE == 0));
-        }
-    }
-
-    #[test]
-    fn a_silent_shard_costs_the_others_half_a_tick_and_a_silent_catalog_one() {
-        for (is_fetching, wait) in [(false, LONGEST_TICK / 2), (true, LONGEST_TICK)] {
-            let (mut waves, mut last, mut now) = (after_a_wave(99), TickNumber::default(), START);
-            waves.voters = vec![NodeId(0)];
-            waves.hold(NodeId(0), finish(COMMIT, false));
-            while !waves.grant_entry(&mut last, now) {
-                now = waves.due().filter(|&due| due > now).expect("the entry is waited for");
-                waves.advance(Demand::None, is_fetching, now);
-            }
-            assert_eq!(now, START + wait);
-        }
-    }
-}
+mod tests;

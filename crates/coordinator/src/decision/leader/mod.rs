@@ -42,7 +42,7 @@ use self::{attempt::Attempt, contention::Contention, proposals::Proposals, stamp
 use crate::decision::{feeds::FeedBudget, outcomes::State};
 use crate::shared::numbered::Numbered;
 use crate::shared::timers::{Timers, Walk};
-use crate::shared::waves::TickNumber;
+use crate::shared::waves::LastEntry;
 use crate::{Caller, Shared};
 
 pub struct DecisionLeader {
@@ -71,7 +71,7 @@ pub struct DecisionLeader {
     layout: Timestamp,
     pub room: FeedBudget,
     proposals: Proposals,
-    last_entry: TickNumber,
+    last_entry: LastEntry,
     /// "No outcome yet" is a read, which a deposed leader must not answer.
     lookups: VecDeque<(Round, Caller, Request)>,
     cold: ColdRequests,
@@ -154,7 +154,7 @@ impl DecisionLeader {
                 shared.topology.shards().len(),
             ),
             proposals: Proposals::new(shared.tuning.turn_work, shared.tuning.entry_bytes),
-            last_entry: TickNumber::default(),
+            last_entry: LastEntry::default(),
             lookups: VecDeque::new(),
             cold: ColdRequests::default(),
             timed_undo: None,
