@@ -3,6 +3,7 @@
 It exits with 0 if all held, 1 if one was broken, and 2 if it could not be run."""
 
 import contextlib
+import copy
 import hashlib
 import http.client
 import json
@@ -1000,6 +1001,71 @@ def exporting(_):
         expect("a file that exists", [c.command(*argv).returncode != 0, file.read_text()], [True, "mine"])
 
 
+def restored_carts(_):
+    with cluster() as c, contextlib.ExitStack() as stack:
+        place, target = c.dir.parent / "archive", c.dir.parent / "restored"
+        archiver = stack.enter_context(subprocess.Popen([BINARY, "archive", "--to", place, "--cluster", c.dir / "cluster.toml"], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True))
+        stack.callback(archiver.kill)
+        assert "ready" in archiver.stdout.readline(), "the archiver did not start"
+        carts = {"38paid": [], "38failed": [doc("check", "38", "obstacle", if_="absent")], "38lapsed": []}
+        assert c.commit(*(timer("set", it, after_ms=4000, ops=[kv("add", it, "n", delta=1), *more]) for it, more in carts.items())) == "committed"
+        instant = c.last["timestamp"]
+        assert c.commit(timer("cancel", "38paid"), doc("put", "38", "obstacle", body=1)) == "committed", "the cart lapsed too soon"
+
+        def fates(c):
+            return [(c.read(timer("get", it))["state"], c.read(kv("get", it, "n"))["value"]) for it in carts]
+
+        ended = [(None, None), ("failed", None), (None, 1)]
+        assert eventually(lambda: fates(c), ended) == ended
+        time.sleep(2)
+        archiver.terminate()
+        archiver.wait()
+        add, lost = kv("add", "38", "n", delta=1), [new_id(ahead_s) for ahead_s in (0, 3, 10_000)]
+        assert {c.commit(add, id=id) for id in lost} == {"committed"}
+        (place / "identity").write_text("damaged")
+        expect("a restore without the identity", offline("restore", "--from", place, "--at", instant, "--without", "identity", "--dir", target).returncode, 0)
+        stack.callback((restored := Cluster(target)).stop)
+        time.sleep(4)  # The date of the second id comes.
+        ended[0] = "failed", None
+        expect("carts that were later paid for, failed and lapsed", eventually(lambda: fates(restored), ended), ended)
+        expect("paying again", [restored.commit(timer("cancel", "38paid")) for _ in range(2)], ["committed", "condition_failed"])
+        expect("lost ids, resolved and then resent", [(restored.ask(id, "/resolve"), restored.commit(add, id=id)) for id in lost], [(410, 410)] * 3)
+        id = new_id()
+        expect("a new id", [restored.commit(add, id=id), restored.commit(add, id=id), restored.ask(id, "/resolve"), restored.read(kv("get", "38", "n"))["value"]], ["committed"] * 3 + [1])
+
+
+def reused_timers(shared):
+    def race(cart):
+        """A payment races each lapse, under one name. Each of the two counts itself."""
+        c, end = copy.copy(shared), kv("add", cart, "n", delta=1)
+        for _ in range(8):
+            sets.add(c.commit(timer("set", cart, after_ms=100, ops=[end, doc("put", cart, "k", body=1)])))
+            time.sleep(random.uniform(0, 0.5))
+            payments.add(c.commit(timer("cancel", cart), end))
+
+    carts, sets, payments = [f"39-{n}" for n in range(16)], set(), set()
+    with ThreadPoolExecutor(len(carts)) as pool:
+        list(pool.map(race, carts))
+    expect("the answers", [sets, payments], [{"committed"}, {"committed", "condition_failed"}])
+    expect("one ending for each timer", {shared.read(kv("get", it, "n"))["value"] for it in carts}, {8})
+
+
+def removed_nodes(_):
+    with by_hand("--spares", "1") as (c, start, kill):
+        start(*c.nodes)
+        assert all_sound(c)
+        expect("a removal", c.command("host", "remove", "seats-0a").returncode, 0)
+        kill("seats-0a", "seats-0b")
+        start("seats-0b")
+        expect("its later starts", [subprocess.run(c.nodes["seats-0a"]["command"], capture_output=True, env=c.env, timeout=30).returncode for _ in range(2)], [3, 3])
+        kill("seats-0b")
+        file = c.dir / "cluster.toml"
+        edited, lines = re.subn(r"(?m)^first_version = .*$", "", file.read_text())
+        assert lines == 1
+        file.write_text(edited)
+        expect("a file that has lost its first version is refused", bool(refusal(c.nodes["seats-0b"]["command"], c.env)), True)
+
+
 @contextlib.contextmanager
 def cluster(*options):
     with tempfile.TemporaryDirectory(prefix="surface-") as folder:
@@ -1014,7 +1080,7 @@ CASES = [order_and_conditions, spellings, bounds, ids, expiry, rejections, limit
          strangers, permissions, applications, revocation, secrets, browsers, draining, rekeying, leaving]
 CASES += [batches, keys_in_headers, nothing_ignored, large_numbers, restarting, losses, generations, zones, growing]
 CASES += [statements, prefixes, failed_timers, reshaping, damaged_backups, pins]
-CASES += [careful_restores, upgrading, exporting]
+CASES += [careful_restores, upgrading, exporting, restored_carts, reused_timers, removed_nodes]
 
 broken, failed = [], []
 with cluster("--secure") as shared:
