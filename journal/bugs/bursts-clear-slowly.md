@@ -5,9 +5,27 @@
 **How it shows.** [The search for collapses](../../docs/testing.md#collapses-cargo-xtask-search) offers a small cluster two to four times what it can carry, for a few seconds, and demands a p99 of 250 ms from five seconds afterwards.
 Before the fixes, 31 of 128 seeds failed. After them, on a crowded machine, [10 of 16 did](../runs/fault-tests.md#bursts-and-surges-after-the-fixes-for-overload). On the final nodes, three of the first four did.
 
-**Causes.** [Three were in the Rust client's backlog](../clearing-a-crowd.md), and are fixed. Of the first four seeds, that leaves seed 4. While its crowd lasts, branches wait 0.8 s at the median, and up to their limit of 2 s,
-for a key in `payments`. We take that to be the busiest payer, whose balance interactive buyers read. A call that waits for a key is added to its client's window, and leaves it after 500 ms, so nothing slows
-the crowd that feeds that queue, and newcomers who need the key wait in it. Seed 6 also takes 6 to 7 s, and was not traced. To slow the whole crowd for one key would lose sales. It needs the shard to tell old calls from new.
+**Causes.** [Three were in the Rust client's backlog](../clearing-a-crowd.md), and are fixed. So is a fourth, which kept seed 4 from ever recovering. Its sale is sold out, and a sixth of its buyers have read their balances.
+Such a buyer is told that the seat is taken only once that read has been confirmed. But the whole branch was sent for that, with its debit, so buyers with one payer took the account in turn, a round trip each, only to be aborted.
+Now, once an operation has failed, the other shards get only their reads, which share a key. A branch with no reads is not sent. The test is `blame::buyers_whose_seat_is_gone_do_not_take_turns_at_the_account_that_they_have_read`.
+
+| seed 4, after the burst | median wait for a key in `payments` | branches that queued | aborted as `busy` | gave up, in the whole run |
+|---|--:|--:|--:|--:|
+| `d786d35b` | 852 ms | 17,810 | 1,946 | 269 |
+| with that fix, and the client's new pace | 41 ms | 607 | 0 | 0 |
+
+We had guessed that the shard would have to tell old calls from new.
+
+**What remains** is too small a margin. These are the seconds until recovery, of which 5 are allowed, in every run since. Each had six cores of a very busy machine, whose disk it shared. Every audit passed.
+
+| seed | `d786d35b` | with a pace that [lost](../clearing-a-crowd.md#allowing-for-the-time-that-a-call-takes) | now |
+|--:|---|---|---|
+| 1 | | | 0 |
+| 2 | 4 | never, never | **6**, 3 |
+| 3 | | 3 | 3 |
+| 4 | never | 4, 4 | **6** |
+
+In seed 4's last run the fifth and sixth seconds had p99s of 368 and 324 ms. In seed 2's first, reads were slow, and syncs took three times as long as in the others. Neither was traced.
 
 **Tried.** The fixes for [surges](retries-outlast-the-surge.md) and for [overload that was noticed late](overload-is-noticed-late.md). Side by side on eight seeds, they showed neither a gain nor a loss here.
 
