@@ -25,7 +25,7 @@ from typing import Any
 from heal import PHASE_S, WHOLE_WITHIN_S, Cluster
 from split import main
 
-PHASES = 17
+PHASES = 16
 
 
 @contextmanager
@@ -33,6 +33,8 @@ def timed(what: str, start: float) -> Iterator[None]:
     began = time.monotonic()
     yield
     print(f"{began - start:4.0f} s: {what} took {time.monotonic() - began:.1f} s", flush=True)
+    # So that the seconds' waits can be told apart.
+    time.sleep(4)
 
 
 def until(is_so: Callable[[], bool]) -> None:
@@ -113,7 +115,6 @@ def grow(cluster: Cluster, new_host: str, old_host: str, start: float) -> None:
         cluster.run("host", "add", new_host, "--spares=7")
         cluster.start(new_host)
     for change in (f"shard split {shard}", "store add gifts:kv:1", f"host remove {old_host}"):
-        time.sleep(2)
         with timed(change, start):
             cluster.run(*change.split())
     again = [read(snapshot=it["snapshot"]) for it in (before, after)]
@@ -127,7 +128,7 @@ def drill(cluster: Cluster, binary: Path, rate: int) -> dict[str, Any]:
     form(cluster, binary, rate, hosts[:6], others)
     load, start = cluster.bench(binary, rate, PHASES, False), time.monotonic()
     try:
-        time.sleep(22)
+        time.sleep(18)
         grow(cluster, hosts[6], hosts[0], start)
         for lost in (1, 2):
             with timed("healing", start):
@@ -137,7 +138,6 @@ def drill(cluster: Cluster, binary: Path, rate: int) -> dict[str, Any]:
                 reboot(cluster, cluster.nodes(host))
                 until(lambda: cluster.is_whole_without([]))
                 time.sleep(1)
-        time.sleep(10)
         shard = busiest_shard(cluster)
         dead, rebooted = shard["leader"], max(set(shard["members"]) - {shard["leader"]})
         with timed("serving with one replica dead and one rebooted", start):
@@ -150,6 +150,9 @@ def drill(cluster: Cluster, binary: Path, rate: int) -> dict[str, Any]:
     finally:
         load.kill()
     report: dict[str, Any] = json.loads((cluster.directory / "report.json").read_text())
+    for number, phase in enumerate(report["phases"]):
+        waits = " ".join(f"{second['p99_ms'] or 0:5.0f}" for second in phase["seconds"])
+        print(f"{number * PHASE_S:4} s: each second's p99 in ms: {waits}")
     return report
 
 
