@@ -112,7 +112,7 @@ One run has the first five, and another the last two. Each cell is the longest w
 So the goal of 500 ms is missed. The audits, of 6.8 and 5.9 million ids, were clean. After the destruction every group was whole again with nobody acting.
 
 After the power cut, the catalog had a leader 3.1 s after the first node started, so sales stood for 7.6 s. In the first runs that took about 1.5 s of 5, and nobody gave up.
-We did not find out why the coordinators were slower, or how much [the client's new order of service](../clearing-a-crowd.md) added.
+[One starved coordinator](../a-slow-machines-start.md) held the others up. We did not find out how much [the client's new order of service](../clearing-a-crowd.md) added.
 
 The three clusters took 150 core-hours.
 

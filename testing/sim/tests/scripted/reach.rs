@@ -57,6 +57,8 @@ fn keeps_its_shard(break_up: fn(&mut Script, [NodeId; 3])) -> Result<()> {
         ensure!(stand_in != it.preferred, "{LOST_TRACK}");
         break_up(&mut it.script, it.deciders);
         it.script.run_for(ms(4_000));
+        let is_back = it.script.cluster.leader(it.shard) == Some(it.preferred);
+        ensure!(!is_back, "it is handed back, though the group broke up {before:?} before");
 
         let first = it.script.setup.topology.decision_groups()[0].members[0];
         let sale = it.script.led_by(first, vec![ops::take("block", "1", "ann")]);
