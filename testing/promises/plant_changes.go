@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -110,6 +111,22 @@ var changePlants = []plant{
 		}
 		return c.Ans.Snapshot, suits
 	}),
+	inRestore("a restore stopped the timer of a cart with no payment", "restored", func(_ *Judge, c *Call) (string, bool) {
+		suits := isRead(c, "cart") && c.Ans.Results[0].State == "pending"
+		if suits {
+			c.Ans.Results[0].State = "failed"
+		}
+		return c.Ans.Snapshot, suits
+	}),
+	{"a restore let a cart lapse whose payment it had", "restored", func(j *Judge, c *Call, more *[]*Call) bool {
+		if !lone(j, c, "cart-paid") || !c.committed() {
+			return false
+		}
+		at := fmt.Sprintf("%016x", stamp(c.Ans.Timestamp)-1)
+		lapsed := &Call{Kind: "read", Status: 200, Req: Request{Reads: viewCart(c.Ref)}, Ans: Answer{Results: make([]Result, 4)}}
+		*more = append(*more, &Call{Kind: "undone", Tag: c.Ref, Ref: at, End: c.End}, &Call{Kind: "restored", Ref: at, End: c.End, Inner: lapsed})
+		return true
+	}},
 	inRestore("a restore called a later commit cancelled", "restored-ids", func(j *Judge, c *Call) (string, bool) {
 		suits := lone(j, c, "checkout") && c.committed()
 		c.Kind, c.Ans = "resolve", Answer{Outcome: "aborted", Reason: "cancelled"}

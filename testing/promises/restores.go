@@ -78,11 +78,29 @@ func (w *Workload) restore(from Copy) {
 	if w.rec.add(call); call.Status == 200 {
 		var nodes []*Node
 		check(json.Unmarshal(must(os.ReadFile(dir+"/nodes.json")), &nodes))
+		w.noteUndone(from, dir)
 		w.auditRestored(from, filter(nodes, func(n *Node) bool { return n.Role == "coordinator" }))
 	}
 	_ = dev.Process.Signal(syscall.SIGTERM)
 	_ = dev.Wait()
 	check(os.RemoveAll(dir))
+}
+
+// noteUndone records the carts whose endings the archive has, after the instant.
+func (w *Workload) noteUndone(from Copy, dir string) {
+	file, err := os.Open(dir + "/undone.jsonl")
+	if os.IsNotExist(err) {
+		return
+	}
+	defer must(file, err).Close()
+	for lines := json.NewDecoder(file); lines.More(); {
+		var line struct {
+			Ops []struct{ Op, Partition string }
+		}
+		if check(lines.Decode(&line)); len(line.Ops) > 0 && line.Ops[0].Op == "timer.cancel" {
+			w.rec.add(&Call{Kind: "undone", Tag: line.Ops[0].Partition, Ref: from.at, Start: now(), End: now()})
+		}
+	}
 }
 
 // auditRestored reads every place, and every cart once its timer is gone, and resolves a tenth of the ids.
@@ -130,13 +148,19 @@ func (w *Workload) auditRestored(from Copy, coordinators []*Node) {
 }
 
 // restores wants a restored cluster to be the replay at its instant, with every open cart lapsed, and to be truthful about ids.
+// But an open cart whose later payment is in the archive must keep all that it holds, and its timer must have failed.
 func (j *Judge) restores() {
-	paid := map[string]uint64{}
+	filled, paid, undone := map[string]uint64{}, map[string]uint64{}, map[[2]string]bool{}
 	begun := map[string]time.Duration{} // for an instant, a moment before which every outcome must have been kept
 	for _, t := range j.commits {
 		if begun[t.outcome.Ans.Timestamp] = t.first.Start; t.first.Tag == "cart-paid" {
 			paid[t.first.Ref] = t.at
+		} else if t.first.Tag == "cart" {
+			filled[t.first.Ref] = t.at
 		}
+	}
+	for _, c := range filter(j.calls, func(c *Call) bool { return c.Kind == "undone" }) {
+		undone[[2]string{c.Ref, c.Tag}] = true
 	}
 	for _, c := range j.calls {
 		if c.Kind == "backup" {
@@ -164,12 +188,16 @@ func (j *Judge) restores() {
 		case call.Status != 200:
 			j.expect("restored", false, c)
 		case call.Req.Reads[0].isAboutTimer():
-			when, till := paid[call.Req.Reads[0].Partition], int64(0)
+			cart := call.Req.Reads[0].Partition
+			when, till := paid[cart], int64(0)
 			if results[3].Balance != nil {
 				till = *results[3].Balance
 			}
-			kept := when != 0 && when <= at
-			j.expect("restored", results[0].State == "" && (results[1].Version != "") == kept && (results[2].Version != "") == kept &&
+			kept, state := when != 0 && when <= at, ""
+			if filled[cart] <= at && at < when && undone[[2]string{c.Ref, cart}] {
+				kept, state = true, "failed"
+			}
+			j.expect("restored", results[0].State == state && (results[1].Version != "") == kept && (results[2].Version != "") == kept &&
 				till == map[bool]int64{true: price}[kept], "paid for:", kept, c)
 		default:
 			for i, read := range call.Req.Reads {
