@@ -15,6 +15,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from heal import Cluster
@@ -50,6 +51,28 @@ def upgrade_all_at_once(cluster: Cluster, binary: Path) -> None:
     print(f"Serving {time.monotonic() - began:.1f} s after the earlier build was told to stop")
 
 
+def fill_carts(binary: Path, load: "subprocess.Popen[bytes]") -> None:
+    """Timers differ between versions 12 and 13. Of each two, one is cancelled and one must fire."""
+
+    def send(*ops: object) -> None:
+        body = json.dumps({"ops": ops})
+        sent = subprocess.run([binary, "send", "-"], input=body, text=True, capture_output=True)
+        assert sent.returncode == 0, sent
+
+    def op(name: str, key: str, **more: object) -> object:
+        return {"op": name, "store": "seats", "partition": "drill", "key": key, **more}
+
+    count, lapse = 0, [op("kv.add", "lapsed", delta=1)]
+    while load.poll() is None:
+        count += 1
+        send(op("timer.set", "paid", after_ms=20_000, ops=lapse))
+        send(op("timer.cancel", "paid"), op("timer.set", str(count), after_ms=2_000, ops=lapse))
+        time.sleep(0.05)
+    time.sleep(5)
+    send(op("kv.check", "lapsed", **{"if": {"equals": count}}))
+    print(f"{count} carts were paid for, and as many lapsed.")
+
+
 def drill(cluster: Cluster, old: Path, new: Path, rate: int) -> None:
     network = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
     hosts = [f"{network}.{number}" for number in range(1, 6)]
@@ -63,7 +86,9 @@ def drill(cluster: Cluster, old: Path, new: Path, rate: int) -> None:
         cluster.bench(cluster.binary, rate, 1, True).wait()
         upgrade_all_at_once(cluster, old)
     load, start = cluster.bench(old, rate, 8, False), time.monotonic()
-    time.sleep(20)
+    time.sleep(10)
+    carts = ThreadPoolExecutor().submit(fill_carts, old, load)
+    time.sleep(10)
     up = (new, NEXT if new == old else [])
     for step, build in [("upgraded", up), ("rolled back", (old, [])), ("upgraded again", up)]:
         for host in hosts:
@@ -75,6 +100,7 @@ def drill(cluster: Cluster, old: Path, new: Path, rate: int) -> None:
     if load.poll() is not None:
         sys.exit("The sale ended before the upgrade did.")
     load.wait()
+    carts.result()
 
 
 def main() -> None:
