@@ -16,14 +16,26 @@ trap 'rm -rf "$scratch"' EXIT
 
 # `dev` puts its own directory on the examples' PATH, so this is the `ledgerline` that they find.
 mkdir "$scratch/bin"
-cp "$2" "$scratch/bin/old"
+cp "$2" "$scratch/bin/released"
 cp "$3" "$scratch/bin/new"
 cd "$scratch"
 cat > bin/ledgerline <<END
 #!/bin/sh
 if [ "\$1" = dev ]; then exec "$scratch/bin/new" "\$@"; else exec "$scratch/bin/old" "\$@"; fi
 END
-chmod +x bin/ledgerline
+# As the changelog says, an earlier program gets a copy of the cluster file without `first_version`.
+cat > bin/earlier <<'END'
+#!/usr/bin/env bash
+copy() { grep -v '^first_version' "$1" > "$1.$$" && echo "$1.$$"; }
+if [ -f "${LEDGERLINE_CLUSTER-}" ]; then LEDGERLINE_CLUSTER=$(copy "$LEDGERLINE_CLUSTER"); fi
+for word; do
+    if [[ $word = *cluster.toml && -f $word ]]; then word=$(copy "$word"); fi
+    words+=("$word")
+done
+exec "${words[@]}"
+END
+printf '#!/bin/sh\nexec %s/bin/earlier %s/bin/released "$@"\n' "$scratch" "$scratch" > bin/old
+chmod +x bin/ledgerline bin/earlier bin/old
 unset "${!LEDGERLINE_@}"
 export PATH="$scratch/bin:$PATH" LEDGERLINE_RUNTIME_DIR="$scratch" LEDGERLINE_REQUIRE_TOOLS=1
 export PYTHONPATH="$checkout/sdk/python/src" PYTHONDONTWRITEBYTECODE=1
@@ -45,7 +57,7 @@ CARGO_TARGET_DIR="$root/target/earlier-client" cargo build --quiet
 
 sell() {
     echo "== $1: the Rust client, the Python shop and the commands"
-    "$root/target/earlier-client/debug/earlier-client" "$1"
+    earlier "$root/target/earlier-client/debug/earlier-client" "$1"
     "$python" "$checkout/sdk/python/examples/ticket_shop.py"
     id=$(new id)
     put='{"op": "kv.put", "store": "seats", "partition": "cli", "key": "'$1'", "value": "'$id'"}'

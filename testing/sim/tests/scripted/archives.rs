@@ -116,6 +116,22 @@ fn a_disk_that_fills_gives_up_the_log_of_an_absent_archiver_which_then_takes_a_n
     restore_and_check(&script, &shelf, Instant::At(early), &mut Dice::new(2)).map(drop)
 }
 
+#[test]
+fn a_restore_has_an_addition_that_a_later_one_had_overtaken_in_the_base() -> Result<()> {
+    let mut script = Script::with(Setup::steady(Shape { decision_groups: 2, ..Shape::default() }));
+    let shelf = Shelf::new(script.tasks().world.clone());
+    script.sell_tickets(1)?;
+    script.hold(|link, sent| link.0 != C1 && sent.carries_a_finish());
+    for node in [C0, C1] {
+        let ask = script.led_by(node, vec![ops::add("gala", "sold", 1, None, None)]);
+        script.decide(node, ask)?;
+    }
+    script.run_for(ms(100));
+    script.archive_to(&shelf)?;
+    script.release();
+    script.finish_archive(&shelf).map(drop)
+}
+
 impl Script {
     fn pin(&mut self, ttl_s: u32, snapshot: Option<Timestamp>) -> Result<Timestamp> {
         let world = self.tasks().world.clone();
