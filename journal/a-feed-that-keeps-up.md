@@ -50,3 +50,6 @@ A feed costs 140 MB/s of writes, since every replica then keeps its log.
 
 Two suspects are left for the p99, and neither has been tried. A decision group's checkpoint waits for the archiver's hold, so its log needs more segments, which a new cluster must first fill.
 And the first base uses up the widely spread first checkpoint of each replica that lends. Both would pass after the first seconds, so a longer run should tell.
+
+**A consumer that changes coordinator for each page** has no backlog. If it wanted few commits, each page still fetched by bytes alone, and seed 1000018 of `split` found its feed standing.
+The fetch now also ends by the count. For a short while the simulator's consumer kept its backlog, which eased that workload; it is as it was again.

@@ -41,11 +41,14 @@ def check(binary: Path, directory: Path, expected: Json, *, has_rebooted: bool) 
             compare_outcomes(shop, expected)
             compare_rows(shop, expected)
             compare_tokens(cluster, expected)
+            sell_more(shop, expected)
             if "archived" in expected:
                 compare_pin(shop, expected)
                 compare_timers(shop)
             finish_upgrade(cluster)
-            sell_more(shop, expected)
+            sold = shop.audit()
+            shop.sell(20)
+            assert shop.audit() == sold + 20
             compare_replicas(cluster)
         finally:
             # If it has happened, it is also the cause of whatever else has failed.

@@ -190,14 +190,14 @@ impl Api {
         if !answers::may_send(self.node.answers(), PAGE_BYTES) {
             return Err(self.node.drop_answer());
         }
-        let filled = self.feed.reader.fill(self, &self.topology(), &mut backlog, PAGE_BYTES).await;
+        let most = (wanted.limit.unwrap_or(MOST_TRANSACTIONS) as usize, PAGE_BYTES);
+        let filled = self.feed.reader.fill(self, &self.topology(), &mut backlog, most).await;
         filled
             .map_err(|_| LATE)?
             .map_err(|NotKept| Response::Rejected(Rejection::CursorExpired))?;
         let (topology, wanted) = (self.topology(), wanted.clone());
         wanted.check(&topology)?;
-        let (most, bytes) =
-            ((wanted.limit.unwrap_or(MOST_TRANSACTIONS) as usize, PAGE_BYTES), backlog.bytes());
+        let bytes = backlog.bytes();
         let take =
             move || backlog.take_page(topology.layout(), most, |it| wanted.wants(it), encode);
         let (transactions, backlog) = self.costly.encode(bytes, take).await.ok_or(LATE)?;

@@ -11,6 +11,8 @@ use crate::{Backlog, Lenders, NotKept, Replicas, backlog::Fetched};
 
 /// For one replica to apply a watermark.
 const PATIENCE: Duration = Duration::from_millis(150);
+/// What is fetched for each commit that is wanted, at least.
+const COMMIT_BYTES: usize = 256;
 
 pub struct FeedReader {
     lenders: ByGroup<Lenders>,
@@ -23,15 +25,16 @@ impl FeedReader {
         Self { lenders: groups.map(|it| (it.id, Lenders::preferring(it, me))).collect() }
     }
 
-    /// Fetches until about so many bytes can be merged, or all that is left. The groups are asked side by side.
+    /// Fetches until about so many commits or bytes can be merged, or all that is left.
+    /// The groups are asked side by side.
     pub async fn fill(
         &self,
         replicas: &impl Replicas,
         topology: &Topology,
         backlog: &mut Backlog,
-        bytes: usize,
+        (most, most_bytes): (usize, usize),
     ) -> Result<Result<(), NotKept>> {
-        let until = backlog.until;
+        let (until, bytes) = (backlog.until, most_bytes.min(most * COMMIT_BYTES));
         loop {
             let groups = topology.decision_groups().iter().zip(&mut backlog.groups);
             let mut open = Vec::from_iter(groups);

@@ -23,6 +23,7 @@ struct Consumed {
     cursor: Timestamp,
     /// How often it has been told that its cursor is too old, and has gone on from the present.
     expiries: u32,
+    keeps_its_backlog: bool,
 }
 
 struct Via<'a>(&'a World, NodeId);
@@ -38,6 +39,11 @@ impl Replicas for Via<'_> {
 }
 
 impl Consumer {
+    /// While it is behind it stays with its coordinator, which keeps its backlog.
+    pub fn with_one_coordinator() -> Self {
+        Self(RefCell::new(Consumed { keeps_its_backlog: true, ..Consumed::default() }).into())
+    }
+
     pub async fn follow(self, world: World) {
         loop {
             let is_behind = self.read_a_page(&world).await.unwrap_or(false);
@@ -94,9 +100,8 @@ impl Consumer {
             world.roll(|dice| (dice.scale(1, 10_000) as usize, dice.scale(1, 1 << 24) as usize));
         let reader = FeedReader::new(&topology, node);
         let (via, mut backlog) = (Via(world, node), Backlog::new(&topology, after, latest));
-        // A coordinator keeps the backlog for the next few pages.
-        for _ in 0..world.roll(|dice| dice.usize(1..=4)) {
-            let filled = reader.fill(&via, &topology, &mut backlog, most.1).await?;
+        loop {
+            let filled = reader.fill(&via, &topology, &mut backlog, most).await?;
             let (mut consumed, after) = (self.0.borrow_mut(), backlog.after());
             if let Err(NotKept) = filled {
                 (consumed.cursor, consumed.expiries) = (latest, consumed.expiries + 1);
@@ -108,6 +113,9 @@ impl Consumer {
             consumed
                 .pages
                 .push((after, Changes { transactions, through: backlog.after(), latest }));
+            if !consumed.keeps_its_backlog || backlog.has_ended() {
+                break;
+            }
         }
         Ok(self.0.borrow().cursor < latest)
     }

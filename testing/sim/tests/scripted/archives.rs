@@ -117,12 +117,26 @@ fn a_disk_that_fills_gives_up_the_log_of_an_absent_archiver_which_then_takes_a_n
 }
 
 #[test]
+fn a_consumer_whose_backlog_is_kept_between_pages_gets_each_commit_once() -> Result<()> {
+    let mut script = Script::with(Setup::steady(Shape { decision_groups: 2, ..Shape::default() }));
+    script.sell_tickets(100)?;
+    for _ in 0..10 {
+        let (consumer, world) = (Consumer::with_one_coordinator(), script.tasks().world.clone());
+        script.tasks().spawn(consumer.clone().follow(world));
+        consumer.check(&mut script)?;
+        ensure!(consumer.expiries() == 0);
+        script.tasks().kill_all();
+    }
+    Ok(())
+}
+
+#[test]
 fn a_restore_has_an_addition_that_a_later_one_had_overtaken_in_the_base() -> Result<()> {
     let mut script = Script::with(Setup::steady(Shape { decision_groups: 2, ..Shape::default() }));
     let shelf = Shelf::new(script.tasks().world.clone());
     script.sell_tickets(1)?;
-    script.hold(|link, sent| link.0 != C1 && sent.carries_a_finish());
-    for node in [C0, C1] {
+    script.hold(|link, sent| link.0 != C2 && sent.carries_a_finish());
+    for node in [C1, C2] {
         let ask = script.led_by(node, vec![ops::add("gala", "sold", 1, None, None)]);
         script.decide(node, ask)?;
     }
