@@ -71,3 +71,13 @@ An independent check, made as a user, then found faults that the simulator could
   The restore now marks such a timer as failed, which needs no new state and no command. Its pledges are never cleared. To hold *all* timers until an operator lets them go would also cover
   payments after the archive's end, but whoever forgot that step would keep every cart for ever.
 - Every file's checksum depends on `identity`, so that one file could spoil a whole archive. It now has a copy.
+
+## Later runs, below the peak
+
+These are of `medium` on twelve cores, once each.
+
+| run | checkouts a second | result |
+|---|---|---|
+| `plain archive`, d786d35b | 32,500 | p99 29.6 and 25.4 ms, on 6.1 and 6.0 cores. |
+| `backup`, d786d35b | 32,500 | Two leaders were killed. The restore equalled the cluster in all 687,117 rows. The first backup had ended before it was to be killed. |
+| `export` | about 24,000 to 28,000 | 30,016,591 accounts in 53 s, the last seconds after the sale. They summed to 0. The run was cut off during its audit. |

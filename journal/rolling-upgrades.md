@@ -47,3 +47,15 @@ The simulator does not run upgrades: the file and the hello belong to the server
 
 The second rate was more than those cores could carry. It shows only that an upgrade under overload finishes and loses nothing.
 In the first run, the cluster served again 2.1 s after f7c2f21's nodes were told to stop.
+
+## Version 13, and two real builds
+
+Timers' [registrars](bugs/lying-store-fires-a-cancelled-timer.md) were the first change that needed a version. Settings are registered once 13 is required, and endings once it is active.
+A replica's `identity` stays at format 12, since `version-13` already shuts older builds out.
+
+A new cluster must begin at 13, so its file has `first_version`. To have `bootstrap` finish an upgrade would have left out restores and the simulator.
+The price, which was seen only afterwards: f7c2f21's commands refuse that line, even in the file of a `dev` cluster. The changelog has the step.
+
+`testing/drills/upgrade.py NEW --from OLD` took five hosts from d786d35b to 43a726f2, back, and up again, at 10,000 checkouts a second on six cores. It was run once.
+Nobody gave up, and the audit passed. The p99 was 118 and 28 ms before the restarts, 31 to 157 ms during them, and 20 ms afterwards. `upgrade finish` took 0.14 s.
+Meanwhile 1,047 timers of one name were set and cancelled, and as many others fired, each once.

@@ -136,7 +136,7 @@ fn a_restore_has_an_addition_that_a_later_one_had_overtaken_in_the_base() -> Res
     let shelf = Shelf::new(script.tasks().world.clone());
     script.sell_tickets(1)?;
     script.hold(|link, sent| link.0 != C2 && sent.carries_a_finish());
-    for node in [C1, C2] {
+    for node in [C0, C2] {
         let ask = script.led_by(node, vec![ops::add("gala", "sold", 1, None, None)]);
         script.decide(node, ask)?;
     }
