@@ -1,6 +1,7 @@
 //! The empty file `version-N` in a node's data directory, which shuts out builds that lack that cluster version.
 
 use std::fs::{self, File};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -34,8 +35,8 @@ impl VersionFile {
         if version > self.required {
             self.check(version)?;
             let path = self.data_dir.join(format!("{PREFIX}{version}"));
-            let write =
-                || File::create(&path)?.sync_all().and(File::open(&self.data_dir)?.sync_all());
+            let create = || File::options().append(true).create(true).mode(0o600).open(&path);
+            let write = || create()?.sync_all().and(File::open(&self.data_dir)?.sync_all());
             write().with_context(|| format!("writing {}", path.display()))?;
             tracing::info!(%version, "older builds are shut out");
             self.required = version;
