@@ -21,9 +21,9 @@
 //! `journal/content-digest.md` has the reasons and the costs.
 
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 
-use crate::{Condition, Json, Op, Operation, Question, Read, Text, Timestamp, TxnId};
+use crate::content::Content;
+use crate::{Op, Read, Timestamp, TxnId};
 
 /// The first 128 bits of the SHA-256 of a transaction's content.
 ///
@@ -41,104 +41,11 @@ impl ContentDigest {
         reads: &[Read],
         conditions_first: bool,
     ) -> Self {
-        let mut content = Content(Sha256::new());
+        let mut content = Content::default();
         content.bytes(&id.to_bytes()).add(ops).add(&snapshot).add(reads);
         if conditions_first {
             content.add("conditions_first");
         }
-        Self(*content.0.finalize().first_chunk().expect("SHA-256 has 32 bytes"))
-    }
-}
-
-/// The bytes that are hashed, as far as they have been written.
-pub struct Content(Sha256);
-
-impl Content {
-    pub(crate) fn add(&mut self, field: &(impl Field + ?Sized)) -> &mut Self {
-        field.add_to(self)
-    }
-
-    fn length(&mut self, length: usize) -> &mut Self {
-        self.bytes(&u32::try_from(length).expect("a request is limited in size").to_be_bytes())
-    }
-
-    #[inline]
-    pub(crate) fn bytes(&mut self, bytes: &[u8]) -> &mut Self {
-        self.0.update(bytes);
-        self
-    }
-}
-
-/// A part of a transaction. No value's bytes begin with those of another value of its type, so two
-/// contents that differ anywhere give different bytes.
-pub(crate) trait Field {
-    fn add_to<'c>(&self, content: &'c mut Content) -> &'c mut Content;
-}
-
-impl Field for Op {
-    fn add_to<'c>(&self, content: &'c mut Content) -> &'c mut Content {
-        self.action.describe(content.add(&self.store))
-    }
-}
-
-impl Field for Read {
-    fn add_to<'c>(&self, content: &'c mut Content) -> &'c mut Content {
-        self.query.describe(content.add(&self.store))
-    }
-}
-
-impl<V: Field> Field for Condition<V> {
-    fn add_to<'c>(&self, content: &'c mut Content) -> &'c mut Content {
-        match self {
-            Self::Absent => content.add("absent"),
-            Self::Present => content.add("present"),
-            Self::Equals(value) => content.add("equals").add(value),
-            Self::Version(version) => content.add("version").add(version),
-        }
-    }
-}
-
-impl<T: Field> Field for [T] {
-    fn add_to<'c>(&self, content: &'c mut Content) -> &'c mut Content {
-        self.iter().fold(content.length(self.len()), Content::add)
-    }
-}
-
-impl<T: Field> Field for Option<T> {
-    fn add_to<'c>(&self, content: &'c mut Content) -> &'c mut Content {
-        match self {
-            None => content.bytes(&[0]),
-            Some(field) => content.bytes(&[1]).add(field),
-        }
-    }
-}
-
-impl Field for str {
-    fn add_to<'c>(&self, content: &'c mut Content) -> &'c mut Content {
-        content.length(self.len()).bytes(self.as_bytes())
-    }
-}
-
-impl Field for Text {
-    fn add_to<'c>(&self, content: &'c mut Content) -> &'c mut Content {
-        content.add(self.as_str())
-    }
-}
-
-impl Field for Json {
-    fn add_to<'c>(&self, content: &'c mut Content) -> &'c mut Content {
-        content.add(self.as_str())
-    }
-}
-
-impl Field for i64 {
-    fn add_to<'c>(&self, content: &'c mut Content) -> &'c mut Content {
-        content.bytes(&self.to_be_bytes())
-    }
-}
-
-impl Field for Timestamp {
-    fn add_to<'c>(&self, content: &'c mut Content) -> &'c mut Content {
-        content.bytes(&self.0.to_be_bytes())
+        Self(content.hash())
     }
 }

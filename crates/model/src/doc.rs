@@ -3,9 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::access::Right;
-use crate::digest::Content;
+use crate::content::Content;
 use crate::form::{self, Checked};
-use crate::{Action, Condition, Json, Limits, Operation, Question, Risk, Text, Timestamp};
+use crate::{Condition, Json, Limits, Operation, Question, Risk, Text, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Op {
@@ -52,7 +52,7 @@ impl Operation for Op {
         form::place(limits, &self.partition, &self.key)
     }
 
-    fn respelled(&self, limits: &Limits) -> Checked<Option<Action>> {
+    fn respelled(&self, limits: &Limits) -> Checked<Option<Self>> {
         let condition = match &self.condition {
             Some(Condition::Equals(wanted)) => {
                 form::respell(limits, "if.equals", wanted)?.map(Condition::Equals)
@@ -64,13 +64,11 @@ impl Operation for Op {
             Change::Patch(body) => form::respell(limits, "body", body)?.map(Change::Patch),
             Change::Delete | Change::Check => None,
         };
-        Ok((condition.is_some() || change.is_some()).then(|| {
-            Action::Doc(Self {
-                partition: self.partition.clone(),
-                key: self.key.clone(),
-                change: change.unwrap_or_else(|| self.change.clone()),
-                condition: condition.or_else(|| self.condition.clone()),
-            })
+        Ok((condition.is_some() || change.is_some()).then(|| Self {
+            partition: self.partition.clone(),
+            key: self.key.clone(),
+            change: change.unwrap_or_else(|| self.change.clone()),
+            condition: condition.or_else(|| self.condition.clone()),
         }))
     }
 
@@ -111,14 +109,14 @@ impl Question for Query {
         }
     }
 
-    fn respelled(&self, limits: &Limits) -> Checked<Option<crate::Query>> {
+    fn respelled(&self, limits: &Limits) -> Checked<Option<Self>> {
         match self {
             Self::Get { .. } | Self::Scan { filter: None, .. } => Ok(None),
             Self::Scan { partition, after, limit, filter: Some(given) } => {
                 Ok(form::respell_filter(limits, given)?.map(|filter| {
                     let (partition, after, filter) =
                         (partition.clone(), after.clone(), Some(filter));
-                    crate::Query::Doc(Self::Scan { partition, after, limit: *limit, filter })
+                    Self::Scan { partition, after, limit: *limit, filter }
                 }))
             }
         }

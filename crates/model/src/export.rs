@@ -8,9 +8,9 @@ use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
-use crate::digest::Content;
+use crate::content::Content;
 use crate::form::{self, Checked, require};
-use crate::{Limits, Query, Question, Text, doc, kv, layout::SLOTS};
+use crate::{Limits, Question, Text, doc, kv, layout::SLOTS};
 
 pub const MOST_PARTS: u32 = 1_024;
 const CURSOR_BYTES: usize = 64 << 10;
@@ -120,7 +120,7 @@ impl Question for StoreScan {
         form::page(limits, &None, self.limit)
     }
 
-    fn respelled(&self, _: &Limits) -> Checked<Option<Query>> {
+    fn respelled(&self, _: &Limits) -> Checked<Option<Self>> {
         Ok(None)
     }
 

@@ -3,9 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::access::Right;
-use crate::digest::{Content, Field};
+use crate::content::{Content, Field};
 use crate::form::{self, Checked};
-use crate::{Action, Condition, Limits, Operation, Question, Risk, Text, Timestamp};
+use crate::{Condition, Limits, Operation, Question, Risk, Text, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Value {
@@ -88,7 +88,7 @@ impl Operation for Op {
         }
     }
 
-    fn respelled(&self, _: &Limits) -> Checked<Option<Action>> {
+    fn respelled(&self, _: &Limits) -> Checked<Option<Self>> {
         Ok(None)
     }
 
@@ -136,7 +136,7 @@ impl Question for Query {
         }
     }
 
-    fn respelled(&self, _: &Limits) -> Checked<Option<crate::Query>> {
+    fn respelled(&self, _: &Limits) -> Checked<Option<Self>> {
         Ok(None)
     }
 

@@ -3,9 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::access::Right;
-use crate::digest::Content;
+use crate::content::Content;
 use crate::form::{self, Checked};
-use crate::{Action, Date, Limits, Operation, Question, Risk, Text, Timestamp, TxnId, limits};
+use crate::{Date, Limits, Operation, Question, Risk, Text, Timestamp, TxnId, limits};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Op {
@@ -100,7 +100,7 @@ impl Operation for Op {
         }
     }
 
-    fn respelled(&self, _: &Limits) -> Checked<Option<Action>> {
+    fn respelled(&self, _: &Limits) -> Checked<Option<Self>> {
         Ok(None)
     }
 
@@ -153,7 +153,7 @@ impl Question for Query {
         }
     }
 
-    fn respelled(&self, _: &Limits) -> Checked<Option<crate::Query>> {
+    fn respelled(&self, _: &Limits) -> Checked<Option<Self>> {
         Ok(None)
     }
 

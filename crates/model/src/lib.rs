@@ -3,9 +3,13 @@
 //! Nothing here does I/O or knows how a transaction is carried out.
 
 pub mod access;
+mod action;
 mod by_number;
 mod change;
 pub mod cluster;
+mod cluster_text;
+mod condition;
+mod content;
 mod date;
 mod digest;
 pub mod doc;
@@ -26,13 +30,17 @@ pub mod overview;
 mod read;
 mod scan;
 pub mod status;
+mod store_kind;
 mod text;
 pub mod timer;
 mod topology;
 mod transaction;
+mod upgrade;
 
+pub use action::{Action, Op};
 pub use by_number::{ByGroup, ByNode, ByNumber, Number};
 pub use change::{Changes, Committed};
+pub use condition::Condition;
 pub use date::Date;
 pub use digest::ContentDigest;
 pub use id::{AppId, GroupId, NodeId, Term, Timestamp, TxnId};
@@ -45,6 +53,7 @@ pub use operation::{Operation, Question, Risk};
 pub use outcome::{Outcome, Reason, Rejection};
 pub use read::{Answer, Page, Query, Read, ReadRequest, ReadResponse, Versioned};
 pub use scan::Scan;
+pub use store_kind::StoreKind;
 pub use text::Text;
 pub use topology::{Store, Topology, partition_hash};
-pub use transaction::{Action, Basis, Condition, Op, StoreKind, Transaction};
+pub use transaction::{Basis, Transaction};

@@ -4,17 +4,17 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Limits;
 use crate::access::Right;
-use crate::digest::Content;
+use crate::content::Content;
 use crate::form::Checked;
-use crate::{Action, Limits, Query};
 
-pub trait Operation {
+pub trait Operation: Sized {
     /// Everything that can be wrong with it on its face, but for its JSON texts.
     fn check(&self, limits: &Limits) -> Checked;
 
     /// Checks its JSON texts, and gives it again with canonical ones, unless it has those.
-    fn respelled(&self, limits: &Limits) -> Checked<Option<Action>>;
+    fn respelled(&self, limits: &Limits) -> Checked<Option<Self>>;
 
     /// Adds its name in the HTTP API and all of its fields. Outcomes keep the digest, so this never changes.
     fn describe<'c>(&self, content: &'c mut Content) -> &'c mut Content;
@@ -26,10 +26,10 @@ pub trait Operation {
 }
 
 /// The same for a read, which needs [`Right::Read`] on its partition.
-pub trait Question {
+pub trait Question: Sized {
     fn check(&self, limits: &Limits) -> Checked;
 
-    fn respelled(&self, limits: &Limits) -> Checked<Option<Query>>;
+    fn respelled(&self, limits: &Limits) -> Checked<Option<Self>>;
 
     fn describe<'c>(&self, content: &'c mut Content) -> &'c mut Content;
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::digest::Content;
+use crate::content::{Content, Field};
 use crate::export::{Row, StoreScan};
 use crate::form::Checked;
 use crate::{Json, Limits, Question, Scan, StoreKind, Text, Timestamp, doc, kv, ledger, timer};
@@ -57,6 +57,34 @@ impl Query {
             Self::Store(_) => "",
         }
     }
+
+    /// `None` if it is not answered with a page of one partition.
+    pub fn as_scan(&self) -> Option<Scan<&Text, &Json>> {
+        let (partition, after, limit, filter) = match self {
+            Self::Kv(kv::Query::Get { .. })
+            | Self::Doc(doc::Query::Get { .. })
+            | Self::Ledger(ledger::Query::Balance { .. })
+            | Self::Timer(_)
+            | Self::Store(_) => return None,
+            Self::Kv(kv::Query::Scan { partition, after, limit })
+            | Self::Ledger(ledger::Query::Entries { account: partition, after, limit }) => {
+                (partition, after, limit, &None)
+            }
+            Self::Doc(doc::Query::Scan { partition, after, limit, filter }) => {
+                (partition, after, limit, filter)
+            }
+            Self::Range(it) => {
+                let (before, reverse, filter) =
+                    (it.before.as_ref(), it.reverse, it.filter.as_ref());
+                let onwards = Scan::new(it.kind, &it.partition, it.after.as_ref(), it.limit);
+                return Some(Scan { before, reverse, filter, ..onwards });
+            }
+        };
+        Some(Scan {
+            filter: filter.as_ref(),
+            ..Scan::new(self.kind(), partition, after.as_ref(), *limit)
+        })
+    }
 }
 
 /// Evaluates the expression with whichever [`Question`] the query holds.
@@ -78,8 +106,15 @@ impl Question for Query {
         with_question!(self, it => it.check(limits))
     }
 
-    fn respelled(&self, limits: &Limits) -> Checked<Option<Query>> {
-        with_question!(self, it => it.respelled(limits))
+    fn respelled(&self, limits: &Limits) -> Checked<Option<Self>> {
+        Ok(match self {
+            Self::Kv(it) => it.respelled(limits)?.map(Self::Kv),
+            Self::Ledger(it) => it.respelled(limits)?.map(Self::Ledger),
+            Self::Doc(it) => it.respelled(limits)?.map(Self::Doc),
+            Self::Timer(it) => it.respelled(limits)?.map(Self::Timer),
+            Self::Range(it) => it.respelled(limits)?.map(Self::from),
+            Self::Store(it) => it.respelled(limits)?.map(|scan| Self::Store(scan.into())),
+        })
     }
 
     fn describe<'c>(&self, content: &'c mut Content) -> &'c mut Content {
@@ -122,4 +157,27 @@ pub struct Page<T> {
     pub items: Vec<T>,
     /// Pass it as `after` to go on, or in reverse as `before`. A short page may still have one; the last page has none.
     pub next: Option<Text>,
+}
+
+impl Field for Read {
+    fn add_to<'c>(&self, content: &'c mut Content) -> &'c mut Content {
+        self.query.describe(content.add(&self.store))
+    }
+}
+
+/// A scan that format 11 could express keeps that form, and so its digest.
+impl From<Scan> for Query {
+    fn from(scan: Scan) -> Self {
+        let Scan { kind, partition, after, before: None, reverse: false, limit, filter } = scan
+        else {
+            return Self::Range(Box::new(scan));
+        };
+        match kind {
+            StoreKind::Kv => Self::Kv(kv::Query::Scan { partition, after, limit }),
+            StoreKind::Documents => Self::Doc(doc::Query::Scan { partition, after, limit, filter }),
+            StoreKind::Ledger => {
+                Self::Ledger(ledger::Query::Entries { account: partition, after, limit })
+            }
+        }
+    }
 }

@@ -2,11 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::digest::Content;
+use crate::content::Content;
 use crate::form::{self, Checked};
-use crate::{Json, Limits, Query, Question, StoreKind, Text, doc, kv, ledger};
+use crate::{Json, Limits, Question, StoreKind, Text, ledger};
 
-/// A page of a partition, or of an account's entries. Make a [`Query`] of it with `into()`.
+/// A page of a partition, or of an account's entries. Make a [`Query`](crate::Query) of it with `into()`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scan<T = Text, F = Json> {
     pub kind: StoreKind,
@@ -27,58 +27,11 @@ impl<T, F> Scan<T, F> {
     }
 }
 
-/// A scan that format 11 could express keeps that form, and so its digest.
-impl From<Scan> for Query {
-    fn from(scan: Scan) -> Self {
-        let Scan { kind, partition, after, before: None, reverse: false, limit, filter } = scan
-        else {
-            return Self::Range(Box::new(scan));
-        };
-        match kind {
-            StoreKind::Kv => Self::Kv(kv::Query::Scan { partition, after, limit }),
-            StoreKind::Documents => Self::Doc(doc::Query::Scan { partition, after, limit, filter }),
-            StoreKind::Ledger => {
-                Self::Ledger(ledger::Query::Entries { account: partition, after, limit })
-            }
-        }
-    }
-}
-
 impl Scan<&Text, &Json> {
     pub fn cloned(self) -> Scan {
         let Self { kind, partition, after, before, reverse, limit, filter } = self;
         let (after, before, filter) = (after.cloned(), before.cloned(), filter.cloned());
         Scan { kind, partition: partition.clone(), after, before, reverse, limit, filter }
-    }
-}
-
-impl Query {
-    /// `None` if it is not answered with a page of one partition.
-    pub fn as_scan(&self) -> Option<Scan<&Text, &Json>> {
-        let (partition, after, limit, filter) = match self {
-            Self::Kv(kv::Query::Get { .. })
-            | Self::Doc(doc::Query::Get { .. })
-            | Self::Ledger(ledger::Query::Balance { .. })
-            | Self::Timer(_)
-            | Self::Store(_) => return None,
-            Self::Kv(kv::Query::Scan { partition, after, limit })
-            | Self::Ledger(ledger::Query::Entries { account: partition, after, limit }) => {
-                (partition, after, limit, &None)
-            }
-            Self::Doc(doc::Query::Scan { partition, after, limit, filter }) => {
-                (partition, after, limit, filter)
-            }
-            Self::Range(it) => {
-                let (before, reverse, filter) =
-                    (it.before.as_ref(), it.reverse, it.filter.as_ref());
-                let onwards = Scan::new(it.kind, &it.partition, it.after.as_ref(), it.limit);
-                return Some(Scan { before, reverse, filter, ..onwards });
-            }
-        };
-        Some(Scan {
-            filter: filter.as_ref(),
-            ..Scan::new(self.kind(), partition, after.as_ref(), *limit)
-        })
     }
 }
 
@@ -95,10 +48,10 @@ impl Question for Scan {
         Ok(())
     }
 
-    fn respelled(&self, limits: &Limits) -> Checked<Option<Query>> {
+    fn respelled(&self, limits: &Limits) -> Checked<Option<Self>> {
         let Some(given) = &self.filter else { return Ok(None) };
         let other = form::respell_filter(limits, given)?;
-        Ok(other.map(|filter| Self { filter: Some(filter), ..self.clone() }.into()))
+        Ok(other.map(|filter| Self { filter: Some(filter), ..self.clone() }))
     }
 
     fn describe<'c>(&self, content: &'c mut Content) -> &'c mut Content {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::access::Right;
-use crate::digest::Content;
+use crate::content::Content;
 use crate::form::{self, Checked};
 use crate::{Action, Date, Invalid, Limits, Operation, Question, Reason, Risk, Text, limits};
 
@@ -130,7 +130,7 @@ impl Operation for Op {
     }
 
     /// A timer's own operations are checked and respelled as it is sealed.
-    fn respelled(&self, _: &Limits) -> Checked<Option<Action>> {
+    fn respelled(&self, _: &Limits) -> Checked<Option<Self>> {
         Ok(None)
     }
 
@@ -186,7 +186,7 @@ impl Question for Get {
         form::place(limits, &self.partition, &self.key)
     }
 
-    fn respelled(&self, _: &Limits) -> Checked<Option<crate::Query>> {
+    fn respelled(&self, _: &Limits) -> Checked<Option<Self>> {
         Ok(None)
     }
 

@@ -256,7 +256,9 @@ impl Node {
     /// After a [`Fault`] from any method, the node and its output must be dropped.
     pub fn turn(&mut self, output: &mut Output) -> Result<Moment, Fault> {
         self.follow_layout(output).inspect_err(|fault| self.mark(fault))?;
-        self.placement.turn(&mut self.role, &mut output.messages);
+        self.placement.turn(&mut self.role, |to, group, signal| {
+            output.messages.push((to, Message::Placement(group, signal)));
+        });
         self.placement.hand_the_shard_over(&mut self.role)?;
         self.settle(output).inspect_err(|fault| self.mark(fault))?;
         output.responses.append(&mut self.responses);

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp, TxnId, layout::Lineage};
 use serde::{Deserialize, Serialize};
 
-use crate::{Leader, Nonce, ToShard};
+use crate::{Leader, Nonce};
 
 /// A commit's number in one feed. The first is 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -90,25 +90,6 @@ pub enum PageSize {
     Glance,
     /// The extent, from the group's leader, once it has been reopened after this [closing](crate::closing).
     Reopened(Timestamp),
-}
-
-impl Fence {
-    /// The answer of a group whose log has the fence `in_force`. An earlier leader must learn nothing
-    /// more: the feeds could show it some of its successor's commits, and not others.
-    pub fn answer(
-        &self,
-        in_force: Term,
-        as_of: Term,
-        commits: Vec<Commit>,
-        next_bytes: usize,
-        end: FeedOffset,
-    ) -> ToShard {
-        let Self { group, leader, nonce, after, size, .. } = *self;
-        if leader.term != in_force {
-            return ToShard::Superseded(in_force);
-        }
-        ToShard::Page(Page { group, nonce, as_of, after, size, commits, next_bytes, end })
-    }
 }
 
 /// The next part of a feed, from a group whose log has the fence of this takeover.

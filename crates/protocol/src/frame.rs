@@ -7,21 +7,18 @@
 
 use std::mem;
 
-use bytes::Bytes;
 use ledgerline_model::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptId, Finish, Message, Outbox, Prepare, Reply, ToCoordinator, ToShard, codec};
+use crate::{
+    AttemptId, Finish, Frame, Message, Outbox, Prepare, Reply, ToCoordinator, ToShard, codec,
+};
 
 /// A turn takes whole messages, so none may stand for much work.
 const MOST_PARTS: usize = 64;
 const MOST_BYTES: usize = 32 << 10;
 /// A vote with more joins no other replies, because a coordinator refuses a store's message that is long to decode.
 const MOST_CURRENCIES: usize = 64;
-
-/// Encoded parts, end to end.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Frame(Bytes);
 
 #[derive(Serialize, Deserialize)]
 enum Part<'a> {

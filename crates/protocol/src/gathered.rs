@@ -13,6 +13,15 @@ use crate::codec;
 const PART_BYTES: usize = 2 * Limits::DEFAULT.answer_bytes;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Readings {
+    /// One encoded [`Answer`] for each query, end to end.
+    pub answers: Bytes,
+    pub stale: bool,
+    /// Some answer is a page of a ledger's entries, which have yet to be given their dates.
+    pub has_entries: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Gathered {
     snapshot: Timestamp,
     stale: bool,
@@ -28,7 +37,7 @@ impl Gathered {
     }
 
     /// Adds one shard's answers. `indexes` are those of its [`ReadPart`](crate::ReadPart).
-    pub fn add(&mut self, indexes: Vec<u16>, readings: crate::Readings) {
+    pub fn add(&mut self, indexes: Vec<u16>, readings: Readings) {
         self.stale |= readings.stale;
         self.has_entries |= readings.has_entries;
         self.bytes += readings.answers.len();
@@ -71,7 +80,6 @@ impl Gathered {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Readings;
 
     fn readings(answers: &[Answer], stale: bool) -> Readings {
         Readings {

@@ -16,6 +16,7 @@ mod lag;
 mod layout;
 pub mod lending;
 mod message;
+mod names;
 mod pin;
 mod plan;
 mod prefetch;
@@ -35,21 +36,22 @@ pub mod work;
 pub use calendar::DateQuestion;
 pub use census::{AboutCensus, CensusRound, Condition, NodeReport, ReplicaReport};
 pub use feed::{Commit, Extent, FeedOffset, Fence, Page, PageSize, WritesHash};
-pub use frame::{Frame, FrameWriter, send_reply};
-pub use gathered::Gathered;
+pub use frame::{FrameWriter, send_reply};
+pub use gathered::{Gathered, Readings};
 pub use hash_map::{HashMap, seed_hash_maps_at_random};
 pub use lag::Lag;
-pub use layout::{AboutLayout, EncodedLayout, LayoutMark, MissingStore};
+pub use layout::{AboutLayout, EncodedLayout, LayoutMark};
 pub use ledgerline_model::{ContentDigest, Risk};
 pub use message::{
-    AttemptId, Decision, Detour, Finish, Inquiry, Leader, Links, Message, Nonce, Outbox, Prepare,
-    ReadFailure, Readings, Reply, ShardMemory, ShardRead, Stamps, ToCoordinator, ToShard, Vote,
+    Decision, Detour, Finish, Frame, Inquiry, Links, Message, Outbox, Prepare, ReadFailure, Reply,
+    ShardMemory, ShardRead, Stamps, ToCoordinator, ToShard, Vote,
 };
+pub use names::{AttemptId, EntryTag, Leader, Nonce, TxnKey};
 pub use pin::PinOrder;
-pub use plan::{Branch, BranchBody, CommitPlan, ReadPart, ReadPlan, Step, TxnKey};
+pub use plan::{Branch, BranchBody, CommitPlan, ReadPart, ReadPlan, Step};
 pub use prefetch::{prefetch, prefetch_range};
 pub use request::{
-    Admin, Credential, EntryTag, REMOVALS, Registry, Request, RequestId, Response, Unavailable,
+    Admin, Credential, MissingStore, REMOVALS, Registry, Request, RequestId, Response, Unavailable,
     removals,
 };
 pub use seen::Seen;

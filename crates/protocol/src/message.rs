@@ -9,8 +9,8 @@ use ledgerline_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AboutLayout, FeedOffset, Fence, LayoutMark, Moment, Page, Request, RequestId, Response, TxnKey,
-    WritesHash,
+    AboutLayout, AttemptId, Commit, FeedOffset, Fence, LayoutMark, Moment, Nonce, Page, Readings,
+    Request, RequestId, Response, TxnKey, WritesHash,
 };
 
 pub type Outbox = Vec<(NodeId, Message)>;
@@ -30,7 +30,7 @@ pub enum Message {
     Layout(AboutLayout),
     Census(crate::AboutCensus),
     /// Each of these two stands for its [parts](Self::parts).
-    Frame(crate::Frame),
+    Frame(Frame),
     Replies(Vec<(AttemptId, Reply)>),
     /// From a replica of the first group to one of the second.
     Succession([GroupId; 2], Box<crate::AboutSuccession>),
@@ -45,30 +45,6 @@ pub struct Detour {
     pub is_bulk: bool,
     /// An encoded [`Message`], so that no sender can make decoding recurse.
     pub body: Bytes,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Leader {
-    pub node: NodeId,
-    pub term: Term,
-}
-
-/// Ties an answer to its question. A term alone would not do: a group on old disks has its terms again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Nonce {
-    /// What the asker drew at random when it started.
-    pub life: u64,
-    pub term: Term,
-    /// When its reign began. A machine that is resumed from a snapshot has the same life again.
-    pub unix_ms: u64,
-}
-
-/// One try at a transaction, by one leader of its decision group. Shards track attempts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct AttemptId {
-    pub group: GroupId,
-    pub term: Term,
-    pub sequence: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -364,15 +340,6 @@ pub struct ShardRead {
     pub patience: Duration,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Readings {
-    /// One encoded [`Answer`](ledgerline_model::Answer) for each query, end to end.
-    pub answers: Bytes,
-    pub stale: bool,
-    /// Some answer is a page of a ledger's entries, which have yet to be given their dates.
-    pub has_entries: bool,
-}
-
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum ReadFailure {
     SnapshotExpired,
@@ -394,3 +361,26 @@ impl From<ToCoordinator> for Message {
         Self::Coordinator(message)
     }
 }
+
+impl Fence {
+    /// The answer of a group whose log has the fence `in_force`. An earlier leader must learn nothing
+    /// more: the feeds could show it some of its successor's commits, and not others.
+    pub fn answer(
+        &self,
+        in_force: Term,
+        as_of: Term,
+        commits: Vec<Commit>,
+        next_bytes: usize,
+        end: FeedOffset,
+    ) -> ToShard {
+        let Self { group, leader, nonce, after, size, .. } = *self;
+        if leader.term != in_force {
+            return ToShard::Superseded(in_force);
+        }
+        ToShard::Page(Page { group, nonce, as_of, after, size, commits, next_bytes, end })
+    }
+}
+
+/// Encoded parts, end to end. See [`crate::frame`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Frame(pub(crate) Bytes);

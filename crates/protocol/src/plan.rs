@@ -8,23 +8,17 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ledgerline_model::{
     Action, AppId, GroupId, Invalid, Operation, Query, Read, ReadRequest, Risk, Timestamp,
-    Topology, Transaction, TxnId, partition_hash,
+    Topology, Transaction, partition_hash,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use smallvec::SmallVec;
 
-use crate::{ContentDigest, EntryTag, check, codec, registrar, timer, work};
+use crate::{ContentDigest, EntryTag, TxnKey, check, codec, registrar, timer, work};
 
 /// Marks the branches of a plan that sets a timer without telling its registrar. It is a bit of
 /// [`Branch::risky_partition`], since nodes of cluster version 12 must be able to read such a plan.
 const UNREGISTERED: u16 = 1 << 15;
 
-/// An id within its application's own space, so that none can see or cancel another's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct TxnKey {
-    pub id: TxnId,
-    pub app: AppId,
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CommitPlan {

@@ -5,11 +5,14 @@ use std::fmt;
 
 use bytes::Bytes;
 use ledgerline_model::status::{LockHolder, NodeStatus};
-use ledgerline_model::{GroupId, NodeId, Outcome, ReadResponse, Rejection, layout, partition_hash};
+use ledgerline_model::{
+    GroupId, Invalid, NodeId, Outcome, Read, ReadResponse, Rejection, Timestamp, Topology,
+    Transaction, layout,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::lending::{Borrow, Follow, Lent};
-use crate::{CommitPlan, DateQuestion, Gathered, MissingStore, ReadPlan, TxnKey, codec};
+use crate::{CommitPlan, DateQuestion, EntryTag, Gathered, ReadPlan, TxnKey, codec};
 
 /// Pairs a response with its request. The caller chooses it, unique among those unanswered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -72,16 +75,6 @@ impl Request {
 
 /// The catalog's few cluster-wide settings, such as access tokens.
 pub type Registry = BTreeMap<String, Bytes>;
-
-/// Stands for the name of an entry of the registry, in eight bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct EntryTag([u8; 8]);
-
-impl EntryTag {
-    pub fn of(name: &str) -> Self {
-        Self(partition_hash(name).to_le_bytes())
-    }
-}
 
 /// A token that was in the registry after so many [`removals`]. A copy with more removals is a later one,
 /// so if that lacks the token, it has been revoked and is not merely new.
@@ -196,5 +189,48 @@ impl fmt::Display for Unavailable {
             Self::DiskFull => "the coordinators' disks are full, so they take no new transactions",
             Self::Unverified => "the token cannot be checked while the catalog is out of reach",
         })
+    }
+}
+
+/// A request names a store that this version of the layout has not opened. A later one may have, and the
+/// request may be a repeat of one that has committed. So it is rejected only if there is no later one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MissingStore {
+    pub layout: Timestamp,
+    pub invalid: Invalid,
+}
+
+impl MissingStore {
+    /// For a transaction that could not be planned: what to ask the node instead, or else the rejection,
+    /// if that holds in every layout.
+    pub fn in_commit(
+        topology: &Topology,
+        txn: &Transaction,
+        invalid: Invalid,
+    ) -> Result<Request, Invalid> {
+        let read = txn.basis.iter().flat_map(|basis| &basis.reads).map(|read| &*read.store);
+        let later = txn.ops.iter().flat_map(|op| op.action.later());
+        Self::check(topology, txn.ops.iter().chain(later).map(|op| &*op.store).chain(read), invalid)
+    }
+
+    /// Likewise.
+    pub fn in_reads(
+        topology: &Topology,
+        reads: &[Read],
+        invalid: Invalid,
+    ) -> Result<Request, Invalid> {
+        Self::check(topology, reads.iter().map(|read| &*read.store), invalid)
+    }
+
+    fn check<'a>(
+        topology: &Topology,
+        mut stores: impl Iterator<Item = &'a str>,
+        invalid: Invalid,
+    ) -> Result<Request, Invalid> {
+        let is_missing = |name| topology.store_named(name).is_none_or(|store| store.is_forming);
+        if !invalid.field.ends_with(".store") || !stores.any(is_missing) {
+            return Err(invalid);
+        }
+        Ok(Request::MissingStore(Box::new(Self { layout: topology.version(), invalid })))
     }
 }

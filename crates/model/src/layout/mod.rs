@@ -8,10 +8,10 @@
 mod change;
 mod check;
 mod homes;
+mod lineage;
 mod spares;
 mod succession;
 mod tenure;
-mod upgrade;
 
 use std::collections::BTreeMap;
 use std::ops::{Not, Range};
@@ -20,10 +20,11 @@ use serde::{Deserialize, Serialize};
 
 pub use self::change::{Change, NODES_PER_HOST, NewHost, NewStore, OldHost};
 pub use self::homes::{Homes, Zones};
-pub use self::succession::{Lineage, OldShards, Stage, Succession};
+pub use self::lineage::{Lineage, Stage, Succession};
+pub use self::succession::OldShards;
 pub use self::tenure::Tenure;
-pub use self::upgrade::{ClusterVersion, Versions};
 use crate::cluster::{ClusterFile, Members, NodeEntry};
+pub use crate::upgrade::{ClusterVersion, Versions};
 use crate::{GroupId, Invalid, Membership, NodeId, StoreKind, Timestamp};
 
 /// Partitions hash to this many slots.

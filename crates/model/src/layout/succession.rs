@@ -7,39 +7,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Group, GroupKind, Layout, Pool, shard_name, spares::Spares};
-use crate::{ByGroup, GroupId, Invalid, NodeId, Timestamp, Topology};
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Succession {
-    /// In the order of their slots, like the heirs.
-    pub parents: Vec<GroupId>,
-    pub heirs: Vec<GroupId>,
-    pub stage: Stage,
-    /// How often the parents have been sealed.
-    pub tries: u32,
-}
-
-/// Each timestamp is the version of the layout that began the stage.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Stage {
-    /// The heirs' replicas are being told that their empty disks are new.
-    Forming,
-    Copying,
-    /// The parents vote for nothing, so that the heirs can catch up. A try that takes too long goes back to copying.
-    Sealing(Timestamp),
-    /// The heirs own the slots. The parents keep their files until the heirs have shown that they lack nothing.
-    Committed(Timestamp),
-    /// The parents are [retired](Layout::retired).
-    Done,
-}
-
-impl Stage {
-    pub fn is_committed(self) -> bool {
-        matches!(self, Self::Committed(_) | Self::Done)
-    }
-}
+use super::{Group, GroupKind, Layout, Pool, Stage, Succession, shard_name, spares::Spares};
+use crate::{ByGroup, GroupId, Invalid, NodeId, Topology};
 
 /// An operator's request to split one shard, or to merge two.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,53 +18,6 @@ pub struct OldShards {
     /// They are to stay as they are after all.
     #[serde(default)]
     pub cancel: bool,
-}
-
-/// Finds a shard's successions. Every commit consults it.
-#[derive(Clone, Debug, Default)]
-pub struct Lineage {
-    origins: ByGroup<Option<Box<Succession>>>,
-    ends: ByGroup<Option<Box<Succession>>>,
-}
-
-impl Lineage {
-    pub fn of(layout: &Layout) -> Self {
-        let mut lineage = Self::default();
-        for it in &layout.successions {
-            it.heirs.iter().for_each(|&heir| lineage.origins[heir] = Some(it.clone().into()));
-            it.parents.iter().for_each(|&parent| lineage.ends[parent] = Some(it.clone().into()));
-        }
-        lineage
-    }
-
-    /// The one in which the shard is an heir.
-    pub fn origin_of(&self, shard: GroupId) -> Option<&Succession> {
-        self.origins[shard].as_deref()
-    }
-
-    /// The one in which it is a parent.
-    pub fn end_of(&self, shard: GroupId) -> Option<&Succession> {
-        self.ends[shard].as_deref()
-    }
-
-    /// Whether it is an heir that does not own its slots yet.
-    pub fn is_waiting(&self, shard: GroupId) -> bool {
-        self.origin_of(shard).is_some_and(|it| !it.stage.is_committed())
-    }
-
-    /// Whether it must vote for nothing more.
-    pub fn is_sealed(&self, shard: GroupId) -> bool {
-        self.end_of(shard).is_some_and(|it| !matches!(it.stage, Stage::Forming | Stage::Copying))
-    }
-
-    /// Whether its heirs own its slots.
-    pub fn is_replaced(&self, shard: GroupId) -> bool {
-        self.end_of(shard).is_some_and(|it| it.stage.is_committed())
-    }
-
-    pub fn owns_its_slots(&self, shard: GroupId) -> bool {
-        !self.is_waiting(shard) && !self.is_replaced(shard)
-    }
 }
 
 impl OldShards {

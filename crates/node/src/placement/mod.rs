@@ -27,7 +27,7 @@ use self::cpu::CpuMeter;
 use self::hand_back::{HandBack, Offer};
 use self::policy::{Health, Policy, Reason};
 use self::prober::{FOLLOWERS_FRESH_ROUNDS, FRESH_ROUNDS, Gaps, Pong, Prober};
-use crate::{Message, role::Role};
+use crate::role::Role;
 
 /// The policy needs five or six rounds to act, and should do so in little over a second.
 const ROUND: Duration = Duration::from_millis(200);
@@ -211,7 +211,7 @@ impl Placement {
         self.prober.suspect(group);
     }
 
-    pub fn turn(&mut self, role: &mut Role, messages: &mut Vec<(NodeId, Message)>) {
+    pub fn turn(&mut self, role: &mut Role, mut send: impl FnMut(NodeId, GroupId, Signal)) {
         if self.ticks.is_due(self.now) {
             role.replicas().for_each(|replica| self.tick(replica));
         }
@@ -233,7 +233,7 @@ impl Placement {
             if to == self.me {
                 self.handle_signal(to, group, signal, role);
             } else {
-                messages.push((to, Message::Placement(group, signal)));
+                send(to, group, signal);
             }
         }
     }

@@ -14,8 +14,8 @@ use ledgerline_protocol::{
     Scanned, Seal, Supply, ToShard, codec, probe,
 };
 use ledgerline_replica::{Replica, Round};
-use serde::{Deserialize, Serialize};
 
+use super::Inheritance;
 use crate::state::{Entry, Progress, State, Tail};
 use crate::{DEFERRED, Setup};
 
@@ -31,14 +31,6 @@ const STRANDED_AFTER: Duration = Duration::from_secs(3);
 const PER_SCANNED_BYTE: Duration = Duration::from_nanos(80);
 /// A parent counts as selling for this long after a commit.
 const SELLING: Duration = Duration::from_secs(10);
-
-/// What an heir has copied. It follows each such entry, and the checkpoints until the heir's first commit.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Inheritance {
-    /// By parent.
-    cursors: Vec<CopyCursor>,
-    pub horizon: Timestamp,
-}
 
 pub struct Heir {
     /// With the entries that are on their way to the log, like `progress`.
@@ -72,12 +64,6 @@ struct Pull {
     /// When the parent's leader last had nothing more to give.
     caught_up: Option<Moment>,
     gone_since: Option<Moment>,
-}
-
-impl Inheritance {
-    fn seals(&self) -> Option<Vec<Seal>> {
-        self.cursors.iter().map(|cursor| cursor.seal).collect()
-    }
 }
 
 impl Heir {

@@ -10,8 +10,10 @@
 
 mod estate;
 mod heir;
+mod inheritance;
 mod scan;
 mod trail;
 
 pub use self::estate::Estate;
-pub use self::heir::{Heir, Inheritance};
+pub use self::heir::Heir;
+pub use self::inheritance::Inheritance;

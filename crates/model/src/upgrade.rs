@@ -48,11 +48,11 @@ impl fmt::Display for ClusterVersion {
 }
 
 impl Versions {
-    pub(super) fn are_first(&self) -> bool {
+    pub(crate) fn are_first(&self) -> bool {
         *self == Self::default()
     }
 
-    pub(super) fn raise_to(&mut self, wanted: Self) {
+    pub(crate) fn raise_to(&mut self, wanted: Self) {
         self.required = self.required.max(wanted.required);
         self.active = self.active.max(wanted.active).min(self.required);
     }
