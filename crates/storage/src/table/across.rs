@@ -2,8 +2,7 @@
 
 use ledgerline_protocol::work;
 
-use super::memtable::{self, Indexed, Row};
-use super::{Cursor, Miss, Table, cost, cursor::Source, family_of};
+use super::{Cursor, Miss, Table, cost, cursor::Source, families::Families, family_of, memtable};
 use crate::Fault;
 
 impl Table {
@@ -21,43 +20,12 @@ impl Table {
         families: &'a [u64],
     ) -> Result<Cursor<'a>, Fault> {
         let families = &families[families.partition_point(|it| *it < family_of(from))..];
-        let in_memory = self.memtables().map(|memtable| {
-            let mut rows = Rows { memtable, families, current: None };
-            rows.settle(from);
-            Source::Across(rows)
-        });
+        let in_memory =
+            self.memtables().map(|it| Source::Across(Families::seek(it, families, from)));
         let (mut sources, mut miss) = (Vec::from_iter(in_memory), Miss::default());
         for layer in self.layers.iter().rev() {
             sources.extend(miss.absorb(layer.onwards(from))?.flatten().map(Source::Layer));
         }
         if miss.is_empty() { Ok(Cursor::new(sources)) } else { Err(Fault::Miss(miss)) }
-    }
-}
-
-pub struct Rows<'a> {
-    memtable: Indexed<'a>,
-    families: &'a [u64],
-    current: Option<memtable::Rows<'a>>,
-}
-
-impl<'a> Rows<'a> {
-    pub fn row(&self) -> Option<Row<'a>> {
-        self.current.as_ref()?.row()
-    }
-
-    /// Moves within the present family, and goes on to the next if that reaches its end.
-    pub fn step(&mut self, step: impl FnOnce(&mut memtable::Rows<'a>)) {
-        if let Some(rows) = &mut self.current {
-            step(rows);
-        }
-        self.settle(&[]);
-    }
-
-    fn settle(&mut self, from: &[u8]) {
-        while self.row().is_none()
-            && let Some(family) = self.families.split_off_first()
-        {
-            self.current = self.memtable.seek(from.max(&family.to_be_bytes()[..]));
-        }
     }
 }

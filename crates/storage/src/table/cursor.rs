@@ -3,7 +3,7 @@
 use ledgerline_protocol::work;
 
 use super::memtable::{self, Row};
-use super::{Bookmark, cost, layer, layer::Layer};
+use super::{Bookmark, cost, families::Families, layer, layer::Layer};
 use crate::Fault;
 
 /// Rows in order of key, and each key's newest first.
@@ -16,7 +16,7 @@ pub struct Cursor<'a> {
 
 pub(super) enum Source<'a> {
     Indexed(memtable::Rows<'a>),
-    Across(super::across::Rows<'a>),
+    Across(Families<'a>),
     Sorted(memtable::Sorted<'a>),
     Layer(layer::Rows<'a>),
 }

@@ -14,6 +14,7 @@ mod bookmark;
 mod cost;
 mod cursor;
 mod disposal;
+mod families;
 mod figures;
 mod layer;
 mod layers;
