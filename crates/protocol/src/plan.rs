@@ -19,7 +19,6 @@ use crate::{ContentDigest, EntryTag, TxnKey, check, codec, registrar, timer, wor
 /// [`Branch::risky_partition`], since nodes of cluster version 12 must be able to read such a plan.
 const UNREGISTERED: u16 = 1 << 15;
 
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CommitPlan {
     pub key: TxnKey,

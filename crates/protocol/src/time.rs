@@ -20,6 +20,8 @@ pub struct Clock {
     pub queued: Duration,
     /// The CPU time of the process's other threads.
     pub helpers_worked: Duration,
+    /// For how long a hypervisor has kept this machine's cores waiting of late, for each 100 ms of their work.
+    pub stolen_percent: u16,
 }
 
 impl Add<Duration> for Moment {

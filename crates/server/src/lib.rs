@@ -24,6 +24,7 @@ mod network;
 mod os;
 mod site;
 mod sleep;
+mod steal;
 mod stopwatch;
 mod version_file;
 

@@ -8,6 +8,7 @@ use ledgerline_protocol::{Clock, Every, Moment};
 use mio::{Events, Poll, Registry, Token, Waker, event::Event};
 
 use crate::os::{self, Alarm, Scheduler};
+use crate::steal::StealMeter;
 
 /// Stands for the bell and the alarm. Every other token is the network's.
 const WAKE: Token = Token(usize::MAX);
@@ -16,6 +17,7 @@ const STALL: Duration = Duration::from_millis(10);
 const METERING_PERIOD: Duration = Duration::from_millis(20);
 /// Reading the scheduler's figures takes several system calls.
 const SCHEDULER_PERIOD: Duration = Duration::from_millis(50);
+const STEAL_PERIOD: Duration = Duration::from_secs(1);
 
 const AWAKE: u8 = 0;
 const ASLEEP: u8 = 1;
@@ -34,6 +36,8 @@ pub struct Sleeper {
     metering: Every,
     scheduler: Scheduler,
     asking_the_scheduler: Every,
+    steal: StealMeter,
+    reading_steal: Every,
 }
 
 /// Makes the core thread take another turn. It costs a system call only if that thread sleeps.
@@ -71,6 +75,8 @@ impl Sleeper {
             metered: Clock::default(),
             scheduler: Scheduler::of_this_thread(),
             asking_the_scheduler: Every::new(SCHEDULER_PERIOD),
+            steal: StealMeter::default(),
+            reading_steal: Every::new(STEAL_PERIOD),
             metering: Every::new(METERING_PERIOD),
             poll,
         })
@@ -103,6 +109,9 @@ impl Sleeper {
             if self.asking_the_scheduler.is_due(clock.now) {
                 clock.queued = self.scheduler.run_queue_time().unwrap_or(clock.queued);
                 clock.helpers_worked = os::process_cpu_time().saturating_sub(clock.worked);
+            }
+            if self.reading_steal.is_due(clock.now) {
+                clock.stolen_percent = self.steal.read();
             }
             self.metered = clock;
         }

@@ -8,6 +8,10 @@ use std::time::Duration;
 
 use ledgerline_protocol::{Clock, Moment};
 
+/// A hypervisor's pauses are too short to be seen, yet they make the cluster's longest waits. Each percent of
+/// stolen time beyond this counts as a millisecond. See `journal/a-robbed-leader.md`.
+const HARMLESS_STEAL: u16 = 15;
+
 #[derive(Default)]
 pub struct CpuMeter {
     /// As of the last turn, and when the next was due.
@@ -86,7 +90,9 @@ impl CpuMeter {
         let denied = by_others.saturating_sub(worked);
         let contention = queued.as_micros() * 100 / worked.as_micros().max(1);
         let contention = contention.try_into().unwrap_or(u16::MAX);
-        self.usage = Usage { stalls: pauses.max(denied), worked, contention };
+        let stolen =
+            Duration::from_millis(now.stolen_percent.saturating_sub(HARMLESS_STEAL).into());
+        self.usage = Usage { stalls: pauses.max(denied).max(stolen), worked, contention };
     }
 
     pub fn usage(&self) -> Usage {

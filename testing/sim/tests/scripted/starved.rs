@@ -208,3 +208,19 @@ fn a_leader_that_waits_half_a_second_for_a_core_stays() {
     script.starve(&SEATS[..1], 500, 1);
     assert!(script.cluster.leader(seats) == Some(SEATS[0]), "it was deposed");
 }
+
+#[test]
+fn a_robbed_leader_hands_over_only_to_a_follower_whose_host_is_calm() -> Result<()> {
+    let mut script = Script::new();
+    let seats = script.group_of(SEATS[0]);
+    for (stolen, seconds, leader) in
+        [([100, 90, 90], 5, 0), ([40, 0, 0], 5, 0), ([100, 90, 0], 3, 2), ([0, 0, 0], 35, 0)]
+    {
+        for (node, percent) in SEATS.into_iter().zip(stolen) {
+            script.cluster.host(node).clocks.stolen_percent = percent;
+        }
+        script.run_for(ms(1_000 * seconds));
+        ensure!(script.cluster.leader(seats) == Some(SEATS[leader]), "with {stolen:?} stolen");
+    }
+    script.finish()
+}
