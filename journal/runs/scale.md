@@ -126,3 +126,4 @@ In the bad run the orders' syncs had a p99 of 41 ms, and 6 in the others, while 
 6. Which changes to a decision leader's packets, and to the choice of open groups, shorten the peak's waits and raise the highest rate? On one machine a packet costs a tenth as much,
    and no coordinator has cores of its own to spare, so each must be tried on the 54.
 7. On the final build: questions 1 to 3 again. Can a shard be split, a store added and a host replaced at the full peak? One machine has no cores left for the copies at that rate.
+8. The runs for question 6 showed shards' leaders that kept leading with half of their cores stolen. Does handing over shorten the waits? One machine's nodes are all robbed alike.
