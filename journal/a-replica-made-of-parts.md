@@ -40,8 +40,8 @@ Other crates have cycles that pass through a re-export, and so show only once ea
 
 | crate | files | why |
 |---|---|---|
-| `model` | 15 | The types are recursive: a timer is an operation, and holds operations. The layout's files are tied in by `StoreKind` and `SLOTS`. |
-| `protocol` | 10 | `message.rs` has both the enum of all messages and the small types that they share. |
-| `storage` | 4, 2 and 2 | A `Fault` can hold a `Miss`, which holds runs. Cursors and bookmarks nest. |
-| `participant` | 3 and 2 | `Stop` stands beside `Store`, and a shard's state holds its `Inheritance`. |
-| `node` | 2 | `placement` makes whole messages. |
+| `model` | 2 | The types are recursive: a timer is an operation, and holds operations. |
+| `storage` | 4 and 2 | A `Fault` can hold a `Miss`, which holds runs. Bookmarks nest. |
+| `participant` | 3 | `Stop` stands beside `Store`. |
+
+Moving small shared types into files of their own ended the others, of 15 files in `model` and 10 in `protocol`.

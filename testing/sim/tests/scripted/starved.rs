@@ -224,3 +224,21 @@ fn a_robbed_leader_hands_over_only_to_a_follower_whose_host_is_calm() -> Result<
     }
     script.finish()
 }
+
+#[test]
+fn leadership_does_not_go_round_if_whoever_leads_is_robbed() -> Result<()> {
+    let mut script = Script::new();
+    let seats = script.group_of(SEATS[0]);
+    let mut leaders = Vec::new();
+    for _ in 0..100 {
+        let leader = script.await_leader(seats)?;
+        for node in SEATS {
+            script.cluster.host(node).clocks.stolen_percent = if node == leader { 100 } else { 10 };
+        }
+        leaders.push(leader);
+        script.run_for(ms(250));
+    }
+    leaders.dedup();
+    ensure!((2..=4).contains(&leaders.len()), "the leaders were {leaders:?}");
+    script.finish()
+}
