@@ -73,6 +73,7 @@ Read in this order, they explain the system.
 - [Groups of five, and how one of them rejoins](groups-of-five.md)
 - [One placement policy](one-placement-policy.md), [quick failover](quick-failover.md), [a slow machine's start](a-slow-machines-start.md), [pings in turns](pings-in-turns.md), and [links that half work](links-that-half-work.md)
 - [A leader that is late](a-late-leader.md), and [healthy majorities that did not serve](majorities-that-did-not-serve.md)
+- [A leader whose host steals its cores](a-robbed-leader.md)
 - Before that: [a leader that is partly cut off](partly-cut-off.md), [one that is starved](a-starved-leader.md), and [who leads](who-leads.md)
 
 **Speed**

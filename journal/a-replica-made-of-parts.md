@@ -43,5 +43,6 @@ Other crates have cycles that pass through a re-export, and so show only once ea
 | `model` | 2 | The types are recursive: a timer is an operation, and holds operations. |
 | `storage` | 4 and 2 | A `Fault` can hold a `Miss`, which holds runs. Bookmarks nest. |
 | `participant` | 3 | `Stop` stands beside `Store`. |
+| `peer` | 2 | The batched shop and its workers. |
 
 Moving small shared types into files of their own ended the others, of 15 files in `model` and 10 in `protocol`.
