@@ -91,3 +91,17 @@ first gave 28 against 32, which is within that run's noise.
 
 **Not built.** A leader whose host takes its cores could hand over, which would also help the catalog, the shards and the other clients. A hot shard on such a machine seems to
 have ended one ladder at 166,000 a second. Stolen time needs a field of its own in the leaders' comparison: added to the delay, it would hide real faults wherever all machines lose some.
+
+## The price on a starved machine
+
+These runs had `--own-ids`, at 0.15 to 0.25 of the peak, on twenty cores that compilers were filling. The build that has all of the above also has other changes since `d786d35b`.
+Each cell is the median and the p99. Every audit passed.
+
+| | before | after |
+|---|---|---|
+| The two builds in turns, with a load average of 26 to 75 | 41, 137; 65, 147; 52, 129; 145, 517 | **138, 853; 192, 760; 67, 236; 226, 673** |
+| The two at the same time | 85, 324; 79, 329 | 114, 271; 99, 418 |
+| Only stretched ticks and gathering, switched within one run | 46, 116 | 39, 88 |
+
+Side by side, the later build took 15% less CPU. But its median was longer in all six pairs, and we did not find out which change did that. A thread that queues behind other
+programs gains nothing from a longer tick, and the clock cannot tell those from the cluster's own.
