@@ -8,4 +8,7 @@ then its timer must be `failed`, and it must still have its seat, order and mone
 
 It takes the restore's word for how far the archive reaches. So it would miss a restore that left a payment out of that file and let the cart lapse too. Surface case 38 would not.
 
-No fault, limit, seed or traffic changed. Two more violations are planted, one for each side of the rule. Nobody else has reviewed this change.
+No fault, limit, seed or traffic changed. Two more violations are planted, one for each side of the rule.
+
+**Review.** An independent check read the change, and did not run it. The old check contradicted the manual, and the new one still allows only one state.
+A firing also shows in `undone.jsonl` as `timer.cancel`, but cannot excuse a cart, since the history must have a committed payment too. The gap above is the only one that was found.

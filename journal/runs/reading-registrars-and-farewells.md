@@ -10,8 +10,9 @@ An independent check, by a model that wrote none of the code. Each change was re
 | The same, once `first_version` had been deleted from a new cluster's file | Real nodes refused the payment, and the timer stayed overdue. They now refuse the file. | Fixed in 0fd0963c |
 | A restore dropped an intent without releasing its keys | By reading. Only timers that had to stay untouched could meet those keys. | Mended in 43a726f2 |
 | A timer that a restore marks as failed keeps its pledges for good | By reading. It is one small hidden row in each of its partitions, for each cart that was open at the instant and paid for later. | Open |
+| A hollow replica checks that fetched entries follow its table, but not that they end in its log's base. A peer that a founder has overruled could supply others. | By reading, and not reproduced. Those entries go into its outline, so its peers should see a fork before it can lead. | Open |
 
-No story of the simulator upgrades a cluster, and the drill that did had no timers. So no number of seeds would have found the first two.
+No story of the simulator upgrades a cluster, and the drill that does had no timers then. So no number of seeds would have found the first two.
 
 ## Tried, and held
 
@@ -31,6 +32,7 @@ No story of the simulator upgrades a cluster, and the drill that did had no time
 | Crowds in three clients | A call that has ended is sent. | Each end that is taken from has just been trimmed. |
 | Pages of recent scans | A page is stale, or hides that a snapshot is. | It is kept only from one slice that saw no newer version, and any write in its partition drops it. |
 | Log files that are allocated | A sync misses the file's metadata. | `fdatasync` covers what is needed to read the data. No power was cut on a real disk. |
+| Paced ticks and gathered calls, 3c105297 and 210f673f | An entry or a call waits for a wake-up that never comes. | Every wait has a deadline, which the clock or the client's task is woken for. |
 | Replicas opened side by side, dc2eccca, and the allocator | Memory outlives its thread's cache. | A cache has only free blocks, and gives them back when its thread ends. |
 
 ## Two builds under carts
