@@ -20,6 +20,8 @@
 | p99, ms | 77, 52, 43 | overloaded, 287, 46 |
 
 On twelve cores, with nine workers each and one run at each rate: at 60,000 ours took 103 µs with a p99 of 55 ms, against 98 µs and 30 ms. At 100,000 ours bought 90,000 a second at 79 µs and 111 ms, while the other fell behind, at 68,000 and 87 µs.
-The waits say more about that disk than about either program. The costs are within about a tenth.
+
+We blamed our extra columns for the CPU time, and packed them. In two more turns, with four workers each, ours took 111 and 103 µs with p99s of 17 and 31 ms, and the other 106 and 91 µs with 31 and 769 ms.
+So packing gained nothing that shows, and ours still costs 5 to 13% more. Our generator also reads some purchases back, as it does from Ledgerline. The waits say more about that disk than about either program.
 
 **One run for each rate.** A staircase of rates in one run would save most of the loading and auditing. But its late steps would meet larger tables and the backlog of the earlier ones, and PostgreSQL would need 30 GB of log.

@@ -27,3 +27,14 @@ The shard reads no wall clock, and a due timer stays visible until its firing co
 `testing/carts.py` opens a million carts, kills leaders while half of them lapse, and audits each. On twelve cores, with 10,000 lapses a second and four
 leaders killed, every cart was wholly bought or wholly undone. Half of the lapses were under 0.2 s late, 99% under 0.34 s, and the worst 2.1 s.
 With each leader frozen for three seconds before its kill, 99% of the lapses around those faults were under 0.51 s late, and the worst 0.8 s.
+
+**Beside a sale.** With `--beside 'workloads/peak.toml --accounts 1000000 --rate-scale 0.25 --time-scale 1.8'`, the same twelve cores also sold 20,000 a second. In one run of each build, a million carts were open together,
+each ended wholly bought or wholly undone, none was early, and no buyer gave up. **The aim of 99% within a second was missed**, with registrars and without.
+
+| lateness in ms: median, p99, worst | `554a5edd` | `d786d35b` |
+|---|---|---|
+| Calm, which begins 5 s after a kill | 242, 1,572, 3,749 | 223, 3,924, 4,454 |
+| Around the kills | 250, 927, 1,898 | 252, 3,121, 6,879 |
+
+The cause is not known. The worst seconds of `554a5edd` came just after one kill's five. A shard has only 1,024 offers out, so three shards cannot fire 10,000 a second while commits take over 0.3 s, and a firing that is turned away waits 2 s for its next offer.
+The drill has not been run beside the full peak, which needs 32 cores.
