@@ -44,6 +44,8 @@ pub struct Tuning {
     pub waiters: usize,
     /// A counter's recent totals are kept in memory once a read has walked over this many versions.
     pub long_walk: usize,
+    /// What a shard's leader keeps of the answers to recent scans.
+    pub recent_pages_bytes: usize,
     /// The most transactions that a decision group begins beyond the latest that it has decided.
     pub attempts: usize,
     /// Transactions that it has taken on, those that wait their turn included, and their total size.
@@ -116,6 +118,7 @@ impl Default for Tuning {
             backlog_bytes: 32 << 20,
             waiters: 20_000,
             long_walk: 32,
+            recent_pages_bytes: 16 << 20,
             attempts: 16_384,
             transactions: 60_000,
             transaction_bytes: 128 << 20,

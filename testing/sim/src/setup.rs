@@ -249,6 +249,7 @@ fn random_tuning(dice: &mut Dice) -> Tuning {
         merge_runs: dice.usize(2..=5),
         chunk_bytes: dice.scale(1 << 10, 64 << 10) as usize,
         long_walk: dice.pick(&[0, 0, 2, usual.long_walk]),
+        recent_pages_bytes: 4 << 10,
         turn_work: dice.scale(1_000, 2 * usual.turn_work),
         slice_work: dice.scale(1, usual.slice_work),
         ..usual

@@ -8,6 +8,6 @@ pub mod coordinator {
 
 pub mod participant {
     pub mod checkouts;
-    mod rig;
+    pub mod rig;
     pub mod scenes;
 }

@@ -66,6 +66,7 @@ impl Batches {
         let before = table.ahead().len();
         intent.commit(at, &mut keys.locks, &mut keys.totals, |key, version| {
             self.offers.note_row(key, version.value.is_some());
+            keys.pages.note_row(key);
             table.push_ahead(key, |row| codec::encode_into(&version, row));
         });
         self.progress.work += intent.work;

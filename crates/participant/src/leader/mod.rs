@@ -45,7 +45,7 @@ use crate::branch::evaluation::{Evaluation, Verdict};
 use crate::locks::{Locks, Ticket};
 use crate::mvcc::totals::RecentTotals;
 use crate::mvcc::view::View;
-use crate::read::{Progress, SnapshotRead};
+use crate::read::{Progress, SnapshotRead, pages::RecentPages};
 use crate::state::State;
 
 /// The longest that a branch waits after a long one has given up its key. Not tuned.
@@ -99,6 +99,7 @@ enum Phase {
 struct Keys {
     locks: Locks,
     totals: RecentTotals,
+    pages: RecentPages,
 }
 
 /// The rest of the shard, for the length of one call.
@@ -426,7 +427,7 @@ impl Keys {
     /// Gives a read one slice.
     fn read(&mut self, read: &mut SnapshotRead, cx: &Context) -> Result<Progress, Fault> {
         let view = View::new(cx.setup, cx.replica.table(), &mut self.totals);
-        read.resume(cx.state.horizon, view, &self.locks)
+        read.resume(cx.state.horizon, view, &self.locks, &mut self.pages)
     }
 }
 

@@ -101,7 +101,15 @@ impl Tally {
     pub fn examine(&mut self, key: &[u8], value: &Value) -> Result<usize, Stop> {
         let bytes = limits::row_bytes(key::split(key).1.len(), value.bytes());
         work::charge(BYTE_WORK * bytes as Work);
+        self.add(bytes).map(|()| bytes)
+    }
+
+    pub fn add(&mut self, bytes: usize) -> Result<(), Stop> {
         self.examined_bytes += bytes;
-        if self.examined_bytes > self.limit { Err(Stop::TooLarge) } else { Ok(bytes) }
+        if self.examined_bytes > self.limit { Err(Stop::TooLarge) } else { Ok(()) }
+    }
+
+    pub fn examined_bytes(&self) -> usize {
+        self.examined_bytes
     }
 }

@@ -6,6 +6,7 @@
 //! are all there. This leader may have been deposed, but unless the read brings a later fence, whatever
 //! a successor votes for will commit above `now`.
 
+pub mod pages;
 pub mod query;
 mod store_scan;
 
@@ -18,6 +19,7 @@ use ledgerline_storage::{Fault, Miss};
 
 use crate::locks::{Locks, Ticket};
 use crate::mvcc::view::{Tally, View};
+use crate::read::pages::{Page, RecentPages};
 use crate::read::query::Comparison;
 use crate::read::store_scan::StorePage;
 use crate::{Key, Selection, Stop};
@@ -91,6 +93,7 @@ impl SnapshotRead {
         horizon: Timestamp,
         mut view: View,
         locks: &Locks,
+        pages: &mut RecentPages,
     ) -> Result<Progress, Fault> {
         if self.snapshot < horizon {
             probe!("a snapshot has expired");
@@ -98,7 +101,7 @@ impl SnapshotRead {
         }
         let progress = self.find_blocker(&view, locks).and_then(|blocker| match blocker {
             Some(ticket) => Ok(Progress::WaitsFor(ticket)),
-            None => self.answer(&mut view).map(Progress::Done),
+            None => self.answer(&mut view, pages).map(Progress::Done),
         });
         match progress {
             Ok(progress) => Ok(progress),
@@ -160,7 +163,11 @@ impl SnapshotRead {
         Ok(None)
     }
 
-    fn answer(&mut self, view: &mut View) -> Result<Result<Readings, ReadFailure>, Stop> {
+    fn answer(
+        &mut self,
+        view: &mut View,
+        pages: &mut RecentPages,
+    ) -> Result<Result<Readings, ReadFailure>, Stop> {
         while let Some(query) = self.queries.get(self.answered) {
             if let Query::Store(scan) = query {
                 let begin = || Box::new(StorePage::new(scan, self.snapshot, &self.slots));
@@ -173,17 +180,10 @@ impl SnapshotRead {
                 (self.exporting, self.answered) = (None, self.answered + 1);
                 continue;
             }
-            let begin = || Comparison::new(view.setup.store, query, self.snapshot);
-            let comparison = self.answering.get_or_insert_with(begin);
-            comparison.answer(view, &mut self.tally)?;
-            let returned_bytes = self.returned_bytes + comparison.returned_bytes();
-            if returned_bytes > view.setup.topology.limits().answer_bytes {
+            self.returned_bytes += self.answer_next(view, pages)?;
+            if self.returned_bytes > view.setup.topology.limits().answer_bytes {
                 return Ok(Err(ReadFailure::AnswerTooLarge));
             }
-            self.is_stale = self.is_stale || comparison.has_changed(query, self.now, view)?;
-            codec::encode_into(comparison.answer(view, &mut self.tally)?, &mut self.answers);
-
-            (self.returned_bytes, self.answering) = (returned_bytes, None);
             self.answered += 1;
             if self.answered < self.queries.len() {
                 view.pause_if_due()?;
@@ -193,5 +193,34 @@ impl SnapshotRead {
         let is_of_entries = |it: &Query| it.kind() == StoreKind::Ledger && it.as_scan().is_some();
         let has_entries = self.queries.iter().any(is_of_entries);
         Ok(Ok(Readings { answers, stale: self.is_stale, has_entries }))
+    }
+
+    /// Encodes the answer to a query of one partition, and returns what its rows count as.
+    fn answer_next(&mut self, view: &mut View, pages: &mut RecentPages) -> Result<usize, Stop> {
+        let (query, snapshot) = (&self.queries[self.answered], self.snapshot);
+        let is_first_slice = self.answering.is_none();
+        if is_first_slice && let Some(page) = pages.find(query, snapshot) {
+            probe!("a scan is answered with a recent page");
+            self.tally.add(page.examined_bytes)?;
+            self.answers.extend_from_slice(&page.answer);
+            return Ok(page.returned_bytes);
+        }
+        let (start, examined_before) = (self.answers.len(), self.tally.examined_bytes());
+        let begin = || Comparison::new(view.setup.store, query, snapshot);
+        let comparison = self.answering.get_or_insert_with(begin);
+        comparison.answer(view, &mut self.tally)?;
+        self.is_stale = self.is_stale || comparison.has_changed(query, self.now, view)?;
+        codec::encode_into(comparison.answer(view, &mut self.tally)?, &mut self.answers);
+
+        let returned_bytes = comparison.returned_bytes();
+        // Between two slices, a commit may have replaced a row that the scan had passed.
+        if is_first_slice && !comparison.saw_newer() && query.as_scan().is_some() {
+            let examined_bytes = self.tally.examined_bytes() - examined_before;
+            let (query, answer) = (query.clone(), self.answers[start..].into());
+            let page = Page { query, snapshot, answer, examined_bytes, returned_bytes };
+            pages.keep(page, view.setup.tuning.recent_pages_bytes);
+        }
+        self.answering = None;
+        Ok(returned_bytes)
     }
 }

@@ -69,7 +69,7 @@ pub struct Cost {
 }
 
 impl Rig {
-    pub fn new() -> Self {
+    pub(super) fn new() -> Self {
         Self::of(StoreKind::Kv)
     }
 
