@@ -1,10 +1,9 @@
 //! What a type of store must say about itself.
 
-use ledgerline_model::{Answer, Query, Reason, TxnId, export::Row};
+use ledgerline_model::{Answer, Query, TxnId, export::Row};
 use ledgerline_protocol::Step;
-use ledgerline_storage::{Fault, Miss};
 
-use crate::{Draft, Found, Key, Span, Value};
+use crate::{Draft, Found, Key, Span, Stop, Value};
 
 /// A type of store: what its operations and reads mean, in terms of keys and values. It knows
 /// nothing of locks, logs or replicas.
@@ -70,34 +69,3 @@ pub struct PageSelection {
 }
 
 pub type RowFilter = Box<dyn Fn(&Value) -> bool + Send>;
-
-/// Why an operation or a read cannot go on.
-#[derive(Debug)]
-pub enum Stop {
-    /// It fails, however the undecided attempts end.
-    Refused(Reason),
-    /// It depends on an undecided attempt.
-    Blocked,
-    /// The request has made the shard examine as much data as one request may.
-    TooLarge,
-    /// The request has had its slice of the thread. The same call goes on from where it stopped.
-    Paused,
-    /// It needs data that is not in the page cache. A read goes on from where it stopped.
-    Missed(Miss),
-    Fault(Fault),
-}
-
-impl From<Fault> for Stop {
-    fn from(fault: Fault) -> Self {
-        match fault {
-            Fault::Miss(miss) => Self::Missed(miss),
-            fault => Self::Fault(fault),
-        }
-    }
-}
-
-impl From<Reason> for Stop {
-    fn from(reason: Reason) -> Self {
-        Self::Refused(reason)
-    }
-}
