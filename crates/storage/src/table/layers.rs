@@ -227,6 +227,9 @@ impl Layers {
         let mut sizes = self.sizes();
         let first_mergeable = self.first_mergeable(&sizes, room_bytes);
         let first_free = self.first_outside_merges().max(first_mergeable);
+        // Each replica flushes at its own moments, so their runs differ.
+        let stagger = self.runs().next().map_or(0, |oldest| oldest.info.hash as i8);
+        let policy = Policy { stagger, ..policy };
         let chosen = policy.choose(&sizes, first_free, is_read_often, room_bytes);
         let may_begin = |it: &Range<usize>| {
             self.merges.is_empty() || policy.may_overtake(it.len(), &sizes, room_bytes)

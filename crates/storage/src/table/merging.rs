@@ -10,6 +10,8 @@ use std::ops::Range;
 /// Merging mostly serves lookups, so a table that has few, as on any follower, lets this many
 /// times more layers pile up, and so rewrites its data that much less often. See `journal/storage.md`.
 const UNREAD_PATIENCE: usize = 6;
+/// The merge of a smaller table is soon over, even if all replicas have one at once (guessed).
+const STAGGERED_BYTES: u64 = 32 << 20;
 /// A patient table has up to a pile of layers in each of its tiers, and a terabyte has three or
 /// four tiers. With more piles than this, merges have fallen behind and stop standing back.
 const URGENT_PILES: usize = 3;
@@ -35,6 +37,8 @@ pub struct Policy {
     pub run_bytes: u64,
     /// The file system can free a part of a file.
     pub can_trim: bool,
+    /// Random, but the same for as long as a pile takes to grow. See [`Self::pile`].
+    pub stagger: i8,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -44,6 +48,14 @@ pub struct LayerSize {
 }
 
 impl Policy {
+    /// How many layers of like size a patient table merges. A store's replicas all fill at the same rate, so with
+    /// one number they would all rewrite their tables at once. See `journal/a-disk-that-falls-behind.md`.
+    fn pile(self, layers: &[LayerSize]) -> usize {
+        let usual = self.width * UNREAD_PATIENCE;
+        let stagger = if total(layers) < STAGGERED_BYTES { 0 } else { self.stagger };
+        usual.saturating_add_signed(usual as isize / 3 * isize::from(stagger) / 128)
+    }
+
     pub fn is_urgent(self, layers: usize) -> bool {
         layers >= URGENT_PILES * UNREAD_PATIENCE * self.width
     }
@@ -132,7 +144,7 @@ impl Policy {
         // disk has plenty of room, that can wait.
         let is_cramped = is_cramped(layers, room_bytes);
         let is_patient = !is_read_often && !is_cramped && !self.is_urgent(layers.len());
-        let enough = self.width * if is_patient { UNREAD_PATIENCE } else { 1 };
+        let enough = if is_patient { self.pile(layers) } else { self.width };
         let wanted = match layers {
             [oldest, newer @ ..] if is_cramped && first == 0 && total(newer) > oldest.bytes / 4 => {
                 0..layers.len()
@@ -186,7 +198,7 @@ fn like_sized(layers: &[LayerSize], enough: usize) -> Option<Range<usize>> {
 mod tests {
     use super::*;
 
-    const POLICY: Policy = Policy { width: 3, run_bytes: 10, can_trim: true };
+    const POLICY: Policy = Policy { width: 3, run_bytes: 10, can_trim: true, stagger: 0 };
     const PLENTY: u64 = u64::MAX;
 
     fn layers(sizes: &[u64]) -> Vec<LayerSize> {
@@ -207,6 +219,17 @@ mod tests {
         assert_eq!(POLICY.choose(&table, 0, false, PLENTY), None);
         assert_eq!(POLICY.choose(&table, 0, false, 500), Some(1..4));
         assert_eq!(POLICY.choose(&layers(&[1_000, 300]), 0, false, 500), Some(0..2));
+    }
+
+    #[test]
+    fn tables_that_fill_together_begin_their_large_merges_at_different_times() {
+        let first_merge = |stagger| {
+            let policy = Policy { stagger, ..POLICY };
+            (1..).find(|&count| {
+                policy.choose(&layers(&vec![10 << 20; count]), 0, false, PLENTY).is_some()
+            })
+        };
+        assert_eq!([i8::MIN, 0, i8::MAX].map(first_merge), [12, 18, 23].map(Some));
     }
 
     #[test]

@@ -100,7 +100,12 @@ impl Table {
             disk,
             block_bytes: tuning.block_bytes,
             cache_bytes: tuning.index_cache_bytes,
-            policy: Policy { width: tuning.merge_runs, run_bytes: tuning.run_bytes, can_trim },
+            policy: Policy {
+                width: tuning.merge_runs,
+                run_bytes: tuning.run_bytes,
+                can_trim,
+                stagger: 0,
+            },
             active: Memtable::new(tuning.memtable_bytes()),
             frozen: None,
             is_flush_abandoned: Arc::default(),
