@@ -7,6 +7,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 **Open**, worst first, as in [the known issues](../../docs/known-issues.md)
 
 - [unseen-snapshot](unseen-snapshot.md): A snapshot that nobody present saw go further
+- [a-copy-of-an-overruled-history](a-copy-of-an-overruled-history.md): A replica installed a copy of an overruled history
 - [unnoticed-old-majority](unnoticed-old-majority.md): A majority of old disks that nothing contradicts
 - [erased-last-frame](erased-last-frame.md): A last frame that is erased without a trace, and then vouched for
 - [coordinator-majority-is-not-enough](coordinator-majority-is-not-enough.md): A majority of the coordinators is not enough

@@ -2,8 +2,9 @@
 //!
 //! The hollow one says what it *wants*, and its source *offers* a manifest. It then fetches the runs
 //! one chunk at a time, which paces the copy to its disk. If its log has skipped further meanwhile it
-//! asks again, and fetches only the runs that it lacks. Raft knows nothing of this, and so neither
-//! terms nor leaders matter: whatever a replica has applied is replicated.
+//! asks again, and fetches only the runs that it lacks. Raft knows nothing of this, and the source need not
+//! lead: whatever a replica has applied is replicated. But a founder may have overruled it since, so a copy counts
+//! only if the log has the very entry that it ends with.
 //!
 //! The log records which runs have arrived, so the copy goes on after a restart of either side.
 
@@ -216,7 +217,7 @@ impl Download {
 
     /// `silent_ticks` is the source's silence, and `next` is the peer to turn to after it.
     pub fn tick(&mut self, silent_ticks: u32, next: Member) -> Option<Overdue> {
-        let Self { source, offer, idle_ticks, invested_ticks, copy, pace, .. } = self;
+        let Self { offer, idle_ticks, invested_ticks, copy, .. } = self;
         if matches!(copy, Copy::Writing(..)) {
             *invested_ticks += 1;
             return None;
@@ -225,11 +226,21 @@ impl Download {
         let is_sending = offer.is_some() && silent_ticks < SILENCE_TICKS;
         if *idle_ticks > *invested_ticks + if is_sending { ABANDON_TICKS } else { SILENCE_TICKS } {
             probe!("a hollow replica turns to its other peer");
-            (*source, *offer) = (next, None);
-            (*idle_ticks, *invested_ticks, *pace) = Default::default();
+            self.turn_to(next);
             return Some(Overdue::NewSource);
         }
         (*idle_ticks % REPEAT_TICKS == 0).then_some(Overdue::AskAgain)
+    }
+
+    /// The last entry that the offer has applied.
+    pub fn offered(&self) -> Option<Position> {
+        self.offer.as_ref().map(|offer| offer.position)
+    }
+
+    /// Forgets the offer.
+    pub fn turn_to(&mut self, source: Member) {
+        (self.source, self.offer) = (source, None);
+        (self.idle_ticks, self.invested_ticks, self.pace) = Default::default();
     }
 
     /// The copy, once it is complete and its index is among the `logged`, with the removals of what is left over.

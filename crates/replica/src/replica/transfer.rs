@@ -125,8 +125,7 @@ impl Replica {
             return;
         }
         let source = self.download.source();
-        let next = source.others(self.links.len()).find(|&peer| peer != self.me);
-        match self.download.tick(self.links[source.0].silent_ticks, next.expect("a third member")) {
+        match self.download.tick(self.links[source.0].silent_ticks, self.next_source()) {
             Some(Overdue::NewSource) => self.ask_for_offer(),
             Some(Overdue::AskAgain) if self.replacing.is_offer_due(self.ticks, REPEAT_TICKS) => {
                 // The source may have restarted, and forgotten what it offered.
@@ -140,7 +139,12 @@ impl Replica {
     /// Installs a copy that is complete, once the log is known to lead on from it.
     pub(super) fn finish_download(&mut self) {
         let logged = self.raft.store().base().index..=self.replicated_index();
-        if let Some((checkpoint, removals)) = self.download.finish(&self.table, logged) {
+        let offered = self.download.offered().filter(|it| logged.contains(&it.index));
+        if offered.is_some_and(|it| it != self.raft.store().position_of(it.index)) {
+            tracing::warn!(group = self.group.name, ?offered, "a copy is of an overruled history");
+            self.download.turn_to(self.next_source());
+            self.continue_download();
+        } else if let Some((checkpoint, removals)) = self.download.finish(&self.table, logged) {
             self.spawn_chores(removals);
             self.install(checkpoint);
         }
@@ -154,6 +158,11 @@ impl Replica {
             self.ask_for_offer();
         }
         self.fetch();
+    }
+
+    fn next_source(&self) -> Member {
+        let mut others = self.download.source().others(self.links.len());
+        others.find(|&peer| peer != self.me).expect("a third member")
     }
 
     fn note_progress(&mut self) {

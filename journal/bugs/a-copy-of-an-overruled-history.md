@@ -1,0 +1,14 @@
+# A replica installed a copy of an overruled history
+
+**How it showed.** Seed 2000112 of the story `slog` failed once [recent pages](../recent-pages.md) had changed its timing. A shard never had a leader again.
+
+**What happened.** One replica had lost its disk. A second refounded the shard with it, and offered it a checkpoint at index 22 of that era.
+The third then refounded the shard again, and its own entry replaced index 22 in the first one's log. The copy arrived, and was installed, because only its index was compared with the log.
+That replica's history now contradicted its leader's, so all three took it for a fork, and waited for an operator.
+
+Both entries were empty, so no answer was wrong. If they had had rows, the table would not have been the one that its log describes.
+
+**The fix.** An offer whose last entry has another term than the log has there is dropped, and the replica turns to its other peer.
+
+**What is left.** Only that seed reaches this, for as long as its timing lasts. There is no script and no planted bug for it.
+By reading only, a replica that fetches its missed log has a like gap: the entries must follow its table, but the last is not compared with the start of its own log. They do enter its history, so its peers should see the fork before it can lead.
