@@ -7,7 +7,6 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 **Open**, worst first, as in [the known issues](../../docs/known-issues.md)
 
 - [unseen-snapshot](unseen-snapshot.md): A snapshot that nobody present saw go further
-- [a-copy-of-an-overruled-history](a-copy-of-an-overruled-history.md): A replica installed a copy of an overruled history
 - [unnoticed-old-majority](unnoticed-old-majority.md): A majority of old disks that nothing contradicts
 - [erased-last-frame](erased-last-frame.md): A last frame that is erased without a trace, and then vouched for
 - [coordinator-majority-is-not-enough](coordinator-majority-is-not-enough.md): A majority of the coordinators is not enough
@@ -26,6 +25,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 
 **Fixed: lost commits**
 
+- [a-copy-of-an-overruled-history](a-copy-of-an-overruled-history.md): A replica installed a copy of an overruled history
 - [two-old-disks-of-five](two-old-disks-of-five.md): Two old disks of five made a group forget commits
 - [old-disks-pass-for-current](old-disks-pass-for-current.md): An old disk that came back with its witness was trusted
 - [resumed-snapshot](resumed-snapshot.md): A machine that was resumed with its memory was trusted
