@@ -210,3 +210,9 @@ tells the witness of the newest frame that it has secured.
 
 A catalog that waited for a vouch kept a request to split, and began it six seconds after its timeout (`upheaval`, 916997800178). It could as well have been an hour later.
 A catalog that can log nothing now drops the changes that time out.
+
+## Corrections that multiplied
+
+One run never ended, and took 11 GB (`upheaval`, 60477446454). Two replicas of a refounded shard were rejoining, on a network that repeated 16% of messages. Each answered every stale message with a `Hello`, or with two,
+which were stale in their turn. They reached a million messages a simulated second. A link now carries 32 corrections a tick at most, and a script counts them.
+We first tried one a tick, as groups of five have for stale messages. Three scripts then failed (in `majorities`, `resumed` and `vouching`), and we did not find out why. Nor do we know what kept renewing the link.

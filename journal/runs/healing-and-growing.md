@@ -37,6 +37,7 @@ A thousand nodes lost a zone of 334, and every group was whole after 32.2 s. The
 
 In the story `split`, 6 of 541 runs had moved a replica during a split. In the first 81 of `upheaval`, a parent's member moved in 21 and an heir's in 21. A shard was refounded in 25, and a group closed in 58.
 Of 3,322 runs with fresh seeds, one failed, with no wrong answer: [a split began after its request had timed out](../bugs/bugs-found-by-simulation.md#a-split-that-began-after-its-request-had-failed).
+A further batch was stopped, with its results unread, because one run was [a storm of messages](../bugs/bugs-found-by-simulation.md#corrections-that-multiplied).
 That is far short of 20,000 seeds. A run that leaves a group waiting with too few good disks checks only that no outcome has changed: 2 of those 81.
 
 The [farewell](../a-leaders-farewell.md) hid two planted bugs of the hand-back, since the shard then served after all. Their scripts now also demand that it is not handed back.

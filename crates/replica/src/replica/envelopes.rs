@@ -133,7 +133,7 @@ impl Replica {
                 false => std::mem::take(&mut link.silent_ticks) > 0,
             };
             if is_due {
-                self.send(from, Message::Hello);
+                self.correct(from);
             }
             return None;
         }
@@ -146,6 +146,14 @@ impl Replica {
             self.note_in_use();
         }
         Some(envelope.message)
+    }
+
+    /// Tells the peer that its message was dropped. The correction may be dropped and answered in its turn,
+    /// so there is a bound on them.
+    pub(super) fn correct(&mut self, peer: Member) {
+        if self.links[peer.0].may_correct(self.ticks) {
+            self.send(peer, Message::Hello);
+        }
     }
 
     fn awaits_acknowledgments(&self) -> bool {

@@ -21,9 +21,7 @@ impl Replica {
             Some(Finding::FalseLog) => self.discard_log(),
             Some(Finding::BothServed { is_early }) => self.stop_at_fork(is_early),
             Some(Finding::MayNotLead) => self.raft.step_down(),
-            Some(Finding::Uninformed(peer)) if !self.is_logging_generations() => {
-                self.send(peer, Message::Hello)
-            }
+            Some(Finding::Uninformed(peer)) if !self.is_logging_generations() => self.correct(peer),
             Some(Finding::Uninformed(_) | Finding::Disagreement) | None => {}
         }
         finding.is_some()

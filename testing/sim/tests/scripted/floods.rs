@@ -125,3 +125,20 @@ fn overloaded_groups_of_twelve_hold_no_key_for_long() -> Result<()> {
     }
     script.finish()
 }
+
+/// A correction can be stale in its turn, so one for each would multiply on a network that repeats messages.
+#[test]
+fn a_burst_of_messages_for_a_replicas_past_life_brings_few_corrections() -> Result<()> {
+    let (mut script, [leader, follower, _]) = (Script::new(), crate::SEATS);
+    script.hold(move |link, message| link == (leader, follower) && message.is_between_replicas());
+    script.run_for(ms(120));
+    let (link, stale) = script.lose_held().remove(0);
+    script.restart(&[follower]);
+    script.run_for(ms(500));
+    script.hold(move |link, message| link == (follower, leader) && message.contains("Hello"));
+    (0..2_000).for_each(|_| script.cluster.release(link, stale.clone()));
+    script.run_for(ms(10));
+    let corrections = script.lose_held().len();
+    ensure!(corrections <= 64, "it has sent {corrections}");
+    script.finish()
+}
