@@ -9,4 +9,7 @@ The first three were missed on `d786d35b`, and the last two on `9291a3b1`. All a
 | `timer-without-a-pledge` | Every forged timer had a real one's name, so its registrar refused it too. | The script also forges a timer under a new name, which only the pledges stop. |
 | `old-id-cancelled` | The rule for ids that are dated ahead also answers for older ones, when they are resolved. The older rule now matters only when such an id is sent again, which the story never did. | It removes both rules. The `archive` story also sends a commit under an old id, and a new `old-id-runs-again` has the former edit. |
 
-No case, limit or assertion was taken away. Nobody else has reviewed this change.
+No case, limit or assertion was taken away.
+
+**Review.** An independent check read these changes, and did not run the planted bugs. The three tests that changed are stricter: each keeps its old cases, with their timing.
+`old-id-cancelled` and `old-id-runs-again` together demand more than the first did. **`overruled-era-is-kept` is a weaker demand**, as the table says: no test is known to need the log's own comparison.
