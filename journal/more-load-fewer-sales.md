@@ -46,6 +46,25 @@ its commits aborted. The rates differ by no more than this machine's noise: the 
 
 **Wrong guess.** We had blamed the number of open groups for the long `decide`.
 
+## The surge on one machine: better, and still missed
+
+`surge.toml` on `brambleway`, on 32 quiet cores, with 2 million accounts and phases of 2, 2, 8, 5 and 4 s. The builds took turns, and every audit passed. The later one also has
+[the client's new pace](clearing-a-crowd.md), ticks that stretch on a crowded machine, and all else that came between them, so this is not the gain of these changes alone.
+
+| | `bf86b889` | `4e1a7d6d` |
+|---|--:|--:|
+| commits a second in the surge | 80,251, 133,231, 130,455 | 142,647, 149,244, 151,488 |
+| gave up, of those who came in it | 1,179,194, 381,542, 479,320 | 341,336, 208,332, 125,230 |
+| `decide`, p99 | 3,670, 1,442, 1,311 | 360, 360, 360 |
+| aborted as `busy` | 7,547, 9,588, 11,029 | 0, 0, 0 |
+| median in the 5 s after it | 392, 304, 310 | 247, 246, 223 |
+| p99 bought then | 9,790, 5,682, 7,657 | 789, 857, 1,000 |
+| p99 bought in the next 4 s | 4,298, 620, 425 | 635, 401, 406 |
+| p99 bought in the 2 s before it | 302, 28, 33 | 40, 36, 31 |
+| elections | 0, 0, 0 | **1**, 0, 0 |
+
+The host withheld some CPU time in the very first run. The election was not traced. Nobody would give up at 157,000 a second. What is full is the cores: the servers used 22 of their 24, at about 150 µs a commit.
+
 ## What the API's threads cost
 
 We had thought that decoding a request into two trees of objects was much of their 16 µs. In a profile of streams at twice the capacity, protobuf's functions and the conversions that were not inlined came to about 3% of those threads, checking UTF-8 to 3%,
