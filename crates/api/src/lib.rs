@@ -95,7 +95,7 @@ struct Api {
 
 /// What is the same for every caller.
 struct Parts {
-    /// That with which the node started. Handlers use [`Self::topology`].
+    /// That with which the node started. Handlers use [`Api::topology`].
     first_topology: Arc<Topology>,
     me: NodeId,
     console: Arc<http::Console>,

@@ -1,4 +1,4 @@
-//! The parts of [`Shared`](crate::Shared), which the gateway, the catalog and the decision groups all use.
+//! The parts of [`Shared`], which the gateway, the catalog and the decision groups all use.
 
 pub mod budget;
 pub mod dates;
