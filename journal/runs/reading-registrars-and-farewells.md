@@ -10,7 +10,7 @@ An independent check, by a model that wrote none of the code. Each change was re
 | The same, once `first_version` had been deleted from a new cluster's file | Real nodes refused the payment, and the timer stayed overdue. They now refuse the file. | Fixed in 0fd0963c |
 | A restore dropped an intent without releasing its keys | By reading. Only timers that had to stay untouched could meet those keys. | Mended in 43a726f2 |
 | A timer that a restore marks as failed keeps its pledges for good | By reading. It is one small hidden row in each of its partitions, for each cart that was open at the instant and paid for later. | Open |
-| A hollow replica checks that fetched entries follow its table, but not that they end in its log's base. A peer that a founder has overruled could supply others. | By reading, and not reproduced. Those entries go into its outline, so its peers should see a fork before it can lead. | Open |
+| [A hollow replica took its missed log from a peer that a founder had overruled](../bugs/a-copy-of-an-overruled-history.md) | A script failed: the founder took its own disk for an old one. | Fixed |
 
 No story of the simulator upgrades a cluster, and the drill that does had no timers then. So no number of seeds would have found the first two.
 

@@ -1,6 +1,7 @@
 //! Keeps, serves and fetches the entries that a replica has missed. See [`crate::catch_up::archiving`] and [`crate::catch_up::gap`].
 
 use bytes::Bytes;
+use ledgerline_model::Term;
 use ledgerline_protocol::probe;
 use ledgerline_storage::{Excerpt, Fault};
 
@@ -66,9 +67,8 @@ impl Replica {
         batch_bytes: u64,
         bytes: Bytes,
     ) {
-        let Some(gap) = self.gap.as_mut().filter(|_| index == self.applied.index + 1) else {
-            return;
-        };
+        let is_wanted = index == self.applied.index + 1 && self.shares_an_era_with(from);
+        let Some(gap) = self.gap.as_mut().filter(|_| is_wanted) else { return };
         self.stats.snapshot_bytes_received += bytes.len() as u64;
         gap.handle_chunk(from, offset, batch_bytes, &bytes, self.applied, self.ticks);
     }
@@ -88,6 +88,14 @@ impl Replica {
     pub(super) fn tick_gap(&mut self) {
         let is_stuck = self.room.is_stuck();
         self.step_gap(|gap| if is_stuck { Some(GapStep::CopyInstead) } else { gap.tick() });
+    }
+
+    /// Otherwise a founder may have overruled one of the two logs. The peer's entries could then follow on from
+    /// the table and not lead to the log, and the outlines need not show it, since this one's lacks what was skipped.
+    fn shares_an_era_with(&self, peer: Member) -> bool {
+        let theirs = self.links[peer.0].last.map_or(0, |it| it.position.term);
+        self.group.store().is_none()
+            || Term(theirs).era() == Term(self.raft.store().end().term).era()
     }
 
     fn step_gap(&mut self, choose: impl FnOnce(&mut Gap) -> Option<GapStep>) {

@@ -9,7 +9,7 @@ use ledgerline_sim::cluster::platter::Directory;
 use ledgerline_sim::{Dice, Setup, Shape, ms};
 use ledgerline_storage::{Lane, PAGE_BYTES};
 
-use crate::{C0, LOST_TRACK, SEATS, Script};
+use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
 
 const LEADER: NodeId = SEATS[0];
 const OTHER: NodeId = SEATS[1];
@@ -249,4 +249,35 @@ fn a_long_copy_waits_for_a_source_that_pauses() -> Result<()> {
     ensure!(fetched < table_bytes * 11 / 10, "it has fetched {fetched} for {table_bytes}");
     it.script.cluster.stall(OTHER, &[]);
     it.script.finish()
+}
+
+/// The leader replicates a sale, and is cut off. The others refound the shard without it, and one then goes back to
+/// before that. Its log skips into the new era, of which its outline shows nothing.
+#[test]
+fn no_missed_log_is_taken_from_a_peer_that_a_founder_has_overruled() -> Result<()> {
+    let mut it = Absence::begin()?;
+    let (script, others) = (&mut it.script, [C0, C1, C2, OTHER, AWAY]);
+    let shard = script.group_of(AWAY);
+    let [_, others_backup, backup] = script.back_up(shard);
+    script.hold(|_, sent| sent.is_surveyed());
+    script.commit_unlogged(C0, vec![ops::take("block", "1", "ann")])?;
+    script.run_for(ms(500));
+    script.cut(&[LEADER], &others);
+    script.run_for(ms(10));
+    script.lose_held();
+    script.reboot_on(OTHER, others_backup);
+    script.cluster.start(AWAY);
+    it.write(MISSED_ROWS)?;
+
+    let script = &mut it.script;
+    script.run_for(ms(500));
+    script.hold(|link, sent| link == (LEADER, AWAY) && sent.contains("LogChunk"));
+    script.reboot_on(AWAY, backup);
+    script.cluster.network.mend(&[(LEADER, AWAY), (AWAY, LEADER)]);
+    script.until(script.now() + ms(4_000), "it is sent", |it| !it.cluster.held.is_empty())?;
+    script.release();
+    script.run_for(ms(3_000));
+    script.sell_seat("2")?;
+    script.finds_sold(&["1", "2"])?;
+    script.finish()
 }

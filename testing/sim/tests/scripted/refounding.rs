@@ -20,7 +20,7 @@ impl Script {
         self.cluster.start(node);
     }
 
-    fn reboot_on(&mut self, node: NodeId, files: Directory) {
+    pub fn reboot_on(&mut self, node: NodeId, files: Directory) {
         self.cluster.cut_power(node);
         self.cluster.swap_files(node, SHARD, files);
         self.cluster.start(node);
