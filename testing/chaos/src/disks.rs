@@ -21,7 +21,9 @@ pub fn copy(from: &Path, to: &Path) -> io::Result<()> {
 
 /// Returns the file and the offset, unless the directory holds no data.
 pub fn flip_a_byte(dir: &Path, rng: &mut Rng) -> io::Result<Option<(PathBuf, usize)>> {
-    let of_replicas = files(dir)?.into_iter().filter(|it| !it.starts_with(dir.join("runtime")));
+    let of_replicas = files(dir)?
+        .into_iter()
+        .filter(|it| it.parent() != Some(dir) && !it.starts_with(dir.join("runtime")));
     let (runs, others): (Vec<_>, Vec<_>) = of_replicas.partition(|file| is_run(file));
     let mut candidates = if rng.bool() { [runs, others] } else { [others, runs] };
     candidates.iter_mut().for_each(|files| rng.shuffle(files));
@@ -43,11 +45,17 @@ fn is_run(file: &Path) -> bool {
     file.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"run-"))
 }
 
-/// A data directory has one subdirectory for each replica, and one for the record of its runtime directory.
+/// A data directory has one subdirectory for each replica, one for the record of its runtime directory, and an
+/// empty file that names its cluster version.
 fn files(dir: &Path) -> io::Result<Vec<PathBuf>> {
     let mut files = Vec::new();
-    for replica in fs::read_dir(dir)? {
-        for file in fs::read_dir(replica?.path())? {
+    for entry in fs::read_dir(dir)? {
+        let path = entry?.path();
+        if path.is_file() {
+            files.push(path);
+            continue;
+        }
+        for file in fs::read_dir(path)? {
             files.push(file?.path());
         }
     }
