@@ -3,10 +3,48 @@
 **This is open.** It has given no wrong answer.
 
 **How it shows.** In run 33 of [the check of the promises](../runs/fault-tests.md#the-check-of-the-promises-on-6f9ad01), every node was paused at the full peak, on one machine. About 4,700 of the background load's buyers gave up 17 to 24 s afterwards, which fails `resumes`.
-The pause came 5.5 s after a restart of every node, so there was a backlog already. It was seen once. At half the peak the same fault passed.
+The pause came 5.5 s after a restart of every node, so there was a backlog already. At half the peak the same fault passed then, but [has since failed far worse](#a-jam-at-half-the-peak). The two may have different causes.
 
 **Cause.** It has not been found. The recorder's own checkouts took under 0.2 s meanwhile, so those buyers may have been waiting in the load generator. That has not been shown.
 
 **Tried.** Nothing. It was found after the last fixes.
 
 **Expected to fail:** `test_recorder[buyers-give-up-after-a-pause]`, in `tests/test_known_issues.py`. It has the pause alone, so it may well pass.
+
+## A jam at half the peak
+
+It was seen once, in run 31 of [the check on `a5a4be66`](../runs/promises-after-the-last-fixes.md), on the shape `medium` with 40,800 sales a second. Runs 32 and 33 passed the same fault, but there it did not follow the power cut.
+In run 33 it followed a restart of every node.
+
+| seconds | what the history and the logs show |
+|--:|---|
+| 20 to 25 | The power is cut, and every node starts again. |
+| 27 to 30 | Every node is paused, while the backlog is being cleared. |
+| 31 to 35 | 36,000 to 48,000 are bought a second. |
+| 35 to 57 | **Only about 18,000 to 27,000 are bought a second, and about 18,000 give up.** Some 12 of the 32 cores are idle, and no leader changes. |
+| 57 to 60 | Sales rise to 35,000. Most of the recorder's commits in `payments` still fail. |
+| 60 to 62 | The next fault cuts the coordinators off. |
+| 64 to 70 | Sales reach 80,000 a second, with the same leaders of `payments`, and the backlog clears. |
+
+So it is not known whether the jam would have ended by itself. From 38 to 56 s:
+
+| the recorder's commits that touch only | number | median | timed out or `unavailable` |
+|---|--:|--:|--:|
+| `payments` | 7,040 | 807 ms | 72% |
+| `seats` | 7,762 | 13 ms | 5% |
+| `orders` | 268 | 11 ms | 1% |
+
+- This time the wait was in the cluster, since the recorder's own calls failed, through all twelve coordinators alike.
+- Reads of `payments` failed too, 61% of them. Single accounts' reads failed from 0% to 80% of the time, so it may have been one shard of the two.
+- No lock was older than 3.6 s. `unlock-5s` failed because its overwrites could not commit.
+
+**A guess, not shown:** one `payments` leader's queue outlasts the deadlines, so that it works for transactions that are then aborted, and their buyers' new tries refill it. The run kept no metrics of the nodes.
+On `714682b` the same run had new commits `unavailable` for 10.1 s here. [A cause of that](short-pause-jams-commits.md) was fixed, and it passed on `6f9ad01`.
+
+The test above does not set this scene. This command does, on 32 cores in under three minutes, though its timing differs each time:
+
+```sh
+ONCE=true RATE=0.5 REPLICAS=3 DISK=34G \
+FAULTS='^(kill:every|term|race|pause:every|isolate:(every|coord)|storm|old-rebooted|empty|power:|two-(killed:leaders|emptied))' \
+testing/promises/run.sh ledgerline 1500 31
+```

@@ -1,6 +1,6 @@
 # The tests that changed after `d786d35b`
 
-An independent check read each change to an existing test, drill, model or planted bug, up to `f6bd59eb`. Unit tests were compared function by function, so that those which had moved were compared too.
+An independent check read each change to an existing test, drill, model or planted bug, up to `a5a4be66`. Unit tests were compared function by function, so that those which had moved were compared too.
 It did not run the planted bugs.
 
 ## Looser
