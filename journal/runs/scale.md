@@ -127,3 +127,51 @@ In the bad run the orders' syncs had a p99 of 41 ms, and 6 in the others, while 
    and no coordinator has cores of its own to spare, so each must be tried on the 54.
 7. On the final build: questions 1 to 3 again. Can a shard be split, a store added and a host replaced at the full peak? One machine has no cores left for the copies at that rate.
 8. The runs for question 6 showed shards' leaders that kept leading with half of their cores stolen. Does handing over shorten the waits? One machine's nodes are all robbed alike.
+
+## Third runs
+
+**A correction.** The counts of TCP segments above included the tunnels' own. A busy coordinator's machine sends under 20,000 packets a second, and its leader writes about once for each shard and wave.
+So "packets cost more than branches" was a wrong guess. Questions 6 and 8 are answered in [the page on pacing](../pacing-by-distance-and-cores.md) and [that on robbed leaders](../a-robbed-leader.md).
+
+**Growth at the peak**, in one run of a trial build with the pacing switches: a host was added in 0.3 s, a busy payments shard split in 14 s, a store added in 0.4 s, and a host removed in 6 s.
+Nobody gave up, nobody in the run waited over 413 ms, and the audit was clean.
+
+### On `a5a4be66`
+
+These had 54 machines of the same kinds. Every audit was clean. The runs of the peak are in their order, and the last two columns are of the coordinators' machines.
+
+| build | p50 | p99 bought | p99 refused | changes of leader | most stolen from one machine | bare round trip, p50 and p99 |
+|---|--:|--:|--:|--:|--:|--:|
+| `a5a4be66` | 26 | 71 | 115 | 16 | 2.1 | 2.7, 26 |
+| `f7c2f21` | 26 | 108 | 136 | 0 | 2.1 | 3.5, 28 |
+| `a5a4be66` | 25 | 59 | 107 | 14 | 1.1 | 2.4, 14 |
+| `f7c2f21` | 30 | 102 | 139 | 1 | 1.3 | 4.1, 28 |
+| `a5a4be66` | 28 | 78 | 122 | 22 | 1.1 | 3.0, 23 |
+| `f7c2f21` | 24 | 90 | 121 | 0 | 1.7 | 3.0, 25 |
+
+`ladder.toml`, one run. `f7c2f21`'s was not repeated.
+
+| new buyers a second | commits/s | gave up | p99 bought |
+|--:|--:|--:|--:|
+| 144,000 | 141,000 | 0 | 92 |
+| 207,000 | 204,000 | 0 | 129 |
+| 249,000 | 245,000 | 0 | 137 |
+| 299,000 | 286,000 | 4,170 | 1,888 |
+| 358,000 | 265,000 | 206,326 | |
+| 430,000 | 226,000 | 444,737 | |
+
+**The highest rate did not rise, and the waits on the way are longer** than `2d603e10`'s, which had other hosts. Commits still fall under overload. The decision leaders' threads were then 0.9 busy, and the hottest payments leader's 0.76.
+Votes took 1.8 s at the p99 and 2 ms at the median, so some shard's queue jams as well. That may be [the jam seen after a pause](../bugs/buyers-give-up-after-a-pause.md#a-jam-at-half-the-peak). 1,000,000 a second was not tried.
+
+One run at the peak had all these faults, and nobody gave up. Its audit, of 7.7 million ids, was clean, and every group was whole by then with nobody acting.
+
+| fault | longest wait, ms |
+|---|--:|
+| The first coordinator's machine is paused for 3 s | Not recorded: it fell in the warm-up |
+| The machine of the catalog's preferred leader is cut off for 4 s | 578 |
+| The second coordinator's machine and a store machine are cut off for 4 s | 1,111 |
+| Every machine loses power, and the nodes start 2 to 3 s later | 5,087 |
+| The third coordinator's machine is destroyed | 480 |
+| A store machine is destroyed, 7 s later | 500 |
+
+That outage was shorter than the one after which 36,722 gave up, so the two cannot be compared. These three clusters took 102 core-hours.
