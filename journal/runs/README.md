@@ -20,6 +20,7 @@ Each page records runs as they went, failures included, with the commit and the 
 - [The check of the promises, from `ba3270a2` to `a5a4be66`](promises-after-the-last-fixes.md)
 - [Healing and growing, against their goals](healing-and-growing.md)
 - [A newcomer's trial, the first release's clients and every script, on `d786d35b`](a-newcomers-trial.md)
+- [The peak and the sweep on one machine, after waves were paced](one-machine-after-pacing.md)
 
 Three of their results have not been explained or cured:
 
