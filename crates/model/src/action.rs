@@ -1,4 +1,4 @@
-//! An operation on any type of store. The types are recursive, since a timer holds operations.
+//! An operation on any type of store. A timer holds operations, so its types are declared here too.
 
 use std::borrow::Cow;
 
@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::access::Right;
 use crate::content::{Content, Field};
 use crate::form::Checked;
-use crate::{AppId, Limits, Operation, Risk, StoreKind, Text, doc, kv, ledger, timer};
+use crate::seal::{Event, Failure, Seal};
+use crate::{AppId, Limits, Operation, Risk, StoreKind, Text, doc, kv, ledger};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Op {
@@ -22,7 +23,39 @@ pub enum Action {
     Doc(doc::Op),
     /// A transfer as it is planned for an application, which its entries then name.
     Signed(AppId, ledger::Op),
-    Timer(timer::Op),
+    Timer(TimerOp),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimerOp {
+    pub partition: Text,
+    /// Timers have keys of their own, apart from the store's values. Pledges and registrations have none.
+    pub key: Text,
+    pub change: TimerChange,
+}
+
+/// Clients send only the first two.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TimerChange {
+    /// `after_ms` counts from the date in the transaction's id. Planning fills in the seal.
+    Set {
+        after_ms: u64,
+        ops: Vec<Op>,
+        seal: Seal,
+    },
+    Cancel,
+    /// Removes the timer, if it is this one and has not failed.
+    Fire(Seal),
+    Fail(Seal, Failure),
+    /// Removes what is left of a cancelled timer, as its pledges are released.
+    Forget(Seal),
+    Pledge(Seal),
+    /// Removes a pledge, and fails if there is none.
+    Redeem(Seal),
+    /// Removes a pledge, if there is one.
+    Release(Seal),
+    /// Tells a timer's registrar, which knows its store, partition and key only as this hash.
+    Register(Seal, Event),
 }
 
 impl Action {
@@ -40,7 +73,7 @@ impl Action {
         let (first, second) = match self {
             Self::Kv(kv::Op { partition, .. })
             | Self::Doc(doc::Op { partition, .. })
-            | Self::Timer(timer::Op { partition, .. }) => (partition, None),
+            | Self::Timer(TimerOp { partition, .. }) => (partition, None),
             Self::Ledger(op) | Self::Signed(_, op) => op.accounts(),
         };
         std::iter::once(first).chain(second).map(Text::as_str)
@@ -48,7 +81,7 @@ impl Action {
 
     /// The operations of the timer that it sets, if it sets one.
     pub fn later(&self) -> &[Op] {
-        let Self::Timer(timer::Op { change: timer::Change::Set { ops, .. }, .. }) = self else {
+        let Self::Timer(TimerOp { change: TimerChange::Set { ops, .. }, .. }) = self else {
             return &[];
         };
         ops
@@ -56,7 +89,7 @@ impl Action {
 
     /// Whether it is only the bookkeeping of timers, which clients neither send nor see.
     pub fn is_internal(&self) -> bool {
-        use timer::Change::{Cancel, Fire, Set};
+        use TimerChange::{Cancel, Fire, Set};
         matches!(self, Self::Timer(op) if !matches!(op.change, Set { .. } | Cancel | Fire(_)))
     }
 

@@ -29,6 +29,7 @@ mod outcome;
 pub mod overview;
 mod read;
 mod scan;
+mod seal;
 pub mod status;
 mod store_kind;
 mod text;

@@ -9,65 +9,13 @@
 //! that name, is its *registrar*. It notes each [`Event`] too, and lets the timer end only once.
 
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 
 use crate::access::Right;
+pub use crate::action::{TimerChange as Change, TimerOp as Op};
 use crate::content::Content;
 use crate::form::{self, Checked};
-use crate::{Action, Date, Invalid, Limits, Operation, Question, Reason, Risk, Text, limits};
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Op {
-    pub partition: Text,
-    /// Timers have keys of their own, apart from the store's values. Pledges and registrations have none.
-    pub key: Text,
-    pub change: Change,
-}
-
-/// Clients send only the first two.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Change {
-    /// `after_ms` counts from the date in the transaction's id. Planning fills in the seal.
-    Set {
-        after_ms: u64,
-        ops: Vec<crate::Op>,
-        seal: Seal,
-    },
-    Cancel,
-    /// Removes the timer, if it is this one and has not failed.
-    Fire(Seal),
-    Fail(Seal, Failure),
-    /// Removes what is left of a cancelled timer, as its pledges are released.
-    Forget(Seal),
-    Pledge(Seal),
-    /// Removes a pledge, and fails if there is none.
-    Redeem(Seal),
-    /// Removes a pledge, if there is one.
-    Release(Seal),
-    /// Tells a timer's registrar, which knows its store, partition and key only as this hash.
-    Register(Seal, Event),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Event {
-    Set(Seal),
-    /// Fails if the last timer of that name has ended.
-    Cancelled,
-    /// The same, and also if that is another timer than this.
-    Fired(Seal),
-}
-
-/// The first 128 bits of the SHA-256 of all that a timer is.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Seal(pub [u8; 16]);
-
-/// Why a timer's transaction was aborted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Failure {
-    pub reason: Reason,
-    /// Among the timer's own operations.
-    pub op: Option<u16>,
-}
+pub use crate::seal::{Event, Failure, Seal};
+use crate::{Action, Date, Invalid, Limits, Operation, Question, Risk, Text, limits};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Get {
@@ -80,17 +28,6 @@ pub struct Get {
 pub struct State {
     pub due: Date,
     pub failure: Option<Failure>,
-}
-
-impl Seal {
-    /// No timer has it. A restore uses it to fail whichever timer has some name.
-    pub const ANY: Self = Self([0xff; 16]);
-
-    pub fn of(store: &str, encoded_timer: &[u8]) -> Self {
-        // No text has that byte.
-        let hash = Sha256::new_with_prefix(store).chain_update([0xff]).chain_update(encoded_timer);
-        Self(*hash.finalize().first_chunk().expect("SHA-256 has 32 bytes"))
-    }
 }
 
 impl Change {

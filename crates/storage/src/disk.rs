@@ -2,8 +2,6 @@
 
 use std::{io, sync::Arc};
 
-use crate::Miss;
-
 /// The unit in which the log is written. A synced page is never written again while it is needed,
 /// so a torn write cannot harm an earlier one.
 pub const PAGE_BYTES: usize = 4096;
@@ -102,42 +100,6 @@ pub enum Access {
     Log,
     /// Written once from start to end in the background, then read at random.
     Bulk,
-}
-
-/// Why the files give no answer. Only a miss is ever retried: for any other fault the node stops.
-#[derive(Debug, thiserror::Error)]
-pub enum Fault {
-    /// A lookup would have to wait for the disk. No job fails in this way.
-    #[error("not in the page cache: {0:?}")]
-    Miss(Miss),
-    /// The disk refused a write, or a sync failed.
-    #[error("disk error: {0}")]
-    Io(io::Error),
-    /// The disk returned something other than what was written. On its next start the replica
-    /// sets its files aside and is rebuilt from the others.
-    #[error("damaged data: {0}")]
-    Damaged(String),
-    /// The directory belongs to another cluster, node, group or build. It is left untouched.
-    #[error("wrong data directory: {0}")]
-    Foreign(String),
-    /// The machine was resumed from a snapshot. On its next start each replica catches up first.
-    #[error("this machine has gone back to an earlier state")]
-    GoneBack,
-    /// The hypervisor has changed the machine's generation id. The next start counts as a reboot.
-    #[error("the hypervisor reports that this machine was resumed from a snapshot")]
-    Resumed,
-}
-
-impl From<io::Error> for Fault {
-    fn from(error: io::Error) -> Self {
-        match error.kind() {
-            io::ErrorKind::UnexpectedEof | io::ErrorKind::NotFound => {
-                Self::Damaged(format!("a file is missing or cut short: {error}"))
-            }
-            io::ErrorKind::InvalidData => Self::Damaged(format!("a file cannot be read: {error}")),
-            _ => Self::Io(error),
-        }
-    }
 }
 
 /// Blocking disk work that a state machine hands out instead of doing it.

@@ -7,6 +7,7 @@
 mod archive;
 pub mod directory;
 mod disk;
+mod fault;
 mod log;
 #[cfg(any(test, feature = "memory-disk"))]
 mod memory_disk;
@@ -16,13 +17,14 @@ pub mod table;
 pub mod tenure;
 
 pub use archive::{Archive, Excerpt};
-pub use disk::{Access, Disk, Fault, File, Job, Lane, PAGE_BYTES, Space};
+pub use disk::{Access, Disk, File, Job, Lane, PAGE_BYTES, Space};
+pub use fault::{Fault, Miss};
 pub use log::{Frame, Inspection, Log, Provenance, Segment, SegmentSpec};
 #[cfg(feature = "memory-disk")]
 pub use memory_disk::MemoryDisk;
 pub use open_files::OpenFiles;
 pub use packing::Packing;
-pub use table::{Miss, Pins, Table};
+pub use table::{Pins, Table};
 
 const CHECKSUM_BYTES: usize = size_of::<u32>();
 

@@ -3,6 +3,8 @@
 //! A checkout goes from [`target`] to the [`shop`], which queues it for the [`worker`] of its block.
 //! This file runs the servers.
 
+mod outcomes;
+mod schema;
 mod shop;
 mod target;
 mod worker;

@@ -14,7 +14,8 @@ use ledgerline_model::{Outcome, Reason, Timestamp, TxnId};
 use tokio::sync::oneshot;
 use tokio_postgres::Row;
 
-use super::shop::{BLOCK_IDS, Shop, first_seat, till};
+use super::schema::{BLOCK_IDS, first_seat, till};
+use super::shop::Shop;
 use super::worker::Checkout;
 use crate::target::{is_slot, number, stored_order};
 use crate::{decisions::aborted, store::query};
@@ -70,7 +71,7 @@ impl Target for Session {
         _: Option<&()>,
     ) -> Result<Option<Outcome>> {
         let first_seat = first_seat(sale.places.section)?;
-        match self.shop.outcomes(id).entry(id) {
+        match self.shop.outcomes.around(id).entry(id) {
             Entry::Occupied(known) => return Ok(*known.get()),
             Entry::Vacant(new) => new.insert(None),
         };
@@ -85,11 +86,11 @@ impl Target for Session {
 
     async fn resolve(&self, id: TxnId) -> Result<Outcome> {
         let cancelled = Some(aborted(Reason::Cancelled));
-        self.shop.outcomes(id).entry(id).or_insert(cancelled).context("it is still queued")
+        self.shop.outcomes.around(id).entry(id).or_insert(cancelled).context("it is still queued")
     }
 
     async fn outcome(&self, id: TxnId) -> Result<Option<Outcome>> {
-        Ok(self.shop.outcomes(id).get(&id).copied().flatten())
+        Ok(self.shop.outcomes.around(id).get(&id).copied().flatten())
     }
 
     async fn trace(&self, _: TxnId, order: Ticket, sale: &Sale, _: Timestamp) -> Result<Trace> {

@@ -4,17 +4,17 @@
 //! write, and the batch begins again.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::sync::Arc;
 
 use anyhow::Result;
 use deadpool_postgres::Object;
 use itertools::Itertools;
 use ledgerline_bench::{Sale, Ticket};
-use ledgerline_model::{Outcome, Reason, Timestamp, TxnId};
+use ledgerline_model::{Outcome, Reason, TxnId};
 use tokio::sync::{mpsc::UnboundedReceiver, oneshot};
 use tokio_postgres::{Error, Statement, error::SqlState, types::ToSql};
 
-use super::shop::{Shop, till};
+use super::{outcomes::Outcomes, schema::till};
 use crate::{decisions::aborted, store::Vote};
 
 const MOST_CHECKOUTS: usize = 256;
@@ -37,7 +37,7 @@ pub struct Checkout {
     pub id: TxnId,
     pub order: Ticket,
     pub sale: Sale,
-    /// [That](super::shop::first_seat) of its block.
+    /// [That](super::schema::first_seat) of its block.
     pub first_seat: i64,
     pub payload: String,
     pub answer: oneshot::Sender<Outcome>,
@@ -58,7 +58,7 @@ impl Checkout {
 }
 
 pub struct Worker {
-    shop: Arc<Shop>,
+    outcomes: Arc<Outcomes>,
     number: usize,
     connection: Object,
     read: Statement,
@@ -66,9 +66,9 @@ pub struct Worker {
 }
 
 impl Worker {
-    pub async fn new(shop: Arc<Shop>, number: usize, connection: Object) -> Result<Self> {
+    pub async fn new(outcomes: Arc<Outcomes>, number: usize, connection: Object) -> Result<Self> {
         let (read, write) = (connection.prepare(READ).await?, connection.prepare(WRITE).await?);
-        Ok(Self { shop, number, connection, read, write })
+        Ok(Self { outcomes, number, connection, read, write })
     }
 
     /// It never waits for a batch to fill. After an error it answers nobody, which fails the audit.
@@ -80,10 +80,8 @@ impl Worker {
                 Err(error) => return eprintln!("worker {}: {error:#}", self.number),
             };
             for (Checkout { id, answer, .. }, vote) in batch.drain(..).zip(votes) {
-                let commit =
-                    |()| Outcome::Committed(Timestamp(self.shop.sequence.fetch_add(1, Relaxed)));
-                let outcome = vote.map_or_else(aborted, commit);
-                self.shop.outcomes(id).insert(id, Some(outcome));
+                let outcome = vote.map_or_else(aborted, |()| self.outcomes.next_commit());
+                self.outcomes.around(id).insert(id, Some(outcome));
                 let _ = answer.send(outcome);
             }
         }

@@ -2,8 +2,8 @@
 
 use ledgerline_protocol::work;
 
-use super::{Cursor, Miss, Table, cost, cursor::Source, families::Families, family_of, memtable};
-use crate::Fault;
+use super::{Cursor, Table, cost, cursor::Source, families::Families, family_of, memtable};
+use crate::{Fault, Miss};
 
 impl Table {
     /// One share of the families that are in memory, or `None` past the last. A family may come twice.

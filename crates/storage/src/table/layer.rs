@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::run::{self, Reader, Run};
-use super::{Bookmark, family_of, memtable::Row};
+use super::{family_of, memtable::Row};
 use crate::Fault;
 
 /// What a checkpoint records of a layer. It has the next `runs` of the checkpoint's list of runs.
@@ -86,11 +86,15 @@ impl Layer {
         }
     }
 
-    /// The same rows without a read, if the bookmark has their place. It must be one for `from`.
-    pub fn return_to(&self, from: &[u8], bookmark: &mut Bookmark) -> Option<Rows<'_>> {
+    /// The same rows without a read, if `place_in` knows where `from` is in the run of that name.
+    pub fn return_to(
+        &self,
+        from: &[u8],
+        place_in: impl FnOnce(u64) -> Option<run::Place>,
+    ) -> Option<Rows<'_>> {
         let start = self.start(from);
         let (run, rest) = self.reaching(start).split_first()?;
-        let current = run::Rows::return_to(run, bookmark.take(run.run.info.name)?);
+        let current = run::Rows::return_to(run, place_in(run.run.info.name)?);
         // A merge may have taken the rows at that place since.
         current.row().is_some_and(|(key, _)| key >= start).then_some(Rows { current, rest })
     }

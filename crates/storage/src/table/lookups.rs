@@ -5,8 +5,8 @@ use std::{mem, ops::ControlFlow};
 use ledgerline_protocol::probe;
 use ledgerline_protocol::work::{self, Allowance};
 
-use super::{Bookmark, Cursor, Miss, Table, cost, cursor::Source, run};
-use crate::Fault;
+use super::{Bookmark, Cursor, Table, cost, cursor::Source, run};
+use crate::{Fault, Miss};
 
 /// A lookup that has skipped all the values in so many layers finds its layer by a binary search. Most
 /// snapshots are recent, and get there sooner in order. Guessed.
@@ -111,7 +111,8 @@ impl Table {
         let (mut known, hash) = (mem::take(bookmark).only_for(from), run::hash(&from[..8]));
         let known_count = known.len();
         let layers = self.layers.iter().rev();
-        let mut found = Vec::from_iter(layers.map(|it| (it, it.return_to(from, &mut known))));
+        let mut found =
+            Vec::from_iter(layers.map(|it| (it, it.return_to(from, |run| known.take(run)))));
         let mut count = found.iter().filter(|(_, rows)| rows.is_some()).count();
         // A scan needs every layer, so once one has missed it has them all read at once.
         let mut miss = Miss::default();

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::sync::{Arc, OnceLock};
 
-use super::{Miss, Run};
+use crate::Miss;
 
 /// Calculated: the most rows that a request may examine, and a block for each of its operations.
 const MOST_BYTES: usize = 48 << 20;
@@ -52,7 +52,7 @@ impl Pins {
         self.bytes = self.pins.values().map(|pin| pin.bytes).sum();
 
         miss.0.retain_mut(|piece| {
-            let (place, bytes) = ((piece.run.info.hash, piece.extent.start), piece.bytes());
+            let (place, bytes) = ((piece.run.hash(), piece.extent.start), piece.bytes());
             let is_new = !self.pins.contains_key(&place);
             if is_new && self.bytes + PIN_BYTES + bytes <= most_bytes {
                 let pin = Pin { piece: Arc::default(), bytes: PIN_BYTES + bytes, is_used: false };
@@ -77,9 +77,9 @@ impl Pins {
 }
 
 /// The piece at this offset, if the present request has it.
-pub(super) fn find(run: &Run, offset: u64) -> Option<Vec<u8>> {
+pub(super) fn find(run_hash: u64, offset: u64) -> Option<Vec<u8>> {
     CURRENT.with_borrow_mut(|current| {
-        let pin = current.pins.get_mut(&(run.info.hash, offset))?;
+        let pin = current.pins.get_mut(&(run_hash, offset))?;
         pin.is_used = true;
         pin.piece.get().cloned()
     })

@@ -37,7 +37,8 @@ pub(super) use self::{
     rows::{Place, Rows},
     writer::Writer,
 };
-use super::{Miss, cost, pins};
+use super::{cost, pins};
+use crate::fault::{Miss, Source};
 use crate::{Access, CHECKSUM_BYTES, Disk, Fault, File, PAGE_BYTES, unseal};
 
 /// Runs are written and verified in pieces of this size.
@@ -188,12 +189,10 @@ impl Run {
 
     /// Fails with a [`Miss`] instead of waiting for the disk.
     pub(super) fn read_if_cached(self: &Arc<Self>, extent: Range<u64>) -> Result<Vec<u8>, Fault> {
-        if let Some(pinned) = pins::find(self, extent.start) {
+        if let Some(pinned) = pins::find(self.info.hash, extent.start) {
             return Ok(pinned);
         }
-        let mut bytes = vec![0; (extent.end - extent.start) as usize];
-        let is_cached = self.file.read_if_cached(extent.start, &mut bytes);
-        if is_cached.map_err(|error| self.note(error.into()))? {
+        if let Some(bytes) = self.cached(extent.clone())? {
             return Ok(bytes);
         }
         work::charge(cost::MISS);
@@ -218,6 +217,26 @@ impl Run {
     pub fn note(&self, fault: Fault) -> Fault {
         self.damaged.fetch_or(matches!(fault, Fault::Damaged(_)), Ordering::Relaxed);
         fault
+    }
+}
+
+impl Source for Run {
+    fn name(&self) -> u64 {
+        self.info.name
+    }
+
+    fn hash(&self) -> u64 {
+        self.info.hash
+    }
+
+    fn cached(&self, extent: Range<u64>) -> Result<Option<Vec<u8>>, Fault> {
+        let mut bytes = vec![0; (extent.end - extent.start) as usize];
+        let is_cached = self.file.read_if_cached(extent.start, &mut bytes);
+        Ok(is_cached.map_err(|error| self.note(error.into()))?.then_some(bytes))
+    }
+
+    fn read(&self, extent: Range<u64>) -> Result<Vec<u8>, Fault> {
+        self.read_raw(extent.start, (extent.end - extent.start) as usize)
     }
 }
 

@@ -6,8 +6,8 @@ use ledgerline_protocol::Tuning;
 
 use super::{flush, key};
 use crate::memory_disk::MemoryDisk;
-use crate::table::{Miss, Table};
-use crate::{Disk, OpenFiles};
+use crate::table::Table;
+use crate::{Disk, Miss, OpenFiles};
 
 /// Tiny runs stand for those of 32 MiB, which no merge makes any larger.
 fn table_of_many_runs(disk: &Arc<MemoryDisk>) -> Table {
