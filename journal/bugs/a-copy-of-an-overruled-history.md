@@ -10,8 +10,5 @@ Both entries were empty, so no answer was wrong. If they had had rows, the table
 
 **The fix.** An offer whose last entry has another term than the log has there is dropped, and the replica turns to its other peer.
 
-**What is left.** Only that seed reaches this, for as long as its timing lasts. There is no script and no planted bug for it.
-
-**Its sibling.** An independent check found the same hole where a replica fetches its missed log, and a script reproduced it. The entries had only to follow its table, so an overruled leader could supply them.
-The founder then took its own disk for an old one. A chunk now counts only from a peer whose log ends in the same era. The script is `no_missed_log_is_taken_from_a_peer_that_a_founder_has_overruled`.
-By reading, entries that were fetched before a refounding, and wait for room until after it, are still applied. They enter the outline, so the replicas should stop at a fork.
+**Test.** `refounding::a_copy_from_before_a_refounding_is_not_installed_after_it`, and the planted bug `copy-of-an-overruled-history`.
+The missed log had [two faults of the same kind](missed-log-of-an-overruled-history.md).

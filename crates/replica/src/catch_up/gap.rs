@@ -4,11 +4,14 @@
 //! one chunk at a time. It applies those entries without logging them, and takes checkpoints as usual,
 //! so after a restart it goes on from the last. Any peer's entries will do for the next batch. Only if
 //! no peer has them does it copy a table (see `transfer`).
+//!
+//! Raft does not vouch for these entries, and a founder may overrule replicated ones (see `refounding`). So they are
+//! fetched and applied within one era, and the last must be the very entry after which the log begins.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use ledgerline_model::Membership;
+use ledgerline_model::{Membership, Term};
 use ledgerline_storage::{Archive, Table};
 
 use crate::basics::{Member, Position};
@@ -17,6 +20,8 @@ use crate::catch_up::pacing::{ABANDON_TICKS, Pace, REPEAT_TICKS, SILENCE_TICKS};
 
 #[derive(Default)]
 pub struct Gap {
+    /// All the rest was learnt in this era.
+    era: Option<Term>,
     /// Fetched, and yet to be applied. The next batch is asked for when none is left.
     entries: VecDeque<(Position, Bytes)>,
     /// Who is sending the next batch, or sent the last.
@@ -28,6 +33,14 @@ pub struct Gap {
     idle_ticks: Option<u32>,
     has_progressed: bool,
     pace: Pace,
+}
+
+/// The log that the entries must lead to.
+#[derive(Clone, Copy)]
+pub struct FarSide {
+    pub base: Position,
+    /// `None` while the log lacks the entry of a founder that may overrule it.
+    pub era: Option<Term>,
 }
 
 /// What a hollow replica should do next.
@@ -43,8 +56,20 @@ impl Gap {
         table.runs().next().map(|_| Self::default())
     }
 
-    pub fn next_entry(&self) -> Option<(Position, Bytes)> {
-        self.entries.front().cloned()
+    pub fn next_entry(&self, FarSide { base, era }: FarSide) -> Option<(Position, Bytes)> {
+        let leads_there =
+            |it: Position| it == base || it.index < base.index && it.term <= base.term;
+        self.entries.front().filter(|it| self.era == era && leads_there(it.0)).cloned()
+    }
+
+    /// Forgets what is of no use to that log.
+    pub fn aim_at(&mut self, far_side: FarSide) {
+        if self.era != far_side.era {
+            *self = Self { era: far_side.era, ..Self::default() };
+        } else if !self.entries.is_empty() && self.next_entry(far_side).is_none() {
+            self.entries.clear();
+            self.source.into_iter().for_each(|source| self.rule_out(source));
+        }
     }
 
     pub fn note_applied(&mut self) {
@@ -177,6 +202,22 @@ mod tests {
             Vec::from_iter(gap.entries.iter().map(|(position, _)| position.index))
         });
         assert_eq!(used, [vec![5, 6, 7], vec![7], vec![], vec![], vec![]]);
+    }
+
+    #[test]
+    fn no_entry_is_applied_that_cannot_lead_to_the_log() {
+        let bases = [(3, 7, 0), (4, 7, 0), (2, 9, 0), (3, 7, 1_000_000)];
+        let applied = bases.map(|(term, index, era)| {
+            let far_side = FarSide { base: Position { term, index }, era: Some(Term(era)) };
+            let mut gap = Gap { file: file(), era: Some(Term(0)), ..Gap::default() };
+            gap.open_batch(Position { term: 1, index: 4 });
+            let apply = || gap.next_entry(far_side).map(|_| gap.note_applied());
+            let applied = std::iter::from_fn(apply).count();
+            gap.aim_at(far_side);
+            assert!(gap.entries.is_empty());
+            applied
+        });
+        assert_eq!(applied, [3, 2, 2, 0]);
     }
 
     #[test]

@@ -7,7 +7,7 @@ use ledgerline_storage::{Excerpt, Fault};
 
 use super::Replica;
 use crate::basics::Member;
-use crate::catch_up::gap::{Gap, GapStep};
+use crate::catch_up::gap::{FarSide, Gap, GapStep};
 use crate::catch_up::pacing::Large;
 use crate::job::Finished;
 use crate::message::Message;
@@ -67,6 +67,7 @@ impl Replica {
         batch_bytes: u64,
         bytes: Bytes,
     ) {
+        self.aim_gap();
         let is_wanted = index == self.applied.index + 1 && self.shares_an_era_with(from);
         let Some(gap) = self.gap.as_mut().filter(|_| is_wanted) else { return };
         self.stats.snapshot_bytes_received += bytes.len() as u64;
@@ -94,11 +95,26 @@ impl Replica {
     /// the table and not lead to the log, and the outlines need not show it, since this one's lacks what was skipped.
     fn shares_an_era_with(&self, peer: Member) -> bool {
         let theirs = self.links[peer.0].last.map_or(0, |it| it.position.term);
-        self.group.store().is_none()
-            || Term(theirs).era() == Term(self.raft.store().end().term).era()
+        self.far_side().era == Some(self.era_of(theirs))
+    }
+
+    pub(super) fn far_side(&self) -> FarSide {
+        let (log, era) = (self.raft.store(), self.era_of(self.raft.term()));
+        FarSide { base: log.base(), era: (self.era_of(log.end().term) == era).then_some(era) }
+    }
+
+    /// Only a shard is refounded.
+    fn era_of(&self, term: u64) -> Term {
+        if self.group.store().is_some() { Term(term).era() } else { Term::default() }
+    }
+
+    fn aim_gap(&mut self) {
+        let far_side = self.far_side();
+        self.gap.iter_mut().for_each(|gap| gap.aim_at(far_side));
     }
 
     fn step_gap(&mut self, choose: impl FnOnce(&mut Gap) -> Option<GapStep>) {
+        self.aim_gap();
         let (peers, index) = (self.peers(), self.applied.index + 1);
         let Some(gap) = &mut self.gap else { return };
         match choose(gap) {

@@ -229,7 +229,7 @@ impl Replica {
             return None;
         }
         if let Some(gap) = &self.gap {
-            return gap.next_entry();
+            return gap.next_entry(self.far_side());
         }
         let index = self.applied.index + 1;
         let entry = self.raft.store().entry(index).filter(|_| index <= self.replicated_index())?;

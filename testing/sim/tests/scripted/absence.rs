@@ -28,7 +28,10 @@ struct Absence {
 
 impl Absence {
     fn begin() -> Result<Self> {
-        let setup = Setup::steady(Shape::default());
+        Self::begin_with(Setup::steady(Shape::default()))
+    }
+
+    fn begin_with(setup: Setup) -> Result<Self> {
         let tuning = Tuning {
             segment_bytes: 8 * PAGE_BYTES as u64,
             checkpoint_log_bytes: 32 << 10,
@@ -276,6 +279,69 @@ fn no_missed_log_is_taken_from_a_peer_that_a_founder_has_overruled() -> Result<(
     script.cluster.network.mend(&[(LEADER, AWAY), (AWAY, LEADER)]);
     script.until(script.now() + ms(4_000), "it is sent", |it| !it.cluster.held.is_empty())?;
     script.release();
+    script.run_for(ms(3_000));
+    script.sell_seat("2")?;
+    script.finds_sold(&["1", "2"])?;
+    script.finish()
+}
+
+/// The last batch goes on beyond the gap, to a sale that a founder then overrules. The founder's skip widens the gap
+/// before that batch has been applied.
+#[test]
+fn what_was_fetched_before_a_refounding_is_not_applied_after_it() -> Result<()> {
+    let mut setup = Setup::steady(Shape::default());
+    setup.tuning.turn_work = 500;
+    let mut it = Absence::begin_with(setup)?;
+    it.write(MISSED_ROWS)?;
+    let script = &mut it.script;
+    let shard = script.group_of(AWAY);
+    let last_index =
+        |it: &mut Script, node| it.cluster.replica(node, shard).map_or(0, |it| it.last_index);
+    let last_batch = format!("FetchLog {{ index: {},", last_index(script, LEADER) + 1);
+    (10..40).try_for_each(|seat| script.sell_seat(&seat.to_string()).map(drop))?;
+    let [_, backup, _] = script.back_up(shard);
+    script.cut(&[OTHER], &[AWAY]);
+    script.hold(move |_, sent| sent.contains(&last_batch));
+    script.cluster.start(AWAY);
+    script.until(script.now() + ms(9_000), "it asks", |it| !it.cluster.held.is_empty())?;
+    script.cluster.pause(AWAY);
+    let request = script.lose_held().into_iter().find(|(link, _)| *link == (AWAY, LEADER));
+    let (link, request) = request.context(LOST_TRACK)?;
+
+    script.hold(|(_, to), sent| to == AWAY || sent.is_surveyed());
+    script.commit_unlogged(C0, vec![ops::take("block", "1", "ann")])?;
+    script.run_for(ms(500));
+    script.cut(&[LEADER, OTHER], &[C0, C1, C2]);
+    script.lose_held();
+    script.hold(|_, sent| sent.contains("LogChunk"));
+    script.cluster.network.cut(&[(LEADER, AWAY)]);
+    script.cluster.release(link, request);
+    script.until(script.now() + ms(500), "it is sent", |it| !it.cluster.held.is_empty())?;
+    let batch = script.lose_held();
+
+    script.cluster.crash(LEADER);
+    script.reboot_on(OTHER, backup);
+    script.reboot_on(LEADER, Directory::default());
+    script.cluster.drain(LEADER);
+    script.cluster.network.heal();
+    script.cut(&[LEADER, OTHER], &[AWAY]);
+    it.write(MISSED_ROWS / 2)?;
+
+    let script = &mut it.script;
+    script.hold(|_, sent| sent.contains("MsgSnapshot"));
+    script.cluster.network.mend(&[(OTHER, AWAY), (AWAY, OTHER)]);
+    script.cluster.resume(AWAY, ms(60_000));
+    script.until(script.now() + ms(900), "it is to skip", |it| !it.cluster.held.is_empty())?;
+    script.cluster.pause(AWAY);
+    script.cluster.pause(LEADER);
+    script.run_for(ms(10));
+    script.cluster.network.heal();
+    batch.into_iter().for_each(|(link, bytes)| script.cluster.release(link, bytes));
+    script.run_for(ms(5));
+    script.release();
+    script.run_for(ms(5));
+    script.cluster.resume(AWAY, ms(0));
+    script.cluster.resume(LEADER, ms(0));
     script.run_for(ms(3_000));
     script.sell_seat("2")?;
     script.finds_sold(&["1", "2"])?;

@@ -490,3 +490,41 @@ fn a_hollow_guest_does_not_set_an_overruled_era_against_its_founder() -> Result<
     script.finds_sold(&["1", "2"])?;
     script.finish()
 }
+
+/// C has all of a copy that ends with A's entry, and waits to hear that this is replicated. B puts its own entry there.
+#[test]
+fn a_copy_from_before_a_refounding_is_not_installed_after_it() -> Result<()> {
+    let mut script = Script::forgetful(60);
+    script.sell_seat("1")?;
+    script.run_for(ms(3_000));
+    let founding = script.cluster.replica(A, SHARD).context(LOST_TRACK)?.last_index + 1;
+    let news = format!("commit: Position {{ term: 0, index: {founding} }}");
+    let has_news = move |to, text: &str| to == C && text.contains(&news);
+    script.cluster.crash(B);
+    let is_early = has_news.clone();
+    script.hold(move |(_, to), it| is_early(to, it) || it.contains("Want {"));
+    script.reboot_on(C, Directory::default());
+    script.until(script.now() + ms(4_000), "A has founded", |it| {
+        it.cluster.replica(A, SHARD).is_some_and(|it| it.applied_index == founding)
+    })?;
+    script.run_for(ms(100));
+    script.lose_held();
+    script.hold(move |(_, to), it| has_news(to, it));
+    script.run_for(ms(300));
+    let guest = script.cluster.replica(C, SHARD).context(LOST_TRACK)?.storage;
+    ensure!(guest.is_hollow && guest.snapshot_bytes_received > 0, "{LOST_TRACK}");
+    script.cut(&[A], &[B]);
+    script.hold(|(from, to), it| {
+        (from == A || to == A) && (it.contains("Raft(") || it.contains("Leaderless"))
+    });
+    script.cluster.start(B);
+    script.until(script.now() + ms(6_000), "B has founded", |it| {
+        it.cluster.replica(B, SHARD).is_some_and(|it| it.serving && it.term > Term(2_000_000))
+    })?;
+    script.cluster.crash(A);
+    script.lose_held();
+    script.run_for(ms(1_000));
+    script.sell_seat("2")?;
+    script.finds_sold(&["1", "2"])?;
+    script.finish()
+}
