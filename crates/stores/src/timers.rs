@@ -72,6 +72,14 @@ fn prepare(op: &timer::Op, set_by: (TxnId, u16), draft: &mut Draft) -> Result<()
     let timer::Op { partition, key, change } = op;
     let pledge = |seal: Seal| Key::hidden(partition, PLEDGE).then(&seal.0);
     let scheduled = |row: &Row| Key::scheduled(Some(row.state.due), row.seal, partition);
+    let have_cleared = |row: &Row, draft: &mut Draft| {
+        // One that has failed has left its place in the schedule.
+        let Some(timer) = draft.get(&scheduled(row))?.map(|it| it.value.into_owned()) else {
+            return Ok(());
+        };
+        draft.write(&scheduled(row), None)?;
+        draft.write(&Key::scheduled(None, row.seal, partition), Some(timer))
+    };
     match *change {
         Change::Set { after_ms, ref ops, seal } => {
             let own = key_of(partition, key);
@@ -84,12 +92,7 @@ fn prepare(op: &timer::Op, set_by: (TxnId, u16), draft: &mut Draft) -> Result<()
         }
         Change::Cancel => {
             let row = take(&key_of(partition, key), draft, |_| true)?;
-            // One that has failed has left the schedule, and has no pledges.
-            let Some(timer) = draft.get(&scheduled(&row))?.map(|it| it.value.into_owned()) else {
-                return Ok(());
-            };
-            draft.write(&scheduled(&row), None)?;
-            draft.write(&Key::scheduled(None, row.seal, partition), Some(timer))
+            have_cleared(&row, draft)
         }
         Change::Fire(seal) => {
             let row = take(&key_of(partition, key), draft, |row| row.is_pending(seal))?;
@@ -100,7 +103,11 @@ fn prepare(op: &timer::Op, set_by: (TxnId, u16), draft: &mut Draft) -> Result<()
             let mut row = take(&own, draft, |row| row.is_pending(seal))?;
             row.state.failure = Some(failure);
             draft.write(&own, encode(&row))?;
-            draft.write(&scheduled(&row), None)
+            // A coordinator releases the pledges in the same transaction, but a restore sees only this shard.
+            match seal {
+                Seal::ANY => have_cleared(&row, draft),
+                _ => draft.write(&scheduled(&row), None),
+            }
         }
         Change::Forget(seal) => draft.write(&Key::scheduled(None, seal, partition), None),
         Change::Pledge(seal) => draft.write(&pledge(seal), crate::blob("")),
