@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 
 use crate::{ContentDigest, EntryTag, TxnKey, check, codec, registrar, timer, work};
 
-/// Marks the branches of a plan that sets a timer without telling its registrar. It is a bit of
+/// Marks the branches of a plan that concerns a timer and does not tell its registrar. It is a bit of
 /// [`Branch::risky_partition`], since nodes of cluster version 12 must be able to read such a plan.
 const UNREGISTERED: u16 = 1 << 15;
 
@@ -129,7 +129,7 @@ impl CommitPlan {
         }
 
         let is_unregistered = !registrar::registers_settings(topology)
-            && ops.iter().any(|op| !op.action.later().is_empty());
+            && ops.iter().any(|op| matches!(op.action, Action::Timer(_)));
         let branches = encode_together(&bodies.0, is_unregistered);
         let digest =
             ContentDigest::of(txn.id, &ops[..txn.ops.len()], snapshot, &reads, conditions_first);

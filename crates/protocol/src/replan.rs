@@ -3,7 +3,7 @@
 //!
 //! The id, the digest and the operations' numbers stay, so a client cannot tell which plan was carried out.
 
-use ledgerline_model::{GroupId, Op, Operation, Query, Topology};
+use ledgerline_model::{GroupId, Op, Operation, Query, Timestamp, Topology};
 
 use crate::plan::{ByShard, Riskiest, encode_together};
 use crate::{
@@ -30,6 +30,11 @@ impl CommitPlan {
     pub fn is_outdated(&self, topology: &Topology) -> bool {
         self.branches.iter().any(|it| topology.lineage().is_replaced(it.shard))
             || self.lacks_registrations(topology)
+    }
+
+    /// `latest` is the version of the latest layout that any node has.
+    pub fn may_lack_registrations(&self, topology: &Topology, latest: Timestamp) -> bool {
+        self.is_unregistered() && latest > topology.version() || self.lacks_registrations(topology)
     }
 
     fn lacks_registrations(&self, topology: &Topology) -> bool {

@@ -392,6 +392,12 @@ impl DecisionLeader {
             probe!("a commit waits for its group to be reopened");
             attempt.bounds.batch = timestamp_client.order();
         }
+        // Any earlier timer of the same name has a lower timestamp, so the batch tells of that one's layout.
+        // Once this node has it too, `reroute` plans the attempt again if need be.
+        if attempt.plan.may_lack_registrations(&cx.shared.topology, timestamp_client.layout()) {
+            probe!("a timer's commit waits for a later layout");
+            attempt.bounds.batch = timestamp_client.order();
+        }
         let Some(at) = self.stamping.take_or_wait(sequence, attempt.bounds, timestamp_client)
         else {
             return;
