@@ -8,7 +8,10 @@ use anyhow::{Context, Result, ensure};
 /// The stories, and how many seeds tell each of them.
 const SEARCHES: [(&str, u64); 2] = [
     ("storm,limits,slog,cold", 20_000),
-    ("rush,tangle,chronic,reshape,heal,archive,carts,split,split-alone,frames,upheaval", 2_000),
+    (
+        "rush,tangle,chronic,reshape,heal,archive,carts,split,split-alone,frames,upheaval,upgrade",
+        2_000,
+    ),
 ];
 
 /// Later seeds have larger groups, and the simulator adds its share of those by itself.

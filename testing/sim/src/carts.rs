@@ -31,10 +31,7 @@ pub fn tell(seed: u64) -> Result<Sim> {
         sim.cluster.host(node).drive.state().page_cache = Some(cache);
     }
     let told = if has_timers {
-        let carts = |topology: &Topology, mut dice: Dice| {
-            Variations::of(Carts::new(topology, dice.fork()), dice)
-        };
-        let mut clients = Clients::new(&mut sim, carts, dice.fork());
+        let mut clients = buyers(&mut sim, dice.fork());
         both(storm(&mut sim, &mut clients, &mut dice), await_timers(&mut sim))
     } else {
         let extremes = |topology: &Topology, mut dice: Dice| {
@@ -44,16 +41,28 @@ pub fn tell(seed: u64) -> Result<Sim> {
         storm(&mut sim, &mut clients, &mut dice)
     };
     both(told, sim.finish())?;
+    check_none_is_early(&sim).map(|()| sim)
+}
+
+pub fn buyers(sim: &mut Sim, dice: Dice) -> Clients {
+    let carts = |topology: &Topology, mut dice: Dice| {
+        Variations::of(Carts::new(topology, dice.fork()), dice)
+    };
+    Clients::new(sim, carts, dice)
+}
+
+/// Unless a majority of the clocks have been put ahead.
+pub fn check_none_is_early(sim: &Sim) -> Result<()> {
     let coordinators = sim.setup.topology.coordinators();
     let ahead = coordinators.iter().filter(|it| sim.cluster.clocks_put_ahead.contains(it));
     if 2 * ahead.count() <= coordinators.len() {
         firings::check_none_is_early(&sim.terms(), &sim.history)?;
     }
-    Ok(sim)
+    Ok(())
 }
 
 /// Every timer must end by firing or failing, if nobody has cancelled it.
-fn await_timers(sim: &mut Sim) -> Result<()> {
+pub fn await_timers(sim: &mut Sim) -> Result<()> {
     recovery::converges(sim).context("converging")?;
     let ask = Ask::Read(ReadRequest { snapshot: None, reads: Carts::timers() });
     // Some ids are dated an hour ahead, and so are their timers.

@@ -17,6 +17,9 @@ impl Story {
         if self == Self::Upheaval {
             return crate::upheaval::tell(seed);
         }
+        if self == Self::Upgrade {
+            return crate::upgrading::tell(seed);
+        }
         if self == Self::Tangle {
             return crate::tangle::tell(seed);
         }
@@ -46,6 +49,7 @@ impl Story {
             | Self::SplitAlone
             | Self::Frames
             | Self::Upheaval
+            | Self::Upgrade
             | Self::Tangle
             | Self::Carts
             | Self::Archive => setup,
@@ -76,6 +80,7 @@ impl Story {
             | Self::SplitAlone
             | Self::Frames
             | Self::Upheaval
+            | Self::Upgrade
             | Self::Tangle
             | Self::Carts
             | Self::Archive => {

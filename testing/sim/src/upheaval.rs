@@ -23,24 +23,38 @@ enum Step {
 
 pub(crate) fn tell(seed: u64) -> Result<Sim> {
     let mut dice = (0..Story::Upheaval as u8).fold(Dice::new(seed), |mut dice, _| dice.fork());
-    let setup = Setup::random(&mut dice, group_size(seed));
-    let mut setup = setup.with_spares(dice.usize(8..=14), dice.usize(1..=2));
-    setup.tuning.replace_after = ms(1_500);
+    let setup = with_spares(Setup::random(&mut dice, group_size(seed)), &mut dice);
     let mut sim = Sim::formed(setup, dice.fork()).context("forming the cluster")?;
     sim.cluster.run = Some((Story::Upheaval, seed));
     let readers =
         seed.is_multiple_of(4).then(|| Story::Archive.start_readers(&mut sim, seed)).flatten();
     spread_out(&mut sim, &mut dice);
     let mut clients = Clients::new(&mut sim, Everyday::new, dice.fork());
-    change_everything(&mut sim, &mut clients, &mut dice);
-    let told = settle(&mut sim, &mut dice).context("ending the moves");
+    let has_ended = go_through(&mut sim, &mut clients, &mut dice, |_| Ok(()))?;
+    readers.filter(|_| has_ended).map_or(Ok(()), |it| it.check(&mut sim)).map(|()| sim)
+}
+
+pub(crate) fn with_spares(setup: Setup, dice: &mut Dice) -> Setup {
+    let mut setup = setup.with_spares(dice.usize(8..=14), dice.usize(1..=2));
+    setup.tuning.replace_after = ms(1_500);
+    setup
+}
+
+/// The whole plot, with its checks. `demand` comes once the changes have ended. Returns whether they have.
+pub(crate) fn go_through(
+    sim: &mut Sim,
+    clients: &mut Clients,
+    dice: &mut Dice,
+    demand: fn(&mut Sim) -> Result<()>,
+) -> Result<bool> {
+    change_everything(sim, clients, dice);
+    let told = settle(sim, dice).context("ending the moves");
     if told.as_ref().is_ok_and(|has_ended| !has_ended) {
         probe!("a move leaves a group waiting with too few good disks");
-        return every_outcome_stands(&mut sim).map(|()| sim);
+        return every_outcome_stands(sim).map(|()| false);
     }
-    let told = told.and_then(|_| await_the_end(&mut sim).context("ending the changes"));
-    both(told, sim.finish())?;
-    readers.map_or(Ok(()), |it| it.check(&mut sim)).map(|()| sim)
+    let told = told.and_then(|_| await_the_end(sim).context("ending the changes"));
+    both(told.and_then(|()| demand(sim)), sim.finish()).map(|()| true)
 }
 
 fn change_everything(sim: &mut Sim, clients: &mut Clients, dice: &mut Dice) {

@@ -20,7 +20,7 @@ use ledgerline_model::Timestamp;
 
 pub use self::consumer::Consumer;
 use self::exporter::Exporter;
-pub use self::restoring::{at_once, restore_and_check};
+pub use self::restoring::{at_once, restore, restore_and_check};
 pub use self::shelf::Shelf;
 pub use self::tasks::{Tasks, World};
 use crate::{Dice, Sim, ms};

@@ -48,6 +48,19 @@ pub fn restore_and_check(
     // With more than five, a transaction on all of them could be over the run's limits.
     let shards = dice.pick(&[[1, 1, 1], [2, 2, 1], [3, 1, 1], [1, 3, 1], [1, 2, 2]]);
     let shape = Shape { decision_groups: dice.usize(1..=3), shards, ..Shape::default() };
+    let (mut new, through) = restore(old, shelf, instant, shape, dice)?;
+    compare(old, &mut new, through, dice).with_context(|| format!("restored to {through}"))?;
+    Ok(through)
+}
+
+/// Returns the new cluster, which has just been started, and the timestamp that was restored.
+pub fn restore(
+    old: &Sim,
+    shelf: &Shelf,
+    instant: Instant,
+    shape: Shape,
+    dice: &mut Dice,
+) -> Result<(Sim, Timestamp)> {
     let setup = Setup::steady(shape).with_limits(*old.setup.topology.limits());
     let (mut disks, seed) = (Disks::default(), dice.u64(..));
     let restore = async {
@@ -68,9 +81,7 @@ pub fn restore_and_check(
         Ok(point.through)
     };
     let through = at_once(restore)?;
-    let mut new = start(setup, disks, old, dice.fork());
-    compare(old, &mut new, through, dice).with_context(|| format!("restored to {through}"))?;
-    Ok(through)
+    Ok((start(setup, disks, old, dice.fork()), through))
 }
 
 /// For a future that waits for nothing but a shelf that has stopped failing.

@@ -1,16 +1,17 @@
 //! A timer fires once, on time and never early, and no store node can make it do anything else.
 
 use anyhow::{Result, bail, ensure};
+use ledgerline_archive::restore::Instant;
 use ledgerline_history::{Ask, check::firings};
 use ledgerline_model::layout::{Change, ClusterVersion, Versions};
 use ledgerline_model::timer::{Failure, State};
 use ledgerline_model::{
     Answer, Condition, NodeId, Outcome, Query, Read, ReadRequest, Reason, TxnId, doc, ledger,
 };
-use ledgerline_model::{Topology, cluster::ClusterFile};
 use ledgerline_node::Message;
 use ledgerline_protocol::{self as protocol, Response, Timer, TimerOffer, ToCoordinator, codec};
-use ledgerline_sim::{Setup, Shape, clients::ops, ms};
+use ledgerline_sim::readers::{Shelf, restore};
+use ledgerline_sim::{Dice, Setup, Shape, clients::ops, ms};
 
 use crate::{C0, C1, C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script};
 
@@ -336,12 +337,13 @@ fn timers_that_wait_for_one_store_hold_up_no_others() -> Result<()> {
 }
 
 impl Script {
-    /// The checkers know a timer by its receipt, so this one has its own.
     fn with_a_cart_from_before_registrars() -> Result<Self> {
-        let setup = Setup::steady(Shape::default()).with_spares(6, 0);
-        let file =
-            ClusterFile { first_version: ClusterVersion::FIRST, ..setup.topology.file().clone() };
-        let setup = Setup { topology: Topology::new(file)?.into(), ..setup };
+        Self::with_an_old_cart(Setup::steady(Shape::default()).with_spares(6, 0))
+    }
+
+    /// The checkers know a timer by its receipt, so this one has its own.
+    fn with_an_old_cart(setup: Setup) -> Result<Self> {
+        let setup = setup.with_first_version(ClusterVersion::FIRST);
         let mut script = Self::give_a_buyer(Self::with(setup))?;
         let undo = vec![ops::transfer("held", "ann", 30, None)];
         let set = ops::set_timer("ann", "cart", 600_000, undo, "first cart");
@@ -398,6 +400,73 @@ fn a_cart_ends_though_its_gateway_had_gone_back_to_before_the_upgrade() -> Resul
         script.end_the_second_cart(is_paid)?;
     }
     Ok(())
+}
+
+/// The leader is no member of the catalog, so it has a layout only from its disk or by being sent one.
+#[test]
+fn a_cart_ends_though_its_decision_leader_had_gone_back_to_before_the_upgrade() -> Result<()> {
+    for is_paid in [false, true] {
+        let shape = Shape { coordinators: 4, decision_groups: 2, ..Shape::default() };
+        let (mut script, leader) = (Script::with_an_old_cart(Setup::steady(shape))?, NodeId(3));
+        let group = script.setup.topology.decision_groups()[1].id;
+        script.finish_the_upgrade()?;
+        script.commit(C2, vec![ops::cancel_timer("ann", "cart")])?;
+        script.hold(move |(_, to), sent| to == leader && sent.contains("Here("));
+        script.cluster.crash(leader);
+        script.cluster.host(leader).layout = None;
+        script.cluster.start(leader);
+        script.until(script.now() + ms(60_000), "it leads again", |script| {
+            script.cluster.leader(group) == Some(leader)
+        })?;
+        script.run_for(ms(2_000));
+        ensure!(script.cluster.topology_of(leader).layout().versions == <_>::default(), LOST_TRACK);
+        let undo = vec![ops::transfer("held", "ann", 30, None)];
+        let set = ops::set_timer("ann", "cart", 5_000, undo, "cart");
+        let ask = script.led_by(leader, vec![set, ops::transfer("ann", "held", 30, None)]);
+        script.send(leader, ask, ms(5_000));
+        script.run_for(ms(200));
+        script.release();
+        script.run_for(ms(2_000));
+        script.end_the_second_cart(is_paid)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_payment_that_was_planned_before_the_upgrade_is_registered_too() -> Result<()> {
+    let setup = Setup::steady(Shape::default()).with_first_version(ClusterVersion::FIRST);
+    let mut script = Script::give_a_buyer(Script::with(setup))?;
+    let timer = script.fill_cart(3_000)?;
+    let payment = script.transaction(vec![ops::cancel_timer("ann", "cart")]);
+    let payment = script.send_slowly(C2, payment, ms(5_000), ms(1_200));
+    script.finish_the_upgrade()?;
+    script.hold(|_, sent| sent.contains("is_cancelled: true"));
+    script.run_for(ms(4_000));
+    let answer = script.response(payment);
+    ensure!(matches!(answer, Some(Response::Decided(Outcome::Committed(_)))), "{answer:?}");
+    script.lose_held();
+    ensure!(fire_with_a_false_vote(&mut script, &timer)? > 0, LOST_TRACK);
+    script.ann_has_after(0, 70)
+}
+
+/// Its registrar is as it was at the instant, so only the lack of its pledges can keep a liar from firing it.
+#[test]
+fn a_timer_that_a_restore_has_stopped_loses_its_pledges_and_can_be_cancelled() -> Result<()> {
+    let mut old = Script::with_a_buyer()?;
+    let timer = old.fill_cart(30_000)?;
+    let shelf = Shelf::new(old.tasks().world.clone());
+    let instant = Instant::At(old.archive_to(&shelf)?);
+    old.commit(C2, vec![ops::cancel_timer("ann", "cart")])?;
+    old.archive_to(&shelf)?;
+    let (new, _) = restore(&old, &shelf, instant, Shape::default(), &mut Dice::new(1))?;
+    let mut script = Script(new);
+    script.ann_has_after(60_000, 70)?;
+    ensure!(fire_with_a_false_vote(&mut script, &timer)? > 0, LOST_TRACK);
+    script.ann_has_after(0, 70)?;
+    let found = script.read_one(ops::get_timer("ann", "cart"))?;
+    ensure!(matches!(&found, Answer::Timer(Some(it)) if it.value.failure.is_some()), "{found:?}");
+    ensure!(matches!(script.pay(), Some(Response::Decided(Outcome::Committed(_)))));
+    script.ann_has_after(3_000, 70)
 }
 
 /// Its branches are held up until the cart that had its name has been paid for.
