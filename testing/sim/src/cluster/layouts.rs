@@ -38,6 +38,11 @@ impl Cluster {
         own.unwrap_or_else(|| self.topology.clone())
     }
 
+    /// Those that any node has had.
+    pub fn every_topology(&self) -> impl Iterator<Item = &Topology> {
+        self.layouts.by_version.values().map(Arc::as_ref)
+    }
+
     /// `None` unless the node answers, and has opened every replica that the latest layout gives it.
     pub fn all_replicas(&mut self, node: NodeId) -> Option<Vec<ReplicaStatus>> {
         let replicas = self.status(node)?.replicas;
