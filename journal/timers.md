@@ -38,3 +38,18 @@ each ended wholly bought or wholly undone, none was early, and no buyer gave up.
 
 The cause is not known. The worst seconds of `554a5edd` came just after one kill's five. A shard has only 1,024 offers out, so three shards cannot fire 10,000 a second while commits take over 0.3 s, and a firing that is turned away waits 2 s for its next offer.
 The drill has not been run beside the full peak, which needs 32 cores.
+
+## What a timer leaves behind
+
+**Pledges, after a restore.** A restore marks a timer as failed if its cart was paid for after the instant. It builds each shard by itself, and so left the pledges in the others, where a lying store could redeem them.
+It now moves the timer to the front of the schedule, as a cancellation does, and the new cluster clears it in the usual way. A cluster that an earlier build restored keeps those rows: the timer's operations, which said where they are, have gone.
+
+**The registrar's row stays**, at about 50 bytes for each name. It is the only honest record that a timer has fired. Each way of dropping it was decided against, by argument.
+
+| option | why not |
+|---|---|
+| Delete it at the end, and let a missing row allow a cancellation, as now | A lying store can then have a cart paid for that has lapsed. Its seat may have been sold again. |
+| Delete it, and let a missing row refuse | A pending timer has no row if it was set at version 12, up to ten years ago, or if a restore moved its registrar, or if the registrar has accepted a loss. Such a cart could never be paid for. A restored cluster's file looks like a new one's, so no node can tell that it has none. |
+| Delete only those of cancelled timers, with their pledges | That cannot make a timer fire, but a liar could then have a cart paid for twice. The row would also need its seal, which is a new stored form. |
+
+A cart that moves money leaves four ledger entries for good, so the row is the smaller part. An application that gives each buyer's cart the same name has one row for each buyer.

@@ -20,6 +20,11 @@ These were decided by argument.
 **A second way there.** A new cluster whose layout had never changed had its version only in the line `first_version` of its file. With that line deleted, as somebody might do for an older client, the nodes started at version 12.
 A cart that was filled then was stuck in the same way after `upgrade finish`. The fingerprint now covers the line, so a node refuses such a file. Files without it keep their fingerprints.
 
-**What remains.** The decision leader must know of the upgrade. One on an old or empty disk would have to catch up, be elected and commit before it hears of the layout, which it is told four times a second.
+**A third way.** The decision leader had to know of the upgrade too. A script takes the layout from a coordinator that is not in the catalog, and withholds the news until it leads again: the cart stuck.
+Each batch of timestamps already names the latest layout. A marked plan now gets no timestamp while its leader's layout is older than that, and is planned again when the news comes.
+That is enough, since any earlier timer of the name has a lower timestamp, so the batch was issued after that timer's layout. To hold every commit so would have made all sales wait for each change of layout.
 
-**Tests.** In `timers.rs`, the two that begin with `a_cart_ends_though`. In `plans.rs`, `a_file_that_has_lost_its_first_version_has_another_fingerprint`.
+At first only plans that set a timer were marked. So a payment that was planned before the upgrade left its registrar untold, and a lying store could then fire the timer. Now every plan about a timer is marked.
+
+**Tests.** In `timers.rs`, the three that begin with `a_cart_ends_though`, and `a_payment_that_was_planned_before_the_upgrade_is_registered_too`. In `plans.rs`, `a_file_that_has_lost_its_first_version_has_another_fingerprint`.
+In the story `upgrade` a third of the runs hold such a commit back. But 135 runs without the fix all passed, so the script is what guards it.

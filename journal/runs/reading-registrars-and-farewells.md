@@ -9,7 +9,7 @@ An independent check, by a model that wrote none of the code. Each change was re
 | [A timer that was planned under a layout from before version 13 could never end](../bugs/unregistered-timer-never-ends.md) | Two scripts failed: a gateway on an empty disk, and a cart that was under way during the upgrade. | Fixed in 8288c99e |
 | The same, once `first_version` had been deleted from a new cluster's file | Real nodes refused the payment, and the timer stayed overdue. They now refuse the file. | Fixed in 0fd0963c |
 | A restore dropped an intent without releasing its keys | By reading. Only timers that had to stay untouched could meet those keys. | Mended in 43a726f2 |
-| A timer that a restore marks as failed keeps its pledges for good | By reading. It is one small hidden row in each of its partitions, for each cart that was open at the instant and paid for later. | Open |
+| A timer that a restore marks as failed keeps its pledges for good | By reading. It is one small hidden row in each of its partitions, for each cart that was open at the instant and paid for later. A script later showed that a lying store could fire it. | [Fixed](../timers.md#what-a-timer-leaves-behind) |
 | [A hollow replica took its missed log from a peer that a founder had overruled](../bugs/a-copy-of-an-overruled-history.md) | A script failed: the founder took its own disk for an old one. | Fixed |
 
 No story of the simulator upgrades a cluster, and the drill that does had no timers then. So no number of seeds would have found the first two.
