@@ -1,6 +1,6 @@
 //! An id's way to its one outcome: it is taken on, its outcome is proposed, and that comes back from the log.
 //!
-//! Between the first two, `load` admits it, and `attempt` prepares its branches and counts the votes.
+//! Between the first two, it is started once there is room, and `attempt` prepares its branches and counts the votes.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use ledgerline_protocol::{
 };
 use smallvec::SmallVec;
 
-use super::{Asker, Context, DecisionLeader, Pending, admission::Applicant, load::shed};
+use super::{Asker, Context, DecisionLeader, Pending, attempt::Attempt, load::shed};
 use crate::Caller;
 use crate::decision::feeds;
 use crate::decision::outcomes::{ANY_APP, Decided, Record};
@@ -24,7 +24,7 @@ impl DecisionLeader {
     pub(super) fn commit(
         &mut self,
         caller: Caller,
-        mut plan: CommitPlan,
+        plan: CommitPlan,
         timeout: Duration,
         cx: &mut Context,
     ) -> Result<(), Response> {
@@ -32,23 +32,21 @@ impl DecisionLeader {
         if self.join(plan.key, asker) {
             return Ok(());
         }
-        if cx.replica.refusal() == Some(Reason::DiskFull) {
-            return Err(Response::Unavailable(Unavailable::DiskFull));
-        }
-        let tuning = &cx.shared.tuning;
-        if !self.has_room_for_a_commit(tuning.transactions)
-            || self.pending_bytes >= tuning.transaction_bytes
-            || cx.replica.refusal().is_some()
-        {
-            return Err(shed(Unavailable::Overloaded, cx));
-        }
-        plan.replan(&cx.shared.topology);
-        let (txn, bytes, is_crowded) = (plan.key, plan.bytes(), self.is_crowded(cx));
-        // Leave time to log an abort, which is a better answer than "unknown".
-        let applicant = Applicant { plan, arrived: cx.now, deadline: cx.now + timeout * 4 / 5 };
-        self.admission.offer(applicant, is_crowded).map_err(|cause| shed(cause, cx))?;
+        let txn = plan.key;
+        let bytes = self.queue_for_admission(plan, timeout, cx)?;
         self.take_on(txn, asker, bytes, cx.now);
         Ok(())
+    }
+
+    /// Begins the first attempt of a commit that has been admitted. A contended branch goes first, and alone.
+    pub(super) fn start(&mut self, mut plan: CommitPlan, deadline: Moment, cx: &mut Context) {
+        plan.replan(&cx.shared.topology);
+        self.note_admitted(&plan, cx);
+        let contended = self.contention.predict(&plan.branches, cx.now);
+        // While it waits for a shard that is away, it should hold no keys in the others.
+        let is_away = |branch: &Branch| self.admission.is_overdue(branch.shard, cx.now);
+        let first = plan.branches.iter().position(is_away).or(contended);
+        self.begin(Attempt::first(plan, first, deadline), cx);
     }
 
     pub(super) fn cancel(

@@ -1,18 +1,45 @@
-//! What the leader does for [`Admission`](super::admission::Admission): it begins or sheds those
+//! What the leader does for [`Admission`](super::admission::Admission): it queues commits, starts or sheds those
 //! whose wait is over, reports what the shards say about their load, and sends the probes.
 
-use ledgerline_model::{GroupId, GroupKind, Topology};
+use std::time::Duration;
+
+use ledgerline_model::{GroupId, GroupKind, Reason, Topology};
 use ledgerline_protocol::{
-    AttemptId, Branch, CommitPlan, Moment, Reply, Response, ToShard, TxnKey, Unavailable, probe,
+    AttemptId, CommitPlan, Moment, Reply, Response, ToShard, TxnKey, Unavailable, probe,
 };
 
 use super::admission::{Applicant, Verdict};
-use super::{Context, DecisionLeader, Pending, attempt::Attempt};
+use super::{Context, DecisionLeader, Pending};
 use crate::decision::outcomes::Record;
 use crate::shared::budget::cost;
 use crate::shared::stamper::Purpose;
 
 impl DecisionLeader {
+    /// Returns the bytes that it holds from now on.
+    pub(super) fn queue_for_admission(
+        &mut self,
+        mut plan: CommitPlan,
+        timeout: Duration,
+        cx: &mut Context,
+    ) -> Result<usize, Response> {
+        if cx.replica.refusal() == Some(Reason::DiskFull) {
+            return Err(Response::Unavailable(Unavailable::DiskFull));
+        }
+        let tuning = &cx.shared.tuning;
+        if !self.has_room_for_a_commit(tuning.transactions)
+            || self.pending_bytes >= tuning.transaction_bytes
+            || cx.replica.refusal().is_some()
+        {
+            return Err(shed(Unavailable::Overloaded, cx));
+        }
+        plan.replan(&cx.shared.topology);
+        let (bytes, is_crowded) = (plan.bytes(), self.is_crowded(cx));
+        // Leave time to log an abort, which is a better answer than "unknown".
+        let applicant = Applicant { plan, arrived: cx.now, deadline: cx.now + timeout * 4 / 5 };
+        self.admission.offer(applicant, is_crowded).map_err(|cause| shed(cause, cx))?;
+        Ok(bytes)
+    }
+
     pub(super) fn admit(&mut self, cx: &mut Context) {
         // While many ids are being cancelled, commits must leave them the leader's time, since those
         // outcomes are owed in five seconds. With none at all, a flood of `resolve` would stop all sales.
@@ -25,7 +52,7 @@ impl DecisionLeader {
         while cx.shared.budget.allows(slice)
             && let Some(verdict) = self.admission.poll(self.is_crowded(cx), cx.now)
         {
-            let (Applicant { mut plan, deadline, .. }, refusal) = match verdict {
+            let (Applicant { plan, deadline, .. }, refusal) = match verdict {
                 Verdict::Admitted(applicant) => (applicant, None),
                 Verdict::TurnedAway(applicant, cause) => (applicant, Some(cause)),
                 Verdict::Moved => continue,
@@ -40,13 +67,7 @@ impl DecisionLeader {
                 self.turn_away(plan.key, cause, cx);
             } else {
                 pending.first_sequence = self.attempts.next_number();
-                plan.replan(&cx.shared.topology);
-                self.note_admitted(&plan, cx);
-                let contended = self.contention.predict(&plan.branches, cx.now);
-                // While it waits for a shard that is away, it should hold no keys in the others.
-                let is_away = |branch: &Branch| self.admission.is_overdue(branch.shard, cx.now);
-                let first = plan.branches.iter().position(is_away).or(contended);
-                self.begin(Attempt::first(plan, first, deadline), cx);
+                self.start(plan, deadline, cx);
             }
         }
         // A shard must not sit idle while branches that it has yet to be sent keep its window shut.
@@ -69,7 +90,7 @@ impl DecisionLeader {
     }
 
     /// Transactions that are stuck must leave room for `resolve`, which needs no store.
-    pub(super) fn has_room_for_a_commit(&self, room: usize) -> bool {
+    fn has_room_for_a_commit(&self, room: usize) -> bool {
         let commits = self.pending.len() - self.cancelling;
         self.pending.len() < room && commits + room.div_ceil(8) < room
     }
@@ -138,7 +159,7 @@ impl DecisionLeader {
         self.admission.shut().collect()
     }
 
-    fn note_admitted(&mut self, plan: &CommitPlan, cx: &Context) {
+    pub(super) fn note_admitted(&mut self, plan: &CommitPlan, cx: &Context) {
         self.admission.admitted(self.attempts.next_number(), plan.bytes(), cx.now);
         for branch in plan.branches.iter() {
             if cx.shared.directory.leader_of(branch.shard).is_none() {

@@ -1,0 +1,193 @@
+//! Whether the group may have gone back to old disks: what feeds its [roll call](super::roll_call), and the catalog's.
+
+use super::DecisionReplica;
+use crate::Shared;
+use crate::decision::outcomes::State;
+use crate::decision::restarts::Life;
+use crate::decision::roll_call::{RollCall, Trust};
+use ledgerline_model::loss::Cause;
+use ledgerline_model::status::Halt;
+use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology};
+use ledgerline_protocol::{
+    FeedOffset, LayoutMark, Leader, Moment, Nonce, ShardMemory, ToCoordinator,
+};
+
+/// How far ahead of its own log a decision group believes a shard about a term. A shard may lie, and terms can run out.
+const BELIEVED_TERMS: u64 = 4_096;
+
+impl DecisionReplica {
+    /// Whether it leads, but must answer nobody.
+    pub fn is_held_up(&self, now: Moment) -> bool {
+        self.roll_call.as_ref().is_some_and(|it| it.holds_up_service(now))
+            || self.state.restored_ms == State::UNDATED
+    }
+
+    pub fn vouch(&mut self) {
+        // The operator cannot have accepted a loss that the leader has yet to find.
+        if let Some(roll_call) = self.roll_call.as_mut().filter(|it| !it.has_found_nothing()) {
+            self.replica.note_loss(match roll_call.halt() {
+                Some(Halt::Forgotten { shard, commits }) => {
+                    Cause::ForgottenOutcomes { shard, commits }
+                }
+                _ => Cause::Contradicted,
+            });
+            roll_call.accept_loss();
+            self.trust = Trust::Vouched;
+        }
+    }
+
+    pub fn excuse_silent_shards(&mut self) -> bool {
+        let was_waiting = self.roll_call.as_mut().is_some_and(RollCall::excuse_the_silent);
+        if was_waiting {
+            if self.roll_call.as_ref().is_some_and(RollCall::lacks_a_shard) {
+                self.replica.excuse();
+            }
+            self.replica.keep_set_aside();
+            self.replica.note_in_use();
+        }
+        was_waiting
+    }
+
+    pub(super) fn begin_roll_call(&mut self, term: Term, shared: &mut Shared) {
+        // A peer could have made commits without this replica, and then have gone back to an old disk.
+        if matches!(self.trust, Trust::InUse) && self.lives != self.lives() {
+            self.trust = Trust::Unknown;
+        }
+        self.roll_call = Some(RollCall::begin(self.trust, term, &self.replica, shared));
+    }
+
+    /// A leader, perhaps this one, says that it serves.
+    pub fn handle_leads(&mut self, leader: Leader, shared: &mut Shared) {
+        self.note_restarts(shared);
+        if self.replica.term() == Some(leader.term) {
+            self.learn(Trust::InUse);
+            self.lives = self.lives();
+        }
+    }
+
+    /// A leader that it does not follow may be on old disks, and this replica on the newer ones.
+    pub fn handle_halted(&mut self, leader: NodeId, halt: Halt) {
+        if self.replica.leader() == Some(leader) {
+            self.learn(Trust::Broken(halt));
+        }
+    }
+
+    pub fn handle_surveyed_by_leader(
+        &mut self,
+        shard: GroupId,
+        nonce: Nonce,
+        reached: FeedOffset,
+        memory: ShardMemory,
+        topology: &Topology,
+    ) {
+        let Some(roll_call) = self.roll_call.as_mut().filter(|it| it.nonce == nonce) else {
+            return;
+        };
+        if !roll_call.note(
+            shard,
+            reached,
+            self.state.feeds.end_of(shard, topology),
+            &mut self.replica,
+        ) {
+            return;
+        }
+        roll_call.await_layout(shard, memory.layout);
+        self.recall_fence(shard, memory.term);
+        let furthest = self.state.newest.0.saturating_add(BELIEVED_TERMS * Timestamp::PER_TERM);
+        self.issued =
+            self.issued.max(memory.issued.max(memory.layout.version).min(Timestamp(furthest)));
+        let term = memory.group_term.min(Term(nonce.term.0 + BELIEVED_TERMS));
+        // Until then a shard could hold the group up anyway, by its silence.
+        if !self.replica.is_in_use() && term > nonce.term {
+            self.replica.hear_of_term(term);
+        } else if self.replica.term().is_some_and(|it| it < term) && self.believed.insert(shard) {
+            self.later_term = self.later_term.max(Some(term));
+        } else {
+            return;
+        }
+        tracing::warn!(?shard, "a shard has heard of a later term of this decision group");
+    }
+
+    pub fn handle_surveyed_alone(
+        &mut self,
+        (shard, from): (GroupId, NodeId),
+        nonce: Nonce,
+        logged: FeedOffset,
+        term: Term,
+        layout: LayoutMark,
+    ) {
+        if let Some(roll_call) = self.roll_call.as_mut().filter(|it| it.nonce == nonce)
+            && roll_call.note_replica((shard, from), logged)
+        {
+            roll_call.await_layout(shard, layout);
+            self.recall_fence(shard, term);
+        }
+    }
+
+    pub fn handle_present(
+        &mut self,
+        spare: NodeId,
+        nonce: Nonce,
+        layout: LayoutMark,
+        topology: &Topology,
+    ) {
+        if let Some(roll_call) = self.roll_call.as_mut().filter(|it| it.nonce == nonce) {
+            roll_call.note_spare(spare, layout, topology);
+        }
+    }
+
+    fn recall_fence(&mut self, shard: GroupId, term: Term) {
+        if let (Some(decision_leader), Some(roll_call)) =
+            (&mut self.decision_leader, &mut self.roll_call)
+        {
+            decision_leader.recall_fence(shard, term);
+            roll_call.await_fence(shard, term, &self.state.feeds);
+        }
+    }
+
+    pub fn handle_who_serves(&mut self, from: NodeId, nonce: Nonce) {
+        if self.replica.is_serving() {
+            self.callers.push(from, Topology::CATALOG, nonce, &mut self.replica);
+        }
+    }
+
+    pub(super) fn answer_the_catalog(&mut self, shared: &mut Shared) {
+        while self.is_serving(shared.clock.now)
+            && let Some((to, _, nonce)) = self.callers.pop_confirmed(&self.replica)
+        {
+            shared.timestamp_client.ask_afresh();
+            let newest = self.state.newest.max(shared.timestamp_client.issued()).max(self.issued);
+            let fences = self.state.feeds.iter().map(|(shard, it)| (shard, it.fence)).collect();
+            let (group, layout) = (self.replica.group(), shared.topology.version());
+            shared.send(to, ToCoordinator::Serves { group, nonce, newest, fences, layout });
+        }
+    }
+
+    /// An operator's word outranks any leader's.
+    fn learn(&mut self, trust: Trust) {
+        if !matches!(self.trust, Trust::Vouched) {
+            self.trust = trust;
+        }
+    }
+
+    /// Of each member. It changes when that replica restarts, or finds that it has lost data.
+    fn lives(&self) -> Vec<Life> {
+        self.replica.seen().iter().map(|it| (it.generation, it.life)).collect()
+    }
+
+    /// The shards' leaders are asked to speak again, so that restarts do not add up over time.
+    fn note_restarts(&mut self, shared: &mut Shared) {
+        if self.restarts.note(&self.lives(), shared.clock.now) {
+            shared.topology.shards().iter().for_each(|shard| shared.directory.doubt(shard.id));
+        }
+    }
+
+    pub(super) fn has_outlasted_a_leader_of(
+        &mut self,
+        shard: GroupId,
+        shared: &mut Shared,
+    ) -> bool {
+        self.note_restarts(shared);
+        shared.directory.last_led(shard).is_some_and(|it| !self.restarts.has_a_majority_since(it))
+    }
+}

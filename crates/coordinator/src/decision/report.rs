@@ -1,0 +1,71 @@
+//! What a replica says of its load and its state.
+
+use super::DecisionReplica;
+use crate::decision::leader::DecisionLeader;
+use crate::decision::roll_call::RollCall;
+use crate::shared::thread_load::CROWDED;
+use ledgerline_model::Timestamp;
+use ledgerline_model::status::{DecisionStats, ReplicaStatus, Work};
+use ledgerline_protocol::{Moment, Tuning};
+use ledgerline_storage::{Fault, Job};
+
+impl DecisionReplica {
+    /// How many attempts are in progress here.
+    pub fn attempts(&self) -> usize {
+        self.decision_leader.as_ref().map_or(0, DecisionLeader::attempts)
+    }
+
+    /// How near a leader is to the first of its bounds that more groups would relieve: on its log's
+    /// speed, its feeds and its attempts. At one, transactions wait. `None` unless it leads.
+    ///
+    /// Attempts also pile up behind slow shards, and on a machine that is short of cores. Each further group
+    /// would make those worse, so then only the feeds count: a commit for which they have no room is refused.
+    pub fn fullness(&self, tuning: &Tuning, contention: f64) -> Option<f64> {
+        let leader = self.decision_leader.as_ref()?;
+        let (throttled, feeds) = (leader.throttled(), leader.room.fullness());
+        if contention >= CROWDED || throttled.iter().any(|&it| it != self.replica.group()) {
+            return Some(feeds);
+        }
+        let attempts = leader.attempts() as f64 / tuning.attempts as f64;
+        Some(f64::from(!throttled.is_empty()).max(attempts).max(feeds))
+    }
+
+    pub fn parked(&self) -> usize {
+        self.decision_leader.as_ref().map_or(0, DecisionLeader::parked)
+    }
+
+    /// `None` unless it leads, since a replica that has just started may have applied little.
+    pub fn horizon_ms(&self) -> Option<u64> {
+        Some(self.state.horizon.before_ms).filter(|&it| it > 0 && self.replica.is_serving())
+    }
+
+    pub fn newest_commit(&self) -> Timestamp {
+        self.state.newest
+    }
+
+    pub fn status(&self, now: Moment) -> ReplicaStatus {
+        let in_flight = self.decision_leader.as_ref().map_or(0, DecisionLeader::in_flight) as u64;
+        let throttled =
+            self.decision_leader.as_ref().map_or_else(Vec::new, DecisionLeader::throttled);
+        let kept = self.state.feeds.commits() as u64;
+        let halt = self.roll_call.as_ref().and_then(RollCall::halt);
+        let awaited = self.roll_call.as_ref().map_or_else(Vec::new, |it| it.awaited(now));
+        let is_contradicted = self.roll_call.as_ref().is_some_and(RollCall::is_contradicted);
+        let stats = DecisionStats {
+            halt,
+            awaited,
+            is_contradicted,
+            in_flight,
+            throttled,
+            kept,
+            archive_age_s: self.state.holds.archive_age_s(),
+            ..self.stats.clone()
+        };
+        let work = Work::Decision(stats.into());
+        ReplicaStatus { serving: self.is_serving(now), ..self.replica.status(work) }
+    }
+
+    pub fn digest(&self) -> Job<Result<u64, Fault>> {
+        self.state.digest(self.replica.table())
+    }
+}
