@@ -1,13 +1,14 @@
 //! Answers the shards' [questions](super::questions): what became of an attempt, and what a new leader has missed.
 
-use super::DecisionReplica;
-use crate::Shared;
-use crate::decision::questions::Question;
 use ledgerline_model::{GroupId, NodeId};
 use ledgerline_protocol::closing::AboutClosing;
 use ledgerline_protocol::{
     Extent, Fence, Finish, Inquiry, PageSize, ToCoordinator, ToShard, probe,
 };
+
+use super::DecisionReplica;
+use crate::Shared;
+use crate::decision::questions::Question;
 
 impl DecisionReplica {
     pub fn ask(&mut self, from: NodeId, question: Question) {

@@ -1,15 +1,16 @@
 //! Applies the log on every replica, and tells the leader which of its records have come back.
 
+use bytes::Bytes;
+use ledgerline_model::{Outcome, Term};
+use ledgerline_protocol::codec;
+use ledgerline_replica::Event;
+
 use super::DecisionReplica;
 use crate::Shared;
 use crate::decision::leader::DecisionLeader;
 use crate::decision::outcomes::{Applied, Decided, State};
 use crate::decision::questions::Question;
 use crate::decision::roll_call::Trust;
-use bytes::Bytes;
-use ledgerline_model::{Outcome, Term};
-use ledgerline_protocol::codec;
-use ledgerline_replica::Event;
 
 impl DecisionReplica {
     pub(super) fn follow_log(&mut self, shared: &mut Shared) {

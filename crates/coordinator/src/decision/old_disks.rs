@@ -1,16 +1,17 @@
 //! Whether the group may have gone back to old disks: what feeds its [roll call](super::roll_call), and the catalog's.
 
-use super::DecisionReplica;
-use crate::Shared;
-use crate::decision::outcomes::State;
-use crate::decision::restarts::Life;
-use crate::decision::roll_call::{RollCall, Trust};
 use ledgerline_model::loss::Cause;
 use ledgerline_model::status::Halt;
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology};
 use ledgerline_protocol::{
     FeedOffset, LayoutMark, Leader, Moment, Nonce, ShardMemory, ToCoordinator,
 };
+
+use super::DecisionReplica;
+use crate::Shared;
+use crate::decision::outcomes::State;
+use crate::decision::restarts::Life;
+use crate::decision::roll_call::{RollCall, Trust};
 
 /// How far ahead of its own log a decision group believes a shard about a term. A shard may lie, and terms can run out.
 const BELIEVED_TERMS: u64 = 4_096;

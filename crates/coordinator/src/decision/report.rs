@@ -1,13 +1,14 @@
 //! What a replica says of its load and its state.
 
-use super::DecisionReplica;
-use crate::decision::leader::DecisionLeader;
-use crate::decision::roll_call::RollCall;
-use crate::shared::thread_load::CROWDED;
 use ledgerline_model::Timestamp;
 use ledgerline_model::status::{DecisionStats, ReplicaStatus, Work};
 use ledgerline_protocol::{Moment, Tuning};
 use ledgerline_storage::{Fault, Job};
+
+use super::DecisionReplica;
+use crate::decision::leader::DecisionLeader;
+use crate::decision::roll_call::RollCall;
+use crate::shared::thread_load::CROWDED;
 
 impl DecisionReplica {
     /// How many attempts are in progress here.
