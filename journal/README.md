@@ -84,7 +84,7 @@ Read in this order, they explain the system.
 - [Where a checkout's CPU goes](where-the-cpu-goes.md), and [its bytes](where-the-bytes-go.md)
 - Since removed: [pacing syncs, turns and writes](sync-pacing.md), and [the options compared](sync-pacing-compared.md)
 - [A shard's time is cache misses](cache-misses.md)
-- [Admission](admission.md), [a window for each client](a-window-for-each-client.md), [clearing a crowd](clearing-a-crowd.md), [why more load meant fewer sales](more-load-fewer-sales.md), and [a coordinator's turns](a-coordinators-turns.md)
+- [Admission](admission.md), [a window for each client](a-window-for-each-client.md), [clearing a crowd](clearing-a-crowd.md), [why more load meant fewer sales](more-load-fewer-sales.md), [a backlog that starved the payees](a-backlog-starves-the-payees.md), and [a coordinator's turns](a-coordinators-turns.md)
 - [A shut window probes its group](probing-a-shut-window.md), and [clients that keep asking](forwarding.md)
 - Since replaced: ranking ids by date, in an [overload](overload.md) and [after an outage](after-an-outage.md)
 - [A shard leader's maps and index, and one busy payee](a-leaders-memory.md)

@@ -70,7 +70,11 @@ struct Backlog {
 
 impl RunQueue {
     pub fn has(&self, flow: Flow) -> bool {
-        self.flows.get(&flow).is_some_and(|backlog| !backlog.tickets.is_empty())
+        self.first_of(flow).is_some()
+    }
+
+    pub fn first_of(&self, flow: Flow) -> Option<Ticket> {
+        self.flows.get(&flow)?.tickets.front().copied()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -104,9 +108,20 @@ impl RunQueue {
         }
     }
 
+    /// The flow's first request, out of turn.
+    pub fn pop_from(&mut self, flow: Flow) -> Option<Ticket> {
+        let ticket = self.flows.get_mut(&flow)?.tickets.pop_front()?;
+        self.queued -= 1;
+        Some(ticket)
+    }
+
     /// The request that was popped last has done this much work.
-    pub fn charge(&mut self, work: Work) {
-        let flow = *self.round.front().expect("a request was popped");
+    fn charge(&mut self, work: Work) {
+        self.charge_to(*self.round.front().expect("a request was popped"), work);
+    }
+
+    /// The same for one that may have been out of turn.
+    pub fn charge_to(&mut self, flow: Flow, work: Work) {
         let backlog = self.flows.get_mut(&flow).expect("it is in the round");
         backlog.debt = backlog.debt.saturating_add(work).min(MOST_DEBT);
     }

@@ -20,6 +20,7 @@ mod parking;
 mod prepare;
 mod reads;
 mod replay_limit;
+mod schedule;
 mod session;
 mod takeover;
 mod waiting;
@@ -36,7 +37,8 @@ use ledgerline_protocol::{
 use ledgerline_replica::{Fetches, Replica};
 use ledgerline_storage::Fault;
 
-use self::fairness::{Flow, Memory, RunQueue};
+use self::fairness::{Flow, Memory};
+use self::schedule::Schedule;
 use self::session::AttemptState;
 use self::takeover::Takeover;
 pub use self::{inquiry::help_ask, takeover::ask_for_page};
@@ -71,7 +73,7 @@ pub struct Leader {
     reads: reads::Reads,
     next_ticket: Ticket,
     deferred_wakes: Every,
-    run_queue: RunQueue,
+    run_queue: Schedule,
     long_branches: long_branches::LongBranches,
     fetches: Fetches,
     memory: Memory,
@@ -131,7 +133,7 @@ impl Leader {
             reads: <_>::default(),
             next_ticket: 0,
             deferred_wakes: Every::new(DEFERRED_WAKES_EVERY),
-            run_queue: RunQueue::default(),
+            run_queue: Schedule::default(),
             long_branches: <_>::default(),
             fetches: <_>::default(),
             memory: Memory::new(PENDING_BACKLOGS * setup.tuning.backlog_bytes),
@@ -298,15 +300,15 @@ impl Leader {
 
     /// Gives a slice to the request whose turn it is. Returns false if there is none.
     fn run_next(&mut self, cx: &mut Context) -> Result<bool, Fault> {
-        let Some((_, ticket)) = self.run_queue.pop() else { return Ok(false) };
-        let before = work::spent();
+        let Some(turn) = self.run_queue.pop() else { return Ok(false) };
+        let (ticket, before) = (turn.ticket, work::spent());
         // It is neither if it has been aborted, or has expired, while it was in the queue.
         if let Some(branch) = self.branches.remove(ticket) {
             self.run_branch(branch, cx)?;
         } else if let Some(read) = self.reads.remove(ticket) {
             self.run_read(read, cx)?;
         }
-        self.run_queue.charge(work::spent() - before);
+        self.run_queue.charge(turn, work::spent() - before);
         Ok(true)
     }
 
@@ -324,7 +326,15 @@ impl Leader {
 
     /// Whether a request that has just arrived may go without queueing for the thread.
     fn can_run_at_once(&self, flow: Flow, cx: &Context) -> bool {
-        self.is_serving() && !cx.arrivals.is_spent() && !self.run_queue.has(flow)
+        let may_overtake = || self.run_queue.may_overtake(flow, cx.setup.tuning.turn_work / 2);
+        self.is_serving() && !cx.arrivals.is_spent() && may_overtake()
+    }
+
+    /// Runs such a request, and notes what it has taken from those that wait.
+    fn run_at_once<T>(&mut self, run: impl FnOnce(&mut Self) -> T) -> T {
+        let (before, result) = (work::spent(), run(self));
+        self.run_queue.note_overtaking(work::spent() - before);
+        result
     }
 
     /// Puts a request in the run queue. During a takeover that is left for when it ends.

@@ -59,7 +59,7 @@ impl Leader {
             is_reported: false,
         });
         if self.can_run_at_once(flow, cx) {
-            return self.run_branch(branch, cx);
+            return self.run_at_once(|it| it.run_branch(branch, cx));
         }
         self.set_aside(branch, cx);
         Ok(())

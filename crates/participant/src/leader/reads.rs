@@ -144,7 +144,7 @@ impl Leader {
             inner: SnapshotRead::new(queries, snapshot, now, slots, cx.setup.topology.limits()),
         };
         if self.can_run_at_once(flow, cx) {
-            return self.run_read(read, cx);
+            return self.run_at_once(|it| it.run_read(read, cx));
         }
         self.keep_read(read, State::Queued(cx.now), cx);
         Ok(())

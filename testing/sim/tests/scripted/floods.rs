@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use ledgerline_history::Ask;
-use ledgerline_model::{NodeId, doc};
+use ledgerline_model::{NodeId, Outcome, doc};
 use ledgerline_protocol::{RequestId, Response};
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::{Setup, Shape, ms};
 
-use crate::{C0, Script};
+use crate::{C0, LOST_TRACK, Script};
 
 const COORDINATORS: usize = 12;
 const TICK: Duration = ms(10);
@@ -123,6 +123,41 @@ fn overloaded_groups_of_twelve_hold_no_key_for_long() -> Result<()> {
             "after {second} s, a key has been held for {oldest:?} ms"
         );
     }
+    script.finish()
+}
+
+/// As after an outage, buyers come faster than the two shards of `payments` can debit them. Each has
+/// a partition to itself in one shard, and pays the one payee of the other.
+#[test]
+fn a_backlog_of_debits_does_not_starve_their_credits() -> Result<()> {
+    const BUYERS: usize = 4_000;
+    let mut script = Script::slow(Shape { shards: [1, 2, 1], ..Shape::default() });
+    let topology = script.setup.topology.clone();
+    let payments = topology.store_named("payments").expect("the shape has it");
+    let account = |shard: usize, name: String| ops::partition_in(payments, shard % 2, &name);
+    let payees = [1, 0].map(|shard| account(shard, "event".into()));
+    script.commit(C0, payees.iter().map(|payee| ops::open(payee, false)).collect())?;
+
+    let mut calls = Vec::new();
+    for (buyer, gateway) in (0..BUYERS).zip((0..COORDINATORS as u16).map(NodeId).cycle()) {
+        // So many accounts make the shards, and not the decision leader, the first to be full.
+        let own = Vec::from_iter((0..24).map(|it| account(buyer, format!("{buyer}-{it}-"))));
+        let payment = ops::transfer(&own[0], &payees[buyer % 2], 1, None);
+        let ask =
+            script.transaction(own.iter().map(|it| ops::open(it, true)).chain([payment]).collect());
+        calls.push(script.send(gateway, ask, ms(5_000)));
+        script.run_for(ms(1));
+    }
+    script.run_for(ms(3_000));
+
+    let outcomes = Vec::from_iter(calls.iter().filter_map(|&call| match script.response(call) {
+        Some(Response::Decided(outcome)) => Some(*outcome),
+        _ => None,
+    }));
+    let sold = outcomes.iter().filter(|it| matches!(it, Outcome::Committed(_))).count();
+    let aborted = outcomes.len() - sold;
+    ensure!(aborted == 0 && sold > BUYERS / 4, "{sold} were sold, and {aborted} begun in vain");
+    ensure!(sold < BUYERS, "{LOST_TRACK}: the shards kept up");
     script.finish()
 }
 
