@@ -46,6 +46,8 @@ pub struct Tuning {
     pub long_walk: usize,
     /// What a shard's leader keeps of the answers to recent scans.
     pub recent_pages_bytes: usize,
+    /// The most that it keeps of counters' newest versions. They get only what the log leaves of `log_bytes`.
+    pub recent_counters_bytes: usize,
     /// The most transactions that a decision group begins beyond the latest that it has decided.
     pub attempts: usize,
     /// Transactions that it has taken on, those that wait their turn included, and their total size.
@@ -119,6 +121,7 @@ impl Default for Tuning {
             waiters: 20_000,
             long_walk: 32,
             recent_pages_bytes: 16 << 20,
+            recent_counters_bytes: 512 << 20,
             attempts: 16_384,
             transactions: 60_000,
             transaction_bytes: 128 << 20,

@@ -254,8 +254,9 @@ fn random_tuning(dice: &mut Dice) -> Tuning {
         slice_work: dice.scale(1, usual.slice_work),
         ..usual
     };
-    // These two have no draws of their own, which would give every old seed other faults.
+    // These have no draws of their own, which would give every old seed other faults.
     let (run_bytes, index_cache_bytes) =
         (tuning.checkpoint_table_bytes as u64, tuning.catch_up_bytes);
-    Tuning { run_bytes, index_cache_bytes, ..tuning }
+    let recent_counters_bytes = [0, 2 << 10, usual.recent_counters_bytes][tuning.block_bytes % 3];
+    Tuning { run_bytes, index_cache_bytes, recent_counters_bytes, ..tuning }
 }

@@ -7,6 +7,7 @@ use ledgerline_protocol::{FeedOffset, Moment, codec, timing, work::Work};
 
 use super::offers::Offers;
 use super::{Context, Keys};
+use crate::Value;
 use crate::branch::effect::Intent;
 use crate::state::{Entry, Progress, Tail};
 
@@ -67,7 +68,12 @@ impl Batches {
         intent.commit(at, &mut keys.locks, &mut keys.totals, |key, version| {
             self.offers.note_row(key, version.value.is_some());
             keys.pages.note_row(key);
-            table.push_ahead(key, |row| codec::encode_into(&version, row));
+            table.push_ahead(key, |rows| {
+                let start = rows.len();
+                codec::encode_into(&version, rows);
+                let is_counter = matches!(version.value, Some(Value::Counter { .. }));
+                keys.counters.note_row(key, is_counter.then_some(&rows[start..]));
+            });
         });
         self.progress.work += intent.work;
         self.open_work += intent.work;

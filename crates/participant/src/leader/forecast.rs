@@ -12,8 +12,9 @@ use ledgerline_protocol::{BranchBody, ToShard, prefetch};
 use ledgerline_storage::{Table, table::family_of};
 use smallvec::SmallVec;
 
+use super::Keys;
 use super::holders::{Holder, Holders};
-use crate::{Store, locks::Locks};
+use crate::{Key, Store};
 
 /// A larger branch could push its own start out of the cache, and its repeats must not be decoded.
 const LARGEST_BYTES: usize = 2 << 10;
@@ -22,6 +23,8 @@ const LARGEST_BYTES: usize = 2 << 10;
 pub struct Forecast {
     /// Those of the batch's branches that are yet to come, so that each is decoded once.
     bodies: VecDeque<(Bytes, BranchBody)>,
+    /// Empty between calls, and kept for its room.
+    read_keys: Vec<Key>,
 }
 
 impl Forecast {
@@ -30,7 +33,7 @@ impl Forecast {
         batch: &[ToShard],
         store: &dyn Store,
         holders: &Holders,
-        locks: &Locks,
+        Keys { locks, counters, .. }: &Keys,
         table: &Table,
     ) {
         let finished = batch.iter().filter_map(|request| match request {
@@ -48,26 +51,33 @@ impl Forecast {
             {
                 for (key, is_read) in body.steps.iter().filter_map(|step| store.first_key(step)) {
                     locks.observers.prefetch(&key);
-                    if is_read {
-                        table.prefetch_filters(&key);
-                    }
                     if families.last() != Some(&family_of(&key)) {
                         families.push(family_of(&key));
                     }
+                    self.read_keys.extend(is_read.then_some(key));
                 }
                 self.bodies.push_back((prepare.body.clone(), body));
             }
         }
 
-        let mut row_bytes = 0;
+        families.iter().for_each(|&family| counters.prefetch(family));
+
+        let (mut row_bytes, begun) = (0, families.len());
         for holder in finished {
             let effects = &holder.intent.effects[..holder.intent.effects.len().min(LARGEST_BYTES)];
             prefetch(effects);
             row_bytes += effects.len();
+            counters.prefetch(holder.family);
             families.push(holder.family);
         }
         locks.prefetch(&families);
-        table.prefetch_memtable(&families, row_bytes);
+        for key in self.read_keys.drain(..).filter(|key| counters.find(key).is_none()) {
+            table.prefetch_filters(&key);
+            if families[begun..].last() != Some(&family_of(&key)) {
+                families.push(family_of(&key));
+            }
+        }
+        table.prefetch_memtable(&families[begun..], row_bytes);
     }
 
     pub fn decode(&mut self, encoded: &Bytes) -> Result<BranchBody, Malformed> {

@@ -45,6 +45,7 @@ pub use self::{inquiry::help_ask, takeover::ask_for_page};
 use crate::Setup;
 use crate::branch::evaluation::{Evaluation, Verdict};
 use crate::locks::{Locks, Ticket};
+use crate::mvcc::counters::RecentCounters;
 use crate::mvcc::totals::RecentTotals;
 use crate::mvcc::view::View;
 use crate::read::{Progress, SnapshotRead, pages::RecentPages};
@@ -101,6 +102,7 @@ enum Phase {
 struct Keys {
     locks: Locks,
     totals: RecentTotals,
+    counters: RecentCounters,
     pages: RecentPages,
 }
 
@@ -156,6 +158,11 @@ impl Leader {
         }
     }
 
+    /// What would take too long to free within a turn.
+    pub fn take_caches(&mut self) -> impl Send + use<> {
+        std::mem::take(&mut self.keys.counters)
+    }
+
     pub fn is_serving(&self) -> bool {
         matches!(self.phase, Phase::Serving { .. })
     }
@@ -181,8 +188,13 @@ impl Leader {
     /// These requests are about to be handled. Late in a turn, most of them would only be set aside.
     pub fn foresee(&mut self, batch: &[ToShard], cx: &Context) {
         if !cx.arrivals.is_spent() {
-            let (locks, table) = (&self.keys.locks, cx.replica.table());
-            self.forecast.load(batch, cx.setup.store, &self.holders, locks, table);
+            self.forecast.load(
+                batch,
+                cx.setup.store,
+                &self.holders,
+                &self.keys,
+                cx.replica.table(),
+            );
         }
     }
 
@@ -246,6 +258,8 @@ impl Leader {
 
     /// Does at least one round of pending work, and more while the turn's allowance lasts.
     pub fn turn(&mut self, cx: &mut Context) -> Result<(), Fault> {
+        let room = cx.replica.spare_log_bytes().min(cx.setup.tuning.recent_counters_bytes);
+        self.keys.counters.limit_to(room);
         self.fetches.advance(cx.replica);
         loop {
             self.has_more = self.take_over(cx)?
@@ -430,13 +444,15 @@ impl Keys {
         body: &BranchBody,
         cx: &Context,
     ) -> Result<Verdict, Fault> {
-        let view = View::new(cx.setup, cx.replica.table(), &mut self.totals);
+        let view =
+            View::new(cx.setup, cx.replica.table(), &mut self.totals).with_counters(&self.counters);
         evaluation.resume(body, cx.state.horizon, view, &mut self.locks)
     }
 
     /// Gives a read one slice.
     fn read(&mut self, read: &mut SnapshotRead, cx: &Context) -> Result<Progress, Fault> {
-        let view = View::new(cx.setup, cx.replica.table(), &mut self.totals);
+        let view =
+            View::new(cx.setup, cx.replica.table(), &mut self.totals).with_counters(&self.counters);
         read.resume(cx.state.horizon, view, &self.locks, &mut self.pages)
     }
 }

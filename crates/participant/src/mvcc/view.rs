@@ -6,6 +6,7 @@ use ledgerline_model::limits;
 use ledgerline_protocol::work::{self, Allowance, Work};
 use ledgerline_storage::{Fault, Table};
 
+use crate::mvcc::counters::RecentCounters;
 use crate::mvcc::key;
 use crate::mvcc::totals::{Lookup, RecentTotals};
 use crate::mvcc::version::{AsOf, Counter, Found, Value, Version};
@@ -19,6 +20,7 @@ pub struct View<'a> {
     pub setup: &'a Setup,
     pub table: &'a Table,
     totals: &'a mut RecentTotals,
+    counters: Option<&'a RecentCounters>,
     slice: Allowance,
     is_extended: bool,
 }
@@ -30,9 +32,15 @@ impl<'a> View<'a> {
             setup,
             table,
             totals,
+            counters: None,
             slice: Allowance::of(setup.tuning.slice_work),
             is_extended: false,
         }
+    }
+
+    /// They must have been told of every row that the table has had since they were made.
+    pub fn with_counters(self, counters: &'a RecentCounters) -> Self {
+        Self { counters: Some(counters), ..self }
     }
 
     /// Call this only after making some progress, or else the request might never make any.
@@ -49,6 +57,9 @@ impl<'a> View<'a> {
 
     /// What `inspect` makes of the key's newest version, if it has any.
     pub fn newest<T>(&self, key: &Key, inspect: impl Fn(Version) -> T) -> Result<Option<T>, Fault> {
+        if let Some(row) = self.counters.and_then(|it| it.find(key)) {
+            return Ok(Some(inspect(decode(row))));
+        }
         self.table.values(key, |row| ControlFlow::Break(inspect(decode(row))))
     }
 

@@ -215,6 +215,11 @@ impl Replica {
         &self.table
     }
 
+    /// What the log leaves unused of its share of memory. It needs all of that only while a peer is rebuilt.
+    pub fn spare_log_bytes(&self) -> usize {
+        self.tuning.log_bytes.saturating_sub(self.raft.store().bytes())
+    }
+
     /// For applying entries, and for a leader's rows that are ahead of the log.
     pub fn table_mut(&mut self) -> &mut Table {
         &mut self.table
