@@ -9,14 +9,18 @@
 use std::alloc::{GlobalAlloc, Layout};
 use std::{cell::Cell, ptr};
 
+use ledgerline_protocol::prefetch_range;
 use mimalloc::MiMalloc;
 
 const ALIGNMENT: usize = 16;
 /// Enough for a table's block, or a page of a scan.
 const LARGEST_BYTES: usize = 8 << 10;
 const CLASSES: usize = Class::of_size(LARGEST_BYTES).0 + 1;
-/// As many as a frame has branches. A thread keeps 3.3 MiB at the very most.
-const BLOCKS_PER_CLASS: usize = 64;
+/// About as many as a busy shard frees in a turn. A thread keeps 6.6 MiB at the very most.
+const BLOCKS_PER_CLASS: usize = 1_024;
+const BYTES_PER_CLASS: usize = 256 << 10;
+/// Of the block that will be given out next, which may have been free since an earlier turn.
+const PREFETCHED_BYTES: usize = 256;
 
 pub struct Allocator;
 
@@ -39,42 +43,68 @@ impl Class {
         Self(4 * shift + (last_unit >> shift))
     }
 
-    fn layout(self) -> Layout {
+    const fn bytes(self) -> usize {
         let shift = (self.0 / 4).saturating_sub(1);
-        let units = (self.0 - 4 * shift + 1) << shift;
-        Layout::from_size_align(units * ALIGNMENT, ALIGNMENT).expect("it is small")
+        ((self.0 - 4 * shift + 1) << shift) * ALIGNMENT
+    }
+
+    fn layout(self) -> Layout {
+        Layout::from_size_align(self.bytes(), ALIGNMENT).expect("it is small")
     }
 }
 
-/// A stack of free blocks for each class. They are not linked, so that taking one does not touch it.
-struct Cache {
-    counts: [Cell<u8>; CLASSES],
-    blocks: [[Cell<*mut u8>; BLOCKS_PER_CLASS]; CLASSES],
+/// A stack of free blocks for each class.
+struct Cache([Stack; CLASSES]);
+
+/// Each block begins with the address of the next, so all the stacks together take ten cache lines.
+struct Stack {
+    top: Cell<*mut u8>,
+    /// How many more blocks it takes.
+    room: Cell<usize>,
 }
 
 // Since Rust 1.93, an allocator may have a thread-local value with a destructor.
 thread_local! {
-    static CACHE: Cache = const {
-        Cache {
-            counts: [const { Cell::new(0) }; CLASSES],
-            blocks: [const { [const { Cell::new(ptr::null_mut()) }; BLOCKS_PER_CLASS] }; CLASSES],
-        }
-    };
+    static CACHE: Cache = const { Cache::new() };
 }
 
 impl Cache {
-    fn pop(&self, Class(class): Class) -> Option<*mut u8> {
-        let top = self.counts[class].get().checked_sub(1)?;
-        self.counts[class].set(top);
-        Some(self.blocks[class][usize::from(top)].get())
+    const fn new() -> Self {
+        let mut stacks =
+            [const { Stack { top: Cell::new(ptr::null_mut()), room: Cell::new(0) } }; CLASSES];
+        let mut class = 0;
+        while class < CLASSES {
+            let blocks = BYTES_PER_CLASS / Class(class).bytes();
+            stacks[class].room =
+                Cell::new(if blocks < BLOCKS_PER_CLASS { blocks } else { BLOCKS_PER_CLASS });
+            class += 1;
+        }
+        Self(stacks)
+    }
+
+    fn pop(&self, class: Class) -> Option<*mut u8> {
+        let Stack { top, room } = &self.0[class.0];
+        let block = Some(top.get()).filter(|it| !it.is_null())?;
+        // SAFETY: `push` wrote an address there, and the block has been free since.
+        top.set(unsafe { block.cast::<*mut u8>().read() });
+        room.set(room.get() + 1);
+        if !top.get().is_null() {
+            prefetch_range(top.get(), class.bytes().min(PREFETCHED_BYTES));
+        }
+        Some(block)
     }
 
     /// Returns false if there is no room.
-    fn push(&self, Class(class): Class, block: *mut u8) -> bool {
-        let count = self.counts[class].get();
-        let Some(top) = self.blocks[class].get(usize::from(count)) else { return false };
-        top.set(block);
-        self.counts[class].set(count + 1);
+    ///
+    /// # Safety
+    ///
+    /// As for [`give_back`].
+    unsafe fn push(&self, class: Class, block: *mut u8) -> bool {
+        let Stack { top, room } = &self.0[class.0];
+        let Some(left) = room.get().checked_sub(1) else { return false };
+        // SAFETY: the block is free, and every class has the size and the alignment for an address.
+        unsafe { block.cast::<*mut u8>().write(top.replace(block)) };
+        room.set(left);
         true
     }
 }
@@ -103,7 +133,7 @@ fn take(class: Class) -> *mut u8 {
 /// The block must have come from [`take`] with this class, and must not be used again.
 #[inline(never)]
 unsafe fn give_back(class: Class, block: *mut u8) {
-    if CACHE.try_with(|cache| cache.push(class, block)) != Ok(true) {
+    if CACHE.try_with(|cache| unsafe { cache.push(class, block) }) != Ok(true) {
         // SAFETY: `take` had it from mimalloc with this layout.
         unsafe { MiMalloc.dealloc(block, class.layout()) };
     }
@@ -187,8 +217,15 @@ mod tests {
                 vector.resize(bytes, fill);
                 vector.shrink_to_fit();
             };
-            thread::scope(|it| drop(it.spawn(|| (0..).zip(&mut vectors).for_each(resize))));
-            assert!((0..).zip(&vectors).all(|(fill, vector)| *vector == vec![fill; bytes]));
+            thread::scope(|it| {
+                drop(it.spawn(|| (0..=u8::MAX).cycle().zip(&mut vectors).for_each(resize)))
+            });
+            assert!(
+                (0..=u8::MAX)
+                    .cycle()
+                    .zip(&vectors)
+                    .all(|(fill, vector)| *vector == vec![fill; bytes])
+            );
         }
     }
 }
