@@ -29,7 +29,10 @@ impl<K, V> Default for SmallMap<K, V> {
 
 impl<K: Ord, V> SmallMap<K, V> {
     pub fn is_empty(&self) -> bool {
-        self.first_key().is_none()
+        match self {
+            Self::Few(entries) => entries.is_empty(),
+            Self::Many(entries) => entries.is_empty(),
+        }
     }
 
     pub fn get<Q: Ord + ?Sized>(&self, key: &Q) -> Option<&V>

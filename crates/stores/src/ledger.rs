@@ -47,8 +47,8 @@ impl Store for Ledger {
             Op::Transfer { from, to, amount, memo } => {
                 let (account, counterparty, amount) =
                     if step.leg == 0 { (from, to, -amount) } else { (to, from, *amount) };
-                let mut tag = 0;
-                draft.add(&Key::new(account, BALANCE), amount, |balance| {
+                let (key, mut tag) = (Key::new(account, BALANCE), 0);
+                draft.add(&key, amount, |balance| {
                     tag = tag_of(balance.ok_or(Reason::UnknownAccount)?);
                     Ok(bounds(tag, amount))
                 })?;
@@ -60,7 +60,7 @@ impl Store for Ledger {
                 if let Action::Signed(app, _) = step.action {
                     row.extend(app.0.to_be_bytes());
                 }
-                draft.append(&Key::new(account, ENTRIES), step.op, &row);
+                draft.append(&key.then(ENTRIES.as_bytes()), step.op, &row);
                 Ok(())
             }
         }

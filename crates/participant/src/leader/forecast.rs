@@ -33,7 +33,7 @@ impl Forecast {
         batch: &[ToShard],
         store: &dyn Store,
         holders: &Holders,
-        Keys { locks, counters, .. }: &Keys,
+        Keys { locks, counters, pages, .. }: &Keys,
         table: &Table,
     ) {
         let finished = batch.iter().filter_map(|request| match request {
@@ -71,6 +71,7 @@ impl Forecast {
             families.push(holder.family);
         }
         locks.prefetch(&families);
+        pages.prefetch(&families[begun..]);
         for key in self.read_keys.drain(..).filter(|key| counters.find(key).is_none()) {
             table.prefetch_filters(&key);
             if families[begun..].last() != Some(&family_of(&key)) {

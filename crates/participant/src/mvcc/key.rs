@@ -162,16 +162,17 @@ pub enum Span {
     From(Key),
 }
 
-/// An ordered map that needs no allocation for a usual branch, and is still quick for the largest.
+/// An ordered map that needs one allocation for a usual branch, and is still quick for the largest.
 pub struct FewKeys<V> {
-    entries: SmallVec<[(Key, V); 8]>,
+    /// Not inline, because an evaluation is moved several times.
+    entries: Vec<(Key, V)>,
     /// Places in `entries`, in order of key.
     order: SmallVec<[u32; 8]>,
 }
 
 impl<V> Default for FewKeys<V> {
     fn default() -> Self {
-        Self { entries: SmallVec::new(), order: SmallVec::new() }
+        Self { entries: Vec::new(), order: SmallVec::new() }
     }
 }
 

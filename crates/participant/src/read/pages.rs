@@ -7,8 +7,8 @@
 //! This is only a cache. A read still waits for the undecided attempts on its keys before it looks here.
 
 use ledgerline_model::{Query, Timestamp, partition_hash};
-use ledgerline_protocol::codec;
 use ledgerline_protocol::work::{self, Work};
+use ledgerline_protocol::{codec, prefetch};
 use ledgerline_storage::table::family_of;
 
 /// A fixed table, so that no turn has to grow it.
@@ -75,6 +75,15 @@ impl RecentPages {
         }
         self.bytes += bytes;
         self.buckets[bucket_of(family)].push((family, Box::new(page)));
+    }
+
+    /// Begins to load what [`note_row`](Self::note_row) will need for keys of these families.
+    pub fn prefetch(&self, families: &[u64]) {
+        if self.bytes > 0 {
+            let buckets = || families.iter().map(|&family| &self.buckets[bucket_of(family)]);
+            buckets().for_each(prefetch);
+            buckets().filter(|it| !it.is_empty()).for_each(|it| prefetch(&it[..]));
+        }
     }
 
     /// A commit has given this key a new version.
