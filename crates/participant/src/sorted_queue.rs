@@ -142,6 +142,11 @@ impl<V> ByAttempt<V> {
         self.0[group].iter().next()
     }
 
+    /// In order of term and sequence number.
+    pub fn values_of(&self, group: GroupId) -> impl Iterator<Item = &V> {
+        self.0[group].iter().map(|(_, value)| value)
+    }
+
     pub fn values(&self) -> impl Iterator<Item = &V> {
         self.0.values().flat_map(SortedQueue::iter).map(|(_, value)| value)
     }

@@ -1,7 +1,7 @@
 //! The branches that have arrived and have not been voted on: they wait for the thread, a key or the disk.
 
 use ledgerline_model::{GroupId, NodeId, TxnId};
-use ledgerline_protocol::{AttemptId, BranchBody, FeedOffset, Moment};
+use ledgerline_protocol::{AttemptId, BranchBody, FeedOffset, Moment, prefetch};
 use ledgerline_storage::Pins;
 
 use super::fairness::{Flow, Share};
@@ -80,6 +80,10 @@ impl Branches {
     pub fn remove(&mut self, ticket: Ticket) -> Option<Box<Branch>> {
         let branch = self.by_ticket.remove(ticket)?;
         self.by_attempt.remove(branch.attempt);
+        // A backlog has left the cache by the time that it runs, which is mostly in this order.
+        let mut next = self.iter();
+        next.next().and_then(|it| it.body.steps.first()).into_iter().for_each(prefetch);
+        next.next().into_iter().for_each(prefetch);
         Some(branch)
     }
 

@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, VecDeque};
 use ledgerline_model::{ByGroup, GroupId, Timestamp};
 use ledgerline_protocol::timing::IN_DOUBT_AFTER;
 use ledgerline_protocol::work::Work;
-use ledgerline_protocol::{AttemptId, Decision, FeedOffset, Moment, probe};
+use ledgerline_protocol::{
+    AttemptId, Decision, FeedOffset, Moment, prefetch, prefetch_range, probe,
+};
 
 use crate::branch::effect::Intent;
 use crate::sorted_queue::ByAttempt;
@@ -46,6 +48,10 @@ impl Holders {
     pub fn remove(&mut self, attempt: AttemptId) -> Option<Box<Holder>> {
         let holder = self.holders.remove(attempt)?;
         self.work[attempt.group] -= holder.intent.work;
+        // Decisions that have had to queue were in no forecast. They mostly come in this order.
+        let mut next = self.holders.values_of(attempt.group);
+        next.next().inspect(|it| prefetch_range(it.intent.effects.as_ptr(), 128));
+        next.next().inspect(|it| prefetch::<Holder>(it));
         Some(holder)
     }
 
