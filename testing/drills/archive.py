@@ -115,15 +115,17 @@ class Drill:
         time.sleep(1)
         os.kill(self.pids[leaders["decision-1"]], signal.SIGKILL)
         time.sleep(1)
+        missed = [first.poll() is not None]
         first.kill()
         acknowledged, began = self.post("reads", {"reads": []})["snapshot"], time.monotonic()
         second = self.start(*words, stdout=PIPE)
         time.sleep(1)
+        missed.append(second.poll() is not None)
         os.kill(self.pids[leaders["payments-0"]], signal.SIGKILL)
         (instant,) = re.findall(r"up to (\w+)", second.communicate()[0])
         assert instant >= acknowledged
         self.post("pins/drill", {"ttl_s": 600, "snapshot": instant}, "PUT")
-        print(f"backup: {time.monotonic() - began:.1f} s")
+        print(f"backup: {time.monotonic() - began:.1f} s, and {sum(missed)} kills came too late")
         return str(instant)
 
     def contents(self, *options: str) -> list[tuple[int, int]]:
@@ -172,6 +174,18 @@ def meter(pids: list[int], seconds: int) -> tuple[float, float]:
     return (after[0] - before[0]) / took, (after[1] - before[1]) / took
 
 
+def explain(report: Any) -> str:
+    """What tells a passing disturbance, a slow disk or a busy host from a lasting cost."""
+    phase = report["phases"][-1]
+    seconds = " ".join(f"{it['p99_ms'] or float('inf'):.0f}" for it in phase["seconds"])
+    steps = (phase["inside"] or {}).get("steps", [])
+    syncs = max((it["p99_ms"] for it in steps if it["name"] == "sync"), default=0)
+    return (
+        f"  median {phase['p50_ms']['bought']} ms, syncs' p99 {syncs:.0f} ms, "
+        f"the host took {report['stolen_share']:.1%}, each second's p99: {seconds}"
+    )
+
+
 def run(drill: Drill, kind: str, options: argparse.Namespace) -> tuple[float, float]:
     """Returns the p99 of the sales, and the cores that the nodes and any archiver took."""
     phases = PHASES.format(seconds=options.seconds)
@@ -198,7 +212,8 @@ def run(drill: Drill, kind: str, options: argparse.Namespace) -> tuple[float, fl
     p99 = phase["p99_ms"]["bought"] or float("inf")
     sales = f"{phase['bought_per_s']:.0f}/s, p99 {p99:.1f} ms, {phase['gave_up']} gave up"
     costs = [f"{name} {cores:.2f} cores and {mb:.0f} MB/s" for name, (cores, mb) in used.items()]
-    print(f"{kind}: {sales}", *costs, f"audit {result['audit']}", sep=", ", flush=True)
+    print(f"{kind}: {sales}", *costs, f"audit {result['audit']}", sep=", ")
+    print(explain(result), flush=True)
     if archiver:
         archiver.terminate()
         archiver.wait()
