@@ -2,6 +2,7 @@
 
 from drivers import driving, finish
 from harness import seats
+from ledgerline import Equals
 
 
 def test_the_feed_has_each_commit_once_though_its_connections_fall_silent(
@@ -24,3 +25,13 @@ def test_the_feed_has_each_commit_once_though_its_connections_fall_silent(
 def test_a_cursor_that_was_never_issued_is_rejected(driver):
     answer = driver.call("changes", snapshot="7fffffffffffffff", id=driver.new_id())
     assert (answer["outcome"], answer["field"]) == ("rejected", "after")
+
+
+def test_python_hears_large_numbers_as_integers(auditor, name):
+    large, start = 2**53 + 1, auditor.commit(seats.put(name, "start", "")).timestamp
+    add = seats.add(name, "n", large, min=-large, max=large)
+    ops = [add, seats.check(name, "n", if_=Equals(large))]
+    ops.append(seats.set_timer(name, "later", add, seconds=3_600))
+    sent = auditor.commit(*ops)
+    heard = (it for page in auditor.changes(start) for it in page.transactions)
+    assert next(it.ops for it in heard if it.id == sent.id) == [op.json for op in ops]

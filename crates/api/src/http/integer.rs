@@ -1,7 +1,8 @@
 //! 64-bit integers in JSON.
 //!
 //! JavaScript, `jq` and Go's untyped decoder round a number beyond 2^53. So a request may spell any such
-//! integer as a string, and an answer has the string beside the number.
+//! integer as a string, and an answer has the string beside the number. The change feed gives
+//! operations in the form of a request, and so spells as a string whatever would be rounded.
 
 use std::{borrow::Cow, fmt};
 
@@ -21,6 +22,22 @@ pub struct Digits(pub i64);
 impl Serialize for Digits {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.collect_str(&self.0)
+    }
+}
+
+impl Integer {
+    /// Whether a double holds it, and tells it from its neighbours.
+    pub fn is_safe(&self) -> bool {
+        self.0.unsigned_abs() < 1 << f64::MANTISSA_DIGITS
+    }
+}
+
+impl Serialize for Integer {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.is_safe() {
+            true => self.0.serialize(serializer),
+            false => Digits(self.0).serialize(serializer),
+        }
     }
 }
 

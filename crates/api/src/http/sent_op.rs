@@ -4,6 +4,8 @@ use ledgerline_model::{Action, Condition, Json, Op, doc, kv, ledger, timer};
 use serde::ser::{Error, Serialize, SerializeMap, Serializer};
 use serde_json::value::RawValue;
 
+use super::integer::Integer;
+
 pub struct SentOp<T = Op>(pub T);
 
 #[derive(serde::Serialize)]
@@ -12,6 +14,7 @@ enum SentCondition<V> {
     Absent,
     Present,
     Equals(V),
+    EqualsCounter(Integer),
     Version(ledgerline_model::Timestamp),
 }
 
@@ -76,14 +79,21 @@ fn kv_fields<M: SerializeMap>(op: &kv::Op, fields: &mut M) -> Result<(), M::Erro
         kv::Change::Put(value) => fields.serialize_entry("value", value)?,
         kv::Change::Delete | kv::Change::Check => {}
         kv::Change::Add { delta, min, max } => {
-            fields.serialize_entry("delta", delta)?;
-            optional("min", *min, fields)?;
-            optional("max", *max, fields)?;
+            fields.serialize_entry("delta", &Integer(*delta))?;
+            optional("min", min.map(Integer), fields)?;
+            optional("max", max.map(Integer), fields)?;
         }
     }
     let condition = sent(condition, |value| match value {
         kv::Value::Text(text) => Value::Text(text),
         kv::Value::Counter(count) => Value::Counter(*count),
+    });
+    // After `equals`, a string would stand for text.
+    let condition = condition.map(|it| match it {
+        SentCondition::Equals(Value::Counter(count)) if !Integer(count).is_safe() => {
+            SentCondition::EqualsCounter(Integer(count))
+        }
+        other => other,
     });
     optional("if", condition, fields)
 }
@@ -113,7 +123,7 @@ fn ledger_fields<M: SerializeMap>(op: &ledger::Op, fields: &mut M) -> Result<(),
         ledger::Op::Transfer { from, to, amount, memo } => {
             fields.serialize_entry("from", from)?;
             fields.serialize_entry("to", to)?;
-            fields.serialize_entry("amount", amount)?;
+            fields.serialize_entry("amount", &Integer(*amount))?;
             optional("memo", memo.as_ref(), fields)
         }
     }

@@ -55,7 +55,7 @@ async fn a_consumer_gets_every_sale_once_and_in_order_while_coordinators_are_kil
 async fn operations_come_back_over_http_as_they_were_sent() {
     let cluster = Cluster::small().await;
     let url = cluster.url(cluster.topology().coordinators()[1]);
-    let (store, partition, key) = ("seats", "a\"b", "é");
+    let (store, partition, key, large) = ("seats", "a\"b", "é", "9007199254740993");
     let ops = json!([
         {"op": "ledger.open", "store": "payments", "account": "bank", "overdraft": true},
         {"op": "ledger.open", "store": "payments", "account": "ann"},
@@ -66,6 +66,9 @@ async fn operations_come_back_over_http_as_they_were_sent() {
         {"op": "kv.delete", "store": store, "partition": partition, "key": key, "if": "present"},
         {"op": "kv.add", "store": store, "partition": partition, "key": "n", "delta": -2, "min": -9, "max": 0},
         {"op": "kv.check", "store": store, "partition": partition, "key": "n", "if": {"equals": -2}},
+        {"op": "ledger.transfer", "store": "payments", "from": "bank", "to": "ann", "amount": large},
+        {"op": "kv.add", "store": store, "partition": partition, "key": "m", "delta": large, "min": "-9007199254740992", "max": large},
+        {"op": "kv.add", "store": store, "partition": partition, "key": "m", "delta": -9007199254740991_i64, "if": {"equals_counter": large}},
         {"op": "doc.patch", "store": "orders", "partition": "ann", "key": "1", "body": {"a": null}},
         {"op": "doc.check", "store": "orders", "partition": "ann", "key": "1", "if": {"equals": {}}},
         {"op": "doc.delete", "store": "orders", "partition": "ann", "key": "1"},

@@ -16,7 +16,7 @@ from urllib.parse import quote, urlencode
 import httpx
 
 from ._batches import MOST_READS_EACH
-from ._changes import Change, Changes
+from ._changes import Changes, change_from
 from ._ids import is_same_id, new_id_among
 from ._json import Json, encode
 from ._outcomes import Aborted, Committed, OutcomeUnknown, Rejected, Unavailable, Unresolvable
@@ -331,7 +331,7 @@ class Cluster:
         if exchange.status != 200:
             raise exchange.rejection() or Unavailable(exchange.failure)
         page = exchange.body
-        heard = [Change(it["id"], it["timestamp"], it["ops"]) for it in page["transactions"]]
+        heard = [change_from(it) for it in page["transactions"]]
         return Changes(heard, page["through"])
 
     def timestamp_at(self, date: datetime) -> Call[str]:

@@ -20,3 +20,19 @@ class Changes:
 
     transactions: list[Change]
     through: str
+
+
+def change_from(json: dict[str, Json]) -> Change:
+    _read_digits(json["ops"])
+    return Change(json["id"], json["timestamp"], json["ops"])
+
+
+def _read_digits(ops: list[dict[str, Json]]) -> None:
+    """The feed spells an integer as a string if JavaScript would round it."""
+    for op in ops:
+        for name in op.keys() & {"amount", "delta", "min", "max"}:
+            op[name] = int(op[name])
+        if isinstance(op.get("if"), dict) and "equals_counter" in op["if"]:
+            op["if"] = {"equals": int(op["if"]["equals_counter"])}
+        if "ops" in op:
+            _read_digits(op["ops"])
