@@ -4,6 +4,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use bytes::Bytes;
 use ledgerline_coordinator::history::{self, Decision, RestoredCatalog};
 use ledgerline_model::{Group, GroupKind, Term, Timestamp, Topology};
 use ledgerline_participant::restore::{self, RestoredShard};
@@ -12,8 +13,8 @@ use ledgerline_storage::{Disk, Table};
 
 use super::workshop::{Site, Stock, Workshop};
 
-/// Items go to a thread in batches of this many, and so many batches may wait.
-const BATCH_ITEMS: usize = 2_048;
+/// Items go to a thread in batches of about this size, and so many batches may wait.
+const BATCH_BYTES: usize = 512 << 10;
 const BATCHES: usize = 8;
 
 pub enum Item {
@@ -26,13 +27,27 @@ pub enum Item {
     End,
 }
 
+impl Item {
+    /// Copies its content out of the entry or the segment that it came in, all of which would stay in memory for
+    /// as long as it waits. Returns how much it then holds.
+    fn detach(&mut self) -> usize {
+        let content = match self {
+            Self::Commit(commit) | Self::Undone(commit) => &mut commit.body,
+            Self::CatalogEntry(entry) => &mut entry.data,
+            Self::Outcome(_) | Self::End => return size_of::<Self>(),
+        };
+        *content = Bytes::copy_from_slice(content);
+        size_of::<Self>() + content.len()
+    }
+}
+
 pub struct Order {
     pub topology: Arc<Topology>,
     pub group: Group,
     pub site: Site,
     pub stock: Stock,
     /// That of the old catalog's checkpoint, if the group is the catalog.
-    pub state: bytes::Bytes,
+    pub state: Bytes,
     pub through: Timestamp,
     /// The new cluster's timestamps are above this.
     pub floor: Timestamp,
@@ -44,6 +59,7 @@ pub struct Order {
 
 pub struct Builder {
     batch: Vec<Item>,
+    batch_bytes: usize,
     /// `None` once it has ended.
     thread: Option<(Batches, JoinHandle<Result<()>>)>,
 }
@@ -57,14 +73,16 @@ impl Builder {
             let name = format!("restoring {}", order.group.name);
             build(order, items.into_iter().flatten()).context(name)
         });
-        Self { batch: Vec::new(), thread: Some((batches, thread)) }
+        Self { batch: Vec::new(), batch_bytes: 0, thread: Some((batches, thread)) }
     }
 
-    pub fn give(&mut self, item: Item) -> Result<()> {
+    pub fn give(&mut self, mut item: Item) -> Result<()> {
         let is_last = matches!(item, Item::End);
+        self.batch_bytes += item.detach();
         self.batch.push(item);
-        if is_last || self.batch.len() == BATCH_ITEMS {
-            let batch = std::mem::replace(&mut self.batch, Vec::with_capacity(BATCH_ITEMS));
+        if is_last || self.batch_bytes >= BATCH_BYTES {
+            let batch = std::mem::take(&mut self.batch);
+            self.batch_bytes = 0;
             if self.thread.as_ref().is_none_or(|(batches, _)| batches.send(batch).is_err()) {
                 return self.join().and(Err(anyhow!("a group was finished too soon")));
             }
@@ -141,4 +159,27 @@ fn build(order: Order, mut items: impl Iterator<Item = Item>) -> Result<()> {
         image.install(&disk, (&owner, salt), term, || workshop.copy_runs_to(&*disk))?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_model::TxnId;
+    use ledgerline_protocol::codec;
+
+    use super::*;
+
+    #[test]
+    fn a_large_branch_fills_a_batch_and_a_small_one_waits_without_its_entry() {
+        let (batches, sent) = mpsc::sync_channel(BATCHES);
+        let thread = Some((batches, thread::spawn(|| Ok(()))));
+        let mut builder = Builder { batch: Vec::new(), batch_bytes: 0, thread };
+        let (entry, txn) = (Bytes::from(vec![0; BATCH_BYTES]), TxnId::generate());
+        let mut give = |bytes| {
+            let (place, at, writes) = codec::decode(&entry).unwrap();
+            let commit = Commit { place, txn, at, body: entry.slice(..bytes), writes };
+            builder.give(Item::Commit(commit)).unwrap();
+            (sent.try_iter().flatten().count(), entry.is_unique())
+        };
+        assert_eq!([9, BATCH_BYTES, 9].map(&mut give), [(0, true), (2, true), (0, true)]);
+    }
 }
