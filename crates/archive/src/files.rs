@@ -10,8 +10,9 @@
 //! | `bases/N` | a [`Base`], once all that it needs is there |
 //! | `runs/N/…` | the pieces of the runs that base N was the first to have |
 //!
-//! Only `head` ever changes. Each file ends in a hash that also covers its name and the archive's random id,
-//! so none can pass for another. A segment is written only if its number is free, so archivers cannot disagree.
+//! Only `head` ever changes, and the settings in `identity`. Each file ends in a hash that also covers its name and the
+//! archive's random id, so none can pass for another.
+//! A segment is written only if its number is free, so archivers cannot disagree.
 
 use std::collections::BTreeSet;
 
@@ -49,6 +50,7 @@ pub struct Identity {
     /// Random.
     pub id: u64,
     pub cluster: String,
+    /// As the cluster had it when a backup or an archiver last began, like the next.
     pub retention: Retention,
     pub is_secure: bool,
 }
@@ -209,7 +211,8 @@ impl<P: Place> Archive<P> {
                 let hint =
                     |it| anyhow!("{it}. A backup mends it, and a restore can do `--without` it");
                 let content = content.map_err(hint)?;
-                ensure!(content == copy, "{name} or {other} is from another archive");
+                let is_same = Identity::decode(&content)?.id == Identity::decode(&copy)?.id;
+                ensure!(is_same, "{name} or {other} is from another archive");
                 content
             }
             _ => content?,
@@ -218,7 +221,7 @@ impl<P: Place> Archive<P> {
     }
 
     /// Opens the cluster's archive, or makes one with this identity if the place has none.
-    /// It mends either copy of the identity from the other.
+    /// It mends either copy of the identity from the other, and brings their settings up to date.
     pub async fn open_for(place: P, identity: Identity) -> Result<Self> {
         if place.get(IDENTITY).await?.is_none() && place.list("layouts").await?.is_empty() {
             place.create(IDENTITY, identity.sealed_as(IDENTITY)).await?;
@@ -229,13 +232,22 @@ impl<P: Place> Archive<P> {
                 broken = Some(name.to_owned());
             }
         }
-        let archive = Self::open(place, broken.as_slice()).await?;
-        let (theirs, own) = (&archive.identity.cluster, identity.cluster);
-        ensure!(*theirs == own, "identity: this archive is of cluster {theirs}, not of {own}");
-        if let Some(name) = broken {
-            archive.place.put(&name, archive.identity.sealed_as(&name)).await?;
+        let mut archive = Self::open(place, broken.as_slice()).await?;
+        archive.check_cluster(&identity.cluster)?;
+        archive.identity = Identity { id: archive.identity.id, ..identity };
+        for name in IDENTITIES {
+            let file = archive.identity.sealed_as(name);
+            if archive.place.get(name).await?.is_none_or(|it| it != file) {
+                archive.place.put(name, file).await?;
+            }
         }
         Ok(archive)
+    }
+
+    pub fn check_cluster(&self, id: &str) -> Result<()> {
+        let own = &self.identity.cluster;
+        ensure!(own == id, "identity: this archive is of cluster {own}, not of {id}");
+        Ok(())
     }
 
     pub(crate) async fn check_identity_copy(&self) -> Result<()> {

@@ -260,6 +260,7 @@ pub mod tests {
             spares: Vec::new(),
             spare_coordinators: Vec::new(),
             first_version: Default::default(),
+            restore: None,
             security: None,
             id: "test".into(),
             retention: Default::default(),

@@ -109,6 +109,7 @@ impl Layout {
             spares: Vec::new(),
             spare_coordinators: Vec::new(),
             first_version: ledgerline_model::layout::ClusterVersion::NEWEST,
+            restore: None,
             security: None,
         };
         Topology::new(file.clone())?;

@@ -17,6 +17,10 @@ pub struct ClusterFile {
     /// The cluster version at which it began. Upgrades change only the layout's.
     #[serde(default, skip_serializing_if = "ClusterVersion::is_first")]
     pub first_version: ClusterVersion,
+    /// Chosen at random by the restore that made its directories. Those of two restores have the same terms and
+    /// indexes but other rows, and only this keeps them from serving together.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub restore: Option<String>,
     #[serde(default)]
     pub retention: Retention,
     /// The coordinator nodes that issue timestamps.
@@ -146,6 +150,7 @@ impl ClusterFile {
             spares: Vec::new(),
             spare_coordinators: Vec::new(),
             first_version: ClusterVersion::FIRST,
+            restore: None,
             ..self.clone()
         }
     }

@@ -396,5 +396,6 @@ fn fingerprint(file: &ClusterFile) -> u64 {
     if !file.first_version.is_first() {
         agreed.extend(file.first_version.0.to_be_bytes());
     }
+    agreed.extend(file.restore.iter().flat_map(|it| it.bytes()));
     xxh3_64(&agreed)
 }

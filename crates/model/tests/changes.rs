@@ -24,6 +24,7 @@ fn cluster(homes: &str) -> Topology {
     Topology::new(ClusterFile {
         spare_coordinators: Vec::new(),
         first_version: Default::default(),
+        restore: None,
         id,
         retention,
         catalog,

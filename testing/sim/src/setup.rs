@@ -189,6 +189,7 @@ impl Shape {
             spares: Vec::new(),
             spare_coordinators: Vec::new(),
             first_version: ledgerline_model::layout::ClusterVersion::NEWEST,
+            restore: None,
             security: None,
             retention: self.retention,
             catalog,

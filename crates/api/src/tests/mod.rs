@@ -41,6 +41,7 @@ static TOPOLOGY: LazyLock<Arc<Topology>> = LazyLock::new(|| {
         spares: Vec::new(),
         spare_coordinators: Vec::new(),
         first_version: Default::default(),
+        restore: None,
         security: None,
         retention: Default::default(),
         catalog: members("c"),

@@ -14,6 +14,7 @@ use std::{collections::BTreeMap, io, ops::Range, pin::pin, sync::Arc};
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledgerline_coordinator::history;
+use ledgerline_model::cluster::ClusterFile;
 use ledgerline_model::layout::{Layout, StoreRecord};
 use ledgerline_model::{Group, GroupId, GroupKind, NodeId, Term, Timestamp, Topology};
 use ledgerline_participant::restore::latest_rows;
@@ -70,6 +71,10 @@ impl<P: Place> Restore<'_, P> {
         ensure!(
             topology.file().id != archive.identity.cluster,
             "a restore makes a new cluster, and this is the archived one's own file"
+        );
+        ensure!(
+            topology.file().security.is_some() || !archive.identity.is_secure,
+            "the archived cluster is secure, so the new one must be: `ledgerline rekey` secures its file"
         );
         let layout = archive.layout(point.base.layout).await?;
         let version = point.layout.versions.required.max(layout.versions.required);
@@ -128,7 +133,10 @@ impl<P: Place> Restore<'_, P> {
             GroupKind::Decision => history::own_outcomes(topology.clone(), group.id),
             GroupKind::Shard { .. } => latest_rows(group.slots.clone()),
         };
-        let which = (self.archive.identity.id, base.number, through, topology.fingerprint());
+        // Each try has a mark of its own, which no table depends on.
+        let unmarked = Topology::new(ClusterFile { restore: None, ..topology.file().clone() });
+        let shape = unmarked.expect("the mark is optional").fingerprint();
+        let which = (self.archive.identity.id, base.number, through, shape);
         // The catalog's state is not all in its table, so it always begins again.
         let key =
             if group.id == Topology::CATALOG { seed } else { xxh3_64(&codec::encode(&which)) };

@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use ledgerline_archive::{Archive, Archiver, Identity, Progress, Reach, Source, check_version};
 use ledgerline_client::Client;
 use ledgerline_local::{note, say};
-use ledgerline_model::Date;
+use ledgerline_model::{Date, cluster::ClusterFile};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 
@@ -115,8 +115,11 @@ pub fn run(Args { upkeep, to, cluster, schedule }: Args) -> Result<()> {
                 pruned.map(|files| say!("Removed {files} files")).with_context(|| place.to_string())
             }
             Some(Upkeep::Release(BackupArgs { cluster, to })) => {
-                let (nodes, archive) = (Nodes::new(cluster.client()?), to.open(&[]).await?);
-                Archiver::new(&nodes, &archive, true, &|_| ()).await?.release().await
+                let (client, archive) = (cluster.client()?, to.open(&[]).await?);
+                archive
+                    .check_cluster(&name_of(client.topology().file()))
+                    .context(to.to_string())?;
+                Archiver::new(&Nodes::new(client), &archive, true, &|_| ()).await?.release().await
             }
             None => {
                 let (cluster, to) = cluster.zip(to).expect("the parser demands them");
@@ -181,12 +184,17 @@ async fn connect(client: Client, to: &Address) -> Result<(Nodes, Archive<Objects
     check_version(&nodes.follow(Vec::new()).await?.1)?;
     let identity = Identity {
         id: fastrand::u64(..),
-        cluster: file.id,
+        cluster: name_of(&file),
         retention: file.retention,
         is_secure: file.security.is_some(),
     };
     let archive = async { Archive::open_for(to.make()?, identity).await };
     Ok((nodes, archive.await.with_context(|| to.to_string())?))
+}
+
+/// Two restores into one file are two clusters, and an archive can have the history of only one.
+fn name_of(ClusterFile { id, restore, .. }: &ClusterFile) -> String {
+    restore.as_ref().map_or(id.clone(), |mark| format!("{id} (restore {mark})"))
 }
 
 async fn verify(place: &Address) -> Result<()> {

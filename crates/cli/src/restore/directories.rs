@@ -42,6 +42,15 @@ fn sync(directory: &Path) -> io::Result<()> {
     fs::File::open(directory)?.sync_all()
 }
 
+fn note_of_mark(dir: &Path, mark: &str) -> PathBuf {
+    dir.join(UNFINISHED).join(format!("mark-{mark}"))
+}
+
+/// Whether a restore to `dir` was interrupted after it had put this mark in the cluster file.
+pub fn is_unfinished_mark(dir: &Path, mark: &str) -> bool {
+    note_of_mark(dir, mark).exists()
+}
+
 impl Directories {
     pub fn begin(dir: &Path, topology: Arc<Topology>) -> Result<Self> {
         let unfinished = create_private(dir.join(UNFINISHED))?;
@@ -50,6 +59,13 @@ impl Directories {
         fs::remove_dir_all(create_private(unfinished.join(DATA))?)?;
         let undone = BufWriter::new(private_file(true).open(unfinished.join(UNDONE))?);
         Ok(Self { dir: dir.into(), topology, undone, undone_count: 0, _lock: lock })
+    }
+
+    /// The cluster file is about to get this try's mark.
+    pub fn note_mark(&self) -> io::Result<()> {
+        let mut notes = self.topology.file().restore.iter().map(|it| note_of_mark(&self.dir, it));
+        notes.try_for_each(|path| fs::write(path, ""))?;
+        sync(&self.dir.join(UNFINISHED))
     }
 
     /// Returns how many commits are listed as undone.

@@ -3,14 +3,14 @@
 mod directories;
 
 use std::path::{Path, PathBuf};
-use std::{fs, time::SystemTime};
+use std::{fs, sync::Arc, time::SystemTime};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use ledgerline_archive::Archive;
 use ledgerline_archive::restore::{Instant, Point, Restore};
 use ledgerline_local::{Layout, LocalCluster, Shape, StoreLayout, note, say};
 use ledgerline_model::layout::{self, Pool};
-use ledgerline_model::{Date, cluster::ClusterFile};
+use ledgerline_model::{Date, Topology, cluster::ClusterFile};
 use ledgerline_protocol::Tuning;
 
 use self::directories::{DATA, Directories, UNDONE, UNFINISHED};
@@ -39,8 +39,8 @@ pub struct Args {
     /// Where to write
     #[arg(long, default_value = "restored")]
     dir: PathBuf,
-    /// The new cluster's file, from `init`. It needs the same stores, with any number of shards [default: a
-    /// cluster on this machine, for `dev --dir DIR`]
+    /// The new cluster's file, from `init`. It needs the same stores, with any number of shards. The restore
+    /// adds a line to it [default: a cluster on this machine, for `dev --dir DIR`]
     #[arg(long, value_name = "FILE")]
     into: Option<PathBuf>,
     /// Do without a damaged base, as in bases/000003, without `head` or `identity`, or without the log from
@@ -74,6 +74,7 @@ pub fn run(Args { from, at, dir, into, without }: Args) -> Result<()> {
         build(&archive, &point, &file, &dir).await.with_context(|| origin.from.to_string())
     })?;
     let data = dir.join(DATA).join("NAME");
+    say!("Changed {}. Copy it to every host.", file.display());
     say!("Move each {} to its host, and start the node with that --data-dir.", data.display());
     say!("The cluster serves once all of them run. It needs no `bootstrap`.");
     Ok(())
@@ -123,16 +124,32 @@ async fn find(origin: &Origin, dir: &Path) -> Result<(Archive<Objects>, Point)> 
     Ok((archive, point.with_context(|| origin.from.to_string())?))
 }
 
+/// The cluster in `file`, with a new [mark](ClusterFile::restore).
+fn marked(file: &Path, dir: &Path) -> Result<Arc<Topology>> {
+    let given = cluster::load(file)?.file().clone();
+    // Its mark is never replaced, since that cluster may be serving, and its disks need this file.
+    ensure!(
+        given.restore.as_ref().is_none_or(|mark| directories::is_unfinished_mark(dir, mark)),
+        "{} belongs to an earlier restore. Make another file with `init`. Or, to give up that \
+         restore's directories for good, delete its line `restore = …`",
+        file.display()
+    );
+    let restore = Some(format!("{:016x}", fastrand::u64(..)));
+    Ok(Arc::new(Topology::new(ClusterFile { restore, ..given })?))
+}
+
 async fn build(archive: &Archive<Objects>, point: &Point, file: &Path, dir: &Path) -> Result<()> {
-    let (topology, began) = (cluster::load(file)?, SystemTime::now());
+    let (topology, began) = (marked(file, dir)?, SystemTime::now());
     note!("Restoring cluster {} --at {}", archive.identity.cluster, point.through);
     let (mut directories, narrator) = (Directories::begin(dir, topology.clone())?, Narrator::new());
     let (tuning, report) =
         (Tuning::within(0), &|it: ledgerline_archive::Progress| narrator.tell(it));
     let unix_ms = Date::from(began).0;
-    let restore = Restore { archive, point, topology, tuning, unix_ms, report };
+    let restore = Restore { archive, point, topology: topology.clone(), tuning, unix_ms, report };
     restore.run(&mut directories, fastrand::u64(..)).await?;
     drop(narrator);
+    directories.note_mark()?;
+    cluster::save(topology.file(), file)?;
     let (undone, took) = (directories.finish()?, began.elapsed().unwrap_or_default());
     note!("Restored every commit up to {}, in {took:.1?}", point.through);
     if undone > 0 {

@@ -7,6 +7,7 @@ use std::{fs, io::BufRead, io::BufReader, time::Duration, time::SystemTime};
 
 use futures_util::future::join_all;
 use ledgerline_client::{Error, Verdict};
+use ledgerline_local::{LocalCluster, Shape};
 use ledgerline_model::access::{Grant, Permission};
 use ledgerline_model::{Date, Rejection, Timestamp, Transaction, TxnId};
 use serde_json::{Value, json};
@@ -280,6 +281,50 @@ async fn a_restore_can_do_without_a_broken_identity_and_a_backup_mends_it() {
     assert!(verify().unwrap_err().contains("layouts/identity"));
     back_up(&cluster, &place);
     verify().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_refuses_the_directory_from_another_restore_into_the_same_file() {
+    let (cluster, dir) = (Cluster::small().await, tempfile::tempdir().unwrap());
+    let [place, first, second] = ["archive", "first", "second"].map(|it| dir.path().join(it));
+    back_up(&cluster, &place);
+    drop(cluster);
+    outcome(&mut ledgerline("restore --from {} --dir {}", &[&place, &first])).unwrap();
+    let file = first.join("cluster.toml");
+    let again = || {
+        outcome(&mut ledgerline("restore --from {} --dir {} --into {}", &[&place, &second, &file]))
+    };
+    let marked = fs::read_to_string(&file).unwrap();
+    assert!(again().unwrap_err().contains("belongs to an earlier restore"));
+    assert_eq!(fs::read_to_string(&file).unwrap(), marked);
+
+    fs::write(&file, marked.replace("\nrestore = ", "\n# ")).unwrap();
+    again().unwrap();
+    let started = LocalCluster::start(BINARY.as_ref(), Some(&first), &Shape::Small);
+    let refusal = started.map(drop).unwrap_err().to_string();
+    assert!(refusal.contains("cluster layout"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cluster_that_was_secured_after_its_first_backup_is_restored_as_a_secure_one() {
+    let dir = tempfile::tempdir().unwrap();
+    let [old, place, early, late] =
+        ["old", "archive", "early", "late"].map(|it| dir.path().join(it));
+    let restore = |to| ledgerline("restore --from {} --dir {}", &[&place, to]);
+    back_up(&Cluster::in_directory(&old).await, &place);
+    outcome(&mut restore(&early)).unwrap();
+    outcome(&mut ledgerline("rekey --cluster {}", &[&old.join("cluster.toml")])).unwrap();
+    back_up(&Cluster::in_directory(&old).await, &place);
+
+    let insecure = early.join("cluster.toml");
+    let unmarked = fs::read_to_string(&insecure).unwrap().replace("\nrestore = ", "\n# ");
+    fs::write(&insecure, unmarked).unwrap();
+    assert!(outcome(restore(&late).arg("--into").arg(&insecure)).unwrap_err().contains("rekey"));
+    outcome(&mut restore(&late)).unwrap();
+    assert!(fs::read_to_string(late.join("cluster.toml")).unwrap().contains("[security]"));
+
+    let mut release = ledgerline("archive release --cluster {} --to {}", &[&insecure, &place]);
+    assert!(outcome(&mut release).unwrap_err().contains("this archive is of cluster"));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

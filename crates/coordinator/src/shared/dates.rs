@@ -214,6 +214,7 @@ mod tests {
             spares: Vec::new(),
             spare_coordinators: Vec::new(),
             first_version: Default::default(),
+            restore: None,
             security: None,
             retention: Default::default(),
             catalog: members("c"),

@@ -333,6 +333,7 @@ mod tests {
             spares: Vec::new(),
             spare_coordinators: Vec::new(),
             first_version: Default::default(),
+            restore: None,
             security: None,
             retention: Default::default(),
         };

@@ -20,6 +20,7 @@ fn topology() -> Topology {
         spares: Vec::new(),
         spare_coordinators: Vec::new(),
         first_version: Default::default(),
+        restore: None,
         security: None,
         retention: Default::default(),
         catalog: members("c"),

@@ -93,7 +93,7 @@ impl Hello {
         }
         if self.fingerprint != ours.fingerprint {
             return Err(format!(
-                "{from:?} has a cluster file with other nodes, groups, stores or first_version"
+                "{from:?} has a cluster file with other nodes, groups, stores, first_version or restore"
             ));
         }
         for (wanted, found) in [(&self.to, &ours.from), (&ours.to, from)] {

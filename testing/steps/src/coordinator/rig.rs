@@ -256,6 +256,7 @@ fn topology() -> Arc<Topology> {
         spares: Vec::new(),
         spare_coordinators: Vec::new(),
         first_version: ledgerline_model::layout::ClusterVersion::NEWEST,
+        restore: None,
         security: None,
         retention: Default::default(),
         catalog: three("c"),

@@ -300,6 +300,7 @@ fn topology(kind: StoreKind) -> Arc<Topology> {
         spares: Vec::new(),
         spare_coordinators: Vec::new(),
         first_version: ledgerline_model::layout::ClusterVersion::NEWEST,
+        restore: None,
         security: None,
         retention: Default::default(),
         catalog: three("c").into(),

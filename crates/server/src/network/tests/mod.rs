@@ -37,6 +37,7 @@ fn cluster() -> (ClusterFile, [TcpListener; 3]) {
         spares: Vec::new(),
         spare_coordinators: Vec::new(),
         first_version: Default::default(),
+        restore: None,
         security: None,
         retention: Retention::default(),
         catalog: names.clone().into(),
