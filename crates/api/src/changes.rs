@@ -119,14 +119,16 @@ impl Api {
         wait: Duration,
         encode: fn(Committed) -> T,
     ) -> Result<Changes<T>, Response> {
-        let (wait_until, mut empty) = (Instant::now() + wait, None);
+        let (wait_until, mut empty, mut awaited) = (Instant::now() + wait, None, None);
         let deadline = wait_until + limits::TIMEOUT_DEFAULT;
-        while let Ok(page) = timeout_at(deadline, self.try_changes(wanted, after, encode)).await {
+        while let Ok(page) =
+            timeout_at(deadline, self.try_changes(wanted, after, &mut awaited, encode)).await
+        {
             match page {
                 Ok(page) if !page.transactions.is_empty() => return Ok(page),
                 Ok(page) => {
                     let is_behind = page.through < page.latest;
-                    (after, empty) = (Some(page.through), Some(page));
+                    (after, empty, awaited) = (Some(page.through), Some(page), None);
                     if is_behind && Instant::now() < wait_until {
                         continue;
                     }
@@ -142,10 +144,13 @@ impl Api {
         empty.ok_or(Response::Unavailable(Unavailable::TimedOut))
     }
 
+    /// `awaited` is the mark that a failed try has asked for. To ask for a fresh one each time would be to chase
+    /// a slow group for ever.
     async fn try_changes<T: Send + 'static>(
         &self,
         wanted: &Arc<Subscription>,
         mut after: Option<Timestamp>,
+        awaited: &mut Option<Timestamp>,
         encode: fn(Committed) -> T,
     ) -> Result<Changes<T>, Response> {
         wanted.check(&self.topology())?;
@@ -161,7 +166,10 @@ impl Api {
             }
             after = Some(through);
         }
-        let latest = fresh().await?;
+        let latest = match awaited.filter(|&it| after <= Some(it)) {
+            Some(latest) => latest,
+            None => *awaited.insert(fresh().await?),
+        };
         let (after, topology) = (after.unwrap_or(latest), self.topology());
         if after > latest {
             return Err(Response::Rejected(

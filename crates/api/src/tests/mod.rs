@@ -4,6 +4,7 @@ mod access;
 mod batches;
 mod content;
 mod crowds;
+mod feed;
 mod holding;
 mod inputs;
 mod revocation;
