@@ -1,25 +1,31 @@
 //! Following the change feed.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use ledgerline_model::{Changes, Invalid, Rejection, Timestamp};
+use futures_util::FutureExt;
+use ledgerline_model::{Changes, Invalid, NodeId, Rejection, Timestamp, Topology, layout::Layout};
 use ledgerline_proto::change::ChangePage;
 use ledgerline_proto::pb::{self, ledgerline_client::LedgerlineClient};
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::{Code, Status, Streaming};
 
 use crate::dial::{self, Dialler};
-use crate::{Client, Error};
+use crate::{Client, Error, layout};
 
 /// A coordinator that is well sends a page every second, if only an empty one.
 const SILENCE: Duration = Duration::from_secs(3);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// The layout is fetched so often, because there is nobody to ask once the last known coordinator has been removed.
+const LAYOUT_EVERY: Duration = Duration::from_secs(2);
 
 /// A place in the feed. It goes on through another coordinator if one fails, and skips and repeats nothing.
 pub struct Feed {
     client: Client,
     request: pb::ChangesRequest,
-    stream: Option<Streaming<ChangePage>>,
+    stream: Option<(NodeId, Streaming<ChangePage>)>,
+    topology: Arc<Topology>,
+    next_layout: Option<JoinHandle<Option<Layout>>>,
     /// How many coordinators have failed it.
     passed_over: usize,
 }
@@ -29,7 +35,8 @@ impl Client {
     /// `through`. The default timestamp stands for the cluster's beginning.
     pub fn changes(&self, after: Timestamp) -> Feed {
         let request = pb::ChangesRequest { after: after.0, ..Default::default() };
-        Feed { client: self.clone(), request, stream: None, passed_over: 0 }
+        let (client, topology) = (self.clone(), self.topology().clone());
+        Feed { client, request, stream: None, topology, next_layout: None, passed_over: 0 }
     }
 }
 
@@ -59,21 +66,36 @@ impl Feed {
     }
 
     async fn receive(&mut self) -> Result<Changes, Error> {
-        let stream = match &mut self.stream {
+        if let Some(fetch) = self.next_layout.take_if(|it| it.is_finished())
+            && let Ok(Some(layout)) = fetch.await
+            && layout.version > self.topology.version()
+            && let Ok(later) = self.topology.with_layout(layout)
+        {
+            self.topology = Arc::new(later);
+        }
+        let mut pause = LAYOUT_EVERY;
+        let (client, topology) = (&self.client, &self.topology);
+        let dialler = |node| Dialler::node(topology, node, &client.shared.credentials);
+        let (source, stream) = match &mut self.stream {
             Some(stream) => stream,
             none => {
-                let (client, nodes) = (&self.client, Vec::from_iter(self.client.coordinators()));
+                (self.next_layout, pause) = (None, Duration::ZERO);
+                let nodes = topology.coordinators();
                 // The first decision groups are the busy ones. This node is the likeliest to follow them all.
-                let best = client.topology().decision_groups()[0].members.into_iter().next_back();
+                let best = topology.decision_groups()[0].members.into_iter().next_back();
                 let first = nodes.iter().position(|&it| Some(it) == best).unwrap_or(0);
-                let node = nodes[(first + self.passed_over) % nodes.len()];
-                let dialler = Dialler::node(client.topology(), node, &client.shared.credentials);
+                let source = client.via.unwrap_or(nodes[(first + self.passed_over) % nodes.len()]);
+                let dialler = dialler(source);
                 let node = LedgerlineClient::new(dialler.connect().await?);
                 let mut node = node.max_decoding_message_size(usize::MAX);
                 let stream = node.changes(dialler.request(self.request.clone())).await;
-                none.insert(stream.map_err(error_of)?.into_inner())
+                none.insert((source, stream.map_err(error_of)?.into_inner()))
             }
         };
+        self.next_layout.get_or_insert_with(|| {
+            let fetch = layout::fetch(dialler(*source));
+            tokio::spawn(sleep(pause).then(|()| fetch))
+        });
         let page = stream.message().await.map_err(error_of)?;
         let page = page.ok_or_else(|| Error::unavailable("the coordinator has left"))?;
         let page = Changes::try_from(page).map_err(Rejection::from)?;

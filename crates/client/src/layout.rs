@@ -46,7 +46,7 @@ impl LayoutWatch {
     }
 }
 
-async fn fetch(source: Dialler) -> Option<Layout> {
+pub async fn fetch(source: Dialler) -> Option<Layout> {
     let describe = async {
         let mut node = LedgerlineClient::new(source.connect().await.ok()?);
         node.describe(source.request(pb::Empty {})).await.ok()

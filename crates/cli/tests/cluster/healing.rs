@@ -82,6 +82,11 @@ async fn every_coordinator_is_replaced_under_a_running_client() {
         cluster.run(&["host", "add", &new_host(), "--coordinators", "1"]).unwrap();
     }
     let _added = Added::start(&cluster, &["coordinator-3", "coordinator-4", "coordinator-5"]);
+    let mut feed = cluster.client.changes(Default::default());
+    let consumer = tokio::spawn(async move {
+        let end = [seats().delete("the", "end").into()];
+        while feed.next().await.unwrap().transactions.iter().all(|it| it.ops != end) {}
+    });
     let load = Load::start(&cluster).await;
     for &node in cluster.topology().coordinators() {
         let remove = || cluster.run(&["host", "remove", cluster.name(node)]);
@@ -100,6 +105,8 @@ async fn every_coordinator_is_replaced_under_a_running_client() {
         }
     }
     let records = load.stop().await;
+    cluster.commit(vec![seats().delete("the", "end").into()]).await;
+    consumer.await.unwrap();
     let failed = records.iter().find(|it| !matches!(it.verdict, Verdict::Committed(_)));
     assert!(failed.is_none(), "{failed:?}");
     audit(&cluster, &records).await;
