@@ -39,6 +39,8 @@ pub struct Archiver<'a, S, P> {
     /// The last segment that is known to be in the archive.
     tail: RefCell<Option<Summary>>,
     bases: Cell<u64>,
+    /// How many bases there were when the tail was last looked for. Only a later one lets the log beyond it be pruned.
+    bases_at_tail: Cell<u64>,
     /// The archive should be resolved up to here without delay.
     owed: Cell<Timestamp>,
     stored_layout: RefCell<Option<Arc<Layout>>>,
@@ -106,8 +108,19 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
             Some(last) => Some(archive.summary(last).await?),
             None => None,
         };
-        let (tail, bases, (owed, stored_layout)) = (tail.into(), bases.into(), Default::default());
-        Ok(Self { source, archive, report, is_continuous, tail, bases, owed, stored_layout })
+        let (tail, (owed, stored_layout)) = (tail.into(), Default::default());
+        let [bases, bases_at_tail] = [bases; 2].map(Cell::new);
+        Ok(Self {
+            source,
+            archive,
+            report,
+            is_continuous,
+            tail,
+            bases,
+            bases_at_tail,
+            owed,
+            stored_layout,
+        })
     }
 
     /// Copies the logs until `task` ends. The next four need that.
@@ -185,8 +198,20 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
         }
     }
 
+    /// As [`Source::follow`]. An archive that is ahead of the cluster would seem to have all of its commits.
+    async fn follow(&self, holds: Vec<(GroupId, Hold)>) -> Result<(Timestamp, Arc<Layout>)> {
+        let archived = self.tail.borrow().as_ref().map(|it| it.resolved).unwrap_or_default();
+        let (fresh, layout) = self.source.follow(holds).await?;
+        ensure!(
+            archived <= fresh,
+            "the archive reaches {archived} and the cluster only {fresh}, so it is of another \
+             history and this one needs a new place"
+        );
+        Ok((fresh, layout))
+    }
+
     async fn caught_up(&self) -> Summary {
-        let (fresh, _) = self.persist(async || self.source.follow(Vec::new()).await).await;
+        let (fresh, _) = self.persist(async || self.follow(Vec::new()).await).await;
         self.owed.update(|owed| owed.max(fresh));
         loop {
             if let Some(tail) = self.tail.borrow().as_ref().filter(|it| it.resolved >= fresh) {
@@ -215,7 +240,10 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
         let end = self.caught_up().await;
         ensure!(end.chain == start.chain, "the log has a gap, so the base must be taken again");
         base.unix_ms = source.now().as_millis() as u64;
-        ensure!(archive.create(&base_name(number), &base).await?, "another base was quicker");
+        // Its number may have been taken and pruned again, together with its files.
+        let is_next = archive.base_numbers().await?.pop() < Some(number);
+        let is_own = is_next && archive.create(&base_name(number), &base).await?;
+        ensure!(is_own, "another base was quicker");
         self.bases.set(number + 1);
         archive.put_head(Head { segments: end.number + 1, bases: number + 1 }).await?;
         report(Progress::Based(base.earliest));
@@ -286,6 +314,8 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
         let is_stale = self.source.now().abs_diff(draft.began) >= IDLE_PERIOD;
         if draft.is_urgent || is_owed || has_more || is_stale && !draft.segment.logs.is_empty() {
             let is_own = self.append(&draft.segment).await?;
+            // The other archiver may have what this one found lost.
+            lost = lost.filter(|_| is_own);
             let summary = &draft.segment.summary;
             *slot = is_own.then(|| Draft::after(summary, draft.read_from, self.source.now()));
         } else {
@@ -366,7 +396,7 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
         let (reader, is_continuous) = (self.reader(), self.is_continuous);
         let holds = indexes.filter(|(group, _)| *group != Topology::CATALOG);
         let holds = holds.map(|(group, after)| (group, Hold::Log { reader, after, is_continuous }));
-        let (fresh, layout) = self.source.follow(holds.collect()).await?;
+        let (fresh, layout) = self.follow(holds.collect()).await?;
         let stored = self.stored_layout.borrow().clone();
         if let Some(stored) = stored.filter(|it| it.version >= layout.version) {
             return Ok((fresh, stored));
@@ -380,11 +410,16 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
     /// That segment is as good as this one.
     async fn append(&self, segment: &Segment) -> Result<bool> {
         let number = segment.summary.number;
-        let is_own = self.archive.create(&segment_name(number), segment).await?;
-        let tail = match is_own {
-            true => segment.summary.clone(),
-            false => self.archive.summary(self.archive.head().await?.segments - 1).await?,
-        };
+        let mut is_own = self.archive.create(&segment_name(number), segment).await?;
+        let mut tail = segment.summary.clone();
+        // While this archiver was paused, another may have used the number, and pruned it.
+        if !is_own || self.archive.base_numbers().await?.pop() >= Some(self.bases_at_tail.get()) {
+            let Head { segments, bases } = self.archive.head().await?;
+            tail = self.archive.summary(segments - 1).await?;
+            is_own &= tail.number == number;
+            self.tail.replace(Some(tail.clone()));
+            self.bases_at_tail.set(bases);
+        }
         self.archive.put_head(Head { segments: tail.number + 1, bases: self.bases.get() }).await?;
         self.tail.replace(Some(tail));
         Ok(is_own)

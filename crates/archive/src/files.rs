@@ -12,7 +12,8 @@
 //!
 //! Only `head` ever changes, and the settings in `identity`. Each file ends in a hash that also covers its name and the
 //! archive's random id, so none can pass for another.
-//! A segment is written only if its number is free, so archivers cannot disagree.
+//! A segment is written only if its number is free, so archivers cannot disagree. Pruning frees numbers again, but
+//! only below every base, where nobody reads.
 
 use std::collections::BTreeSet;
 
@@ -258,9 +259,17 @@ impl<P: Place> Archive<P> {
     /// With any segments and bases that were written after the file.
     pub(crate) async fn head(&self) -> Result<Head> {
         let noted = self.find::<Head>(HEAD).await?;
-        let bases = self.base_numbers().await?.last().map_or(0, |last| last + 1);
+        let mut numbers = self.base_numbers().await?;
+        let bases = numbers.last().map_or(0, |last| last + 1);
         ensure!(noted.is_some() || bases == 0, "{HEAD} is missing");
         let mut head = noted.unwrap_or_default();
+        // A writer that was paused may have set the file back, to segments that have been pruned.
+        while let Some(number) = numbers.pop() {
+            if let Some(base) = self.base_if_intact(number).await? {
+                head.segments = head.segments.max(base.segment + 1);
+                break;
+            }
+        }
         while self.place.get(&segment_name(head.segments)).await?.is_some() {
             head.segments += 1;
         }

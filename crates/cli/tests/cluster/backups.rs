@@ -10,6 +10,7 @@ use ledgerline_client::{Error, Verdict};
 use ledgerline_local::{LocalCluster, Shape};
 use ledgerline_model::access::{Grant, Permission};
 use ledgerline_model::{Date, Rejection, Timestamp, Transaction, TxnId};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -325,6 +326,52 @@ async fn a_cluster_that_was_secured_after_its_first_backup_is_restored_as_a_secu
 
     let mut release = ledgerline("archive release --cluster {} --to {}", &[&insecure, &place]);
     assert!(outcome(&mut release).unwrap_err().contains("this archive is of cluster"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_archiver_that_was_paused_while_its_next_numbers_were_pruned_finds_the_real_end() {
+    let (cluster, dir) = (Cluster::small().await, tempfile::tempdir().unwrap());
+    let [place, restored] = ["archive", "restored"].map(|it| dir.path().join(it));
+    let mut paused = archiver(&cluster, &place);
+    let pid = Pid::from_child(&paused.0);
+    kill_process(pid, Signal::STOP).unwrap();
+    let old_head = fs::read(place.join("head")).unwrap();
+    (0..4).for_each(|_| back_up(&cluster, &place));
+    prune(&place).unwrap();
+    cluster.commit(vec![seats().put("A", "1", "sold").into()]).await;
+    kill_process(pid, Signal::TERM).unwrap();
+    kill_process(pid, Signal::CONT).unwrap();
+    assert!(paused.0.wait().unwrap().success());
+    // On a busy machine the first may have had no time to catch up.
+    drop((archiver(&cluster, &place), cluster));
+    // As if it had been paused just before it wrote this.
+    fs::write(place.join("head"), old_head).unwrap();
+
+    let verified = outcome(&mut ledgerline("archive verify {}", &[&place])).unwrap();
+    assert_eq!(verified.matches("  from ").count(), 1, "the log has a gap: {verified}");
+    outcome(&mut ledgerline("restore --from {} --dir {}", &[&place, &restored])).unwrap();
+    let cluster = Cluster::in_directory(&restored).await;
+    assert_eq!(text(&cluster.get(seats().get("A", "1")).await), Some("sold"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_archive_that_is_ahead_of_its_cluster_is_not_taken_to_have_its_commits() {
+    let dir = tempfile::tempdir().unwrap();
+    let [origin, home, place] = ["origin", "cluster", "archive"].map(|it| dir.path().join(it));
+    // A restored cluster's timestamps are far above those of one that is formed anew from the same file.
+    back_up(&Cluster::small().await, &origin);
+    outcome(&mut ledgerline("restore --from {} --dir {}", &[&origin, &home])).unwrap();
+    let cluster = Cluster::in_directory(&home).await;
+    back_up(&cluster, &place);
+    let witnesses = ledgerline_server::witness_directory(&cluster.topology().file().id).unwrap();
+    drop(cluster);
+    [home.join("data"), witnesses].into_iter().try_for_each(fs::remove_dir_all).unwrap();
+    fs::write(home.join("unformed"), "").unwrap();
+    let cluster = Cluster::in_directory(&home).await;
+    let mut command = ledgerline("backup --cluster {} --to {}", &[&cluster.cluster_file(), &place]);
+    let mut backup = Running(command.stderr(Stdio::piped()).spawn().unwrap());
+    let mut lines = BufReader::new(backup.0.stderr.take().unwrap()).lines();
+    assert!(lines.any(|it| it.unwrap().contains("of another history")));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
