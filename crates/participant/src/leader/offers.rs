@@ -31,6 +31,11 @@ const WINDOW_BYTES: usize = 2 << 20;
 const ASK_OFTEN: Duration = Duration::from_millis(50);
 const ASK_SELDOM: Duration = Duration::from_secs(1);
 const NEAR_MS: u64 = 2_000;
+/// The coordinators' date moves in jumps of a quarter of a second. The timers of a whole jump would fill the window,
+/// and stand ahead of every sale in their shards. So the shard follows in steps, a little faster than time passes.
+const STEP_MS: u64 = 10;
+const PACE: f64 = 1.5;
+const MOST_BEHIND_MS: u64 = 300;
 const PINNED_BYTES: usize = 4 << 20;
 /// The estimated cost of an offer, apart from its lookup and its bytes.
 const OFFER_WORK: Work = 300;
@@ -54,7 +59,10 @@ pub struct Offers {
     most_queued: usize,
     outstanding: BTreeMap<Key, Offered>,
     /// What the coordinator that answered last said.
+    told: Date,
+    /// How far it has followed that, and when it took the last step.
     date: Date,
+    stepped: Moment,
     coordinator: Option<NodeId>,
     asked: (Moment, usize),
     expiring: Every,
@@ -85,7 +93,9 @@ impl Offers {
             queues: Default::default(),
             most_queued,
             outstanding: BTreeMap::new(),
+            told: Date(0),
             date: Date(0),
+            stepped: Moment::default(),
             coordinator: None,
             asked: Default::default(),
             expiring: Every::new(ASK_OFTEN),
@@ -106,8 +116,10 @@ impl Offers {
         }
     }
 
-    pub fn handle_date(&mut self, from: NodeId, date: Date) {
-        (self.coordinator, self.date) = (Some(from), date);
+    pub fn handle_date(&mut self, from: NodeId, told: Date) {
+        // A new leader's timers are late already.
+        self.date = self.coordinator.map_or(told, |_| self.date.min(told));
+        (self.coordinator, self.told) = (Some(from), told);
     }
 
     pub fn handle_fetched(&mut self) {
@@ -119,6 +131,7 @@ impl Offers {
         if !self.has_timers && self.next_due.is_none() || self.is_fetching {
             return Ok(false);
         }
+        self.follow_date(cx.now);
         self.expire(cx.now);
         let (slice, mut offers) = (Allowance::of(cx.setup.tuning.slice_work), Vec::new());
         let mut pins = std::mem::take(&mut self.pins);
@@ -136,6 +149,14 @@ impl Offers {
         }
         self.ask_for_date(cx);
         Ok(has_more)
+    }
+
+    fn follow_date(&mut self, now: Moment) {
+        let step_ms = (now - self.stepped).mul_f64(PACE).as_millis() as u64;
+        if step_ms >= STEP_MS {
+            let behind_ms = (self.told.0 - self.date.0).saturating_sub(step_ms).min(MOST_BEHIND_MS);
+            (self.date, self.stepped) = (Date(self.told.0 - behind_ms), now);
+        }
     }
 
     fn want(&mut self, key: Key, kind: Kind) {
