@@ -195,9 +195,10 @@ impl Offers {
         for (key, offered) in Vec::from_iter(late) {
             probe!("a timer is offered again");
             self.settle(&offered);
-            self.want(key, Kind::Repeated);
+            let kind = if key::due(&key).is_some() { Kind::Repeated } else { Kind::Cancelled };
+            self.want(key, kind);
         }
-        if self.next_due.is_none_or(|next| next > self.date)
+        if !self.has_more_due()
             && let Some(key) = self.overlooked.take()
         {
             self.return_to(key);
@@ -222,8 +223,17 @@ impl Offers {
     }
 
     fn may_offer(&self, kind: Kind) -> bool {
-        let Queue { outstanding, outstanding_bytes, .. } = self.queues[kind as usize];
-        self.coordinator.is_some() && outstanding < WINDOW && outstanding_bytes < WINDOW_BYTES
+        let Queue { ref keys, outstanding, outstanding_bytes } = self.queues[kind as usize];
+        // Nobody waits for a clearing, and it takes the time of the shards that the firings need.
+        let gives_way = matches!(kind, Kind::Cancelled)
+            && self.has_more_due()
+            && keys.len() < self.most_queued * 3 / 4;
+        let has_room = outstanding < WINDOW && outstanding_bytes < WINDOW_BYTES;
+        self.coordinator.is_some() && has_room && !gives_way
+    }
+
+    fn has_more_due(&self) -> bool {
+        self.next_due.is_some_and(|next| next <= self.date)
     }
 
     /// Returns whether the slice ran out.
@@ -233,8 +243,7 @@ impl Offers {
         offers: &mut Vec<TimerOffer>,
         cx: &Context,
     ) -> Result<bool, Fault> {
-        let is_due = self.next_due.is_some_and(|next| next <= self.date);
-        let mut has_more = is_due
+        let mut has_more = self.has_more_due()
             && (!self.has_timers || self.may_offer(Kind::Due))
             && self.advance(slice, offers, cx)?;
         for kind in [Kind::Due, Kind::Repeated, Kind::Cancelled] {

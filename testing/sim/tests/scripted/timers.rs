@@ -336,6 +336,26 @@ fn timers_that_wait_for_one_store_hold_up_no_others() -> Result<()> {
     script.finish_with_timers()
 }
 
+#[test]
+fn a_lost_offer_is_repeated_on_time_though_thousands_of_clearings_are_stuck() -> Result<()> {
+    let mut script = Script::with_a_buyer()?;
+    let names = Vec::from_iter((0..4_000).map(|it| it.to_string()));
+    let set = |name: &String| {
+        let order = ops::doc("ann", name, doc::Change::Delete, None);
+        ops::set_timer("others", name, 600_000, vec![order], name)
+    };
+    names.chunks(500).try_for_each(|it| script.commit(C2, it.iter().map(set).collect()))?;
+    ORDERS.into_iter().for_each(|node| script.cluster.crash(node));
+    let cancel = |name: &String| ops::cancel_timer("others", name);
+    names.chunks(500).try_for_each(|it| script.commit(C2, it.iter().map(cancel).collect()))?;
+    script.fill_cart(9_000)?;
+    script.hold(|_, sent| sent.contains("is_cancelled: false"));
+    script.ann_has_after(9_500, 70)?;
+    script.lose_held();
+    script.ann_has_after(2_200, 100)?;
+    script.finish_with_timers()
+}
+
 impl Script {
     fn with_a_cart_from_before_registrars() -> Result<Self> {
         Self::with_an_old_cart(Setup::steady(Shape::default()).with_spares(6, 0))
