@@ -11,7 +11,7 @@ import subprocess
 import pytest
 
 from drivers import BUILD_TOOLS
-from harness import ROOT, dev, tool
+from harness import BINARY, ROOT, dev, tool
 
 BUILT = shutil.ignore_patterns("node_modules", "dist", "generated", "target")
 
@@ -44,6 +44,15 @@ def test_the_readme_installs_the_client_and_its_checkout_prints_what_it_says(cli
     with dev(tmp_path / "cluster") as cluster:
         env = cluster.env | {"REPOSITORY": repository.as_uri()}
         assert run(script, tmp_path, env=env, timeout=900).endswith(shown)
+
+
+def test_the_checkout_in_rusts_readme_prints_what_it_says(tmp_path):
+    """It is built with the workspace, since a project of its own would take minutes."""
+    readme = (ROOT / "crates/client/README.md").read_text()
+    with dev(tmp_path / "cluster") as cluster:
+        program = BINARY.with_name("rust-readme")
+        printed = subprocess.check_output([program], env=cluster.env, text=True)
+    assert f"```text\n{printed}```" in readme
 
 
 def test_typescript_refuses_what_only_javascript_can_get_wrong():
