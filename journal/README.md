@@ -106,7 +106,7 @@ Read in this order, they explain the system.
 
 **Users and security**
 
-- [Timers that a store node cannot forge](timers.md), and [the dates of commits](dates.md)
+- [Timers that a store node cannot forge](timers.md), [why carts lapsed late](late-lapses.md), and [the dates of commits](dates.md)
 - [The safest layout, and other warnings that became defaults](the-safest-layout.md)
 - [Clients that cannot mislead](clients-that-cannot-mislead.md), and [those for Go, TypeScript and Java](three-more-clients.md)
 - [What a stranger can hold, and a rule for every route](what-a-stranger-can-hold.md)

@@ -36,7 +36,7 @@ These were decided by argument. Only the chosen ones were built.
 ## Measured
 
 There is no next build yet, so `node --rehearse-next-version` has this one claim version 13. **That tests the steps and the refusals, and no difference between two encodings.**
-The simulator does not run upgrades: the file and the hello belong to the server.
+The simulator's story `upgrade` takes the two steps under faults, or stays at the earlier version. It has only one build, and the file and the hello belong to the server.
 
 `testing/drills/upgrade.py` restarts five hosts three times each and finishes, with all nodes and the load on six cores of a busy 32-core guest. Both audits passed.
 

@@ -36,8 +36,24 @@ each ended wholly bought or wholly undone, none was early, and no buyer gave up.
 | Calm, which begins 5 s after a kill | 242, 1,572, 3,749 | 223, 3,924, 4,454 |
 | Around the kills | 250, 927, 1,898 | 252, 3,121, 6,879 |
 
-The cause is not known. The worst seconds of `554a5edd` came just after one kill's five. A shard has only 1,024 offers out, so three shards cannot fire 10,000 a second while commits take over 0.3 s, and a firing that is turned away waits 2 s for its next offer.
-The drill has not been run beside the full peak, which needs 32 cores.
+[The cause was a full shard](late-lapses.md). That page also has the runs beside the full peak, which meet the aim.
+
+## What a plain checkout pays
+
+`perf record --call-graph dwarf` took 23,736 samples of the servers in 10 s of `workloads/peak.toml --shape medium --secure --rate-scale 0.4`, on eight cores. That sale has no timer, currency or prefix. It was profiled once.
+
+| in, or called from | samples | share |
+|---|--:|--:|
+| Offers, firing and sealing | 11 | 0.05% |
+| Currencies | 3 | 0.01% |
+| The dates of commits | 7 | 0.03% |
+| All checks of permissions, which f7c2f21 had too, by store | 42 | 0.18% |
+| The whole bodies of the functions into which the other tests are inlined: planning, the caller's, the ledger's `prepare`, and the wrapper of the stores | 113 | 0.48% |
+
+So it is under 0.8% of the CPU time, and most of that was there before. These bytes are counted from the encodings, and were not measured:
+timers, currencies and prefixes add none. An entry's time adds none, since the catalog logs [one mark a second](dates.md) for the whole cluster.
+An entry's application adds none without tokens. With them it adds 8 bytes to each of a checkout's two entries, and up to 10 to each of its two legs in the decision log.
+Over five coordinators' logs, and three replicas' logs and tables, that is about 200 bytes before compression, beside 6,600 written. They are the same bytes in every checkout.
 
 ## What a timer leaves behind
 

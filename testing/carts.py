@@ -5,6 +5,10 @@
     testing/carts.py [--shape S] [--carts N] [--rate N] [--beside 'WORKLOAD [OPTIONS]']
 
 It fails unless the audit of every cart passes, and says how late the lapses were.
+Beside the full peak it wants 32 cores, and takes four minutes:
+
+    testing/carts.py --shape brambleway \\
+        --beside 'workloads/peak.toml --accounts 3000000 --time-scale 1.8'
 """
 
 import argparse
