@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Measures what archiving, the change feed, a backup and an export cost a sale at the peak.
 
-Each RUN gets a new cluster, in the order given. At full rate it wants 32 quiet cores.
+Each RUN gets a new cluster, in the order given, which every second turn reverses. At full rate
+it wants 32 quiet cores.
 
   plain    only the sale, for the figures to compare with
   archive  with a continuous archive
@@ -237,9 +238,12 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=12)
     options = parser.parse_args()
     figures: dict[str, list[tuple[float, float]]] = {kind: [] for kind in options.runs}
-    for kind in options.runs * options.turns:
-        with ExitStack() as stack:
-            figures[kind].append(run(Drill(options, stack), kind, options))
+    for turn in range(options.turns):
+        for kind in reversed(options.runs) if turn % 2 else options.runs:
+            # Or the disk may still be freeing the last run's files.
+            os.sync()
+            with ExitStack() as stack:
+                figures[kind].append(run(Drill(options, stack), kind, options))
     if "plain" in figures and "archive" in figures:
         p99, cpu = (
             median(it[n] for it in figures["archive"]) / median(it[n] for it in figures["plain"])
