@@ -7,9 +7,10 @@
 mod branches;
 mod builder;
 mod point;
+mod replay;
 mod workshop;
 
-use std::{collections::BTreeMap, io, ops::Range, pin::pin, sync::Arc};
+use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -18,16 +19,16 @@ use ledgerline_model::cluster::ClusterFile;
 use ledgerline_model::layout::{Layout, StoreRecord};
 use ledgerline_model::{Group, GroupId, GroupKind, NodeId, Term, Timestamp, Topology};
 use ledgerline_participant::restore::latest_rows;
-use ledgerline_protocol::{Commit, Tuning, changes::LoggedCommit, codec};
+use ledgerline_protocol::{Tuning, changes::LoggedCommit, codec};
 use ledgerline_storage::table::{Retention, Run, RunInfo};
 use ledgerline_storage::{Access, Disk};
 use xxhash_rust::xxh3::xxh3_64;
 
-use self::branches::MissingBranches;
 use self::builder::{Builder, Item, Order};
 pub use self::point::{Instant, Point};
+use self::replay::Replay;
 use self::workshop::{Site, Stock};
-use crate::files::{Archive, Part, READ_AHEAD, Segment, StoredRun, segment_name};
+use crate::files::{Archive, Part, READ_AHEAD, StoredRun};
 use crate::{Place, Progress, Report};
 
 /// The old cluster may have gone on after its archive ended, but hardly through so many leaders of its catalog.
@@ -58,10 +59,6 @@ type Builders = BTreeMap<GroupId, Builder>;
 
 fn overlap(one: &Range<u16>, other: &Range<u16>) -> bool {
     one.start < other.end && other.start < one.end
-}
-
-fn give(builders: &mut Builders, group: GroupId, item: Item) -> Result<()> {
-    builders.get_mut(&group).expect("every group has one").give(item)
 }
 
 impl<P: Place> Restore<'_, P> {
@@ -106,7 +103,7 @@ impl<P: Place> Restore<'_, P> {
             builders.insert(id, Builder::start(order));
             report(Progress::Done(1));
         }
-        self.replay(layout, &mut builders, destination).await?;
+        Replay::new(self, layout, &mut builders, destination)?.run().await?;
         report(Progress::Step("Writing each group's replicas", builders.len() as u64));
         builders.values_mut().try_for_each(|it| it.give(Item::End))?;
         builders.values_mut().try_for_each(|it| it.join().map(|()| report(Progress::Done(1))))
@@ -136,7 +133,7 @@ impl<P: Place> Restore<'_, P> {
         // Each try has a mark of its own, which no table depends on.
         let unmarked = Topology::new(ClusterFile { restore: None, ..topology.file().clone() });
         let shape = unmarked.expect("the mark is optional").fingerprint();
-        let which = (self.archive.identity.id, base.number, through, shape);
+        let which = (self.archive.identity.id, base.number, through, shape, replay::ORDER);
         // The catalog's state is not all in its table, so it always begins again.
         let key =
             if group.id == Topology::CATALOG { seed } else { xxh3_64(&codec::encode(&which)) };
@@ -200,76 +197,5 @@ impl<P: Place> Restore<'_, P> {
             (self.report)(Progress::Copied { bytes: piece.len() as u64 });
         }
         Ok(file.sync().map(|()| info)?)
-    }
-
-    async fn replay(
-        &self,
-        mut layout: Layout,
-        builders: &mut Builders,
-        destination: &mut impl Destination,
-    ) -> Result<()> {
-        let Self { archive, topology, report, .. } = self;
-        let Point { through, ref base, ref newest_base, ref segments, .. } = *self.point;
-        let mut missing = MissingBranches::new(base, &layout)?;
-        let (catalog, _) = self.parts_for(topology.group(Topology::CATALOG), &layout);
-        report(Progress::Step("Replaying the log", segments.end - segments.start));
-        let (mut undone, end) = (Vec::new(), segments.end);
-        let mut segments = pin!(archive.segments(segments.clone()));
-        while let Some(Segment { summary, logs }) = segments.try_next().await? {
-            if summary.layout > layout.version {
-                layout = archive.layout(summary.layout).await?;
-            }
-            let name = || segment_name(summary.number);
-            let entries = logs.into_iter().flat_map(|(group, stretch)| {
-                (stretch.after.index + 1..).zip(stretch.entries).map(move |it| (group, it))
-            });
-            for (group, (index, entry)) in entries {
-                if group == Topology::CATALOG {
-                    if summary.chain == newest_base.chain && index > catalog[0].image.index {
-                        give(builders, group, Item::CatalogEntry(entry))?;
-                    }
-                    continue;
-                } else if summary.chain == base.chain && missing.is_in_the_base(group, index) {
-                    continue;
-                }
-                for (decision, branches) in history::decisions_in(&entry).with_context(name)? {
-                    let id = decision.txn.id;
-                    // A later chain may be of another history, if the cluster has accepted a loss.
-                    let is_own = summary.chain == base.chain;
-                    if is_own {
-                        give(builders, topology.decision_group_of(id), Item::Outcome(decision))?;
-                    }
-                    match decision.committed_at() {
-                        Some(at) if at <= through && is_own => missing.add(group, id, at, branches),
-                        Some(at) => undone.push((at, id, branches)),
-                        None => {}
-                    }
-                }
-            }
-            for (shard, commit) in missing.take_through(summary.resolved) {
-                let unknown = || format!("{} has a shard that its layout lacks", name());
-                for heir in self.heirs_of(layout.slots_of(shard).with_context(unknown)?)? {
-                    give(builders, heir, Item::Commit(commit.clone()))?;
-                }
-            }
-            undone.sort_by_key(|it| it.0);
-            let is_last = summary.number + 1 == end;
-            let settled = undone.partition_point(|it| is_last || it.0 <= summary.resolved);
-            for (at, txn, branches) in undone.drain(..settled) {
-                let bodies = branches.iter().map(|it| (it.0, it.1[..].into())).collect();
-                destination
-                    .note_undone(&LoggedCommit { id: txn, at, branches: bodies }, &layout)?;
-                for (shard, body, writes) in branches {
-                    let commit = Commit { place: <_>::default(), txn, at, body, writes };
-                    // Its store may have been added after the instant.
-                    let heirs = layout.slots_of(shard).and_then(|it| self.heirs_of(it).ok());
-                    for heir in heirs.into_iter().flatten() {
-                        give(builders, heir, Item::Undone(commit.clone()))?;
-                    }
-                }
-            }
-            report(Progress::Done(1));
-        }
-        Ok(())
     }
 }
