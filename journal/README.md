@@ -54,7 +54,7 @@ Read in this order, they explain the system.
 
 **Replicas and disks**
 
-- [An archive from the decision logs](an-archive-from-the-decision-logs.md), [a feed that keeps up](a-feed-that-keeps-up.md), and [ids after a restore](ids-after-a-restore.md)
+- [An archive from the decision logs](an-archive-from-the-decision-logs.md), [a feed that keeps up](a-feed-that-keeps-up.md), [archives at the full peak](archives-at-the-full-peak.md), [whose history an archive has](whose-history-an-archive-has.md), and [ids after a restore](ids-after-a-restore.md)
 - [raft-rs, behind one wrapper](consensus-library.md)
 - [One small table for everything](storage.md)
 - [A table without stalls](a-table-without-stalls.md), and [disks that fill](disks-that-fill.md)
