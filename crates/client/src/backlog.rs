@@ -4,7 +4,7 @@
 //! long, that order makes everybody wait as long, and serves each just as its caller leaves. The backlog
 //! is then a *crowd* until it is empty: new calls go first, and old ones get the capacity that those leave.
 //!
-//! Their [`pace`](crate::pace) says how much of the window they may take for that.
+//! Their [`pace`](crate::pace) says how much of the window they may take for that, and when they must go first after all.
 //!
 //! Commits and reads wait apart. A read can cost a hundred times what a commit does, and in one line
 //! a crowd that refreshes a large seat map would keep the buyers out.
@@ -174,7 +174,7 @@ impl<T> Line<T> {
         } else if !self.is_crowd {
             return Some((self.remove(oldest)?, Age::New));
         }
-        while let Some(place) = self.new.pop_back() {
+        while let Some(place) = self.new.pop_back_if(|_| !allowance.is_rescue) {
             if let Some(call) = self.remove(place) {
                 return Some((call, Age::New));
             }
@@ -211,7 +211,8 @@ mod tests {
     const PATIENCE: Duration = Duration::from_secs(10);
     const SIZE: usize = 16;
     /// An eighth of the window, and all of it.
-    const PACED: Allowance = Allowance { all: Duration::ZERO, old: Duration::from_millis(31) };
+    const PACED: Allowance =
+        Allowance { all: Duration::ZERO, old: Duration::from_millis(31), is_rescue: false };
     const UNPACED: Allowance = Allowance { all: Duration::from_millis(250), ..PACED };
 
     /// Each call is named by its age in milliseconds.

@@ -150,7 +150,7 @@ impl Driver {
 
     fn start(&mut self, mut call: Call) {
         self.bytes += bytes_of(&call);
-        self.pace.note_call(call.made);
+        self.pace.note_call(call.made, call.last_start());
         if let Route::Leader(group) = call.route {
             self.outstanding[group] += 1;
         }
@@ -198,6 +198,7 @@ impl Driver {
                 if let Some((call, age)) = self.backlogs[group].pop(window, allowance, self.now) {
                     if call.caller.is_closed() {
                         self.backlogs[group].note_caller_left(call.kind());
+                        self.pace.note_caller_left();
                     }
                     self.send(call, age);
                     has_sent = true;

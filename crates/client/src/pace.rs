@@ -4,6 +4,10 @@
 //! answers in the time that one takes, or it stands idle. So a crowd gets that many and a queue besides: a fair
 //! one during a surge and for a short time after, which clears most crowds, and from then on a short one.
 //!
+//! New calls overtake a crowd, which so gets only the capacity that they leave. If that would not serve it before its
+//! calls run out of time, it is *rescued*: for that short time after the surge, the oldest go first. The newcomers who
+//! take their places in the crowd have all their time still before them.
+//!
 //! `journal/clearing-a-crowd.md` has the measurements.
 
 use std::{mem, time::Duration};
@@ -18,6 +22,12 @@ const PACED_AFTER: Duration = Duration::from_secs(3);
 const FAIR_QUEUE: Duration = Duration::from_millis(125);
 /// They may always make this one themselves, whatever new calls hold, so that nothing starves them.
 pub const SHORT_QUEUE: Duration = Duration::from_millis(30);
+/// A crowd must have shrunk for this long before its end can be foreseen.
+const FORESEEN_AFTER: Duration = Duration::from_millis(200);
+/// It is rescued if it would last beyond this part of its calls' time. It clears more slowly once it is paced.
+const SAFE_PART: f64 = 0.7;
+/// But only if this part of what is served comes off it. Otherwise the overload goes on, and all would wait in vain.
+const LEAST_SPARE: f64 = 0.125;
 /// With no new call for this long, there is nobody to keep a queue short for.
 const ALONE_AFTER: Duration = Duration::from_millis(1_500);
 /// The usual time rises by this much in a sweep at most, and only so far, since a queue that grows slowly looks the same.
@@ -31,10 +41,21 @@ pub struct Pace {
     latest: Instant,
     /// The most calls that have waited since none did, and when.
     peak: (usize, Instant),
+    since_peak: Traffic,
+    /// The calls that have been made since none waited, and how long they could wait in all.
+    patience: (u64, Duration),
     /// How long a call takes within the cluster when there is no queue.
     usual: Option<Duration>,
     /// The calls that have been answered since the last sweep, and how long they took in all.
     answered: (u32, Duration),
+}
+
+#[derive(Clone, Copy, Default)]
+struct Traffic {
+    made: u64,
+    served: u64,
+    /// Their callers left sooner than their timeouts said. In a rescue, as many would leave just after their calls were sent.
+    abandoned: u64,
 }
 
 /// An old call may go if either is not reached. Each is the time in which a coordinator serves so many calls.
@@ -42,6 +63,8 @@ pub struct Pace {
 pub struct Allowance {
     pub all: Duration,
     pub old: Duration,
+    /// New calls must not overtake.
+    pub is_rescue: bool,
 }
 
 /// How many calls the coordinator that named this window serves in that time.
@@ -51,21 +74,32 @@ pub fn calls_in(time: Duration, window: usize) -> usize {
 
 impl Pace {
     pub fn new(now: Instant) -> Self {
-        Self { latest: now, peak: (0, now), usual: None, answered: Default::default() }
+        let (since_peak, patience, usual, answered) = Default::default();
+        Self { latest: now, peak: (0, now), since_peak, patience, usual, answered }
     }
 
-    pub fn note_call(&mut self, made: Instant) {
+    pub fn note_call(&mut self, made: Instant, leave_by: Instant) {
         self.latest = self.latest.max(made);
+        self.patience = (self.patience.0 + 1, self.patience.1.saturating_add(leave_by - made));
+        self.since_peak.made += 1;
+    }
+
+    pub fn note_caller_left(&mut self) {
+        self.since_peak.abandoned += 1;
     }
 
     pub fn note_answer(&mut self, took: Duration) {
+        self.since_peak.served += 1;
         self.answered = (self.answered.0 + 1, self.answered.1 + took.min(LONGEST_USUAL));
     }
 
     /// Once in each sweep.
     pub fn note_waiting(&mut self, calls: usize, now: Instant) {
         if calls == 0 || calls > self.peak.0 {
-            self.peak = (calls, now);
+            (self.peak, self.since_peak) = ((calls, now), Traffic::default());
+        }
+        if calls == 0 {
+            self.patience = Default::default();
         }
         let (count, total) = mem::take(&mut self.answered);
         let Some(mean) = total.checked_div(count) else { return };
@@ -86,7 +120,16 @@ impl Pace {
         } else {
             Duration::ZERO
         };
-        Allowance { all, old: usual + SHORT_QUEUE }
+        Allowance { all, old: usual + SHORT_QUEUE, is_rescue: self.needs_rescue(now) }
+    }
+
+    fn needs_rescue(&self, now: Instant) -> bool {
+        let (Traffic { made, served, abandoned }, shrinking) = (self.since_peak, now - self.peak.1);
+        let spare = served.saturating_sub(made + abandoned) as f64;
+        let lasts_s = shrinking.as_secs_f64() * self.peak.0 as f64 / spare;
+        (FORESEEN_AFTER..PACED_AFTER).contains(&shrinking)
+            && spare > LEAST_SPARE * served as f64
+            && lasts_s > SAFE_PART * self.patience.1.as_secs_f64() / self.patience.0 as f64
     }
 }
 
@@ -101,7 +144,7 @@ mod tests {
         let seconds = (0..).map(|it| start + Duration::from_secs(it));
         let waiting = [5, 9, 8, 7, 6, 5, 0, 1, 1, 1, 1];
         let paced = seconds.zip(waiting).map(|(now, calls)| {
-            pace.note_call(now);
+            pace.note_call(now, now);
             pace.note_waiting(calls, now);
             u8::from(pace.allowance(now).all.is_zero())
         });

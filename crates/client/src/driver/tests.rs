@@ -26,8 +26,15 @@ fn window() -> usize {
 }
 
 fn start(driver: &mut Driver, request: Encoded) -> oneshot::Receiver<Ending> {
-    let ((caller, ending), made) = (oneshot::channel(), driver.now);
-    let (route, deadline) = (Route::Leader(GroupId(1)), made + TIMEOUT);
+    start_with(driver, request, [driver.now, driver.now + TIMEOUT])
+}
+
+fn start_with(
+    driver: &mut Driver,
+    request: Encoded,
+    [made, deadline]: [Instant; 2],
+) -> oneshot::Receiver<Ending> {
+    let ((caller, ending), route) = (oneshot::channel(), Route::Leader(GroupId(1)));
     driver.start(Call { request, route, made, deadline, caller, ending: Ending::default() });
     ending
 }
@@ -189,34 +196,41 @@ fn a_call_ends_at_its_deadline_and_a_late_reply_does_not_answer_the_next() {
     assert!(driver.flights.iter().len() == 1 && next.try_recv().is_err());
 }
 
-/// One coordinator serves 27 calls a millisecond, and each takes `call_ms` when there is no queue. The client makes
-/// 7 a millisecond, and after 2 s gets the crowd that an outage of 12 s would leave. Returns how long that takes
-/// to clear, which is 4,200 ms at best, and the median wait of the new calls in its first 3 s.
-fn clearing_at(call_ms: u64) -> (u64, u64) {
-    const CROWD_AT: u64 = 2_000;
-    let mut driver = Driver::new(topology(), &Credentials::default(), guide());
-    let mut ends = Vec::from_iter(driver.links.iter_mut().map(Link::play));
-    let (mut windows, mut stream) = (ClientWindows::default(), ClientWindow::default());
-    let (mut queue, mut crowd, mut new, mut waits) = (VecDeque::new(), vec![], vec![], vec![]);
-    for ms in 0.. {
-        driver.now += Duration::from_millis(1);
-        new.extend((0..7).map(|_| (ms, start(&mut driver, COMMIT))));
-        for _ in 0..if ms == CROWD_AT { 84_000 } else { 0 } {
-            let ((caller, ending), made) = (oneshot::channel(), driver.now - TIMEOUT);
-            let (route, deadline) = (Route::Leader(GroupId(1)), made + 99 * TIMEOUT);
-            let (request, unsent) = (COMMIT, Ending::default());
-            driver.start(Call { request, route, made, deadline, caller, ending: unsent });
-            crowd.push(ending);
-        }
+/// It serves so many calls a millisecond, each no sooner than `call_ms`, and names its real windows.
+struct Coordinator {
+    capacity: usize,
+    call_ms: u64,
+    ends: Vec<(mpsc::Receiver<ledgerline_proto::Call>, mpsc::UnboundedSender<pb::Replies>)>,
+    windows: ClientWindows,
+    stream: ClientWindow,
+    queue: VecDeque<(u64, u64)>,
+}
+
+impl Coordinator {
+    fn new(driver: &mut Driver, capacity: usize, call_ms: u64) -> Self {
+        let ends = driver.links.iter_mut().map(Link::play).collect();
+        let (windows, stream, queue) = Default::default();
+        Self { capacity, call_ms, ends, windows, stream, queue }
+    }
+
+    fn millisecond(&mut self, driver: &mut Driver, ms: u64) {
+        let &mut Self {
+            capacity,
+            call_ms,
+            ref mut ends,
+            ref mut windows,
+            ref mut stream,
+            ref mut queue,
+        } = self;
         for (link, (calls, replies)) in ends.iter_mut().enumerate() {
             let tags = std::iter::from_fn(|| Some(calls.try_recv().ok()?.tag));
             let (mut answered, work): (Vec<_>, Vec<_>) = tags.partition(|&tag| tag == 0);
             queue.extend(work.into_iter().map(|tag| (ms + call_ms, tag)));
             let waiting = queue.len();
-            let due = (0..27).map_while(|_| queue.pop_front_if(|it| link == 0 && it.0 <= ms));
+            let due = (0..capacity).map_while(|_| queue.pop_front_if(|it| link == 0 && it.0 <= ms));
             answered.extend(due.map(|(_, tag)| tag));
             let (served, now) = (waiting - queue.len(), Moment(1_000 * ms));
-            let window = windows.update(&mut stream, queue.len(), served, now) as u32;
+            let window = windows.update(stream, queue.len(), served, now) as u32;
             let response = Some(Response::Outcome(Default::default()));
             let all = answered.into_iter().map(|tag| pb::Reply { tag, response: response.clone() });
             replies.send(pb::Replies { replies: all.collect(), window }).unwrap();
@@ -226,6 +240,25 @@ fn clearing_at(call_ms: u64) -> (u64, u64) {
             driver.sweep();
         }
         driver.send_backlogs();
+        driver.now += Duration::from_millis(1);
+    }
+}
+
+/// One coordinator serves 27 calls a millisecond, and each takes `call_ms` when there is no queue. The client makes
+/// 7 a millisecond, and after 2 s gets the crowd that an outage of 12 s would leave. Returns how long that takes
+/// to clear, which is 4,200 ms at best, and the median wait of the new calls in its first 3 s.
+fn clearing_at(call_ms: u64) -> (u64, u64) {
+    const CROWD_AT: u64 = 2_000;
+    let mut driver = Driver::new(topology(), &Credentials::default(), guide());
+    let mut coordinator = Coordinator::new(&mut driver, 27, call_ms);
+    let (mut crowd, mut new, mut waits) = (vec![], vec![], vec![]);
+    for ms in 0.. {
+        new.extend((0..7).map(|_| (ms, start(&mut driver, COMMIT))));
+        for _ in 0..if ms == CROWD_AT { 84_000 } else { 0 } {
+            let times = [driver.now - TIMEOUT, driver.now + 98 * TIMEOUT];
+            crowd.push(start_with(&mut driver, COMMIT, times));
+        }
+        coordinator.millisecond(&mut driver, ms);
         let ended = new.extract_if(.., |(_, ending)| ending.try_recv().is_ok());
         let judged = ended.filter(|(made, _)| (CROWD_AT..CROWD_AT + 3_000).contains(made));
         waits.extend(judged.map(|(made, _)| ms - made));
@@ -242,4 +275,43 @@ fn a_crowd_clears_at_nearly_full_speed_without_filling_the_window_however_long_a
     let results = [5, 30, 60, 90].map(|call_ms| (call_ms, clearing_at(call_ms)));
     let is_good = |&(call_ms, (took_ms, wait_ms))| took_ms < 4_700 && wait_ms < call_ms + 130;
     assert!(results.iter().all(is_good), "{results:?}");
+}
+
+/// A coordinator serves 15 calls a millisecond, and callers wait for 10 s. They come at 25 a millisecond
+/// for 8 s, and then at this rate. Returns when each call was made and how long it took, unless it ran out of time.
+fn surge_then(rate: usize) -> Vec<(u64, Option<u64>)> {
+    let mut driver = Driver::new(topology(), &Credentials::default(), guide());
+    let mut coordinator = Coordinator::new(&mut driver, 15, 10);
+    let (mut waiting, mut ended) = (vec![], vec![]);
+    for ms in 0..24_000 {
+        for _ in 0..if ms < 8_000 { 25 } else { rate } {
+            let times = [driver.now, driver.now + Duration::from_millis(10_750)];
+            waiting.push((ms, start_with(&mut driver, COMMIT, times)));
+        }
+        coordinator.millisecond(&mut driver, ms);
+        if ms % 100 == 0 {
+            waiting.retain_mut(|(made, ending)| {
+                let Ok(Ending { sends, .. }) = ending.try_recv() else { return true };
+                ended.push((*made, (sends > 0).then_some(ms - *made)));
+                false
+            });
+        }
+    }
+    ended
+}
+
+#[test]
+fn a_crowd_that_spare_capacity_would_serve_too_late_goes_first_but_only_just_after_its_surge() {
+    let calls = surge_then(8);
+    assert_eq!(calls.iter().filter(|(_, wait)| wait.is_none()).count(), 0);
+    assert!(calls.iter().all(|&(made, wait)| made < 12_000 || wait < Some(300)));
+}
+
+#[test]
+fn newcomers_go_first_if_the_crowd_has_time_or_cannot_be_saved() {
+    for rate in [2, 14] {
+        let later = surge_then(rate).into_iter().filter(|(made, _)| (8_000..11_000).contains(made));
+        let prompt = later.filter(|(_, wait)| wait.is_some_and(|it| it < 600)).count();
+        assert!(prompt > 2_400 * rate, "at {rate}, only {prompt} were served promptly");
+    }
 }
