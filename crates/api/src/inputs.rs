@@ -7,9 +7,8 @@
 //! Proxies and libraries add headers of their own, so an unknown header cannot be an error. Only those
 //! are rejected that ask for something: see [`objection_to`].
 
-use axum::extract::{Query, Request, State};
+use axum::extract::{Query, Request};
 use axum::http::{self, HeaderMap, HeaderName, HeaderValue, Method, Uri};
-use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use ledgerline_model::{Invalid, TxnId};
 use ledgerline_security::APP_HEADER;
@@ -128,17 +127,18 @@ fn names_an_id(header: &str) -> bool {
     names.into_iter().any(|name| letters().eq(name.bytes()))
 }
 
-pub async fn check(State(takes): State<Takes>, mut request: Request, next: Next) -> Response {
-    let Err(objection) = takes.check(&mut request).await else { return next.run(request).await };
+/// Returns the refusal, if there is one.
+pub async fn check(takes: Takes, request: &mut Request) -> Option<Response> {
+    let objection = takes.check(request).await.err()?;
     guard::discard_if_small(std::mem::take(request.body_mut())).await;
-    match objection {
-        Objection::Encoding(invalid) if !guard::is_grpc(&request) => {
+    Some(match objection {
+        Objection::Encoding(invalid) if !guard::is_grpc(request) => {
             Problem::unreadable(invalid).into_response()
         }
         Objection::Encoding(invalid) | Objection::Input(invalid) => {
-            guard::deny(&request, invalid.into())
+            guard::deny(request, invalid.into())
         }
-    }
+    })
 }
 
 impl Takes {

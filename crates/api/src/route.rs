@@ -1,7 +1,10 @@
 //! One route, with what its caller needs and what it takes.
 
-use axum::middleware::{from_fn, from_fn_with_state};
-use axum::{Router, routing::MethodRouter};
+use std::{future, mem, sync::Arc};
+
+use axum::extract::{Request, State};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::{Router, response::Response, routing::MethodRouter};
 
 use crate::Api;
 use crate::auth::caller::Need;
@@ -45,16 +48,44 @@ impl Route {
         Self { takes: Takes { id: true, ..self.takes }, ..self }
     }
 
-    /// Its handlers go behind the guard, and then the check of the inputs.
     pub fn add_to(self, router: Router<Api>, api: &Api) -> Router<Api> {
         let Self { path, need, framing, takes, methods } = self;
-        let methods = methods.route_layer(from_fn_with_state(takes, inputs::check));
-        let guarded = match need {
-            Some(need) => {
-                methods.route_layer(from_fn_with_state((api.clone(), need, framing), guard::admit))
-            }
-            None => methods.route_layer(from_fn(guard::limit)),
+        let gate = Arc::new(Gate { api: api.clone(), need, framing, takes });
+        router.route(&path, methods.route_layer(from_fn_with_state(gate, Gate::pass)))
+    }
+}
+
+/// All that surrounds a route's handlers. It is one layer, because for each request every layer clones all those
+/// inside it. Four took a quarter of the API's time over HTTP, even for calls that were only turned away.
+struct Gate {
+    api: Api,
+    need: Option<Need>,
+    framing: Framing,
+    takes: Takes,
+}
+
+impl Gate {
+    async fn pass(State(gate): State<Arc<Self>>, mut request: Request, next: Next) -> Response {
+        let response = match gate.refusal(&mut request).await {
+            Some(refusal) => refusal,
+            None => next.run(request).await,
         };
-        router.route(&path, guarded)
+        // A handler can answer without the node, as after a timeout, and name an id that it has drawn. On a
+        // resumed machine that id is from the snapshot's dice, so another transaction may have had it since.
+        if (gate.api.process.was_resumed)() { future::pending().await } else { response }
+    }
+
+    /// By the guard, or else by the check of the inputs.
+    async fn refusal(&self, request: &mut Request) -> Option<Response> {
+        if let Err(denial) = guard::check_origin(&self.api, request) {
+            return Some(guard::deny(request, denial));
+        }
+        let admission = match self.need {
+            Some(need) => guard::admit(&self.api, need, self.framing, request),
+            None => guard::limit(request.body_mut()).await.map_err(Into::into),
+        };
+        let Err(denial) = admission else { return inputs::check(self.takes, request).await };
+        guard::discard_if_small(mem::take(request.body_mut())).await;
+        Some(guard::deny(request, denial))
     }
 }

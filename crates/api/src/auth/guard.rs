@@ -1,12 +1,11 @@
 //! What a request passes before any handler sees it.
 
-use std::{net::IpAddr, sync::Arc, time::Duration};
+use std::{mem, net::IpAddr, sync::Arc, time::Duration};
 
 use axum::body::{Body, HttpBody};
-use axum::extract::{Request, State};
+use axum::extract::Request;
 use axum::http::header::{CONTENT_TYPE, HOST, ORIGIN};
 use axum::http::{HeaderName, Method, uri::Authority};
-use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use http_body_util::BodyExt;
 use ledgerline_model::{Invalid, Rejection};
@@ -27,24 +26,15 @@ const FETCH_SITE: HeaderName = HeaderName::from_static("sec-fetch-site");
 const FETCH_DESTINATION: HeaderName = HeaderName::from_static("sec-fetch-dest");
 
 /// For routes that need a caller. Nothing is kept of the body of one who may not use the route.
-pub async fn admit(
-    State((api, need, framing)): State<(Api, Need, Framing)>,
-    mut request: Request,
-    next: Next,
-) -> Response {
-    let bearer = Bearer::of(request.headers());
-    let caller = api.keyring.identify(&bearer).and_then(|it| it.may(need).map(|()| it));
-    let caller = match caller.and_then(|it| check_wait(&api, need, &request).map(|()| it)) {
-        Ok(caller) => caller,
-        Err(denial) => {
-            discard_if_small(std::mem::take(request.body_mut())).await;
-            return deny(&request, denial);
-        }
-    };
+pub fn admit(api: &Api, need: Need, framing: Framing, request: &mut Request) -> Result<(), Denial> {
+    let caller = api.keyring.identify(&Bearer::of(request.headers()))?;
+    caller.may(need)?;
+    check_wait(api, need, request)?;
     let node = api.node.acting_for(&caller.lease);
     request.extensions_mut().insert(caller);
     let inflow = request.extensions().get::<Arc<Inflow>>().cloned();
-    next.run(request.map(|body| api.uploads.meter(body, framing, node, inflow))).await
+    *request.body_mut() = api.uploads.meter(mem::take(request.body_mut()), framing, node, inflow);
+    Ok(())
 }
 
 /// Only commits and reads need a permission on a store and nothing else.
@@ -61,13 +51,10 @@ fn check_wait(api: &Api, need: Need, request: &Request) -> Result<(), Denial> {
 }
 
 /// For routes that anyone may call. Their bodies take nothing from the callers' budget for uploads.
-pub async fn limit(mut request: Request, next: Next) -> Response {
-    let reading = read_small(std::mem::take(request.body_mut()));
-    match tokio::time::timeout(OPEN_BODY_TIMEOUT, reading).await {
-        Ok(Ok(bytes)) => next.run(request.map(|_| Body::from(bytes))).await,
-        Ok(Err(invalid)) => deny(&request, invalid.into()),
-        Err(_) => deny(&request, Invalid::new("body", "took too long to arrive").into()),
-    }
+pub async fn limit(body: &mut Body) -> Result<(), Invalid> {
+    let read = tokio::time::timeout(OPEN_BODY_TIMEOUT, read_small(mem::take(body))).await;
+    *body = read.map_err(|_| Invalid::new("body", "took too long to arrive"))??.into();
+    Ok(())
 }
 
 /// To answer before the body has arrived resets an HTTP/2 stream, and some clients, `curl` among
@@ -93,14 +80,7 @@ pub async fn read_small(mut body: Body) -> Result<Vec<u8>, Invalid> {
 }
 
 /// Keeps web pages from elsewhere away from a cluster that their visitor can reach.
-pub async fn same_origin(State(api): State<Api>, request: Request, next: Next) -> Response {
-    match check_origin(&api, &request) {
-        Ok(()) => next.run(request).await,
-        Err(denial) => deny(&request, denial),
-    }
-}
-
-fn check_origin(api: &Api, request: &Request) -> Result<(), Denial> {
+pub fn check_origin(api: &Api, request: &Request) -> Result<(), Denial> {
     let forbidden = |field, problem| Err(Rejection::Forbidden(Invalid::new(field, problem)).into());
     let header = |name| request.headers().get(name).map(|it| it.to_str().unwrap_or_default());
     let host = request.uri().authority().map(Authority::as_str).or(header(HOST));

@@ -21,13 +21,14 @@ mod sent_op;
 mod tokens;
 mod upgrade;
 
-use axum::extract::State;
+use axum::extract::{Request, State};
+use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post, put};
 use axum::{Router, http::StatusCode};
 use axum::{body::Bytes, http::header::CONTENT_TYPE};
 
 use crate::Api;
-use crate::auth::caller::Need;
+use crate::auth::{caller::Need, guard};
 use crate::problem::Problem;
 use crate::route::Route;
 pub use console::Console;
@@ -94,16 +95,25 @@ pub fn routes(api: &Api) -> Vec<Route> {
 }
 
 pub fn with_fallbacks(router: Router<Api>) -> Router<Api> {
-    let no_path = async |State(api): State<Api>| {
+    let no_path = async |State(api): State<Api>, request: Request| {
         let detail = if api.is_coordinator() {
             "there is no such path: see /openapi.json"
         } else {
             "there is no such path on a store node: transactions and reads go to a coordinator"
         };
-        Problem::new(StatusCode::NOT_FOUND, detail)
+        refuse(&api, &request, Problem::new(StatusCode::NOT_FOUND, detail))
     };
-    let no_method = async || {
-        Problem::new(StatusCode::METHOD_NOT_ALLOWED, "the Allow header has this path's methods")
+    let no_method = async |State(api): State<Api>, request: Request| {
+        let detail = "the Allow header has this path's methods";
+        refuse(&api, &request, Problem::new(StatusCode::METHOD_NOT_ALLOWED, detail))
     };
     router.fallback(no_path).method_not_allowed_fallback(no_method)
+}
+
+/// Another site's page does not even learn which routes there are.
+fn refuse(api: &Api, request: &Request, problem: Problem) -> Response {
+    match guard::check_origin(api, request) {
+        Ok(()) => problem.into_response(),
+        Err(denial) => guard::deny(request, denial),
+    }
 }
