@@ -5,8 +5,8 @@
 //! it waits, holding nothing, in the *lane* of one that is closed. So a shard that is overloaded or
 //! away delays only the transactions that use it, and the others pass by.
 //!
-//! Lanes are first come, first served, whatever an id's date. A lane absorbs a burst or an election.
-//! A larger crowd waits in the clients, which keep to [their windows](ledgerline_protocol::ClientWindows).
+//! Lanes are first come, first served, whatever an id's date, and one who changes lanes keeps its place in that order.
+//! A lane absorbs a burst or an election. A larger crowd waits in the clients, which keep to [their windows](ledgerline_protocol::ClientWindows).
 //! If some do not, or have none, transactions run out of time in the lane, or its [`Trend`] shows that they will.
 //! It is then kept short until it has been empty, or each would be begun with no time left.
 //!
@@ -17,6 +17,7 @@
 //! [`answered`](Admission::answered). It need not keep the two in balance: a window that is left
 //! shut probes its group.
 
+mod line;
 mod trend;
 mod window;
 
@@ -26,7 +27,7 @@ use ledgerline_model::{ByGroup, GroupId, Topology};
 use ledgerline_protocol::timing::{ADMISSION_WAIT, TIMELY};
 use ledgerline_protocol::{CommitPlan, Moment, Unavailable};
 
-use self::{trend::Trend, window::Window};
+use self::{line::Line, trend::Trend, window::Window};
 
 /// A shard's window is this part of [`Tuning::attempts`](ledgerline_protocol::Tuning::attempts).
 /// At most, that carries a decision group's share of the peak to one shard that is 190 ms away.
@@ -59,7 +60,7 @@ struct AdmissionQueue {
     window: Window,
     /// It counts as shut, whatever its window holds.
     is_held: bool,
-    waiting: VecDeque<Applicant>,
+    waiting: Line,
     weight: usize,
     /// When its group last answered any attempt.
     last_answer: Moment,
@@ -117,13 +118,13 @@ impl AdmissionQueue {
 
     /// Whether the first of those who wait must be turned away.
     fn sheds(&self, now: Moment) -> bool {
-        self.surplus > 0 || self.waiting[0].has_waited_enough(now)
+        self.surplus > 0 || self.waiting.first().is_some_and(|it| it.has_waited_enough(now))
     }
 
     /// Returns the first of those who wait, and whether it must be turned away.
     fn pop(&mut self, now: Moment) -> (Applicant, bool) {
         let is_shed = self.sheds(now);
-        let applicant = self.waiting.pop_front().expect("the lane is occupied");
+        let applicant = self.waiting.pop().expect("the lane is occupied");
         self.weight -= applicant.weight();
         self.surplus = self.surplus.saturating_sub(applicant.weight());
         if self.waiting.is_empty() {
@@ -334,7 +335,7 @@ impl Admission {
         }
         let lane = self.lane_mut(group);
         lane.weight += applicant.weight();
-        lane.waiting.push_back(applicant);
+        lane.waiting.push(applicant);
     }
 
     /// Takes the first lane that can move out of the rotation.

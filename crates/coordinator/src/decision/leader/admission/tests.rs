@@ -242,3 +242,25 @@ fn large_transactions_begin_one_at_a_time_and_small_ones_pass_them() {
     assert_eq!(admission.poll_probes(later).count(), 0);
     assert!(next_size(&mut admission, later).is_some(), "one that is stuck is passed over");
 }
+
+/// Both windows are at their smallest, as after a failover, and only the first to come needs both shards.
+#[test]
+fn one_who_changes_lanes_goes_before_those_who_came_later() {
+    let Model { mut admission, now, .. } = Model::new([0; 2], ms(0));
+    for (sequence, shard) in (1..=ATTEMPTS as u64).zip(SHARDS.into_iter().cycle()) {
+        admission.sent(shard, sequence, 0, now);
+    }
+    let [mut first, other] = SHARDS.map(|shard| applicant(shard, now, ms(4_000)));
+    first.plan.branches = [&first, &other].map(|it| it.plan.branches[0].clone()).into();
+    let later = (1..9).map(|it| applicant(SHARDS[1], now + ms(it), ms(4_000)));
+    [first].into_iter().chain(later).for_each(|it| admission.offer(it, false).unwrap());
+
+    admission.reopen(SHARDS[0]);
+    assert!(matches!(admission.poll(false, now + ms(9)), Some(Verdict::Moved)));
+    admission.reopen(SHARDS[1]);
+    let admitted = std::iter::from_fn(|| match admission.poll(false, now + ms(9))? {
+        Verdict::Admitted(it) => Some(it.arrived - now),
+        _ => None,
+    });
+    assert!(admitted.eq((0..9).map(ms)));
+}
