@@ -41,6 +41,21 @@ The bounds are small: one feed, at most two eras, two sales and two elections. M
 - **A laggard overruled a peer that was up.** In one of 404 later runs the furthest log was held up by that rule, and a shorter one founded beside an empty disk. Nothing was lost, but the shard was left with one table. A log that is not the furthest now needs the votes of an ordinary election.
 - **Founders duelled.** Three replicas that were deposed together used three eras in 25 ms. They now wait two ticks for each other's reports, and say at once when they fence.
 
+## The cause that its bugs share
+
+Refounding was added to a replica that took two things for granted. Each now holds only within an era.
+
+| taken for granted | what rested on it | now |
+|---|---|---|
+| A replicated entry is final, so its index names it. | [A copied table](bugs/a-copy-of-an-overruled-history.md), and [the missed log](bugs/missed-log-of-an-overruled-history.md) | Each is held against the log when it is used. |
+| The same, so only a bad disk ever gives one up. | [The count of bad disks](bugs/overruled-replica-strands-its-shard.md) | An overruled replica is not counted. |
+| A majority knows all that an earlier one did. | [Generations](bugs/forgotten-generation-returns.md) | Each era has its own numbers, as it has terms. |
+
+We read the rest of what a replica keeps for the same fault. Marks are voided by an era, and acknowledgments and confirmations by a term. A large entry's pieces go by its position and checksum.
+Peers' applied indexes count only from envelopes whose outlines agree. Their checkpoints' indexes can be too high after a refounding, which costs a copy of the table in place of the missed log.
+
+The model had only a flag for the twin, and no replica in it ever gave up its files. It now has generations, overruled replicas and a feed that is restored.
+
 ## What was less safe than before
 
 Suppose that a decision group has silently lost commits though one of its nodes kept running, and that two replicas of a shard have lost the same ones. The shard used to wait for its third replica, which would have exposed both.

@@ -16,8 +16,6 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [rebooted-replica-waits](rebooted-replica-waits.md): A group cannot trust a rebooted replica while another is away
 - [four-of-five-stuck](four-of-five-stuck.md): Four of five wait after a power cut
 - [resumed-leader-leaves-no-leader](resumed-leader-leaves-no-leader.md): A resumed leader can leave its group without a leader
-- [overruled-replica-strands-its-shard](overruled-replica-strands-its-shard.md): An overruled replica can leave its shard waiting for two vouches
-- [forgotten-generation-returns](forgotten-generation-returns.md): A replica takes its own forgotten generation for a rival's
 - [slow-start-at-the-peak](slow-start-at-the-peak.md): Nodes start slowly at the peak
 - [buyers-give-up-after-a-pause](buyers-give-up-after-a-pause.md): Buyers gave up long after a pause at the peak
 - [writes-wait-for-copies-and-merges](writes-wait-for-copies-and-merges.md): Writes wait for a long copy, or for merges that are far behind
@@ -136,6 +134,8 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [last-replica-is-hollow](last-replica-is-hollow.md): A group whose last replica was still copying could not go on
 - [owed-receipt-mutes-a-peer](owed-receipt-mutes-a-peer.md): A receipt that was owed left a peer mute
 - [overruled-era-is-never-given-up](overruled-era-is-never-given-up.md): A replica of an overruled era refused its leader for ever
+- [overruled-replica-strands-its-shard](overruled-replica-strands-its-shard.md): An overruled replica left its shard waiting for two vouches
+- [forgotten-generation-returns](forgotten-generation-returns.md): A replica took its own forgotten generation for a rival's
 
 **Fixed: hangs**
 

@@ -6,7 +6,11 @@
 //! the founder at any moment, needed or not, and one disk at a time may go back unawares. There is one feed, and an
 //! entry holds only its place in that. Invitations and a leader's last report can arrive at any later time.
 //!
-//! The check is that no leader whose fence is in force lacks a commit that the feed has dropped.
+//! There are three checks:
+//!
+//! - No leader whose fence is in force lacks a commit that the feed has dropped.
+//! - If the feed has gone back to a backup, no founder overrules a good disk that could have won an election and shown that.
+//! - A replica that has rejoined is not shut out by a generation of its own past.
 //!
 //! An election, an ordinary rejoining and the copying of a log are each one step. Tables and marks are left out.
 //! `refounding.txt` has the output.
@@ -29,6 +33,10 @@ enum Mistake {
     PastEraMayStand,
     VotesBeforeFetching,
     JoinsAnEraThatKnowsLess,
+    GenerationIgnoresItsEra,
+    RestoredGroupsConfirmEachOther,
+    SoundFounderSpeaksForTheAbsent,
+    OverruledVoterIsNoBadDisk,
 }
 
 /// How often each may happen, or has.
@@ -40,6 +48,10 @@ struct Counts {
     twins: u8,
     bids: u8,
     sales: u8,
+    /// Of the feed. Any number of disks may then be bad at once.
+    restores: u8,
+    /// Of a replica by a later era. Its disk is then empty, and yet another may go bad.
+    overrulings: u8,
 }
 
 /// Its entries are a term and a place in the feed.
@@ -70,8 +82,8 @@ struct Bid {
 struct Machine {
     term: u8,
     log: Log,
-    /// The twin has taken a generation, so the original is shut out.
-    knows_of_twin: bool,
+    /// The latest that it knows C's seat to have. C or D is shut out by a later one than its own.
+    generation: Generation,
     life: u8,
     standing: Standing,
     is_bad: bool,
@@ -96,8 +108,12 @@ struct World {
     invitation: Option<Bid>,
     accepted: [u8; 4],
     used: Counts,
+    generations: u8,
     has_lost: bool,
 }
+
+/// A number, and how many had been taken before, which stands for the clock.
+type Generation = (u8, u8);
 
 type Step = (&'static str, u8, u8);
 
@@ -147,14 +163,32 @@ impl Machine {
 }
 
 impl World {
-    fn accept(&mut self, x: usize, era: u8) {
-        let me = &mut self.machines[x];
-        me.enter(era);
-        me.knows_of_twin |= x == TWIN;
-        if me.standing == Standing::Suspect {
-            me.standing = Standing::Fetching;
+    /// A generation that it takes has at least the number `least`.
+    fn accept(&mut self, x: usize, era: u8, least: u8) {
+        self.machines[x].enter(era);
+        if self.machines[x].standing == Standing::Suspect {
+            self.machines[x].standing = Standing::Fetching;
+            self.take_generation(x, least);
         }
         self.accepted[x] = era;
+    }
+
+    fn take_generation(&mut self, x: usize, least: u8) {
+        if x >= ORIGINAL {
+            let generation = &mut self.machines[x].generation;
+            *generation = (least.max(generation.0 + 1), self.generations);
+            self.generations += 1;
+        }
+    }
+
+    fn failure(&self) -> Option<&'static str> {
+        let [a, b, c, d] = self.machines;
+        let is_shut_out =
+            c.standing == Standing::Sound && c.generation < a.generation.max(b.generation);
+        let is_alone = d.standing == Standing::Off;
+        self.has_lost
+            .then_some("LOSES A COMMIT")
+            .or((is_shut_out && is_alone).then_some("SHUTS OUT A GOOD DISK"))
     }
 }
 
@@ -174,6 +208,19 @@ impl Model<'_> {
         machine.log.last().0 / PER_ERA == term / PER_ERA || self.has(Mistake::PastEraMayStand)
     }
 
+    fn least_generation(&self, era: u8) -> u8 {
+        if self.has(Mistake::GenerationIgnoresItsEra) { 0 } else { era }
+    }
+
+    /// Whether X may found with Y, though the feed's word is worth nothing.
+    fn needs_no_witness(&self, x: usize, y: usize) -> bool {
+        let [me, guest] = [x, y].map(|it| self.now.machines[it]);
+        let may_vote =
+            guest.standing == Standing::Sound || self.has(Mistake::SoundFounderSpeaksForTheAbsent);
+        me.standing == Standing::Sound && may_vote && guest.log.position() <= me.log.position()
+            || self.has(Mistake::RestoredGroupsConfirmEachOther)
+    }
+
     fn offer(&mut self, name: &'static str, (x, y): (usize, usize), act: impl Fn(&mut World)) {
         let mut world = self.now;
         act(&mut world);
@@ -183,7 +230,13 @@ impl Model<'_> {
     }
 
     fn expand(&mut self) {
-        let World { machines, report, fence, .. } = self.now;
+        let World { machines, report, fence, used, dropped, .. } = self.now;
+        if used.restores < self.most.restores && used.bids == 0 && dropped > 0 {
+            self.offer("the feed is restored", (0, 0), |it| {
+                (it.end, it.dropped, it.report, it.used.restores) = (0, 0, (0, 0), 1);
+                it.machines.iter_mut().for_each(|it| (it.leads, it.serves) = (false, None));
+            });
+        }
         if report.0 >= fence || self.has(Mistake::FencedReportDrops) {
             self.offer("the feed drops", (0, 0), |it| it.dropped = it.dropped.max(report.1));
         }
@@ -206,13 +259,19 @@ impl Model<'_> {
                 (it.machines[x], it.used.reboots) = (me.rebooted(), used.reboots + 1);
             });
         }
-        let may_go_bad = (0..4).all(|y| y == x || !machines[y].is_bad);
+        let may_go_bad = used.restores > 0 || (0..4).all(|y| y == x || !machines[y].is_bad);
         for length in (0..me.log.length).filter(|_| may_go_bad) {
             if used.old_disks < self.most.old_disks {
                 let log = me.log.first(length);
+                let generation = if x < ORIGINAL { me.generation } else { (0, 0) };
                 self.offer("X comes back on an old disk", (x, 0), |it| {
-                    it.machines[x] =
-                        Machine { log, term: log.last().0, is_bad: true, ..me.rebooted() };
+                    it.machines[x] = Machine {
+                        log,
+                        term: log.last().0,
+                        generation,
+                        is_bad: true,
+                        ..me.rebooted()
+                    };
                     it.used.old_disks += 1;
                 });
             }
@@ -231,12 +290,15 @@ impl Model<'_> {
 
     fn rejoin(&mut self, x: usize, group: [usize; 3]) {
         let all = group.map(|it| self.now.machines[it]);
-        let knows = group[2] == TWIN || all.iter().any(|it| it.knows_of_twin);
-        if all[2].standing == Standing::Off || knows && group[2] == ORIGINAL {
+        let latest = all.iter().map(|it| it.generation).max().expect("three");
+        let is_shut_out = all[2].standing != Standing::Suspect && all[2].generation < latest;
+        if all[2].standing == Standing::Off || is_shut_out {
             return;
         }
         self.offer("X rejoins by both others", (x, 0), |it| {
-            group.into_iter().for_each(|y| it.machines[y].knows_of_twin = knows);
+            it.machines[x].generation = latest;
+            it.take_generation(x, 0);
+            group.into_iter().for_each(|y| it.machines[y].generation = it.machines[x].generation);
             let me = &mut it.machines[x];
             me.log = all.map(|it| it.log).into_iter().max_by_key(Log::position).expect("three");
             all.iter().for_each(|it| me.enter(it.term));
@@ -257,14 +319,17 @@ impl Model<'_> {
                 x.min(ORIGINAL) != y.min(ORIGINAL) && machines[y].standing != Standing::Off
             };
             for y in (0..4).filter(is_peer) {
+                if used.restores > 0 && !self.needs_no_witness(x, y) {
+                    continue;
+                }
                 // A life that it had noted sooner would be this one, or be over.
                 let (era, life) = ((fence / PER_ERA + 1) * PER_ERA, machines[y].life);
-                let bid = Bid { era, guest: y as u8, life };
+                let (bid, least) = (Bid { era, guest: y as u8, life }, self.least_generation(era));
                 self.offer("X fences an era, to found with Y", (x, y), |it| {
                     (it.fence, it.used.bids) = (era, used.bids + 1);
                     if meets || me.has_read {
                         (it.machines[x].bid, it.invitation) = (Some(bid), Some(bid));
-                        it.accept(x, era);
+                        it.accept(x, era, least);
                     }
                 });
             }
@@ -275,7 +340,8 @@ impl Model<'_> {
                 false => x == TWIN && self.has(Mistake::FoundsBeforeAllHaveAccepted),
             };
             if is_invited {
-                self.offer("X accepts", (x, 0), |it| it.accept(x, era));
+                let least = self.least_generation(era);
+                self.offer("X accepts", (x, 0), |it| it.accept(x, era, least));
             }
         }
         // A term that it may not stand in would only keep it from other steps.
@@ -285,10 +351,15 @@ impl Model<'_> {
     }
 
     fn serve(&mut self, x: usize) {
-        let World { machines, used, fence, report, .. } = self.now;
+        let World { machines, used, fence, report, end, .. } = self.now;
         let me = machines[x];
         match me.serves {
-            None if me.leads && report.0 == me.term && me.term > fence => {
+            // A leader that has more than the feed halts.
+            None if me.leads
+                && report.0 == me.term
+                && me.term > fence
+                && me.log.last().1 <= end =>
+            {
                 self.offer("X takes over", (x, 0), |it| {
                     (it.fence, it.machines[x].serves) = (me.term, Some(it.end));
                     it.has_lost |= me.log.last().1 < it.dropped;
@@ -313,13 +384,23 @@ impl Model<'_> {
     fn talk(&mut self, x: usize, y: usize) {
         let World { machines, used, accepted, .. } = self.now;
         let (me, other) = (machines[x], machines[y]);
-        let knows = me.knows_of_twin || other.knows_of_twin;
-        if knows && (x == ORIGINAL || y == ORIGINAL) {
+        let is_overruled = other.log.last().0 / PER_ERA < me.log.last().0 / PER_ERA;
+        let has_not_voted = other.term <= me.log.last().0 / PER_ERA * PER_ERA + 1
+            || self.has(Mistake::OverruledVoterIsNoBadDisk);
+        if is_overruled && has_not_voted && used.overrulings < self.most.overrulings {
+            self.offer("Y gives up its files for X's era", (x, y), |it| {
+                let (term, log, generation) = Default::default();
+                it.machines[y] = Machine { term, log, generation, ..other.rebooted() };
+                it.used.overrulings += 1;
+            });
+        }
+        let knows = me.generation.max(other.generation);
+        if [x, y].into_iter().any(|z| z >= ORIGINAL && machines[z].generation < knows) {
             return;
         }
-        let exchange = |it: &mut World| [x, y].map(|z| it.machines[z].knows_of_twin = knows);
+        let exchange = |it: &mut World| [x, y].map(|z| it.machines[z].generation = knows);
         if me.leads {
-            self.offer("X hears from Y", (x, y), |it| it.machines[x].knows_of_twin = knows);
+            self.offer("X hears from Y", (x, y), |it| it.machines[x].generation = knows);
         }
         if let Some(Bid { era, .. }) = me.bid
             && [accepted[x], accepted[y]] == [era; 2]
@@ -327,6 +408,10 @@ impl Model<'_> {
             self.offer("X founds its era beside Y", (x, y), |it| {
                 exchange(it);
                 it.machines[x].lead(era + 1);
+                let has_more =
+                    |log: Log| log.position() > me.log.position() && log.last().1 > it.end;
+                let overrules = machines.iter().any(|it| !it.is_bad && has_more(it.log));
+                it.has_lost |= overrules && me.log.last().1 <= it.end;
             });
         }
 
@@ -348,7 +433,7 @@ impl Model<'_> {
         }
 
         let is_joining = other.log.last().0 / PER_ERA < me.term / PER_ERA;
-        let is_ahead_of_it = is_joining && knows != me.knows_of_twin;
+        let is_ahead_of_it = is_joining && knows != me.generation;
         let is_its_era = accepted[y] / PER_ERA == me.term / PER_ERA
             || self.has(Mistake::InvitationOutlastsItsEra);
         if me.leads
@@ -360,7 +445,7 @@ impl Model<'_> {
             let copy = |it: &mut World| {
                 let other = &mut it.machines[y];
                 other.enter(me.term);
-                (other.log, other.bid, other.knows_of_twin) = (me.log, None, knows);
+                (other.log, other.bid, other.generation) = (me.log, None, knows);
                 other.trust();
             };
             self.offer("Y copies X's log, unheard", (x, y), copy);
@@ -383,7 +468,7 @@ fn explore(mistakes: &[Mistake], most: Counts) -> String {
     let (mut seen, mut queue, mut refounded) = (HashSet::new(), VecDeque::from([(first, 0)]), 0);
     let mut trail: Vec<(usize, Step)> = vec![(0, ("", 0, 0))];
     while let Some((world, mut at)) = queue.pop_front() {
-        if world.has_lost {
+        if let Some(failure) = world.failure() {
             let mut history = VecDeque::new();
             while at > 0 {
                 let (before, (name, x, y)) = trail[at];
@@ -391,7 +476,7 @@ fn explore(mistakes: &[Mistake], most: Counts) -> String {
                 history.push_front(name.replace('X', &x).replace('Y', &y));
                 at = before;
             }
-            return format!("LOSES A COMMIT: {}", Vec::from(history).join("; "));
+            return format!("{failure}: {}", Vec::from(history).join("; "));
         }
         let serves_anew = |it: &Machine| it.serves.is_some() && it.term > PER_ERA;
         refounded += u64::from(world.machines.iter().any(serves_anew));
@@ -415,7 +500,9 @@ fn main() {
     let old_disk = Counts { old_disks: 1, elections: 2, ..few };
     let twin = Counts { twins: 1, elections: 2, ..few };
     let two_eras = Counts { twins: 1, bids: 2, ..few };
-    let cases: [(&[Mistake], Counts); 15] = [
+    let forgetful = Counts { old_disks: 1, reboots: 2, elections: 0, sales: 0, bids: 2, ..few };
+    let restored = Counts { old_disks: 2, restores: 1, ..few };
+    let cases: [(&[Mistake], Counts); 25] = [
         (&[FounderNotChecked], old_disk),
         (&[FeedReadBeforeTheFence], old_disk),
         (&[FencedReportDrops], old_disk),
@@ -424,11 +511,21 @@ fn main() {
         (&[InvitationOutlastsItsEra], two_eras),
         (&[PastEraMayStand], twin),
         (&[JoinsAnEraThatKnowsLess], two_eras),
+        (&[GenerationIgnoresItsEra], forgetful),
+        (&[RestoredGroupsConfirmEachOther], restored),
+        (&[SoundFounderSpeaksForTheAbsent], restored),
+        (&[OverruledVoterIsNoBadDisk], Counts { overrulings: 1, ..two_eras }),
         // This one loses nothing here, since only a founder's log could have such a vote. The rule is kept as slack.
         (&[VotesBeforeFetching], old_disk),
         (&[], old_disk),
         (&[], twin),
         (&[], two_eras),
+        (&[], forgetful),
+        (&[], restored),
+        (&[], Counts { overrulings: 1, ..old_disk }),
+        (&[], Counts { overrulings: 1, ..two_eras }),
+        (&[], Counts { overrulings: 1, old_disks: 2, ..few }),
+        (&[], Counts { twins: 1, reboots: 1, ..few }),
         (&[], Counts { old_disks: 2, ..few }),
         (&[], Counts { old_disks: 1, reboots: 1, sales: 2, ..few }),
         (&[], Counts { old_disks: 1, bids: 2, ..few }),

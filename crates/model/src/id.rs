@@ -43,7 +43,7 @@ number! {
 /// A shard's terms come in *eras*. Elections never cross from one to the next: only refounding does.
 impl Term {
     /// A round number keeps terms easy to read, and a small one keeps them short on the wire.
-    const PER_ERA: u64 = 1_000_000;
+    pub const PER_ERA: u64 = 1_000_000;
 
     /// The fence of a shard that its heirs have replaced. Nobody ever leads in it.
     pub const RETIRED: Self = Self(u64::MAX);

@@ -6,7 +6,7 @@ use std::io;
 
 use ledgerline_model::{Group, NodeId, Timestamp};
 
-use crate::directory::{self, BALLAST, IDENTITY, LOSS, MERGE_BALLAST, TRAIL};
+use crate::directory::{self, BALLAST, IDENTITY, LOSS, MERGE_BALLAST, OVERRULED, TRAIL};
 use crate::disk::numbered;
 use crate::{Access, Disk};
 
@@ -44,7 +44,7 @@ fn end(disk: &dyn Disk) -> io::Result<()> {
     let is_waste = |name: &&String| {
         directory::holds_data(name)
             || [LOSS, TRAIL].iter().any(|prefix| name.starts_with(prefix))
-            || [BALLAST, MERGE_BALLAST].contains(&name.as_str())
+            || [BALLAST, MERGE_BALLAST, OVERRULED].contains(&name.as_str())
     };
     disk.list()?.iter().filter(is_waste).try_for_each(|name| disk.remove(name))?;
     directory::remove_set_aside(disk)?;

@@ -34,16 +34,12 @@ fn seeds_that_once_failed_pass() {
     regressions().iter().for_each(|(&story, seeds)| assert_all_pass(seeds, &[story]));
 }
 
-// Known issue: overruled-replica-strands-its-shard
 #[test]
-#[should_panic(expected = "no new transaction has committed")]
 fn a_shard_goes_on_when_its_founders_disk_is_put_back() {
     assert_all_pass(&[861_994_503_832], &[Story::Cold]);
 }
 
-// Known issue: forgotten-generation-returns
 #[test]
-#[should_panic(expected = "thinks that it has lost data of group 3, and it has not")]
 fn a_replica_that_has_caught_up_is_not_displaced_by_its_own_past() {
     assert_all_pass(&[648_428_401_051], &[Story::Storm]);
 }

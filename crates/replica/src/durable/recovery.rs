@@ -133,6 +133,10 @@ fn replay(
     let identity = directory::raise_format(&**disk)?;
     let scrub = Scrub::resume(durable_state.scrubbed, identity);
     let is_exposed = durable_state.is_exposed && provenance != Provenance::Behind;
+    if !lost || provenance == Provenance::Behind {
+        directory::forget_overruling(&**disk)?;
+    }
+    let is_overruled = lost && directory::is_overruled(&**disk)?;
     Ok(Recovered {
         log,
         table,
@@ -140,7 +144,7 @@ fn replay(
         checkpoint,
         source,
         copied,
-        past: DiskPast { provenance, lost, unused, is_exposed, has_broken_end },
+        past: DiskPast { provenance, lost, unused, is_exposed, is_overruled, has_broken_end },
         marks: durable_state.marks,
         tenures,
         history: durable_state.history,

@@ -8,15 +8,21 @@
 //! 2. Its owner has every decision group log that era as a fence. From then on no feed drops anything on an earlier
 //!    leader's word. Only then does the owner hold the log against the feeds.
 //! 3. It invites the guests in the lives that they had before: a later one may have forgotten entries of this era. Each enters
-//!    the era. One that doubts its disk takes a generation, which shuts out any twin, and makes the era its floor.
+//!    the era. One that doubts its disk takes a generation of that era, which shuts out any twin, and makes the era its floor.
 //! 4. Once all have accepted, the founder voids the marks and leads. So whoever gets its entry hears of their generations.
 //! 5. An invited replica that is not sound neither votes nor gives a verified answer until it has synced that entry.
 //!    If a later era begins first, it is suspect again: that founder may know nothing of its generation.
 //! 6. Only a log that ends in the present era may stand. If a founder fails halfway, it takes another.
 //! 7. Nobody joins an era through a leader that lacks a generation which the joiner knows of (see `forks`).
+//! 8. A replica that gives up a log of an earlier era is not one of the bad disks when its peers rejoin, or in a roll call.
+//!    It has acknowledged nothing in this era, and by the sixth rule no leader needs what it acknowledged before.
+//!    But one that may have voted in this era has forgotten something that matters.
 //!
 //! Unless some disk was bad, the founder's log has all that was replicated. Otherwise a replica that returns
 //! with more sets its files aside (see `forks`). What it had came again from the feeds.
+//!
+//! So two of Raft's certainties hold only within an era: that a replicated entry is final, and that a majority knows of all
+//! that an earlier one did. Whatever a replica keeps that rests on either must name its era, or be checked when it is used.
 //!
 //! `testing/models/refounding.rs` models these rules. Change it first.
 
@@ -64,6 +70,10 @@ struct Era {
 }
 
 impl Refounding {
+    pub fn accepted(&self) -> Term {
+        self.accepted
+    }
+
     /// Whether a log that ends there has yet to fetch the entry of a founder that has invited it.
     pub fn is_awaited_by(&self, end: Position) -> bool {
         end.term < self.accepted.0

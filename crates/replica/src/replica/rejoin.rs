@@ -2,8 +2,9 @@
 
 use std::io;
 
-use ledgerline_model::loss::Cause;
+use ledgerline_model::{Term, loss::Cause};
 use ledgerline_protocol::probe;
+use ledgerline_storage::{Job, Lane, directory};
 use raft::StateRole;
 
 use super::Replica;
@@ -80,8 +81,11 @@ impl Replica {
     }
 
     /// As far as it knows. If it is hollow, a majority without it has the entries that it has skipped.
+    /// What a founder has overruled does not count, if any peer that says the same has the founder's log.
     pub fn has_all_it_logged(&self) -> bool {
-        !self.standing.is_lost() && self.to_restore.is_none()
+        let era = Term(self.detector.marks().era()).era();
+        (!self.standing.is_lost() || self.standing.is_dispensable(self.peers(), era.0))
+            && self.to_restore.is_none()
     }
 
     /// An operator's word that the replica may stop waiting for what it is waiting for.
@@ -125,6 +129,7 @@ impl Replica {
         tracing::warn!(group = self.group.name, "{why}");
         // A snapshot has the same dice each time that it is resumed.
         self.rng.seed(self.rng.get_seed() ^ self.unix_ms);
+        self.forget_overruling();
         self.standing.doubt(&mut self.rng);
         self.detector.forget_use();
         self.is_excused = false;
@@ -242,7 +247,7 @@ impl Replica {
     }
 
     fn take_generation(&mut self) {
-        self.detector.claim_generation(self.unix_ms);
+        self.detector.claim_generation(self.refounding.accepted(), self.unix_ms);
         self.log_generations();
     }
 
@@ -270,8 +275,17 @@ impl Replica {
         }
     }
 
+    /// Its lane puts this before the next frame.
+    fn forget_overruling(&mut self) {
+        if self.standing.is_overruled() {
+            let disk = self.disk.clone();
+            self.spawn_chores([Job::new(Lane::Log, move || directory::forget_overruling(&*disk))]);
+        }
+    }
+
     pub(super) fn become_sound(&mut self) {
         tracing::info!(group = self.group.name, "the disk is up to date");
+        self.forget_overruling();
         self.standing.become_sound();
         self.expect_no_leader();
         // The frame that carries this also brings the witness back.

@@ -1,7 +1,10 @@
 //! Shows the [`Detector`](crate::rollback::detector::Detector) what arrives and what is logged, and acts on its findings.
 
+use std::io;
+
+use ledgerline_model::Term;
 use ledgerline_protocol::{Seen, probe};
-use ledgerline_storage::{Fault, Job, Lane, directory};
+use ledgerline_storage::{Disk, Fault, Job, Lane, directory};
 
 use super::Replica;
 use crate::basics::{EntryId, Member};
@@ -19,6 +22,7 @@ impl Replica {
         match finding {
             Some(Finding::GoneBack(why)) => self.doubt_disk(why),
             Some(Finding::FalseLog) => self.discard_log(),
+            Some(Finding::Overruled { era }) => self.give_way_to(era),
             Some(Finding::BothServed { is_early }) => self.stop_at_fork(is_early),
             Some(Finding::MayNotLead) => self.raft.step_down(),
             Some(Finding::Uninformed(peer)) if !self.is_logging_generations() => self.correct(peer),
@@ -181,6 +185,19 @@ impl Replica {
 
     /// Raft cannot be made to replace the entry. So the files are set aside, as if they were damaged.
     fn discard_log(&mut self) {
+        self.give_up_files(directory::condemn);
+    }
+
+    fn give_way_to(&mut self, era: Term) {
+        // The founder's own term had no election.
+        let may_have_voted = self.raft.term() > era.0 + 1;
+        match may_have_voted || self.standing.is_bad() {
+            true => self.discard_log(),
+            false => self.give_up_files(directory::condemn_as_overruled),
+        }
+    }
+
+    fn give_up_files(&mut self, condemn: fn(&dyn Disk) -> io::Result<()>) {
         if std::mem::replace(&mut self.is_discarding_log, true) {
             return;
         }
@@ -189,7 +206,7 @@ impl Replica {
         self.doubt_disk(why);
         let disk = self.disk.clone();
         let job = Job::new(Lane::Log, move || {
-            directory::condemn(&*disk)?;
+            condemn(&*disk)?;
             Err::<(), _>(Fault::Damaged(why.into()))
         });
         self.spawn(job, |()| Finished::Chore);

@@ -40,6 +40,8 @@ pub enum Finding {
     GoneBack(&'static str),
     /// Its log has entries that are not in the group's history.
     FalseLog,
+    /// The same, through no fault of its disk: the shard has been refounded since that log ends.
+    Overruled { era: Term },
     /// It and another have served from different histories. Its own is the likelier to be false if it `is_early`.
     BothServed { is_early: bool },
     /// It leads or stands, and lacks a replicated entry.
@@ -106,8 +108,8 @@ impl Detector {
         self.is_in_use = false;
     }
 
-    pub fn claim_generation(&mut self, unix_ms: u64) {
-        self.marks.claim(self.me, unix_ms);
+    pub fn claim_generation(&mut self, era: Term, unix_ms: u64) {
+        self.marks.claim(self.me, era, unix_ms);
     }
 
     pub fn forget_generation(&mut self, member: Member) {
@@ -151,7 +153,7 @@ impl Detector {
     /// An operator has let this replica go on without what it has lost.
     pub fn void_marks(&mut self, raft: &Raft, unix_ms: u64) {
         self.overrule_earlier_histories(self.present_era(raft) + 1);
-        self.claim_generation(unix_ms);
+        self.claim_generation(Term::default(), unix_ms);
     }
 
     /// This replica's history is the group's from now on, in an era of the marks that is at least this.
@@ -266,7 +268,7 @@ impl Detector {
         let fork = self.history.fork_with(theirs)?;
         let is_undecided = theirs.era < self.marks.era().max(their_marks.era());
         Some(match (self.history.era.cmp(&theirs.era), fork) {
-            (Ordering::Less, _) => Finding::FalseLog,
+            (Ordering::Less, _) => self.giving_way_to(theirs.era, log),
             (Ordering::Greater, _) => Finding::Disagreement,
             // An operator has spoken, and these two have yet to find out for which history.
             (Ordering::Equal, _) if is_undecided => return None,
@@ -318,7 +320,11 @@ impl Detector {
             (is_of_a_later_era || self.marks.has_accepted_a_loss()) && replaces_replicated(other);
         let is_false = is_later_leader && log.has_a_false_entry_at(other);
         let must_give_way = term >= log.raft.term() && (is_overruled || is_false);
-        Some(if must_give_way { Finding::FalseLog } else { Finding::Disagreement })
+        Some(if must_give_way {
+            self.giving_way_to(term, log.raft.store())
+        } else {
+            Finding::Disagreement
+        })
     }
 
     /// Raft goes by position, so it takes an entry that follows another than this replica has applied.
@@ -354,6 +360,12 @@ impl Detector {
     /// The first term of the era in which it would stand.
     fn present_era(&self, raft: &Raft) -> u64 {
         if self.is_shard { Term(raft.term().saturating_add(1)).era().0 } else { 0 }
+    }
+
+    fn giving_way_to(&self, term: u64, log: &Entries) -> Finding {
+        let era = Term(term).era();
+        let is_refounded = self.is_shard && era > Term(log.end().term).era();
+        if is_refounded { Finding::Overruled { era } } else { Finding::FalseLog }
     }
 
     /// This replica began that term without entries that had been replicated.

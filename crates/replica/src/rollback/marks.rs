@@ -15,6 +15,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::basics::{EntryId, Member};
 
+/// A member that rejoined more often than this in one era would risk only a false alarm in the next.
+const GENERATIONS_PER_ERA: u64 = 10_000;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marks {
     /// It rises by one when an operator accepts a loss, and to the first term of its era when a shard is
@@ -36,8 +39,11 @@ struct Generation {
 }
 
 impl Marks {
-    pub fn claim(&mut self, member: Member, unix_ms: u64) {
-        let number = self.generations[member.0].number.saturating_add(1);
+    /// A founder's guest has asked too few to know of all its seat's generations. But those are from before
+    /// the `era` to which it is invited, so each era has numbers of its own, as it has terms.
+    pub fn claim(&mut self, member: Member, era: Term, unix_ms: u64) {
+        let least = u32::try_from(era.0 / Term::PER_ERA * GENERATIONS_PER_ERA).unwrap_or(0);
+        let number = self.generations[member.0].number.saturating_add(1).max(least);
         self.generations[member.0] = Generation { number, unix_ms };
     }
 

@@ -41,6 +41,8 @@ pub struct Standing {
     phase: Phase,
     /// It has lost data, and only the others could tell.
     is_exposed: bool,
+    /// All that it has lost is a log which a founder has overruled. See `refounding`.
+    is_overruled: bool,
     has_broken_end: bool,
 }
 
@@ -52,6 +54,7 @@ pub struct DiskPast {
     /// Nothing on the disk says that it was ever part of a working group.
     pub unused: bool,
     pub is_exposed: bool,
+    pub is_overruled: bool,
     /// The log ends in a frame that is not intact.
     pub has_broken_end: bool,
 }
@@ -174,14 +177,14 @@ impl RejoinRound {
 
 impl Standing {
     pub fn at_start(past: DiskPast, rng: &mut fastrand::Rng) -> Self {
-        let DiskPast { provenance, lost, unused, is_exposed, has_broken_end } = past;
+        let DiskPast { provenance, lost, unused, is_exposed, is_overruled, has_broken_end } = past;
         let phase = if provenance == Provenance::Current && !lost {
             Phase::Sound
         } else {
             let (behind, rejoin_round) = (provenance == Provenance::Behind, RejoinRound::new(rng));
             Phase::Suspect { lost: lost || behind, unused: unused && !behind, rejoin_round }
         };
-        Self { phase, is_exposed, has_broken_end }
+        Self { phase, is_exposed, is_overruled, has_broken_end }
     }
 
     pub fn is_suspect(&self) -> bool {
@@ -197,6 +200,15 @@ impl Standing {
             self.phase,
             Phase::Suspect { lost: true, .. } | Phase::CatchingUp { lost: true, .. }
         )
+    }
+
+    /// Whether it has lost anything that the group may have been counting on.
+    pub fn is_bad(&self) -> bool {
+        self.is_lost() && !self.is_overruled
+    }
+
+    pub fn is_overruled(&self) -> bool {
+        self.is_overruled
     }
 
     /// Whether Raft may see the message.
@@ -238,6 +250,7 @@ impl Standing {
     /// The others have proved the disk old.
     pub fn doubt(&mut self, rng: &mut fastrand::Rng) {
         self.is_exposed |= !self.is_lost();
+        self.is_overruled = false;
         self.phase =
             Phase::Suspect { lost: true, unused: false, rejoin_round: RejoinRound::new(rng) };
     }
@@ -301,6 +314,7 @@ impl Standing {
             if is_informed || has_leader && synced >= floor);
         let worth = match self.is_lost() {
             true if is_informed && !has_forked && worth > Worth::Unverified => worth,
+            true if self.is_overruled => Worth::Unverified,
             true if self.is_exposed => Worth::Exposed,
             true => Worth::Lost,
             false => worth,
@@ -316,7 +330,7 @@ impl Standing {
             (true, Worth::Floor) => Worth::NewcomersFloor,
             (true, _) => return None,
         };
-        Some(Answer { term, end, floor, worth, is_whole })
+        Some(Answer { term, end, floor, worth, is_whole: is_whole && !self.is_overruled })
     }
 
     /// Takes the answer of a member in that life. `None` unless it ends a round.
@@ -329,7 +343,7 @@ impl Standing {
         is_newcomer: bool,
         rng: &mut fastrand::Rng,
     ) -> Option<AfterRound> {
-        let lost = self.is_lost();
+        let lost = self.is_bad();
         let (rejoin_round, floor, verified, reach) = match &mut self.phase {
             Phase::Suspect { rejoin_round, .. } => {
                 (rejoin_round, None, Worth::Floor, answer.end.max(answer.floor))
@@ -386,6 +400,16 @@ impl Standing {
         answers.iter().any(|(it, _)| has_all(it))
     }
 
+    /// Whether it was overruled, every peer has answered, and each that has lost nothing has a whole log of that era.
+    pub fn is_dispensable(&self, mut peers: impl Iterator<Item = Member>, era: u64) -> bool {
+        let Phase::Suspect { rejoin_round, .. } = &self.phase else { return false };
+        let answer = |peer: Member| rejoin_round.answers[peer.0].or(rejoin_round.earlier[peer.0]);
+        let will_do = |it: Answer| it.worth <= Worth::Exposed || it.is_whole && it.end.term > era;
+        self.is_overruled
+            && era > 0
+            && peers.all(|peer| answer(peer).is_some_and(|it| will_do(it.0)))
+    }
+
     /// Whether it is a suspect whose first round is not over.
     pub fn needs_generation(&self) -> bool {
         matches!(&self.phase, Phase::Suspect { rejoin_round, .. } if !rejoin_round.has_claimed)
@@ -401,7 +425,12 @@ impl Standing {
     }
 
     pub fn become_sound(&mut self) {
-        *self = Self { phase: Phase::Sound, is_exposed: false, has_broken_end: false };
+        *self = Self {
+            phase: Phase::Sound,
+            is_exposed: false,
+            is_overruled: false,
+            has_broken_end: false,
+        };
     }
 }
 

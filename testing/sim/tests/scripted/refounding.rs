@@ -528,3 +528,73 @@ fn a_copy_from_before_a_refounding_is_not_installed_after_it() -> Result<()> {
     script.finds_sold(&["1", "2"])?;
     script.finish()
 }
+
+/// Only C hears of the generations that B takes before it loses its disk.
+#[test]
+fn a_guest_is_not_shut_out_by_a_generation_that_it_has_forgotten() -> Result<()> {
+    let mut script = Script::new();
+    script.sell_seat("1")?;
+    script.cluster.crash(A);
+    let founds = |script: &mut Script, era: u64| {
+        script.until(script.now() + ms(5_000), "it is refounded", |it| {
+            it.cluster.era(SHARD) >= Term(era) && it.cluster.leader(SHARD).is_some()
+        })?;
+        script.until(script.now() + ms(2_000), "B is sound", |it| {
+            it.standing(B) == Some(Standing::Sound)
+        })
+    };
+    for era in [1_000_000, 2_000_000] {
+        script.power_cycle(B);
+        founds(&mut script, era)?;
+    }
+    let last = script.cluster.replica(B, SHARD).context(LOST_TRACK)?.storage.generation;
+    script.cluster.crash(C);
+    script.reboot_on(B, Directory::default());
+    script.cluster.start(A);
+    founds(&mut script, 3_000_000)?;
+    let generation = script.cluster.replica(B, SHARD).context(LOST_TRACK)?.storage.generation;
+    ensure!(generation > last, "C knows of generation {last}, and B has taken {generation}");
+    script.cluster.start(C);
+    script.run_for(ms(1_000));
+    script.sell_seat("2")?;
+    script.finish()
+}
+
+/// A returns, and must give up its files. C's is still the only bad disk, so it holds up no other group, and one vouch is enough.
+#[test]
+fn a_replica_that_was_overruled_is_no_second_bad_disk_even_after_a_power_cut() -> Result<()> {
+    let mut script = Script::with_a_sale_that_only_a_and_the_feed_have()?;
+    script.cluster.crash(A);
+    script.run_for(ms(1_200));
+    script.lose_held();
+    script.sell_seat("2")?;
+    script.run_for(ms(300));
+    script.setup.topology.nodes().for_each(|node| script.power_cycle(node));
+    script.reboot_on(C, Directory::default());
+    script.cluster.network.heal();
+    script.until(script.now() + ms(500), "A has given up its files", |it| {
+        it.cluster.replica(A, SHARD).is_some_and(|it| it.last_index == 0)
+    })?;
+    script.until(script.now() + ms(3_000), "the decision group serves", |it| {
+        it.cluster.leader(GroupId(1)).is_some()
+    })?;
+    script.vouch_for_rebooted(&[B]);
+    script.sell_seat("3")?;
+    script.finds_sold(&["1", "2", "3"])?;
+    script.finish()
+}
+
+/// B's disk is current, but A may have a sale that B missed, and that the coordinators have forgotten.
+#[test]
+fn a_vouch_for_the_founder_does_not_speak_for_an_absent_replica() -> Result<()> {
+    let mut script = Script::new();
+    script.sell_seat("1")?;
+    script.cluster.crash(A);
+    [B, C0, C1, C2].into_iter().for_each(|node| script.power_cycle(node));
+    script.reboot_on(C, Directory::default());
+    script.vouch_for_rebooted(&[B]);
+    script.elects_nobody(&[B, C])?;
+    script.cluster.start(A);
+    script.sell_seat("2")?;
+    script.finish()
+}

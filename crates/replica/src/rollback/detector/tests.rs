@@ -58,8 +58,14 @@ impl Follower {
             detector.add_to_outline(EntryId::of(entry), &entry.data, &raft);
         }
         let (lost, unused, is_exposed, has_broken_end) = Default::default();
-        let past =
-            DiskPast { provenance: Provenance::Current, lost, unused, is_exposed, has_broken_end };
+        let past = DiskPast {
+            provenance: Provenance::Current,
+            lost,
+            unused,
+            is_exposed,
+            is_overruled: false,
+            has_broken_end,
+        };
         Self {
             detector,
             raft,
@@ -112,9 +118,9 @@ fn a_disk_below_its_own_mark_has_gone_back_and_one_below_anothers_only_may_not_l
 #[test]
 fn a_later_generation_of_its_own_member_shuts_a_replica_out() {
     let (mut follower, mut marks) = (Follower::new(&ending_in("c"), 3), Marks::default());
-    marks.claim(LEADER, 0);
+    marks.claim(LEADER, Term(0), 0);
     assert_eq!(follower.hears(marks), None);
-    marks.claim(ME, 0);
+    marks.claim(ME, Term(0), 0);
     assert!(matches!(follower.hears(marks), Some(Finding::GoneBack(_))));
 }
 

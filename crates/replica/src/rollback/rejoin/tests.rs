@@ -49,6 +49,7 @@ fn in_a_group_of_any_size_a_round_needs_just_enough_answers_to_meet_every_quorum
 
 fn started(provenance: Provenance, rng: &mut fastrand::Rng) -> Standing {
     let past = DiskPast {
+        is_overruled: false,
         provenance,
         lost: false,
         unused: false,
