@@ -122,6 +122,8 @@ pub fn load(file: &Path) -> Result<Arc<Topology>> {
 
 /// The file holds the cluster's id, so it must never be half written, even by a power cut.
 pub fn save(file: &ClusterFile, path: &Path) -> Result<()> {
+    let refusal = || format!("{} would be invalid, so it has not been written", path.display());
+    Topology::new(file.clone()).with_context(refusal)?;
     replace(path, &file.to_toml())
 }
 

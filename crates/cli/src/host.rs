@@ -188,7 +188,10 @@ fn with_every_node(topology: &Topology) -> ClusterFile {
     let file = topology.file();
     let known = topology.layout().nodes.iter().map(NodeRecord::entry);
     let added = known.filter(|node| file.nodes.iter().all(|first| first.name != node.name));
-    let pending = file.spares.iter().filter(|it| topology.node_named(&it.name).is_none());
+    let pending = file
+        .spares
+        .iter()
+        .filter(|it| topology.layout().nodes.iter().all(|node| node.name != it.name));
     let spares = Vec::from_iter(added.chain(pending.cloned()));
     // Only a coordinator may have such a name, so a removed one must stay listed as one.
     let names = spares.iter().map(|spare| spare.name.clone());

@@ -3,7 +3,7 @@
 use std::{fs, process::Command, sync::Arc, time::Duration};
 
 use ledgerline_client::Verdict;
-use ledgerline_model::{Topology, overview::ClusterStatus};
+use ledgerline_model::{Topology, cluster::ClusterFile, overview::ClusterStatus};
 
 use crate::growing::{Added, new_host};
 use crate::harness::*;
@@ -110,4 +110,16 @@ async fn every_coordinator_is_replaced_under_a_running_client() {
     let failed = records.iter().find(|it| !matches!(it.verdict, Verdict::Committed(_)));
     assert!(failed.is_none(), "{failed:?}");
     audit(&cluster, &records).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_host_can_be_added_after_an_added_one_was_removed() {
+    let cluster = Cluster::launch("groups=1".parse().unwrap(), |it| it.secure()).await;
+    let first = new_host();
+    cluster.run(&["host", "add", &first, "--spares", "1"]).unwrap();
+    eventually("a removal", async || cluster.run(&["host", "remove", &first]).ok()).await;
+    cluster.run(&["host", "add", &new_host(), "--spares", "1"]).unwrap();
+    let file = ClusterFile::parse(&fs::read_to_string(cluster.cluster_file()).unwrap()).unwrap();
+    assert_eq!(Vec::from_iter(file.spares.iter().map(|it| &*it.name)), ["spare-0", "spare-1"]);
+    Topology::new(file).unwrap();
 }
