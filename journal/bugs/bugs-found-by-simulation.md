@@ -215,4 +215,18 @@ A catalog that can log nothing now drops the changes that time out.
 
 One run never ended, and took 11 GB (`upheaval`, 60477446454). Two replicas of a refounded shard were rejoining, on a network that repeated 16% of messages. Each answered every stale message with a `Hello`, or with two,
 which were stale in their turn. They reached a million messages a simulated second. A link now carries 32 corrections a tick at most, and a script counts them.
-We first tried one a tick, as groups of five have for stale messages. Three scripts then failed (in `majorities`, `resumed` and `vouching`), and we did not find out why. Nor do we know what kept renewing the link.
+
+**The cause**, from a trace of that run. A link took any other incarnation than the last for a restart, so each late message from a dead process renewed it twice: about 150 times in a second.
+Each renewal made all the corrections under way stale, and each of those was answered. The network's repeats added to them, and every real restart turned the whole crowd into late messages.
+The cap hid a second effect: a steady trickle of such messages kept a healthy follower's acknowledgments from ever counting.
+
+A link now remembers the peer's last eight lives. One of those renews it only by naming the present end, which a paused machine can learn and a dead process cannot.
+The script is `floods::late_messages_from_a_replicas_past_life_do_not_keep_it_from_its_leader`, and the planted bug `past-life-renews-the-link`.
+
+The cap stays as a bound. One correction a tick, as groups of five have, would be simpler, but fewer messages shift every later random draw, and three scripts then fail:
+
+| script in | with the shifted timing |
+|---|---|
+| `majorities` | Its first commit, on disks that take up to 1.8 s, misses its 5 s. |
+| `vouching` | The third replica gives way by itself, where the script demands that an operator is asked. |
+| `resumed` | The resumed leader rightly gives up its false log, and the simulator has no record of harm to that disk by then. |

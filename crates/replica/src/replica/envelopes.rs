@@ -110,6 +110,12 @@ impl Replica {
                 self.check_floor();
             }
         }
+        if self.links[from.0].is_from_the_past(envelope.from, envelope.to) {
+            if self.links[from.0].note_correction(self.ticks) {
+                self.correct(from);
+            }
+            return None;
+        }
         if self.links[from.0].hear(envelope.from, envelope.tick) {
             self.renew_link(from);
         }

@@ -177,3 +177,25 @@ fn a_burst_of_messages_for_a_replicas_past_life_brings_few_corrections() -> Resu
     ensure!(corrections <= 64, "it has sent {corrections}");
     script.finish()
 }
+
+/// Each would renew the link twice, so that nothing of the present life's ever counted.
+#[test]
+fn late_messages_from_a_replicas_past_life_do_not_keep_it_from_its_leader() -> Result<()> {
+    let (mut script, [leader, follower, other]) = (Script::new(), crate::SEATS);
+    let shard = script.group_of(leader);
+    script.run_for(ms(1_000));
+    script.hold(move |link, message| link == (follower, leader) && message.is_between_replicas());
+    script.run_for(ms(250));
+    let (link, late) = script.lose_held().remove(0);
+    script.restart(&[follower]);
+    script.run_for(ms(1_000));
+    script.cluster.crash(other);
+    script.commit_unlogged(crate::C0, vec![ops::take("block", "1", "ann")])?;
+    for _ in 0..10_000 {
+        script.cluster.release(link, late.clone());
+        script.run_for(ms(1) / 20);
+    }
+    ensure!(script.cluster.leader(shard) == Some(leader), "it has lost its majority");
+    ensure!(script.kept() == Some(0), "the sale has not been replicated");
+    script.finish()
+}
