@@ -17,7 +17,7 @@ Seed 320996208662 of `storm` was worse. After a power cut of everything, such a 
 - When its peers rejoin, it counts as a rebooted replica that is far behind.
 - It answers a roll call once both peers have answered it, and each that has lost nothing has a whole log of the new era.
 
-A build that does not know the file ignores it, and waits as before. Both seeds still need the one vouch that a rebooted disk beside a lost one needs when there is no witness.
+A build that does not know the file ignores it, and waits as before. An independent check saw that such a build would leave it behind, so its name is tied to the fresh directory. Both seeds still need the one vouch that a rebooted disk beside a lost one needs when there is no witness.
 
 **What we tried.**
 

@@ -43,8 +43,8 @@ fn end(disk: &dyn Disk) -> io::Result<()> {
     disk.sync()?;
     let is_waste = |name: &&String| {
         directory::holds_data(name)
-            || [LOSS, TRAIL].iter().any(|prefix| name.starts_with(prefix))
-            || [BALLAST, MERGE_BALLAST, OVERRULED].contains(&name.as_str())
+            || [LOSS, TRAIL, OVERRULED].iter().any(|prefix| name.starts_with(prefix))
+            || [BALLAST, MERGE_BALLAST].contains(&name.as_str())
     };
     disk.list()?.iter().filter(is_waste).try_for_each(|name| disk.remove(name))?;
     directory::remove_set_aside(disk)?;

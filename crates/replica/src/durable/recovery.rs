@@ -133,10 +133,11 @@ fn replay(
     let identity = directory::raise_format(&**disk)?;
     let scrub = Scrub::resume(durable_state.scrubbed, identity);
     let is_exposed = durable_state.is_exposed && provenance != Provenance::Behind;
-    if !lost || provenance == Provenance::Behind {
+    let is_harmed = is_exposed || provenance == Provenance::Behind;
+    let is_overruled = lost && !is_harmed && directory::is_overruled(&**disk, salt)?;
+    if !is_overruled {
         directory::forget_overruling(&**disk)?;
     }
-    let is_overruled = lost && directory::is_overruled(&**disk)?;
     Ok(Recovered {
         log,
         table,
