@@ -252,6 +252,11 @@ impl Coordinator {
         self.decision_replicas.iter().any(|it| it.replica.group() == group && it.is_held_up(now))
     }
 
+    /// Whether this node leads the catalog, and has silent members yet to replace. A successor would wait for them afresh.
+    pub fn is_healing(&self) -> bool {
+        self.catalog.as_ref().is_some_and(|it| it.is_healing(&self.shared))
+    }
+
     /// The date to put in a new id, once it is known. This node's own clock may be wrong.
     pub fn date_ms(&self) -> Option<u64> {
         self.shared.dates.for_a_new_id_ms()

@@ -350,6 +350,11 @@ impl Catalog {
         }
     }
 
+    pub fn is_healing(&self, shared: &Shared) -> bool {
+        let (topology, after) = (&shared.topology, shared.tuning.replace_after);
+        self.reign.as_ref().is_some_and(|it| planner::has_repairs_due(topology, &it.census, after))
+    }
+
     pub fn turn(&mut self, shared: &mut Shared) -> Result<(), Fault> {
         self.follow_log(shared);
         self.open_if_confirmed(shared);

@@ -225,6 +225,9 @@ impl Placement {
                 replica.is_leader() && replica.group() != Topology::CATALOG
             };
             let is_overtasked = role.replicas().filter(is_led).count() > 1;
+            if matches!(role, Role::Coordinator(it) if it.is_healing()) {
+                self.watched(Topology::CATALOG).policy.miss_preferred();
+            }
             role.replicas()
                 .for_each(|replica| self.begin_round(replica, is_fetching, is_overtasked));
         }

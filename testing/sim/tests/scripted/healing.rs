@@ -208,3 +208,22 @@ fn a_thousand_nodes_heal_after_losing_a_zone() -> Result<()> {
     ensure!(script.decide(C1, again).is_err(), "a seat has been sold twice");
     Ok(())
 }
+
+/// The shard's spare comes only after the catalog's preferred member has been replaced.
+#[test]
+fn a_repair_that_is_due_does_not_wait_again_because_the_catalog_is_handed_back() -> Result<()> {
+    let mut script = Script::with_idle_nodes(1, 1);
+    let topology = script.setup.topology.clone();
+    let spare = topology.nodes().find(|&it| topology.is_idle(it) && !topology.is_coordinator(it));
+    let spare = spare.context(LOST_TRACK)?;
+    [C0, SEATS[0], spare].into_iter().for_each(|node| script.cluster.crash(node));
+    script.heals_within(40, &[C0])?;
+    script.run_for(ms(8_000));
+    script.cluster.start(spare);
+    script.heals_within(5, &[C0, SEATS[0]])?;
+    let preferred = script.cluster.topology.group(Topology::CATALOG).members[0];
+    script.until(script.now() + ms(8_000), "the catalog is handed back", |it| {
+        it.cluster.leader(Topology::CATALOG) == Some(preferred)
+    })?;
+    script.finish()
+}

@@ -4,13 +4,14 @@
 //! former holder out, and its successor needs a verified majority to begin. So a member is moved only while its
 //! group serves and has such a majority without it. Otherwise the silent holder may be the group's best hope.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use ledgerline_model::layout::{Homes, Layout, Pool, Zones};
-use ledgerline_model::{Group, Invalid, NodeId};
+use ledgerline_model::{Group, Invalid, NodeId, Topology};
 use ledgerline_protocol::{Condition, probe};
 
 use super::View;
+use crate::catalog::census::Census;
 
 /// In multiples of [`View::replace_after`], so ten minutes. A member waits this long for a node in a fitting zone
 /// before any other will do, and a node must have been up this long to get a member that is well where it is.
@@ -100,6 +101,14 @@ pub fn with_members_moved(view: View) -> Option<Layout> {
         next.get_or_insert_with(|| topology.layout().clone()).reseat(group.id, member, to, version);
     }
     next
+}
+
+/// A member that has had the long wait too has nowhere to go, and does not count.
+pub fn has_repairs_due(topology: &Topology, census: &Census, replace_after: Duration) -> bool {
+    let due = replace_after..replace_after.saturating_mul(LONG_WAIT + 1);
+    let has_one =
+        |group: &Group| (0..group.members.len()).any(|it| due.contains(&census.absence(group, it)));
+    topology.groups().iter().any(has_one)
 }
 
 /// Fails unless every member on the nodes that are leaving by that layout has somewhere to go.

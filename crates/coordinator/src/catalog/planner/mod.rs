@@ -11,7 +11,7 @@ use std::time::Duration;
 use ledgerline_model::layout::Layout;
 use ledgerline_model::{ByGroup, GroupId, Term, Timestamp, Topology};
 
-pub use self::healing::check_departures;
+pub use self::healing::{check_departures, has_repairs_due};
 use super::census::Census;
 
 /// All that the planner goes by.
