@@ -48,6 +48,11 @@ enum Plan {
 
 pub fn run(args: Args) -> Result<()> {
     let topology = args.cluster.load()?;
+    // The first nodes may all have been replaced, and be back on empty disks.
+    if args.cluster.load_current()?.version() > topology.version() {
+        ensure!(args.if_new, "this cluster has already been formed");
+        return Ok(());
+    }
     crate::block_on(async {
         let client = args.cluster.client()?.with_timeout(Duration::from_secs(30));
         let groups = topology.groups();
@@ -107,7 +112,12 @@ async fn disks(client: &Client) -> Result<Vec<Vec<Disk>>> {
     let mut disks =
         Vec::from_iter(topology.groups().iter().map(|it| it.members.map(|_| Disk::Used)));
     let answers = topology.nodes().zip(survey(client).await);
-    for (node, status) in answers.filter(|&(node, _)| !topology.is_idle(node)) {
+    for (node, status) in answers {
+        if topology.is_idle(node) {
+            let has_a_replica = status.is_ok_and(|it| !it.replicas.is_empty());
+            ensure!(!has_a_replica, "this cluster has already been formed");
+            continue;
+        }
         let entry = topology.node(node);
         let status = status.with_context(|| format!("{} at {}", entry.name, entry.api))?;
         for replica in &status.replicas {

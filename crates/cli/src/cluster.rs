@@ -70,6 +70,15 @@ impl ClusterArg {
         Ok(Client::new_as(topology, credentials))
     }
 
+    /// Waits for any other command that is changing the file or its keys.
+    pub fn lock(&self) -> Result<File> {
+        let lock = || -> io::Result<_> {
+            let directory = File::open(std::path::absolute(&self.cluster)?.with_file_name("."))?;
+            directory.lock().map(|()| directory)
+        };
+        lock().with_context(|| self.cluster.display().to_string())
+    }
+
     pub fn path(&self) -> &Path {
         &self.cluster
     }

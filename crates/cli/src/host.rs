@@ -64,6 +64,7 @@ pub fn run(Args { action }: Args) -> Result<()> {
 
 impl Add {
     async fn run(self) -> Result<()> {
+        let _turn = self.cluster.lock()?;
         let client = self.cluster.client()?;
         let root = self.root_token(client.topology())?;
         // The catalog answers this, so nothing is written for a cluster that could not take the change.
