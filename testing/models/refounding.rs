@@ -37,6 +37,7 @@ enum Mistake {
     RestoredGroupsConfirmEachOther,
     SoundFounderSpeaksForTheAbsent,
     OverruledVoterIsNoBadDisk,
+    GivesWayToAnEraThatKnowsLess,
 }
 
 /// How often each may happen, or has.
@@ -387,7 +388,9 @@ impl Model<'_> {
         let is_overruled = other.log.last().0 / PER_ERA < me.log.last().0 / PER_ERA;
         let has_not_voted = other.term <= me.log.last().0 / PER_ERA * PER_ERA + 1
             || self.has(Mistake::OverruledVoterIsNoBadDisk);
-        if is_overruled && has_not_voted && used.overrulings < self.most.overrulings {
+        let is_heard =
+            other.generation <= me.generation || self.has(Mistake::GivesWayToAnEraThatKnowsLess);
+        if is_overruled && has_not_voted && is_heard && used.overrulings < self.most.overrulings {
             self.offer("Y gives up its files for X's era", (x, y), |it| {
                 let (term, log, generation) = Default::default();
                 it.machines[y] = Machine { term, log, generation, ..other.rebooted() };
@@ -502,7 +505,7 @@ fn main() {
     let two_eras = Counts { twins: 1, bids: 2, ..few };
     let forgetful = Counts { old_disks: 1, reboots: 2, elections: 0, sales: 0, bids: 2, ..few };
     let restored = Counts { old_disks: 2, restores: 1, ..few };
-    let cases: [(&[Mistake], Counts); 25] = [
+    let cases: [(&[Mistake], Counts); 26] = [
         (&[FounderNotChecked], old_disk),
         (&[FeedReadBeforeTheFence], old_disk),
         (&[FencedReportDrops], old_disk),
@@ -515,6 +518,7 @@ fn main() {
         (&[RestoredGroupsConfirmEachOther], restored),
         (&[SoundFounderSpeaksForTheAbsent], restored),
         (&[OverruledVoterIsNoBadDisk], Counts { overrulings: 1, ..two_eras }),
+        (&[GivesWayToAnEraThatKnowsLess], Counts { overrulings: 1, ..two_eras }),
         // This one loses nothing here, since only a founder's log could have such a vote. The rule is kept as slack.
         (&[VotesBeforeFetching], old_disk),
         (&[], old_disk),

@@ -94,7 +94,7 @@ impl Replica {
     pub(super) fn unwrap_envelope(&mut self, from: Member, envelope: Envelope) -> Option<Message> {
         self.losses.hear(from, &envelope.losses);
         self.links[from.0].reach = envelope.history.reach();
-        let is_astray = self.compare_histories(&envelope.history, &envelope.marks)
+        let is_astray = self.compare_histories(from, &envelope.history, &envelope.marks)
             || envelope.last.is_some_and(|it| self.detector.has_forked(from, it, &envelope.marks));
         if self.links[from.0].is_for_this_life(envelope.to) && !is_astray {
             if envelope.echo > self.ticks {
@@ -109,6 +109,10 @@ impl Replica {
             if was_held_back {
                 self.check_floor();
             }
+        } else if self.links[from.0].is_for_this_life(envelope.to)
+            && self.detector.has_overruled(&envelope.history)
+        {
+            self.note_marks(&envelope.marks.only_generations());
         }
         if self.links[from.0].is_from_the_past(envelope.from, envelope.to) {
             if self.links[from.0].note_correction(self.ticks) {

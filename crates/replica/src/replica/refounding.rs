@@ -14,6 +14,7 @@
 //!    If a later era begins first, it is suspect again: that founder may know nothing of its generation.
 //! 6. Only a log that ends in the present era may stand. If a founder fails halfway, it takes another.
 //! 7. Nobody joins an era through a leader that lacks a generation which the joiner knows of (see `forks`).
+//!    Nor does anybody give up its files for such a replica.
 //! 8. A replica that gives up a log of an earlier era is not one of the bad disks when its peers rejoin, or in a roll call.
 //!    It has acknowledged nothing in this era, and by the sixth rule no leader needs what it acknowledged before.
 //!    But one that may have voted in this era has forgotten something that matters.

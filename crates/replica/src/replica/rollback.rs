@@ -48,9 +48,21 @@ impl Replica {
     }
 
     /// Whether the sender has another history, so that nothing which it says counts in this one.
-    pub(super) fn compare_histories(&mut self, theirs: &History, their_marks: &Marks) -> bool {
+    pub(super) fn compare_histories(
+        &mut self,
+        from: Member,
+        theirs: &History,
+        their_marks: &Marks,
+    ) -> bool {
         let finding = self.detector.judge_history(theirs, their_marks, self.raft.store());
-        self.act_on(finding)
+        self.act_on_word_of(from, their_marks, finding)
+    }
+
+    /// Its files may be the only ones that know of a twin, so it keeps them until the later era has heard.
+    fn act_on_word_of(&mut self, from: Member, marks: &Marks, finding: Option<Finding>) -> bool {
+        let is_early = matches!(finding, Some(Finding::Overruled { .. }))
+            && !marks.has_generations_of(self.detector.marks());
+        self.act_on(if is_early { Some(Finding::Uninformed(from)) } else { finding })
     }
 
     /// Whether Raft must not see the message, because it would take two entries for one.
@@ -66,7 +78,9 @@ impl Replica {
             Message::Announce(it) => (&it.append, Some(it.entry)),
             _ => return false,
         };
-        self.act_on(self.detector.judge_message(from, raft, announced, marks, last, self.own_log()))
+        let finding =
+            self.detector.judge_message(from, raft, announced, marks, last, self.own_log());
+        self.act_on_word_of(from, marks, finding)
     }
 
     /// Another replica's log ends in this entry. A leader has every entry of its own term.

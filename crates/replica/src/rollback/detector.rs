@@ -340,6 +340,11 @@ impl Detector {
         theirs.era() <= self.marks.era() && last.term > mark.term && last.index <= mark.index
     }
 
+    /// Whether that history is from before a refounding that this one has.
+    pub fn has_overruled(&self, theirs: &History) -> bool {
+        self.is_shard && Term(self.history.era).era() > Term(theirs.era).era()
+    }
+
     pub fn is_below_mark(&self, log: OwnLog) -> bool {
         let mark = self.marks.of(self.me);
         log.synced.index < mark.position.index || log.lacks(mark)

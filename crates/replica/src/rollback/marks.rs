@@ -61,6 +61,10 @@ impl Marks {
         self
     }
 
+    pub fn only_generations(&self) -> Self {
+        Self { generations: self.generations, ..Self::default() }
+    }
+
     pub fn has_generations_of(&self, other: &Self) -> bool {
         self.generations.iter().zip(&other.generations).all(|(own, other)| own >= other)
     }

@@ -598,3 +598,65 @@ fn a_vouch_for_the_founder_does_not_speak_for_an_absent_replica() -> Result<()> 
     script.sell_seat("2")?;
     script.finish()
 }
+
+/// Whoever got the founder's entry could otherwise elect a leader with the machine that the guest has replaced.
+#[test]
+fn a_founder_does_not_lead_before_it_has_heard_its_guest_accept() -> Result<()> {
+    let mut script = Script::new();
+    script.sell_seat("1")?;
+    script.cluster.crash(A);
+    script.reboot_on(C, Directory::default());
+    script.hold(|_, message| message.contains("Invite"));
+    script.until(script.now() + ms(3_000), "it invites", |it| !it.cluster.held.is_empty())?;
+    script.elects_nobody(&[B])?;
+    script.lose_held();
+    script.sell_seat("2")?;
+    script.finish()
+}
+
+/// By its term, A may have voted in the new era. It forgets that with its files.
+#[test]
+fn an_overruled_replica_that_may_have_voted_in_the_new_era_is_a_bad_disk() -> Result<()> {
+    let mut script = Script::with_a_sale_that_only_a_and_the_feed_have()?;
+    script.run_for(ms(1_200));
+    let late = script.lose_held().into_iter().filter(|((from, _), _)| *from == A);
+    script.sell_seat("2")?;
+    script.restart(&[B, C]);
+    script.sell_seat("3")?;
+    late.for_each(|(link, bytes)| script.cluster.release(link, bytes));
+    script.until(script.now() + ms(3_000), "A has heard of the election", |it| {
+        it.cluster.replica(A, SHARD).is_some_and(|it| it.term > Term(1_000_001))
+    })?;
+    script.reboot_on(C, Directory::default());
+    script.cluster.network.heal();
+    script.until(script.now() + ms(500), "A has given up its files", |it| {
+        it.cluster.replica(A, SHARD).is_some_and(|it| it.last_index == 0)
+    })?;
+    script.run_for(ms(500));
+    let standing = script.standing(C);
+    ensure!(matches!(standing, Some(Standing::Suspect { .. })), "C has rejoined on A's word");
+    script.finish()
+}
+
+/// Only B's files know of C's successor, with which it has replicated an era that A and the original then overrule.
+#[test]
+fn a_replica_keeps_its_files_until_the_later_era_has_heard_of_a_successor() -> Result<()> {
+    let mut script = Script::new();
+    script.cluster.pause(A);
+    script.cut(&[A], &[B, C]);
+    let original = script.cluster.replace(C, true).context(LOST_TRACK)?;
+    script.until(script.now() + ms(4_000), "B serves", |it| it.cluster.leader(SHARD) == Some(B))?;
+    script.cut(&[B], &[C]);
+    script.run_for(ms(15));
+    script.cluster.switch_back(original, Time::MAX);
+    script.cluster.resume(A, Time::ZERO);
+    script.run_for(ms(1_100));
+    script.cluster.network.mend(&[(A, C), (C, A), (A, B)]);
+    script.until(script.now() + ms(6_000), "A has founded another era", |it| {
+        it.cluster.replica(A, SHARD).is_some_and(|it| it.serving && it.term > Term(2_000_000))
+    })?;
+    script.run_for(ms(300));
+    let has_files = script.cluster.replica(B, SHARD).is_some_and(|it| it.last_index > 0);
+    ensure!(has_files, "nobody is left who would shut out one of the twins");
+    script.finish()
+}
