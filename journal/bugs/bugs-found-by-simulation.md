@@ -221,6 +221,7 @@ Each renewal made all the corrections under way stale, and each of those was ans
 The cap hid a second effect: a steady trickle of such messages kept a healthy follower's acknowledgments from ever counting.
 
 A link now remembers the peer's last eight lives. One of those renews it only by naming the present end, which a paused machine can learn and a dead process cannot.
+Our first version addressed its correction to the life that it took for the present one. Every script passed, but 10 of 890 random runs did not: two replicas each took the other's present life for a past one, for good.
 The script is `floods::late_messages_from_a_replicas_past_life_do_not_keep_it_from_its_leader`, and the planted bug `past-life-renews-the-link`.
 
 The cap stays as a bound. One correction a tick, as groups of five have, would be simpler, but fewer messages shift every later random draw, and three scripts then fail:

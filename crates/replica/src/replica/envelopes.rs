@@ -115,9 +115,7 @@ impl Replica {
             self.note_marks(&envelope.marks.only_generations());
         }
         if self.links[from.0].is_from_the_past(envelope.from, envelope.to) {
-            if self.links[from.0].note_correction(self.ticks) {
-                self.correct(from);
-            }
+            self.correct_past_life(from, &envelope);
             return None;
         }
         if self.links[from.0].hear(envelope.from, envelope.tick) {
@@ -163,6 +161,18 @@ impl Replica {
     pub(super) fn correct(&mut self, peer: Member) {
         if self.links[peer.0].may_correct(self.ticks) {
             self.send(peer, Message::Hello);
+        }
+    }
+
+    /// It is addressed to that life. Otherwise two that each took the other's for past would never hear each other again.
+    fn correct_past_life(&mut self, peer: Member, theirs: &Envelope) {
+        if self.links[peer.0].note_correction(self.ticks) {
+            let hello = Envelope {
+                to: theirs.from,
+                echo: theirs.tick,
+                ..self.envelope(peer, Message::Hello)
+            };
+            self.output.messages.push((self.group.members[peer.0], hello));
         }
     }
 

@@ -6,6 +6,7 @@ use ledgerline_model::{GroupId, NodeId, Term};
 use ledgerline_protocol::Admin;
 use ledgerline_sim::cluster::{Cluster, platter::Directory};
 use ledgerline_sim::{Time, clients::ops, ms};
+use ledgerline_storage::directory::OVERRULED;
 
 use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
 
@@ -619,22 +620,20 @@ fn a_founder_does_not_lead_before_it_has_heard_its_guest_accept() -> Result<()> 
 fn an_overruled_replica_that_may_have_voted_in_the_new_era_is_a_bad_disk() -> Result<()> {
     let mut script = Script::with_a_sale_that_only_a_and_the_feed_have()?;
     script.run_for(ms(1_200));
-    let late = script.lose_held().into_iter().filter(|((from, _), _)| *from == A);
+    script.lose_held();
     script.sell_seat("2")?;
-    script.restart(&[B, C]);
-    script.sell_seat("3")?;
-    late.for_each(|(link, bytes)| script.cluster.release(link, bytes));
-    script.until(script.now() + ms(3_000), "A has heard of the election", |it| {
+    script.hold(|_, message| message.contains("Invite"));
+    script.power_cycle(C);
+    script.until(script.now() + ms(5_000), "A has heard of a later term", |it| {
         it.cluster.replica(A, SHARD).is_some_and(|it| it.term > Term(1_000_001))
     })?;
-    script.reboot_on(C, Directory::default());
     script.cluster.network.heal();
     script.until(script.now() + ms(500), "A has given up its files", |it| {
         it.cluster.replica(A, SHARD).is_some_and(|it| it.last_index == 0)
     })?;
-    script.run_for(ms(500));
-    let standing = script.standing(C);
-    ensure!(matches!(standing, Some(Standing::Suspect { .. })), "C has rejoined on A's word");
+    let files = script.cluster.host(A).drive.state().directory(SHARD).copy().files;
+    ensure!(!files.keys().any(|it| it.starts_with(OVERRULED)), "it passes for a replica that lags");
+    script.lose_held();
     script.finish()
 }
 
