@@ -73,8 +73,9 @@ impl ClusterArg {
     /// Waits for any other command that is changing the file or its keys.
     pub fn lock(&self) -> Result<File> {
         let lock = || -> io::Result<_> {
-            let directory = File::open(std::path::absolute(&self.cluster)?.with_file_name("."))?;
-            directory.lock().map(|()| directory)
+            fs::metadata(&self.cluster)?;
+            let file = File::create(self.cluster.with_extension("lock"))?;
+            file.lock().map(|()| file)
         };
         lock().with_context(|| self.cluster.display().to_string())
     }
