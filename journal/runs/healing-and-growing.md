@@ -26,6 +26,25 @@ The usual second had about 30 ms. Each copy had one second of 69 to 129 ms, and 
 
 Two earlier tries stopped on mistakes in the drill: an option that `read` refuses, and a comparison that included `stale`, which rightly changes.
 
+## What a copy costs
+
+[A drill of its own](../../testing/drills/copies.py) lines each second up with the nodes' logs. It ran once at each rate on `2e0bedf7`, with all nodes and the generator on eight cores, and a disk that was busy with other work. Nobody gave up, and both audits passed.
+
+| p99 of a second, in ms | 10,000 checkouts a second | 25,000 |
+|---|---|---|
+| Calm: the median, and the worst | 20, 91 | 49, 264 |
+| With the kill of a store's host, and of a coordinator | 90, 78 | 156, 88 |
+| With shards' copies | 15, 34, 24 | 61, 127, 108, 74, 70 |
+| With a decision group's copy | 21, 20 | 49, 60 |
+| With a hand-back to a new member | 21, 22 | 70, 94 |
+| The worst with a copy, over the calm median | 1.7 | 2.6 |
+
+At 10,000 the slow seconds were the failovers, in which a new leader takes about 100 ms, and not the copies. A trial run agreed: 91 ms with a kill, and at most 33 with a copy.
+The earlier drill timed its steps from before the load had begun, and we could not line its slow seconds up with anything.
+
+At 25,000 **the goal is missed**, though some calm seconds were worse still. We suspect the shared cores: a copy is not paced, and its jobs and its source's checkpoint do not stand back for other work.
+That is not shown. Pacing was not built, since it lengthens the time for which a group has one copy too few.
+
 ## 54 machines, at the peak
 
 One run, with TLS and 81,293 bought a second. A host was added in 0.1 s, the busiest shard split in 14.4 s, a store added in 0.4 s and a host removed in 6.1 s.

@@ -28,6 +28,7 @@ class Cluster:
     def __init__(self, directory: Path, binary: Path) -> None:
         self.directory, self.binary = directory, binary
         self.children: dict[str, subprocess.Popen[bytes]] = {}
+        self.options: list[str] = []
         os.environ["LEDGERLINE_CLUSTER"] = str(directory / "cluster.toml")
         os.environ["LEDGERLINE_RUNTIME_DIR"] = str(directory)
 
@@ -45,7 +46,7 @@ class Cluster:
 
     def start_node(self, name: str, *options: str) -> None:
         command = [str(self.binary), "node", "--name", name, "--data-dir", name]
-        command += ["--exit-with-stdin", *options]
+        command += ["--exit-with-stdin", *self.options, *options]
         with open(self.directory / f"{name}.log", "a") as log:
             self.children[name] = subprocess.Popen(
                 command, cwd=self.directory, stdin=subprocess.PIPE, stderr=log
@@ -78,7 +79,7 @@ class Cluster:
         return all(name not in names and standing == "sound" for name, standing in members)
 
     def bench(
-        self, binary: Path, rate: int, phases: int, is_earlier: bool
+        self, binary: Path, rate: int, phases: int, is_earlier: bool, stderr: int | None = None
     ) -> subprocess.Popen[bytes]:
         phase = f"[[phase]]\nseconds = {PHASE_S}\nrate = {rate}\nreads = {rate // 10}\n"
         peak = (ROOT / "workloads/peak.toml").read_text().split("[[phase]]")[0]
@@ -94,7 +95,9 @@ class Cluster:
             "report.json",
         ]
         command += ["--accounts", "300000"] + (["--yes"] if not is_earlier else [])
-        return subprocess.Popen(command, cwd=self.directory, stdout=subprocess.DEVNULL)
+        return subprocess.Popen(
+            command, cwd=self.directory, stdout=subprocess.DEVNULL, stderr=stderr
+        )
 
 
 def drill(cluster: Cluster, binary: Path, rate: int) -> dict[str, Any]:
