@@ -76,3 +76,22 @@ impl MissingBranches {
         self.pending.extend(is_missing.then_some((shard, commit)));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::codec;
+
+    use super::*;
+
+    #[test]
+    fn the_groups_commits_come_out_by_their_timestamps_as_far_as_they_are_resolved() {
+        let mut missing = MissingBranches::default();
+        for (group, at) in [(1, 4), (1, 9), (2, 2), (2, 7), (3, 3)] {
+            let branch = (GroupId(4), <_>::default(), codec::decode(&[0; 16]).unwrap());
+            let branches = Branches::from_iter([branch]);
+            missing.add(GroupId(group), TxnId::generate(), Timestamp(at), branches);
+        }
+        let take = |it| Vec::from_iter(missing.take_through(Timestamp(it)).map(|it| it.1.at.0));
+        assert_eq!([4, 9].map(take), [vec![2, 3, 4], vec![7, 9]]);
+    }
+}
