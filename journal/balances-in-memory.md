@@ -29,6 +29,7 @@ A leader keeps the newest row of each counter that it writes, in buckets of 512 
 | A slot of 64 bytes for each key | Not built. An account that is named by a UUID would not fit. |
 | Only a hash of each key | Not built. It would halve the memory, but clients choose the keys, and a collision would be a wrong balance. |
 | A budget of its own | Not built. The least budget would rise from 832 MiB, for memory that followers never use. The cache takes what the log leaves of its share instead, and gives it back as the log piles up. |
+| Keeping accounts that have only been opened | Built, and taken out. They made the cache grow for nobody's payment, and a simulated flood of new accounts sold too few. |
 | Keeping what is read, too | Not built. A payment writes what it has read, and a scan of all accounts would push the payers out. |
 
 **What it does not do.** A new leader starts with an empty cache, and pays the old price for each account's first payment. The benchmark opens its accounts just before it sells, so it shows a leader that has lasted.

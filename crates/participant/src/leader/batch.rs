@@ -7,7 +7,6 @@ use ledgerline_protocol::{FeedOffset, Moment, codec, timing, work::Work};
 
 use super::offers::Offers;
 use super::{Context, Keys};
-use crate::Value;
 use crate::branch::effect::Intent;
 use crate::state::{Entry, Progress, Tail};
 
@@ -71,8 +70,7 @@ impl Batches {
             table.push_ahead(key, |rows| {
                 let start = rows.len();
                 codec::encode_into(&version, rows);
-                let is_counter = matches!(version.value, Some(Value::Counter { .. }));
-                keys.counters.note_row(key, is_counter.then_some(&rows[start..]));
+                keys.counters.note_row(key, version.is_counter_in_use().then_some(&rows[start..]));
             });
         });
         self.progress.work += intent.work;

@@ -55,7 +55,7 @@ impl RecentCounters {
         self.bucket(family).into_iter().for_each(prefetch);
     }
 
-    /// The key has a new version, which is given if it is a counter's.
+    /// The key has a new version, which is given if it is to be kept.
     pub fn note_row(&mut self, key: &[u8], counter: Option<&[u8]>) {
         let row =
             counter.filter(|row| HEADER_BYTES + key.len() + row.len() <= LARGEST_RECORD_BYTES);

@@ -117,6 +117,11 @@ impl<'a> Version<'a> {
         Some(Found { value: self.value?, version: self.latest })
     }
 
+    /// Whether it is a counter's, unless that has only been set to zero, as when an account is opened.
+    pub fn is_counter_in_use(&self) -> bool {
+        self.addition.is_some() || total_of(self.value.as_ref()) != 0
+    }
+
     /// It rises with each of a key's versions, in order of arrival.
     pub fn rank(&self) -> (Timestamp, u64) {
         (self.latest, self.addition.map_or(0, |it| it.number))
