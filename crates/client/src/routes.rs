@@ -8,6 +8,9 @@
 //! Of the other groups, only the first few are *open*: as many as the coordinators say that the load
 //! needs. New work goes to the open group with the fewest calls outstanding. So a leader on a slower
 //! machine gets less, and one that stops answering gets nothing more long before anyone suspects it.
+//!
+//! A busy leader would keep a read waiting for its next wave. So one group beyond the open ones takes
+//! the reads, for as long as it has fewer calls outstanding than they do.
 
 use std::sync::Arc;
 
@@ -22,15 +25,17 @@ const LAG_MARGIN: u32 = 3;
 #[derive(Debug)]
 pub struct Guide {
     pub leaders: ByGroup<Option<NodeId>>,
-    /// The decision group for new work.
+    /// The decision group for new ids.
     pub next: GroupId,
+    /// The one whose leader is to carry out reads.
+    pub reader: GroupId,
 }
 
 impl Guide {
     /// Before any coordinator has spoken.
     pub fn new(topology: &Topology) -> Self {
         let next = fastrand::choice(topology.decision_groups()).expect("there is one").id;
-        Self { leaders: ByGroup::default(), next }
+        Self { leaders: ByGroup::default(), next, reader: next }
     }
 }
 
@@ -157,9 +162,13 @@ impl Routes {
     /// Picks the group for new work. Those that tie take turns.
     pub fn steer(&self, outstanding: &ByGroup<usize>) {
         let open = self.open_groups(outstanding);
+        // The last is the same for all clients, and stays so while more groups are opened.
+        let spare = self.fit[open.len()..].iter().copied().rfind(|it| !self.resting.contains(it));
         self.guide.send_modify(|guide| {
             let rank = |&group: &GroupId| (outstanding[group], group <= guide.next);
             guide.next = open.iter().copied().min_by_key(rank).expect("there is one");
+            let has_fewer = |&group: &GroupId| outstanding[group] < outstanding[guide.next];
+            guide.reader = spare.filter(has_fewer).unwrap_or(guide.next);
         });
     }
 
@@ -209,6 +218,9 @@ impl Routes {
         self.guide.send_modify(|guide| {
             guide.leaders = leaders;
             guide.next = *self.fit.iter().find(|&&it| it == guide.next).unwrap_or(&self.fit[0]);
+            if !self.fit.contains(&guide.reader) {
+                guide.reader = guide.next;
+            }
         });
     }
 
@@ -384,6 +396,31 @@ pub mod tests {
             routes.steer(&vec![0, 9, 8, 7, 6].into());
             assert_eq!(guide.borrow().next.0, last);
         }
+    }
+
+    #[test]
+    fn reads_go_to_the_last_fit_group_while_it_is_not_open_and_has_the_fewest_calls() {
+        let mut file = topology().file().clone();
+        let group = |first: usize| {
+            (0..3).map(|seat: usize| file.nodes[(first + seat) % 4].name.clone()).collect()
+        };
+        file.decision_groups = (0..4).map(group).collect();
+        let guide = guide();
+        let mut routes = Routes::new(Arc::new(Topology::new(file).unwrap()), guide.clone());
+        routes.set_view(1, [3, 0, 1, 2, 3].map(|node| Some(NodeId(node))).into());
+        routes.set_needed(1, 2);
+        let reader = |routes: &Routes, outstanding: [usize; 5]| {
+            routes.steer(&outstanding.to_vec().into());
+            guide.borrow().reader.0
+        };
+        assert_eq!(reader(&routes, [0, 9, 8, 0, 7]), 4);
+        assert_eq!(reader(&routes, [0, 9, 8, 0, 8]), 2, "it has as many as an open group");
+        assert_eq!(reader(&routes, [0, 0, 1, 0, 0]), 1, "a quiet client wakes no other");
+
+        routes.set_resting(vec![GroupId(4)]);
+        assert_eq!(reader(&routes, [0, 9, 8, 0, 0]), 3);
+        routes.set_trusted(2, false);
+        assert_eq!(guide.borrow().reader.0, 2, "a silent leader is left at once");
     }
 
     #[test]
