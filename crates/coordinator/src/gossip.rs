@@ -41,9 +41,11 @@ impl Coordinator {
     }
 
     pub(crate) fn ask_for_groups(&mut self) {
-        let Shared { open_groups, topology, tuning, clock, out, waves, .. } = &mut self.shared;
+        let Shared { open_groups, topology, tuning, clock, out, waves, cores, .. } =
+            &mut self.shared;
         let Some(thread_load) = self.thread_load.poll(*clock) else { return };
         let contention = self.thread_load.contention();
+        *cores = cores.after(contention);
         waves.set_contention(contention);
         let leaders =
             self.decision_replicas.iter().filter_map(|it| it.fullness(tuning, contention));

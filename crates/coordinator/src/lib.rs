@@ -44,6 +44,7 @@ use self::decision::leader::{Context, DecisionLeader};
 use self::firing::Firing;
 use self::gateway::Gateway;
 use self::shared::budget::Budget;
+use self::shared::cores::Cores;
 use self::shared::dates::Dates;
 use self::shared::detours::Detours;
 use self::shared::directory::Directory;
@@ -93,6 +94,7 @@ impl Coordinator {
             thread_load: ThreadLoad::new(tuning.cores),
             shared: Shared {
                 budget: Budget::new(&tuning),
+                cores: Cores::default(),
                 dates: Dates::new(&topology),
                 detours: Detours::new(me),
                 directory: Directory::new(),
@@ -228,6 +230,10 @@ impl Coordinator {
     /// Whether a wave is due within a tick, for which a new request would have to wait in any case.
     pub fn is_gathering(&self) -> bool {
         self.shared.waves.next_wave().is_some()
+    }
+
+    pub fn has_spare_cores(&self) -> bool {
+        self.shared.cores == Cores::Spare
     }
 
     /// Messages to send, some of them to this node, to be drained.

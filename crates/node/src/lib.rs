@@ -303,6 +303,11 @@ impl Node {
         matches!(&self.role, Role::Coordinator(coordinator) if coordinator.is_gathering())
     }
 
+    /// Whether it is a coordinator whose long writes are better left to other threads.
+    pub fn wants_couriers(&self) -> bool {
+        matches!(&self.role, Role::Coordinator(coordinator) if coordinator.has_spare_cores())
+    }
+
     pub fn topology(&self) -> &Arc<Topology> {
         &self.topology
     }

@@ -7,7 +7,7 @@ use std::{fs, path::Path};
 use anyhow::{Result, bail};
 use rustix::process::{Resource, getrlimit};
 
-/// The core thread, the API's, the logger's and a few that come and go.
+/// The core thread, the API's, the couriers, the logger's and a few that come and go.
 const OWN_THREADS: usize = 10;
 /// One for each lane, and one more for each job of low priority.
 const REPLICA_THREADS: usize = 14;

@@ -117,6 +117,7 @@ impl CoreThread {
         edge.inbox.set_parked(node.parked());
         edge.inbox.set_date(node.date_ms());
         edge.inbox.respond(output.responses.drain(..));
+        network.may_use_couriers = node.wants_couriers();
         let network_due = network.flush(clock.now);
         sleeper.is_dozing = node.is_gathering();
 

@@ -1,6 +1,7 @@
 //! The parts of [`Shared`], which the gateway, the catalog and the decision groups all use.
 
 pub mod budget;
+pub mod cores;
 pub mod dates;
 pub mod detours;
 pub mod directory;
@@ -20,7 +21,7 @@ use ledgerline_protocol::{
     Clock, LayoutMark, Message, Moment, Nonce, Outbox, RequestId, Response, Tuning, work,
 };
 
-use self::{budget::Budget, dates::Dates, detours::Detours, directory::Directory};
+use self::{budget::Budget, cores::Cores, dates::Dates, detours::Detours, directory::Directory};
 use self::{open_groups::OpenGroups, stamper::TimestampClient, tokens::Tokens, waves::Waves};
 
 /// What every part of the node uses.
@@ -33,6 +34,7 @@ pub struct Shared {
     pub rebooted: Option<Moment>,
     pub clock: Clock,
     pub budget: Budget,
+    pub cores: Cores,
     pub dates: Dates,
     pub detours: Detours,
     pub directory: Directory,

@@ -1,11 +1,12 @@
 //! One connection: frames in, bytes out, and what is left over in either direction.
 
-use std::{io, mem, net::SocketAddr};
+use std::{io, mem, net::SocketAddr, sync::Arc};
 
 use ledgerline_model::NodeId;
 use ledgerline_protocol::Moment;
 use mio::event::Event;
 
+use super::courier::Outlet;
 use super::frame::{self, BadFrame};
 use super::{hello::HELLO_BYTES, intake::Intake, receipts::Chain, stream::Stream};
 
@@ -207,6 +208,12 @@ impl Connection {
             self.outgoing.append(frames);
             *frames = trimmed(mem::take(frames));
         }
+    }
+
+    /// In place of [`write`](Self::write), if a courier can have all that there is.
+    pub fn leave(&mut self) -> io::Result<Option<Arc<Outlet>>> {
+        let is_fit = self.written == 0 && (1..KEPT_BYTES / 4).contains(&self.outgoing.len());
+        if is_fit { self.stream.leave(&mut self.outgoing) } else { Ok(None) }
     }
 
     /// Writes as much as the stream will take.

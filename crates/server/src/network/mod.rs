@@ -1,7 +1,8 @@
 //! Messages between nodes, on non-blocking sockets that the core thread serves itself.
 //!
 //! In a turn, each ready socket is read up to its share of the `intake`. Each peer's messages are
-//! encoded into one buffer, with a second for `bulk`, which are written at the end of the turn.
+//! encoded into one buffer, with a second for `bulk`, which are written at the end of the turn,
+//! or left for a `courier`.
 //! Either end may `dial`, and both then use that connection. Delivery is best
 //! effort: what cannot be sent soon is dropped, and the protocol sends it again. The `receipts`
 //! of its peers tell a process that has gone back to a snapshot so.
@@ -10,6 +11,7 @@ mod accept;
 mod address;
 mod bulk;
 mod connection;
+mod courier;
 mod dial;
 mod forgotten;
 mod frame;
@@ -37,6 +39,7 @@ use tracing::{info, warn};
 
 pub use self::bulk::is_bulk;
 use self::connection::{Closed, Connection, Content, State};
+use self::courier::{Couriers, Outlet};
 pub use self::forgotten::Tickets;
 use self::receipts::{GoneBack, Note};
 use self::{bulk::PIECE_BYTES, intake::Intake};
@@ -98,6 +101,8 @@ pub struct Network<M> {
     ready: Vec<usize>,
     /// Peers whose queue may be able to move.
     to_flush: Vec<NodeId>,
+    pub may_use_couriers: bool,
+    couriers: Couriers,
     arrivals: Vec<Arrival<M>>,
     scratch: Vec<u8>,
     now: Moment,
@@ -134,6 +139,8 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
             connections: Slab::new(),
             ready: Vec::new(),
             to_flush: Vec::new(),
+            may_use_couriers: false,
+            couriers: Couriers::default(),
             arrivals: Vec::new(),
             scratch: vec![0; SCRATCH_BYTES],
             now: Moment::default(),
@@ -241,19 +248,34 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     }
 
     fn write_queues(&mut self) {
+        self.to_flush.sort_unstable_by(|one, other| other.cmp(one));
+        self.to_flush.dedup();
+        let mut outlets = Vec::new();
+        let is_wave = self.to_flush.len() >= courier::LEAST_WRITES;
         while let Some(node) = self.to_flush.pop() {
             if let Some(key) = self.link(node) {
-                if let Err(error) = self.write_to(node, key) {
+                // The coordinators among a wave's peers have its request for timestamps, which is wanted first.
+                let Peer { is_outsider, queue, .. } = &self.peers[node];
+                let is_long = is_wave && *is_outsider || queue.len() >= courier::LEAST_BYTES;
+                let outlets = (self.may_use_couriers && is_long).then_some(&mut outlets);
+                if let Err(error) = self.write_to(node, key, outlets) {
                     self.close(key, &error.into());
                 }
             } else {
                 self.dial_if_due(node);
             }
         }
+        self.couriers.deliver(&outlets);
     }
 
-    /// Writes the peer's queue, and then its bulk for as long as the socket takes it.
-    fn write_to(&mut self, node: NodeId, key: usize) -> io::Result<()> {
+    /// Writes the peer's queue, and then its bulk for as long as the socket takes it. Given `outlets`,
+    /// the last write may be left there for a courier.
+    fn write_to(
+        &mut self,
+        node: NodeId,
+        key: usize,
+        mut outlets: Option<&mut Vec<Arc<Outlet>>>,
+    ) -> io::Result<()> {
         let (peer, connection) = (&mut self.peers[node], &mut self.connections[key]);
         if !connection.chain.is_cleared {
             return connection.write();
@@ -271,6 +293,9 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
             if has_room && let Some(mut piece) = peer.bulk.pop() {
                 bulk_bytes += piece.len();
                 queue(connection, &mut piece);
+            }
+            if let Some(outlets) = outlets.take_if(|_| peer.bulk.is_empty()) {
+                outlets.extend(connection.leave()?);
             }
             connection.write()?;
             has_room = connection.unwritten_bytes() == 0;

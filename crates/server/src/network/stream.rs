@@ -2,12 +2,13 @@
 //! and whether it is in TLS shows only in whom the other end can be believed to be.
 
 use std::io::{self, Read, Write};
-use std::{net::SocketAddr, time::Duration};
+use std::{mem, net::SocketAddr, sync::Arc, time::Duration};
 
 use ledgerline_security::{Reception, tls};
 use mio::{Interest, Registry, Token, net::TcpStream};
 use socket2::{SockRef, TcpKeepalive};
 
+use super::courier::Outlet;
 use crate::os;
 
 /// TCP's retransmissions back off for minutes, so a link that has healed could stay silent that
@@ -40,7 +41,7 @@ pub enum Session {
 }
 
 struct Socket {
-    tcp: TcpStream,
+    outlet: Arc<Outlet>,
     /// It takes nothing until an event says that there is room.
     blocked: bool,
 }
@@ -54,12 +55,17 @@ impl Stream {
         tcp.set_nodelay(true)?;
         SockRef::from(&tcp).set_tcp_keepalive(&KEEPALIVE)?;
         os::limit_unacknowledged((&tcp).into(), UNACKNOWLEDGED_TIMEOUT)?;
-        Ok(Self { socket: Socket { tcp, blocked: true }, session, handshake_bytes: 0 })
+        Ok(Self {
+            socket: Socket { outlet: Arc::new(Outlet::new(tcp)), blocked: true },
+            session,
+            handshake_bytes: 0,
+        })
     }
 
     /// Events are edge-triggered, and end when the stream is dropped.
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
-        registry.register(&mut self.socket.tcp, token, Interest::READABLE | Interest::WRITABLE)
+        let outlet = Arc::get_mut(&mut self.socket.outlet).expect("no courier has had it yet");
+        registry.register(&mut outlet.tcp, token, Interest::READABLE | Interest::WRITABLE)
     }
 
     pub fn handle_writable(&mut self) {
@@ -68,7 +74,8 @@ impl Stream {
 
     /// Whether a dial has succeeded yet.
     pub fn is_open(&self) -> io::Result<bool> {
-        self.socket.tcp.take_error()?.map_or(Ok(self.socket.tcp.peer_addr().is_ok()), Err)
+        let tcp = &self.socket.outlet.tcp;
+        tcp.take_error()?.map_or(Ok(tcp.peer_addr().is_ok()), Err)
     }
 
     /// Whether the other end may go by this identity. Without TLS, anyone may.
@@ -105,7 +112,7 @@ impl Stream {
             let Session::Tls(tls) = &mut self.session else { continue };
             let state = tls.process_new_packets().map_err(|error| {
                 // The alert lets the other end tell its operator why.
-                let _ = tls.write_tls(&mut self.socket.tcp);
+                let _ = self.socket.write(|tcp| tls.write_tls(tcp));
                 io::Error::new(io::ErrorKind::InvalidData, error)
             })?;
             let ready = state.plaintext_bytes_to_read();
@@ -133,7 +140,7 @@ impl Stream {
         }
         let Session::Called(reception) = &mut self.session else { return Ok(()) };
         let session = reception.session().map_err(|(error, mut alert)| {
-            let _ = alert.write(&mut self.socket.tcp);
+            let _ = alert.write(&mut &self.socket.outlet.tcp);
             io::Error::new(io::ErrorKind::InvalidData, error)
         })?;
         if let Some(tls) = session {
@@ -147,6 +154,9 @@ impl Stream {
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let Self { socket, session, .. } = self;
         let mut taken = 0;
+        if !socket.blocked && socket.outlet.is_congested() {
+            socket.blocked = !socket.outlet.flush()?;
+        }
         while !socket.blocked {
             match session {
                 Session::Tls(tls) if tls.wants_write() => {
@@ -161,12 +171,35 @@ impl Stream {
         }
         Ok(taken)
     }
+
+    /// Takes all the bytes, for a courier to write. Or it takes none, if earlier ones are still waiting.
+    pub fn leave(&mut self, bytes: &mut Vec<u8>) -> io::Result<Option<Arc<Outlet>>> {
+        let Self { socket, session, .. } = self;
+        let tls = match session {
+            Session::Plain => None,
+            Session::Tls(tls) if !is_unproved(tls) => Some(tls),
+            Session::Tls(_) | Session::Called(_) => return Ok(None),
+        };
+        let is_ready = !socket.blocked;
+        let Some(mut left) = socket.outlet.vacancy().filter(|_| is_ready) else { return Ok(None) };
+        if let Some(tls) = tls {
+            let mut taken = 0;
+            while taken < bytes.len() || tls.wants_write() {
+                taken += tls.writer().write(&bytes[taken..])?;
+                tls.write_tls(&mut *left)?;
+            }
+            bytes.clear();
+        } else {
+            mem::swap(&mut *left, bytes);
+        }
+        Ok(Some(socket.outlet.clone()))
+    }
 }
 
 impl Socket {
     /// An end that has arrived behind the data raises no event of its own.
     fn read(&mut self, buffer: &mut [u8], is_ending: bool) -> io::Result<(usize, bool)> {
-        let count = match self.tcp.read(buffer) {
+        let count = match (&self.outlet.tcp).read(buffer) {
             Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
             result => or_nothing_yet(result)?,
         };
@@ -175,9 +208,10 @@ impl Socket {
 
     fn write(
         &mut self,
-        write: impl FnOnce(&mut TcpStream) -> io::Result<usize>,
+        write: impl FnOnce(&mut &TcpStream) -> io::Result<usize>,
     ) -> io::Result<usize> {
-        let count = or_nothing_yet(write(&mut self.tcp))?;
+        let is_next = self.outlet.flush()?;
+        let count = if is_next { or_nothing_yet(write(&mut &self.outlet.tcp))? } else { 0 };
         self.blocked = count == 0;
         Ok(count)
     }
@@ -199,10 +233,42 @@ mod tests {
     use super::*;
 
     #[test]
+    fn bytes_keep_their_order_whoever_writes_them_and_however_full_the_socket_is() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut stream = Stream::dial(listener.local_addr().unwrap(), Session::Plain).unwrap();
+        let (mut peer, _) = listener.accept().unwrap();
+        peer.set_nonblocking(true).unwrap();
+        let sent = Vec::from_iter((0..4_000_000u32).flat_map(u32::to_le_bytes));
+        let mut couriers = crate::network::courier::Couriers::default();
+        let (mut taken, mut by_courier, mut received) = (0, 0, Vec::new());
+        for round in 0.. {
+            stream.handle_writable();
+            let piece = &sent[taken..sent.len().min(taken + 50_000)];
+            let is_left = round % 3 > 0 && !piece.is_empty();
+            let outlet = is_left.then(|| stream.leave(&mut piece.to_vec()).unwrap()).flatten();
+            let count = if let Some(outlet) = outlet {
+                couriers.deliver(&[outlet]);
+                by_courier += 1;
+                piece.len()
+            } else {
+                stream.write(piece).unwrap()
+            };
+            taken += count;
+            if count == 0 {
+                peer.read_to_end(&mut received).unwrap_err();
+            }
+            if received.len() >= sent.len() {
+                break;
+            }
+        }
+        assert!(received == sent && by_courier > 0);
+    }
+
+    #[test]
     fn a_dialled_connection_is_never_silent_for_long() {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let stream = Stream::dial(listener.local_addr().unwrap(), Session::Plain).unwrap();
-        let socket = SockRef::from(&stream.socket.tcp);
+        let socket = SockRef::from(&stream.socket.outlet.tcp);
         assert!(socket.keepalive().unwrap());
         assert!(socket.tcp_keepalive_time().unwrap().as_secs() <= 5);
     }
