@@ -11,6 +11,7 @@ use crate::catch_up::check::Check;
 use crate::catch_up::transfer::Stored;
 use crate::durable::scrub::Findings;
 use crate::lending;
+use crate::rollback::content::Draft;
 
 /// The result of a job.
 pub struct Done {
@@ -28,6 +29,7 @@ impl Done {
 
 pub(crate) enum Finished {
     Frame,
+    Packed { term: u64, entry: Vec<u8>, draft: Draft },
     Segment(Segment),
     Flush(Written),
     Merge(Written),

@@ -127,13 +127,15 @@ pub enum Lane {
     Merge,
     /// An operator has asked for the whole table to be read.
     Digest,
+    /// Compresses an entry that a leader is about to propose. It needs no disk.
+    Pack,
 }
 
 impl<T: 'static> Job<T> {
     pub fn new(lane: Lane, work: impl FnOnce() -> T + Send + 'static) -> Self {
         Self {
             lane,
-            is_urgent: matches!(lane, Lane::Log | Lane::Fetch | Lane::Copy),
+            is_urgent: matches!(lane, Lane::Log | Lane::Fetch | Lane::Copy | Lane::Pack),
             work: Box::new(work),
         }
     }

@@ -7,7 +7,7 @@
 //! - `hollow`, `missed_log`, `transfer` and `replacing`: catching up;
 //! - `rollback`, `rejoin`, `refounding` and `quarantine`: old and empty disks.
 //!
-//! An entry's way from a proposal to its owner is in this file, `turn` and `persist`.
+//! An entry's way from a proposal to its owner is in `proposing`, `turn` and `persist`.
 
 pub mod callers;
 mod checkpoint;
@@ -21,6 +21,7 @@ mod missed_log;
 mod open;
 mod own_sync;
 mod persist;
+mod proposing;
 mod quarantine;
 pub mod refounding;
 mod rejoin;
@@ -46,6 +47,7 @@ use self::fetches::Reading;
 use self::leadership::Leadership;
 use self::own_sync::OwnSyncs;
 use self::persist::Persistence;
+use self::proposing::Drafting;
 use self::refounding::{Refounder, Refounding};
 use crate::basics::{Chore, Member, Position};
 use crate::bundling::Bundling;
@@ -100,6 +102,7 @@ pub struct Replica {
     to_restore: Option<Bytes>,
     /// What the owner has proposed in this reign, by index, so that a leader need not unpack its own entries.
     proposed: VecDeque<(u64, Vec<u8>)>,
+    drafting: Option<Drafting>,
 
     /// By member. This replica's own is not used.
     links: Vec<Link>,
@@ -183,28 +186,6 @@ impl Replica {
     /// Another node has been given its member. It must be dropped at once, with all that it has yet to say.
     pub fn has_successor(&self) -> bool {
         self.tenures.of(self.me) > self.tenure()
-    }
-
-    /// Whether the leader should close its batch. Few entries are under way at a time, so batches
-    /// grow with the load.
-    pub fn can_propose(&self) -> bool {
-        self.is_serving()
-            && !self.raft.is_handing_over()
-            && self.has_room_for_entry()
-            && !self.is_table_overfull()
-            && !self.waits_for_merges()
-            && self.budget().has_room_to_propose()
-            && !self.is_log_full()
-    }
-
-    /// The entry will come back as an [`Event::Apply`], unless an [`Event::Yield`] comes first.
-    pub fn propose(&mut self, entry: Vec<u8>) {
-        assert!(self.can_propose() && !entry.is_empty());
-        self.raft.propose(self.leadership.author.entry_with(&entry));
-        // The owner may keep what it is given for long, and counts only its length.
-        if entry.capacity() <= 3 * entry.len() {
-            self.proposed.push_back((self.last_index(), entry));
-        }
     }
 
     pub fn refounder(&mut self) -> Refounder<'_> {
@@ -291,12 +272,6 @@ impl Replica {
     /// the first of those. A backlog takes several turns, so that messages are answered meanwhile.
     fn allowance(&mut self) -> Allowance {
         *self.allowance.get_or_insert_with(|| Allowance::of(self.tuning.turn_work))
-    }
-
-    /// An entry that would only queue for the disk here had better go on growing.
-    fn has_room_for_entry(&self) -> bool {
-        let log = self.raft.log();
-        log.last_index() - self.applied.index < WINDOW && log.persisted() == log.last_index()
     }
 
     fn peers(&self) -> impl Iterator<Item = Member> + Clone + use<> {

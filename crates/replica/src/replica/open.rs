@@ -81,6 +81,7 @@ impl Replica {
             log: found.log,
             applied,
             allowance: None,
+            drafting: None,
             proposed: VecDeque::new(),
             to_restore: (applied.index > 0).then(|| found.checkpoint.state.clone()),
             links: Vec::from_iter((0..size).map(|_| Link::new(incarnation))),

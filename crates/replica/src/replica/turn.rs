@@ -81,6 +81,7 @@ impl Replica {
     pub fn handle_done(&mut self, Done { result, took }: Done) -> Result<(), Fault> {
         match result? {
             Finished::Frame => self.handle_frame_synced(took),
+            Finished::Packed { term, entry, draft } => self.handle_packed(term, entry, draft),
             Finished::Segment(segment) => self.log.handle_segment(segment),
             Finished::Flush(written) => self.handle_flushed(written),
             Finished::Merge(written) => self.handle_merged(written),
@@ -110,6 +111,7 @@ impl Replica {
             self.tick(is_late);
         }
         self.finish_download();
+        self.propose_packed();
         loop {
             self.count_own_syncs();
             // First, because the checkpoint may be what lets a hollow leader serve.
@@ -119,7 +121,7 @@ impl Replica {
             } else if let Some(change) = self.poll_leadership() {
                 if let Event::Yield = change {
                     self.table.expect_no_lookups();
-                    self.proposed.clear();
+                    self.forget_proposals();
                 } else if let Some(job) = self.table.preload() {
                     self.spawn(job, |()| Finished::Chore);
                 }

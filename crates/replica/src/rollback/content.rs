@@ -57,20 +57,35 @@ impl Author {
     }
 
     pub fn bare_entry(&mut self) -> Vec<u8> {
-        self.entry(|_| ())
+        self.sign(Draft::bare())
     }
 
+    #[cfg(test)]
     pub fn entry_with(&mut self, owners: &[u8]) -> Vec<u8> {
-        let is_tight = TIGHT_BYTES.contains(&owners.len());
-        let packing = if is_tight { Packing::Tight } else { Packing::Quick };
-        self.entry(|entry| packing.pack(owners, entry))
+        self.sign(Draft::new(owners, Packing::Tight))
     }
 
-    fn entry(&mut self, write_body: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
-        let mut entry = [self.tag.0, self.previous.to_le_bytes()].concat();
-        write_body(&mut entry);
+    pub fn sign(&mut self, Draft(mut entry): Draft) -> Vec<u8> {
+        let header = [self.tag.0, self.previous.to_le_bytes()];
+        entry[..Self::HEADER_BYTES].copy_from_slice(header.as_flattened());
         self.previous = checksum(&entry);
         entry
+    }
+}
+
+/// An entry whose header is blank, so that any thread can make it.
+pub struct Draft(Vec<u8>);
+
+impl Draft {
+    pub fn new(owners: &[u8], wanted: Packing) -> Self {
+        let packing = if TIGHT_BYTES.contains(&owners.len()) { wanted } else { Packing::Quick };
+        let mut draft = Self::bare();
+        packing.pack(owners, &mut draft.0);
+        draft
+    }
+
+    fn bare() -> Self {
+        Self(vec![0; Author::HEADER_BYTES])
     }
 }
 

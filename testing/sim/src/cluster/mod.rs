@@ -392,6 +392,11 @@ impl Cluster {
         let longest = match lane {
             Lane::Log => self.pace.log,
             Lane::Fetch => self.pace.log / 2,
+            // However slow the disk is.
+            Lane::Pack => {
+                let done_at = self.now + Duration::from_micros(400);
+                return self.schedule(node, done_at, Local::Job(group, lane));
+            }
             _ => self.pace.background,
         };
         let takes = self.dice.span(longest / 8, longest) + self.host(node).disk_delay;

@@ -14,7 +14,7 @@ use super::{Asker, Context, DecisionLeader, Pending, attempt::Attempt, load::she
 use crate::Caller;
 use crate::decision::feeds;
 use crate::decision::outcomes::{ANY_APP, Decided, Record};
-use crate::shared::{budget::cost, dates};
+use crate::shared::{budget::cost, cores::Cores, dates};
 
 /// Requests that may wait for one transaction. Beyond that, the oldest is left to ask again.
 const ASKERS: usize = 16;
@@ -135,7 +135,10 @@ impl DecisionLeader {
             && let Some(entry) = self.proposals.pop()
         {
             work::charge(entry.len() as u64);
-            cx.replica.propose(entry);
+            match cx.shared.cores {
+                Cores::Spare => cx.replica.propose_soon(entry),
+                Cores::Scarce => cx.replica.propose(entry),
+            }
         }
     }
 

@@ -1,0 +1,102 @@
+//! From the owner's bytes to an entry of Raft's log.
+//!
+//! They are packed first. Another thread can do that for a large entry, while the core
+//! thread goes on. Nothing else of the owner's is proposed meanwhile, so entries keep their order. To the owner this
+//! is only an entry that takes longer to come back, and that is lost with its leader like any other.
+
+use ledgerline_protocol::probe;
+use ledgerline_protocol::work::Work;
+use ledgerline_storage::{Fault, Job, Lane, Packing};
+
+use super::{Replica, WINDOW};
+use crate::job::Finished;
+use crate::rollback::content::Draft;
+
+/// Another thread packs an entry that has a byte for each so much of a turn's work. That is 31 KB as a rule, which
+/// takes about as long to pack as two wake-ups do.
+const TURN_WORK_PER_BYTE: Work = 64;
+
+pub struct Drafting {
+    /// A result that comes after this term's end is dropped.
+    term: u64,
+    packed: Option<(Vec<u8>, Draft)>,
+}
+
+impl Replica {
+    /// Whether the leader should close its batch. Few entries are under way at a time, so batches
+    /// grow with the load.
+    pub fn can_propose(&self) -> bool {
+        self.drafting.is_none() && self.can_append()
+    }
+
+    /// The entry will come back as an [`Apply`](super::Event::Apply), unless a [`Yield`](super::Event::Yield) comes first.
+    pub fn propose(&mut self, entry: Vec<u8>) {
+        self.propose_with(entry, Packing::Tight);
+    }
+
+    /// The same. An entry that is very small or very large is packed quickly in any case.
+    pub fn propose_with(&mut self, entry: Vec<u8>, packing: Packing) {
+        assert!(self.can_propose() && !entry.is_empty());
+        let draft = Draft::new(&entry, packing);
+        self.append(entry, draft);
+    }
+
+    /// Like [`propose`](Self::propose), but the entry may reach the log only in a later turn.
+    pub fn propose_soon(&mut self, entry: Vec<u8>) {
+        if entry.len() as Work * TURN_WORK_PER_BYTE <= self.tuning.turn_work {
+            return self.propose(entry);
+        }
+        assert!(self.can_propose());
+        probe!("an entry is packed on another thread");
+        let term = self.raft.term();
+        self.drafting = Some(Drafting { term, packed: None });
+        let pack = move || Ok::<_, Fault>((Draft::new(&entry, Packing::Tight), entry));
+        let finished = move |(draft, entry)| Finished::Packed { term, entry, draft };
+        self.spawn(Job::new(Lane::Pack, pack), finished);
+    }
+
+    pub(super) fn handle_packed(&mut self, term: u64, entry: Vec<u8>, draft: Draft) {
+        if let Some(drafting) = self.drafting.as_mut().filter(|it| it.term == term) {
+            drafting.packed = Some((entry, draft));
+        }
+    }
+
+    /// A handover may have begun meanwhile, or the disk have filled. The entry then waits, as the owner's next would.
+    pub(super) fn propose_packed(&mut self) {
+        if self.drafting.as_ref().is_some_and(|it| it.packed.is_some())
+            && self.can_append()
+            && let Some((entry, draft)) = self.drafting.take().and_then(|it| it.packed)
+        {
+            self.append(entry, draft);
+        }
+    }
+
+    pub(super) fn forget_proposals(&mut self) {
+        self.drafting = None;
+        self.proposed.clear();
+    }
+
+    fn append(&mut self, entry: Vec<u8>, draft: Draft) {
+        self.raft.propose(self.leadership.author.sign(draft));
+        // The owner may keep what it is given for long, and counts only its length.
+        if entry.capacity() <= 3 * entry.len() {
+            self.proposed.push_back((self.last_index(), entry));
+        }
+    }
+
+    fn can_append(&self) -> bool {
+        self.is_serving()
+            && !self.raft.is_handing_over()
+            && self.has_room_for_entry()
+            && !self.is_table_overfull()
+            && !self.waits_for_merges()
+            && self.budget().has_room_to_propose()
+            && !self.is_log_full()
+    }
+
+    /// An entry that would only queue for the disk here had better go on growing.
+    fn has_room_for_entry(&self) -> bool {
+        let log = self.raft.log();
+        log.last_index() - self.applied.index < WINDOW && log.persisted() == log.last_index()
+    }
+}
