@@ -1,6 +1,6 @@
 //! What coordinators tell each other unasked: the latest timestamp and date, and how many groups the load needs.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use ledgerline_model::{NodeId, Timestamp};
 use ledgerline_protocol::{ToCoordinator, work};
@@ -45,8 +45,9 @@ impl Coordinator {
             &mut self.shared;
         let Some(thread_load) = self.thread_load.poll(*clock) else { return };
         let contention = self.thread_load.contention();
-        *cores = cores.after(contention);
-        waves.set_contention(contention);
+        let outcomes = self.decision_replicas.iter_mut().map(|it| mem::take(&mut it.new_outcomes));
+        *cores = cores.after(contention, outcomes);
+        waves.set_contention(contention, *cores);
         let leaders =
             self.decision_replicas.iter().filter_map(|it| it.fullness(tuning, contention));
         let groups = topology.decision_groups().len() as u16;

@@ -236,6 +236,12 @@ impl Coordinator {
         self.shared.cores == Cores::Spare
     }
 
+    /// How long after the start of this turn the next had best begin, unless it is due sooner.
+    pub fn turn_gap(&self) -> Duration {
+        let is_sparing = self.shared.cores == Cores::Contested && self.is_gathering();
+        if is_sparing { shared::cores::TURN_GAP } else { Duration::ZERO }
+    }
+
     /// Messages to send, some of them to this node, to be drained.
     pub fn outbox(&mut self) -> &mut Outbox {
         &mut self.shared.out

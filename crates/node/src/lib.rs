@@ -308,6 +308,11 @@ impl Node {
         matches!(&self.role, Role::Coordinator(coordinator) if coordinator.has_spare_cores())
     }
 
+    /// For so long after the start of this turn, nothing that arrives is worth another.
+    pub fn turn_gap(&self) -> Duration {
+        if let Role::Coordinator(it) = &self.role { it.turn_gap() } else { Duration::ZERO }
+    }
+
     pub fn topology(&self) -> &Arc<Topology> {
         &self.topology
     }

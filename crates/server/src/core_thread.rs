@@ -120,6 +120,7 @@ impl CoreThread {
         network.may_use_couriers = node.wants_couriers();
         let network_due = network.flush(clock.now);
         sleeper.is_dozing = node.is_gathering();
+        sleeper.deaf_until = clock.now + node.turn_gap();
 
         let (wall, cpu) = stopwatch.lap(clock.now, os::monotonic(), os::cpu_time);
         let due = due.min(network_due);

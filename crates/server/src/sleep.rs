@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
-use std::{io, time::Duration};
+use std::{io, thread, time::Duration};
 
 use ledgerline_protocol::{Clock, Every, Moment};
 use mio::{Events, Poll, Registry, Token, Waker, event::Event};
@@ -14,6 +14,8 @@ use crate::steal::StealMeter;
 const WAKE: Token = Token(usize::MAX);
 /// Waking this late means that the process was stalled.
 const STALL: Duration = Duration::from_millis(10);
+/// The system may draw any sleep out by nearly as much.
+const SHORTEST_SLEEP: Duration = Duration::from_micros(80);
 const METERING_PERIOD: Duration = Duration::from_millis(20);
 /// Reading the scheduler's figures takes several system calls.
 const SCHEDULER_PERIOD: Duration = Duration::from_millis(50);
@@ -32,6 +34,8 @@ pub struct Sleeper {
     bell: Arc<Bell>,
     /// The next sleep is a short one, which no knock need end.
     pub is_dozing: bool,
+    /// Nothing but its deadline ends the next sleep before this, so that what arrives is taken together.
+    pub deaf_until: Moment,
     metered: Clock,
     metering: Every,
     scheduler: Scheduler,
@@ -72,6 +76,7 @@ impl Sleeper {
             alarm: Alarm::new(poll.registry(), WAKE)?,
             bell: Arc::new(Bell { state: AtomicU8::new(AWAKE), waker }),
             is_dozing: false,
+            deaf_until: Moment::default(),
             metered: Clock::default(),
             scheduler: Scheduler::of_this_thread(),
             asking_the_scheduler: Every::new(SCHEDULER_PERIOD),
@@ -92,7 +97,12 @@ impl Sleeper {
 
     /// Reports the ready sockets and returns the time. It may return early.
     pub fn sleep_until(&mut self, due: Moment, mut ready: impl FnMut(&Event)) -> io::Result<Clock> {
-        let now = os::monotonic();
+        let mut now = os::monotonic();
+        let deaf_for = self.deaf_until.min(due) - now;
+        if deaf_for >= SHORTEST_SLEEP {
+            thread::sleep(deaf_for);
+            now = os::monotonic();
+        }
         let sleep = if self.is_dozing { DOZING } else { ASLEEP };
         let timeout = if due <= now || self.bell.state.swap(sleep, SeqCst) == RUNG {
             Some(Duration::ZERO)

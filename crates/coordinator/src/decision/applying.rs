@@ -41,6 +41,7 @@ impl DecisionReplica {
         for (number, record) in (0..).zip(codec::decode_each(entry)) {
             let (record, mark) = (record.expect("checksummed"), self.state.newest);
             let applied = self.state.apply(record, term, entry, self.replica.table_mut());
+            self.new_outcomes += usize::from(matches!(applied, Applied::Decided(..)));
             match applied {
                 Applied::Ticked => self.last_tick = Some(shared.clock.now),
                 Applied::Decided(_, None) => void.push(number),

@@ -65,6 +65,8 @@ pub struct DecisionReplica {
     /// Since this or any other group last had a new leader.
     announcements: u64,
     stats: DecisionStats,
+    /// How many it has applied since this was last taken.
+    pub new_outcomes: usize,
 }
 
 impl DecisionReplica {
@@ -86,6 +88,7 @@ impl DecisionReplica {
             callers: Callers::default(),
             announcing: Every::new(ANNOUNCE_PERIOD),
             announcements: 0,
+            new_outcomes: 0,
             stats: Default::default(),
         }
     }

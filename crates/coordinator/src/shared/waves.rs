@@ -26,6 +26,7 @@ use ledgerline_protocol::{
 };
 
 use crate::shared::budget::cost;
+use crate::shared::cores::Cores;
 use crate::shared::distance::Distance;
 use crate::shared::stamper::Demand;
 use crate::shared::thread_load::CROWDED;
@@ -37,6 +38,8 @@ const TICK_PER_MESSAGE: Duration = Duration::from_micros(3);
 const LONGEST_TICK: Duration = Duration::from_micros(5_500);
 /// On a crowded machine it is up to so many times as long.
 const MOST_STRETCH: f64 = 3.0;
+/// And at least so many times, where cores are [`Cores::Contested`].
+const CONTESTED_STRETCH: f64 = 2.0;
 /// Between two entries for distant votes, as a share of the tick. At 0.3 no wait was shorter.
 const ENTRY_GAP: f64 = 0.45;
 /// Writes that may be made between two waves, for messages that are wanted soon.
@@ -185,8 +188,9 @@ impl Waves {
     }
 
     /// Takes the share of its time that the thread spends queueing for a core.
-    pub fn set_contention(&mut self, contention: f64) {
-        self.stretch = (contention / CROWDED).clamp(1.0, MOST_STRETCH);
+    pub fn set_contention(&mut self, contention: f64, cores: Cores) {
+        let least = if cores == Cores::Contested { CONTESTED_STRETCH } else { 1.0 };
+        self.stretch = (contention / CROWDED).clamp(least, MOST_STRETCH);
     }
 
     pub fn note_reply(&mut self, from: NodeId) {

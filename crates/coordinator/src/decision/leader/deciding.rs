@@ -8,6 +8,7 @@ use ledgerline_model::{Outcome, Reason, Rejection};
 use ledgerline_protocol::{
     Branch, CommitPlan, ContentDigest, Moment, Response, TxnKey, Unavailable, work,
 };
+use ledgerline_storage::Packing;
 use smallvec::SmallVec;
 
 use super::{Asker, Context, DecisionLeader, Pending, attempt::Attempt, load::shed};
@@ -138,6 +139,7 @@ impl DecisionLeader {
             match cx.shared.cores {
                 Cores::Spare => cx.replica.propose_soon(entry),
                 Cores::Scarce => cx.replica.propose(entry),
+                Cores::Contested => cx.replica.propose_with(entry, Packing::Quick),
             }
         }
     }

@@ -113,7 +113,7 @@ fn late_votes_share_one_more_entry() {
 fn a_crowded_machine_has_longer_ticks_and_one_entry_in_each() {
     for (contention, times) in [(0.0, 1), (CROWDED, 1), (2.0 * CROWDED, 2), (1.0, 3)] {
         let (mut waves, mut last) = (Waves::new(&Tuning::default()), LastEntry::default());
-        waves.set_contention(contention);
+        waves.set_contention(contention, Cores::Scarce);
         (0..99).for_each(|to| waves.hold(NodeId(to), finish(COMMIT, false)));
         release(&mut waves, START);
         assert_eq!(waves.tick_ends, START + LONGEST_TICK * times);
