@@ -99,6 +99,8 @@ pub struct Replica {
     applied: Position,
     /// See [`Self::allowance`].
     allowance: Option<Allowance>,
+    /// The last turn ended with some that it could have applied.
+    has_left_entries: bool,
     to_restore: Option<Bytes>,
     /// What the owner has proposed in this reign, by index, so that a leader need not unpack its own entries.
     proposed: VecDeque<(u64, Vec<u8>)>,

@@ -81,6 +81,7 @@ impl Replica {
             log: found.log,
             applied,
             allowance: None,
+            has_left_entries: false,
             drafting: None,
             proposed: VecDeque::new(),
             to_restore: (applied.index > 0).then(|| found.checkpoint.state.clone()),

@@ -12,7 +12,7 @@ use super::{Replica, WINDOW};
 use crate::job::Finished;
 use crate::rollback::content::Draft;
 
-/// Another thread packs an entry that has a byte for each so much of a turn's work. That is 31 KB as a rule, which
+/// An entry is long work if it has a byte for each so much of a turn's work. That is 31 KB as a rule, which
 /// takes about as long to pack as two wake-ups do.
 const TURN_WORK_PER_BYTE: Work = 64;
 
@@ -43,7 +43,7 @@ impl Replica {
 
     /// Like [`propose`](Self::propose), but the entry may reach the log only in a later turn.
     pub fn propose_soon(&mut self, entry: Vec<u8>) {
-        if entry.len() as Work * TURN_WORK_PER_BYTE <= self.tuning.turn_work {
+        if !self.is_long_work(&entry) {
             return self.propose(entry);
         }
         assert!(self.can_propose());
@@ -53,6 +53,10 @@ impl Replica {
         let pack = move || Ok::<_, Fault>((Draft::new(&entry, Packing::Tight), entry));
         let finished = move |(draft, entry)| Finished::Packed { term, entry, draft };
         self.spawn(Job::new(Lane::Pack, pack), finished);
+    }
+
+    pub(super) fn is_long_work(&self, entry: &[u8]) -> bool {
+        entry.len() as Work * TURN_WORK_PER_BYTE > self.tuning.turn_work
     }
 
     pub(super) fn handle_packed(&mut self, term: u64, entry: Vec<u8>, draft: Draft) {

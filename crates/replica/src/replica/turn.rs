@@ -127,6 +127,7 @@ impl Replica {
                 }
                 return Some(change);
             } else if let Some((position, data)) = self.next_to_apply()
+                && !self.writes_before_applying(&data)
                 && !self.allowance().is_spent()
             {
                 self.note_applied(position, &data);
@@ -167,7 +168,8 @@ impl Replica {
             envelope.tenures = self.tenures;
         }
         self.bundling.sift(&self.raft, self.me, &self.group.members, &mut self.output.messages);
-        let has_more = self.next_to_apply().is_some() || self.is_about_to_lead() || is_indexing;
+        self.has_left_entries = self.next_to_apply().is_some();
+        let has_more = self.has_left_entries || self.is_about_to_lead() || is_indexing;
         let wakes_at = self.pulse.plan(self.outlook());
         let due = if has_more { self.now } else { wakes_at };
         (&mut self.output, due)
@@ -236,6 +238,17 @@ impl Replica {
         let index = self.applied.index + 1;
         let entry = self.raft.store().entry(index).filter(|_| index <= self.replicated_index())?;
         Some((Position { term: entry.term, index }, entry.data.clone()))
+    }
+
+    /// A follower hears that an entry is replicated when the next one comes, and its leader is waiting for that to
+    /// be written. So the turn ends first, and the entry is applied while the disk works. None is put off twice.
+    fn writes_before_applying(&self, entry: &[u8]) -> bool {
+        matches!(self.group.kind, GroupKind::Decision)
+            && self.is_long_work(entry)
+            && !self.is_leader()
+            && !self.has_left_entries
+            && self.log.has_records()
+            && !self.log.is_writing()
     }
 
     fn note_applied(&mut self, position: Position, data: &[u8]) {
