@@ -162,14 +162,21 @@ impl Routes {
     /// Picks the group for new work. Those that tie take turns.
     pub fn steer(&self, outstanding: &ByGroup<usize>) {
         let open = self.open_groups(outstanding);
-        // The last is the same for all clients, and stays so while more groups are opened.
-        let spare = self.fit[open.len()..].iter().copied().rfind(|it| !self.resting.contains(it));
+        let spare = self.spare_group(&self.fit[open.len()..], outstanding);
         self.guide.send_modify(|guide| {
             let rank = |&group: &GroupId| (outstanding[group], group <= guide.next);
             guide.next = open.iter().copied().min_by_key(rank).expect("there is one");
             let has_fewer = |&group: &GroupId| outstanding[group] < outstanding[guide.next];
             guide.reader = spare.filter(has_fewer).unwrap_or(guide.next);
         });
+    }
+
+    /// The last is the same for all clients, and stays so while more groups are opened. There is none while most of
+    /// the others have calls too, as they do when the application makes its own ids.
+    fn spare_group(&self, closed: &[GroupId], outstanding: &ByGroup<usize>) -> Option<GroupId> {
+        let last = closed.iter().copied().rfind(|it| !self.resting.contains(it))?;
+        let in_use = closed.iter().filter(|&&it| it != last && outstanding[it] > 0);
+        (2 * in_use.count() < closed.len()).then_some(last)
     }
 
     /// By most coordinators' word. One that a group has kept waiting names them all, for the sake of clients
@@ -416,6 +423,7 @@ pub mod tests {
         assert_eq!(reader(&routes, [0, 9, 8, 0, 7]), 4);
         assert_eq!(reader(&routes, [0, 9, 8, 0, 8]), 2, "it has as many as an open group");
         assert_eq!(reader(&routes, [0, 0, 1, 0, 0]), 1, "a quiet client wakes no other");
+        assert_eq!(reader(&routes, [0, 9, 8, 7, 7]), 2, "ids are spread over all the groups");
 
         routes.set_resting(vec![GroupId(4)]);
         assert_eq!(reader(&routes, [0, 9, 8, 0, 0]), 3);
