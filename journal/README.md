@@ -79,7 +79,7 @@ Read in this order, they explain the system.
 **Speed**
 
 - [Waves](waves.md), [one clock for a coordinator](one-clock.md), [frames and a flatter leader](frames.md), and [the disk's bandwidth](disk-bandwidth.md)
-- [Opening only the groups that the load needs](open-groups.md), [pacing by distance and by cores](pacing-by-distance-and-cores.md), and [small savings in logs, feeds and tables](small-savings.md)
+- [Opening only the groups that the load needs](open-groups.md), [pacing by distance and by cores](pacing-by-distance-and-cores.md), [a lighter leader](a-lighter-leader.md), and [small savings in logs, feeds and tables](small-savings.md)
 - [Packing entries and runs](packing.md), [dozing through ticks](dozing.md), [taking turns at a shared disk](turns-at-the-disk.md), and [bundles for the slowest follower](bundling.md)
 - [Where a checkout's CPU goes](where-the-cpu-goes.md), and [its bytes](where-the-bytes-go.md)
 - Since removed: [pacing syncs, turns and writes](sync-pacing.md), and [the options compared](sync-pacing-compared.md)
