@@ -591,8 +591,10 @@ fn a_vouch_for_the_founder_does_not_speak_for_an_absent_replica() -> Result<()> 
     let mut script = Script::new();
     script.sell_seat("1")?;
     script.cluster.crash(A);
-    [B, C0, C1, C2].into_iter().for_each(|node| script.power_cycle(node));
+    script.power_cycle(B);
     script.reboot_on(C, Directory::default());
+    script.run_for(ms(50));
+    script.restart(&[C0, C1, C2]);
     script.vouch_for_rebooted(&[B]);
     script.elects_nobody(&[B, C])?;
     script.cluster.start(A);
