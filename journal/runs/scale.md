@@ -175,3 +175,9 @@ One run at the peak had all these faults, and nobody gave up. Its audit, of 7.7 
 | A store machine is destroyed, 7 s later | 500 |
 
 That outage was shorter than the one after which 36,722 gave up, so the two cannot be compared. These three clusters took 102 core-hours.
+
+## The fourth questions
+
+9. A shard's queue [starved its hottest keys](../bugs/buyers-give-up-after-a-pause.md), and that is fixed. Was it why commits fell by a fifth above 286,000 a second? One machine runs out of cores at half that rate.
+10. A decision leader now leaves its writes and its compression to other threads. On one machine those compete for the same cores. What does it gain where a coordinator has four of its own, and a write goes through TLS and a real interface?
+11. Do a power cut of all machines, a partition and a destroyed machine still leave a clean audit? Only a real loss of power drops what a process had not synced.
