@@ -93,6 +93,14 @@ impl<'a> Cursor<'a> {
         self.sources[*self.order.first()?].row()
     }
 
+    /// The compressed block that holds this row and no other, if there is one.
+    pub(super) fn own_block(&self) -> Option<&[u8]> {
+        match &self.sources[*self.order.first()?] {
+            Source::Layer(rows) => rows.own_block(),
+            Source::Indexed(_) | Source::Across(_) | Source::Sorted(_) => None,
+        }
+    }
+
     /// Moves to this key's next older value, or else to the next key.
     pub fn advance(&mut self) -> Result<(), Fault> {
         if let Some(&current) = self.order.first() {

@@ -149,6 +149,10 @@ impl<'a> Rows<'a> {
         self.current.leave()
     }
 
+    pub fn own_block(&self) -> Option<&[u8]> {
+        self.current.own_block()
+    }
+
     pub fn block_bytes(&self) -> usize {
         self.current.block_bytes()
     }

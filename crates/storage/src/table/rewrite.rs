@@ -87,10 +87,10 @@ impl Rewrite {
             if verdict == Verdict::Tombstone && self.is_oldest {
                 probe!("a tombstone is dropped");
             } else if let Some(writer) = &mut writer {
-                writer.push(key, value)?;
+                writer.push(key, value, cursor.own_block())?;
             } else {
                 let new = Writer::create(&*self.disk, self.name, self.blocks)?;
-                writer.insert(new).push(key, value)?;
+                writer.insert(new).push(key, value, cursor.own_block())?;
             }
             if verdict == Verdict::Keep {
                 cursor.advance()?;

@@ -46,12 +46,16 @@ impl BlockSpec {
             }
     }
 
-    pub fn compress(self, block: &[u8], rows: usize, file: &mut Vec<u8>) {
+    /// `stored` is the same block as another run has it, if one does.
+    pub fn compress(self, block: &[u8], rows: usize, stored: Option<&[u8]>, file: &mut Vec<u8>) {
         let packing = match self.aim {
             Aim::Lookups => Packing::Quick,
             Aim::Standby if block.len() <= rows * SMALL_ROW_BYTES => Packing::Quick,
             Aim::Standby | Aim::Size => Packing::Tight,
         };
+        if let Some(stored) = stored.filter(|it| Packing::of(it) == packing) {
+            return file.extend_from_slice(stored);
+        }
         packing.pack(block, file);
         file.push(packing as u8);
     }

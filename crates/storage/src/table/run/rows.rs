@@ -19,6 +19,8 @@ pub struct Rows<'a> {
     block: usize,
     /// The block's rows. Empty at the end of the run.
     bytes: Vec<u8>,
+    /// The block as it is stored, if it has only one row. A merge then need not compress it again.
+    own_block: Option<Vec<u8>>,
     key: Range<usize>,
     value: Range<usize>,
 }
@@ -47,7 +49,7 @@ impl<'a> Rows<'a> {
     /// The place must be one that was [left](Self::leave) in this run.
     pub fn return_to(reader: &'a Reader, Place { block, bytes, key, value }: Place) -> Self {
         work::charge(cost::PROBE);
-        Self { reader, page: None, block, bytes, key, value }
+        Self { reader, page: None, block, bytes, own_block: None, key, value }
     }
 
     /// From the first key that is not below `from`.
@@ -80,6 +82,10 @@ impl<'a> Rows<'a> {
 
     pub fn row(&self) -> Option<(&[u8], &[u8])> {
         Some((self.bytes.get(self.key.clone())?, &self.bytes[self.value.clone()]))
+    }
+
+    pub fn own_block(&self) -> Option<&[u8]> {
+        self.own_block.as_deref()
     }
 
     pub fn block_bytes(&self) -> usize {
@@ -162,7 +168,15 @@ impl<'a> Rows<'a> {
     }
 
     fn nowhere(reader: &'a Reader) -> Self {
-        Self { reader, page: None, block: 0, bytes: Vec::new(), key: 0..1, value: 0..0 }
+        Self {
+            reader,
+            page: None,
+            block: 0,
+            bytes: Vec::new(),
+            own_block: None,
+            key: 0..1,
+            value: 0..0,
+        }
     }
 
     fn is_at(&self, key: &[u8], skip: impl Fn(&[u8]) -> bool) -> bool {
@@ -207,7 +221,7 @@ impl<'a> Rows<'a> {
     }
 
     fn load(&mut self, block: usize) -> Result<(), Fault> {
-        self.block = block;
+        (self.block, self.own_block) = (block, None);
         if block == self.reader.run.summary.blocks {
             self.bytes.clear();
             self.key = 0..1;
@@ -215,8 +229,10 @@ impl<'a> Rows<'a> {
         }
         let (page, slot) = self.entry_of(block)?;
         let extent = page.extent(slot);
-        self.bytes = block::decompress(&self.reader.read(extent, "a block")?);
+        let stored = self.reader.read(extent, "a block")?;
+        self.bytes = block::decompress(&stored);
         self.parse(0);
+        self.own_block = (self.value.end == self.bytes.len()).then_some(stored);
         Ok(())
     }
 

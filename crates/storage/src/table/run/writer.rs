@@ -64,13 +64,13 @@ impl Writer {
         &self.last_key
     }
 
-    /// Keys must come in order.
-    pub fn push(&mut self, key: &[u8], value: &[u8]) -> io::Result<()> {
+    /// Keys must come in order. `own_block` is a block of another run that holds just this row.
+    pub fn push(&mut self, key: &[u8], value: &[u8], own_block: Option<&[u8]>) -> io::Result<()> {
         // A large value gets a block of its own, so that no lookup of a neighbour decompresses it.
         let is_alone = value.len() >= self.blocks.usual_bytes;
         let is_new_family = self.last_key.first_chunk::<8>() != key.first_chunk();
         if is_alone || is_new_family && self.blocks.ends_between_families(self.rows.len()) {
-            self.close_block()?;
+            self.close_block(None)?;
         }
         let order = key.cmp(&self.last_key);
         if order.is_ne() {
@@ -90,12 +90,12 @@ impl Writer {
         self.rows.extend_from_slice(value);
         self.row_count += 1;
         let is_full = is_alone || self.blocks.is_full(self.rows.len(), self.row_count);
-        if is_full { self.close_block() } else { Ok(()) }
+        if is_full { self.close_block(own_block.filter(|_| self.row_count == 1)) } else { Ok(()) }
     }
 
     /// Syncs the file. A run is never empty, so there must have been a row.
     pub fn finish(mut self, disk: &dyn Disk) -> io::Result<Run> {
-        self.close_block()?;
+        self.close_block(None)?;
         let blocks_bytes = self.output.end() as usize;
         let mut summary = Summary {
             body_hash: 0,
@@ -136,14 +136,15 @@ impl Writer {
         self.blocks.usual_bytes.div_ceil(BLOCK_BYTES_PER_ENTRY)
     }
 
-    fn close_block(&mut self) -> io::Result<()> {
+    fn close_block(&mut self, stored: Option<&[u8]>) -> io::Result<()> {
         if self.rows.is_empty() {
             return Ok(());
         }
         if self.index_pages.last().is_none_or(|page| page.len() == self.blocks_per_page()) {
             self.index_pages.push(Index::starting_at(self.output.end()));
         }
-        self.output.append(|bytes| self.blocks.compress(&self.rows, self.row_count, bytes))?;
+        self.output
+            .append(|bytes| self.blocks.compress(&self.rows, self.row_count, stored, bytes))?;
         self.rows.clear();
         self.row_count = 0;
         let page = self.index_pages.last_mut().expect("it was just added");

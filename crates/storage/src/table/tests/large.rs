@@ -1,11 +1,11 @@
 //! Tables that are large for their memory or for their disk.
 
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 
 use ledgerline_protocol::Tuning;
 use ledgerline_protocol::work::{self, Allowance};
 
-use super::{as_of, empty_table, flush, key};
+use super::{as_of, compact, empty_table, flush, key, text};
 use crate::table::{Retention, Table, cost};
 
 /// Adds a layer of keys that are scattered over all families, with values that do not compress.
@@ -111,4 +111,28 @@ fn a_key_far_ahead_does_not_make_lookups_of_new_keys_read_blocks() {
     assert!((20_000..30_000).all(|family| as_of(&table, &key(family, 0), 0).is_none()));
     let per_layer = (work::spent() - before) / 10_000 / 20;
     assert!(per_layer < cost::READ / 4, "{per_layer} for each layer");
+}
+
+/// A merge copies the blocks of large values as they are. Some small rows are alone in a block too, and some
+/// layers are packed for lookups, and neither of those may be copied.
+#[test]
+fn a_merge_of_large_and_small_values_writes_the_blocks_that_one_flush_would() {
+    let [mut merged, mut flushed] = [(); 2].map(|()| empty_table(&Tuning::default()));
+    let value = |n: u64| text(n, [300, 3_000, 4_096, 9_000, 70_000][n as usize % 5]);
+    for n in 0..400 {
+        merged.push(&scattered(n), |row| row.extend(value(n)));
+        flushed.push(&scattered(n), |row| row.extend(value(n)));
+        if n % 100 == 99 {
+            merged.lookups.set(if n < 100 { 1 << 20 } else { 0 });
+            flush(&mut merged);
+        }
+    }
+    compact(&mut merged);
+    flush(&mut flushed);
+    // Their summaries have a hash each, whose encodings may differ in length.
+    assert!(merged.disk_bytes().abs_diff(flushed.disk_bytes()) <= 2);
+    for n in 0..400 {
+        let is_right = |found: &[u8]| ControlFlow::Break(value(n).eq(found.iter().copied()));
+        assert_eq!(merged.values(&scattered(n), is_right).unwrap(), Some(true));
+    }
 }

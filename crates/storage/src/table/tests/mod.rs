@@ -29,6 +29,20 @@ fn number(value: &[u8]) -> u64 {
     u64::from_be_bytes(*value.first_chunk().unwrap())
 }
 
+/// Like the benchmark's orders, it has six random bits in each byte.
+fn text(seed: u64, bytes: usize) -> impl Iterator<Item = u8> {
+    let word = move |at: u64| xxhash_rust::xxh3::xxh3_64_with_seed(&at.to_le_bytes(), seed);
+    (0..).flat_map(move |at| word(at).to_le_bytes()).map(|byte| b'0' + byte % 64).take(bytes)
+}
+
+/// Merges all of its layers.
+fn compact(table: &mut Table) {
+    assert!(table.begin_compaction(u64::MAX));
+    while let Some(step) = table.merge(&Retention::everything(), u64::MAX) {
+        assert!(table.adopt(step.run().unwrap()));
+    }
+}
+
 fn flush(table: &mut Table) {
     let written = table.flush(&Retention::everything()).run().unwrap();
     assert!(table.adopt(written));

@@ -9,7 +9,7 @@ use std::{hint::black_box, time::Instant};
 use ledgerline_protocol::Tuning;
 use ledgerline_protocol::work::{self, Allowance};
 
-use super::{as_of, empty_table, flush, key};
+use super::{as_of, compact, empty_table, flush, key, text};
 use crate::Table;
 
 const BATCHES: u64 = 15;
@@ -70,5 +70,31 @@ fn steps_as_their_data_grows_a_thousandfold() {
             report(&format!("one key: any value in {place}"), size, |n| get(&table, &hot, any(n)));
             flush(&mut table);
         }
+    }
+}
+
+#[test]
+#[ignore = "a benchmark"]
+fn flushes_and_merges_by_the_size_of_a_value() {
+    const LAYERS: usize = 8;
+    const LAYER_BYTES: usize = 8 << 20;
+    for value_bytes in [64, 512, 2 << 10, 8 << 10, 64 << 10] {
+        let mut table = empty_table(&Tuning::default());
+        let (mut numbers, mut flushing) = (0.., std::time::Duration::ZERO);
+        for _ in 0..LAYERS {
+            for n in numbers.by_ref().take(LAYER_BYTES / value_bytes) {
+                table.push(&key(scattered(n), n), |row| row.extend(text(n, value_bytes)));
+            }
+            let began = Instant::now();
+            flush(&mut table);
+            flushing += began.elapsed();
+        }
+        let began = Instant::now();
+        compact(&mut table);
+        let [flush, merge] = [flushing, began.elapsed()]
+            .map(|it| it.as_nanos() as f64 / (LAYERS * LAYER_BYTES) as f64);
+        println!(
+            "values of {value_bytes:>5} bytes: {flush:.2} ns a byte to flush, {merge:.2} to merge"
+        );
     }
 }
