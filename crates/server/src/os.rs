@@ -271,6 +271,19 @@ mod linux {
         !tried.is_err_and(|error| error.kind() == io::ErrorKind::Unsupported)
     }
 
+    /// Whether the file is known to be open nowhere else, in any process. Only then is a write lease granted.
+    #[allow(unsafe_code)]
+    pub fn is_only_handle(file: &fs::File) -> bool {
+        const F_SETSIG: libc::c_int = 10;
+        // SAFETY: these commands take no pointers, and `file` keeps the descriptor open.
+        let set =
+            |command, to: libc::c_int| unsafe { libc::fcntl(file.as_raw_fd(), command, to) == 0 };
+        // An open during the lease sends a signal. The usual one would end the process, and this one is ignored.
+        set(F_SETSIG, libc::SIGURG)
+            && set(libc::F_SETLEASE, libc::F_WRLCK)
+            && set(libc::F_SETLEASE, libc::F_UNLCK)
+    }
+
     pub const BACKGROUND_NICENESS: i32 = 15;
 
     pub fn lower_thread_priority() {
@@ -344,6 +357,10 @@ mod portable {
     }
 
     pub fn can_punch_holes(_: &fs::File) -> bool {
+        false
+    }
+
+    pub fn is_only_handle(_: &fs::File) -> bool {
         false
     }
 

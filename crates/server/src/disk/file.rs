@@ -1,13 +1,14 @@
 //! The two ways of writing a file. Both serve one end: a short wait for a sync of the log.
 
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
-use std::{cell::Cell, cell::RefCell, fs, io, sync::Arc, thread};
+use std::{cell::Cell, cell::RefCell, fs, io, ops::Deref, sync::Arc, thread};
 
 use ledgerline_storage::{Access, File, Lane, PAGE_BYTES};
 use rustix::io::Errno;
 
+use super::freeing::Freeing;
 use crate::os;
 
 /// The most that the device is given at once, and so the most that a log sync can queue behind.
@@ -67,8 +68,39 @@ pub fn lost_if_unreadable(error: io::Error) -> io::Error {
     if is_lost { io::Error::new(io::ErrorKind::InvalidData, error) } else { error }
 }
 
+/// What the files of a data directory share.
+pub struct Device {
+    pub freeing: Freeing,
+}
+
+impl Device {
+    pub fn of(spare_descriptors: usize) -> io::Result<Arc<Self>> {
+        Ok(Arc::new(Self { freeing: Freeing::start(spare_descriptors)? }))
+    }
+}
+
+/// It may be the last of a file that has been removed.
+struct Handle {
+    file: Option<fs::File>,
+    device: Arc<Device>,
+}
+
+impl Deref for Handle {
+    type Target = fs::File;
+
+    fn deref(&self) -> &fs::File {
+        self.file.as_ref().expect("it is open until it is dropped")
+    }
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.file.take().into_iter().for_each(|file| self.device.freeing.close(file));
+    }
+}
+
 pub struct RealFile {
-    file: fs::File,
+    file: Handle,
     access: Access,
     residence: Residence,
 }
@@ -100,14 +132,15 @@ impl Residence {
 }
 
 impl RealFile {
-    pub fn wrap(file: fs::File, access: Access) -> io::Result<Arc<dyn File>> {
+    pub fn wrap(file: fs::File, access: Access, device: Arc<Device>) -> io::Result<Arc<dyn File>> {
         if access == Access::Log {
             os::bypass_page_cache(&file)?;
         }
-        Ok(Arc::new(Self::new(file, access)))
+        Ok(Arc::new(Self::new(file, access, device)))
     }
 
-    fn new(file: fs::File, access: Access) -> Self {
+    fn new(file: fs::File, access: Access, device: Arc<Device>) -> Self {
+        let file = Handle { file: Some(file), device };
         Self { file, access, residence: Residence::default() }
     }
 
@@ -246,10 +279,14 @@ mod tests {
 
     use super::*;
 
+    fn bulk(file: fs::File) -> RealFile {
+        RealFile::new(file, Access::Bulk, Device::of(1).unwrap())
+    }
+
     #[test]
     fn a_read_error_counts_as_damage_which_the_others_repair() {
         // Nothing is mapped at address zero, so this read fails as one of a bad sector does.
-        let file = RealFile::new(fs::File::open("/proc/self/mem").unwrap(), Access::Bulk);
+        let file = bulk(fs::File::open("/proc/self/mem").unwrap());
         let fault = Fault::from(file.read_at(0, &mut [0; 8]).unwrap_err());
         assert!(matches!(fault, Fault::Damaged(_)), "{fault}");
     }
@@ -270,15 +307,14 @@ mod tests {
     #[test]
     fn a_write_that_can_be_given_up_does_not_wait_for_room() {
         let file = fs::File::options().write(true).open("/dev/full").unwrap();
-        let error = RealFile::new(file, Access::Bulk).write_if_room(0, b"rows").unwrap_err();
+        let error = bulk(file).write_if_room(0, b"rows").unwrap_err();
         assert_eq!(error.kind(), io::ErrorKind::StorageFull);
     }
 
     #[test]
     fn a_hole_takes_no_room_and_leaves_the_rest_of_the_file_as_it_was() {
-        use std::os::unix::fs::MetadataExt;
         let bytes: Vec<u8> = (0..4 * PIECE_BYTES).map(|_| fastrand::u8(..)).collect();
-        let file = RealFile::new(tempfile::tempfile().unwrap(), Access::Bulk);
+        let file = bulk(tempfile::tempfile().unwrap());
         file.write_at(0, &bytes).unwrap();
         file.sync().unwrap();
         let (before, hole) = (file.file.metadata().unwrap().blocks(), 3 * PIECE_BYTES);
@@ -320,7 +356,7 @@ mod tests {
     #[test]
     fn a_file_system_with_no_reads_without_waiting_still_reports_a_miss() {
         let memory = rustix::fs::memfd_create("run", rustix::fs::MemfdFlags::CLOEXEC).unwrap();
-        let (file, hole, mut read) = (RealFile::new(memory.into(), Access::Bulk), 64 << 20, [0; 4]);
+        let (file, hole, mut read) = (bulk(memory.into()), 64 << 20, [0; 4]);
         file.file.write_all_at(b"rows", 0).unwrap();
         file.file.set_len(2 * hole).unwrap();
         assert!(file.read_if_cached(0, &mut read).unwrap() && read == *b"rows");
@@ -336,7 +372,7 @@ mod tests {
     #[test]
     fn a_read_from_the_device_goes_there_although_the_file_is_cached() {
         let bytes: Vec<u8> = (0..2 * PIECE_BYTES + 99).map(|_| fastrand::u8(..)).collect();
-        let file = RealFile::new(tempfile::tempfile().unwrap(), Access::Bulk);
+        let file = bulk(tempfile::tempfile().unwrap());
         file.write_at(0, &bytes).unwrap();
         file.sync().unwrap();
         let mut read = vec![0; bytes.len() - 7];
@@ -349,7 +385,7 @@ mod tests {
         let has_fetched = fetches(RealFile::read_from_device);
 
         // A file system that keeps everything in memory has no device to go to.
-        rustix::fs::fadvise(&file.file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+        rustix::fs::fadvise(&*file.file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
         assert!(has_fetched || !fetches(RealFile::read_at));
         let past_the_end = file.read_from_device(8, &mut read).unwrap_err();
         assert_eq!(past_the_end.kind(), io::ErrorKind::UnexpectedEof);

@@ -1,9 +1,9 @@
 //! What a node needs to know of the file system under its data.
 
-use std::{io, path::Path};
+use std::{fs, io, path::Path};
 
 use ledgerline_storage::Space;
-use rustix::fs::statvfs;
+use rustix::fs::{StatVfs, fstatvfs, statvfs};
 use tracing::warn;
 
 use crate::os;
@@ -14,15 +14,22 @@ const UNLIMITED_BYTES: u64 = 1 << 60;
 const FEW_FILES: u64 = 200;
 
 pub fn space(path: &Path) -> io::Result<Space> {
-    let it = statvfs(path)?;
+    Ok(space_in(&statvfs(path)?))
+}
+
+pub fn space_around(file: &fs::File) -> io::Result<Space> {
+    Ok(space_in(&fstatvfs(file)?))
+}
+
+fn space_in(it: &StatVfs) -> Space {
     if it.f_blocks == 0 {
-        return Ok(Space { total_bytes: UNLIMITED_BYTES, free_bytes: UNLIMITED_BYTES });
+        return Space { total_bytes: UNLIMITED_BYTES, free_bytes: UNLIMITED_BYTES };
     }
     // As `df` does, this leaves out the blocks that only root may use.
     let blocks = [it.f_blocks.saturating_sub(it.f_bfree).saturating_add(it.f_bavail), it.f_bavail];
     let [total_bytes, free_bytes] =
         blocks.map(|count| count.saturating_mul(it.f_frsize).min(UNLIMITED_BYTES));
-    Ok(Space { total_bytes, free_bytes })
+    Space { total_bytes, free_bytes }
 }
 
 /// None of these stops a node: its replicas have copies elsewhere, and it must start on a full disk too.

@@ -4,6 +4,7 @@
 
 mod file;
 mod file_system;
+mod freeing;
 mod held_path;
 mod keeper;
 mod label;
@@ -26,13 +27,15 @@ use ledgerline_storage::{Access, Disk, File, OpenFiles, Space, directory, tenure
 pub use file::stand_back_as;
 pub use runtime_directory::witness_directory;
 
-use self::file::{RealFile, lost_if_unreadable, wait_for_room};
+use self::file::{Device, RealFile, lost_if_unreadable, wait_for_room};
 use self::{held_path::HeldPath, keeper::WitnessKeeper};
 use self::{runtime_directory::RuntimeDirectory, witness::Witness};
 use crate::{os, outwait_predecessor};
 
 /// Ends the name of a replica's directory while that holds only its label.
 const DRAFT: &str = "empty";
+/// For so many descriptors that [`OpenFiles`] is given, the node has one to spare: see [`crate::files`].
+const FILES_PER_SPARE: usize = 12;
 
 pub struct DataDir {
     path: PathBuf,
@@ -45,6 +48,7 @@ pub struct DataDir {
     runtime: PathBuf,
     hypervisor: HypervisorWatch,
     files: Arc<OpenFiles>,
+    device: Arc<Device>,
     /// The replicas' directories that have not been used since the machine booted.
     cold: Vec<PathBuf>,
     keeper: WitnessKeeper,
@@ -94,12 +98,13 @@ impl DataDir {
         }
 
         let runtime = RuntimeDirectory::choose(&path, &topology.file().id, &names)?;
+        let device = Device::of(most_files / FILES_PER_SPARE)?;
         let mut replicas = BTreeMap::new();
         for group in topology.groups_of(me) {
             let witness = runtime.path.join(witness_of(&group.name));
             let witness = Witness::open(&witness, hypervisor)
                 .with_context(|| format!("opening {witness:?}"))?;
-            let replica = ReplicaDir::new(path.join(&group.name), witness);
+            let replica = ReplicaDir::of(group, &path, Some(witness.into()), &device);
             if replica.path.exists() {
                 replica.check_owner(&topology.describe_replica(group, me))?;
             }
@@ -128,6 +133,7 @@ impl DataDir {
             path,
             me,
             files,
+            device,
             cold,
             keeper,
         })
@@ -149,7 +155,7 @@ impl DataDir {
                 place.insert(witness).clone()
             }
         };
-        let replica = ReplicaDir::new(self.path.join(&group.name), witness);
+        let replica = ReplicaDir::of(group, &self.path, Some(witness), &self.device);
         let owner = topology.describe_replica(group, self.me);
         if !replica.path.exists() {
             // A start that has lost the layout would take a directory without a label for another node's.
@@ -170,7 +176,7 @@ impl DataDir {
     pub fn remove_if_released(&self, group: &Group) {
         let path = self.path.join(&group.name);
         let remove = || -> io::Result<()> {
-            let files = ReplicaDir { path: path.clone(), held: OnceLock::new(), witness: None };
+            let files = ReplicaDir::of(group, &self.path, None, &self.device);
             if tenure::end_if_released(&files, group, self.me)?
                 && files.list()?.len() == label::owners(&path).len()
             {
@@ -220,11 +226,17 @@ struct ReplicaDir {
     held: OnceLock<HeldPath>,
     /// `None` for a directory that is only being emptied.
     witness: Option<Arc<Witness>>,
+    device: Arc<Device>,
 }
 
 impl ReplicaDir {
-    fn new(path: PathBuf, witness: impl Into<Arc<Witness>>) -> Self {
-        Self { path, held: OnceLock::new(), witness: Some(witness.into()) }
+    fn of(group: &Group, data: &Path, witness: Option<Arc<Witness>>, device: &Arc<Device>) -> Self {
+        let (path, device) = (data.join(&group.name), device.clone());
+        Self { path, held: OnceLock::new(), witness, device }
+    }
+
+    fn wrap(&self, file: fs::File, access: Access) -> io::Result<Arc<dyn File>> {
+        RealFile::wrap(file, access, self.device.clone())
     }
 
     fn own_witness(&self) -> &Arc<Witness> {
@@ -286,11 +298,11 @@ impl Disk for ReplicaDir {
         // Not by truncating: whoever has the old file open must still be able to read it.
         self.remove_if_there(name)?;
         let create = || private_file().create_new(true).open(self.own_path()?.join(name));
-        RealFile::wrap(wait_for_room(create)?, access)
+        self.wrap(wait_for_room(create)?, access)
     }
 
     fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
-        RealFile::wrap(
+        self.wrap(
             private_file().open(self.own_path()?.join(name)).map_err(lost_if_unreadable)?,
             access,
         )
@@ -305,8 +317,12 @@ impl Disk for ReplicaDir {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
+        // Without a handle, the removal would free all of its room at once.
+        let handle = private_file().open(self.own_path()?.join(name));
         // A file system that copies on write may need room even for this.
-        wait_for_room(|| fs::remove_file(self.own_path()?.join(name)))
+        wait_for_room(|| fs::remove_file(self.own_path()?.join(name)))?;
+        handle.into_iter().for_each(|file| self.device.freeing.close(file));
+        Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -381,7 +397,10 @@ mod tests {
     fn replica_in(dir: &Path) -> ReplicaDir {
         let path = dir.join("data/replica");
         create_durably(&path, usize::MAX).unwrap();
-        ReplicaDir::new(path, Witness::open(&dir.join("witness"), &Default::default()).unwrap())
+        let witness =
+            Some(Witness::open(&dir.join("witness"), &Default::default()).unwrap().into());
+        let device = Device::of(8).unwrap();
+        ReplicaDir { path, held: OnceLock::new(), witness, device }
     }
 
     #[test]
