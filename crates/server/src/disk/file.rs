@@ -2,16 +2,16 @@
 
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, Instant};
-use std::{cell::Cell, cell::RefCell, fs, io, ops::Deref, sync::Arc, thread};
+use std::time::Duration;
+use std::{cell::Cell, cell::RefCell, fs, io, ops::Deref, path::Path, sync::Arc, thread};
 
 use ledgerline_storage::{Access, File, Lane, PAGE_BYTES};
 use rustix::io::Errno;
 
-use super::freeing::Freeing;
+use super::{freeing::Freeing, turns::Turns};
 use crate::os;
 
-/// The most that the device is given at once, and so the most that a log sync can queue behind.
+/// The most that one writer gives the device at once.
 const PIECE_BYTES: usize = 256 << 10;
 
 /// A piece that takes longer has met a queue. Its writer then stands back, for so many times the
@@ -70,12 +70,19 @@ pub fn lost_if_unreadable(error: io::Error) -> io::Error {
 
 /// What the files of a data directory share.
 pub struct Device {
+    turns: Turns,
     pub freeing: Freeing,
 }
 
 impl Device {
-    pub fn of(spare_descriptors: usize) -> io::Result<Arc<Self>> {
-        Ok(Arc::new(Self { freeing: Freeing::start(spare_descriptors)? }))
+    /// The one that holds `data`. The nodes on it take turns if they give the same `meeting_place`.
+    pub fn of(
+        data: &Path,
+        meeting_place: &Path,
+        spare_descriptors: usize,
+    ) -> io::Result<Arc<Self>> {
+        let turns = Turns::new(meeting_place, data.metadata()?.dev());
+        Ok(Arc::new(Self { turns, freeing: Freeing::start(spare_descriptors)? }))
     }
 }
 
@@ -155,11 +162,13 @@ impl RealFile {
                 .map_err(|it| if is_full(&it) { io::ErrorKind::StorageFull.into() } else { it })?;
             (offset, bytes) = (offset + part.len() as u64, rest);
             if part.len() == room {
-                let began = Instant::now();
+                let (start, is_urgent) =
+                    (offset - PIECE_BYTES as u64, STANDS_BACK_AS.get().is_none());
+                let send = || os::write_back(&self.file, start, PIECE_BYTES as u64);
+                let (sent, took) = self.file.device.turns.write(is_urgent, send);
                 // Like a sync, this must not be repeated after an error, whatever its kind.
-                os::write_back(&self.file, offset - PIECE_BYTES as u64, PIECE_BYTES as u64)
-                    .map_err(io::Error::other)?;
-                thread::sleep(rest_after(began.elapsed()));
+                sent.map_err(io::Error::other)?;
+                thread::sleep(rest_after(took));
             }
         }
         Ok(())
@@ -280,7 +289,8 @@ mod tests {
     use super::*;
 
     fn bulk(file: fs::File) -> RealFile {
-        RealFile::new(file, Access::Bulk, Device::of(1).unwrap())
+        let dir = tempfile::tempdir().unwrap();
+        RealFile::new(file, Access::Bulk, Device::of(dir.path(), dir.path(), 1).unwrap())
     }
 
     #[test]

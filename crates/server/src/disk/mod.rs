@@ -9,6 +9,7 @@ mod held_path;
 mod keeper;
 mod label;
 mod runtime_directory;
+mod turns;
 mod warm;
 mod witness;
 
@@ -98,7 +99,8 @@ impl DataDir {
         }
 
         let runtime = RuntimeDirectory::choose(&path, &topology.file().id, &names)?;
-        let device = Device::of(most_files / FILES_PER_SPARE)?;
+        let of_all_clusters = runtime.path.parent().unwrap_or(&runtime.path);
+        let device = Device::of(&path, of_all_clusters, most_files / FILES_PER_SPARE)?;
         let mut replicas = BTreeMap::new();
         for group in topology.groups_of(me) {
             let witness = runtime.path.join(witness_of(&group.name));
@@ -399,7 +401,7 @@ mod tests {
         create_durably(&path, usize::MAX).unwrap();
         let witness =
             Some(Witness::open(&dir.join("witness"), &Default::default()).unwrap().into());
-        let device = Device::of(8).unwrap();
+        let device = Device::of(&path, dir, 8).unwrap();
         ReplicaDir { path, held: OnceLock::new(), witness, device }
     }
 
