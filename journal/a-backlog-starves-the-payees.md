@@ -48,3 +48,18 @@ The test is the simulator's `floods::a_backlog_of_debits_does_not_starve_their_c
 
 **Wrong guesses.** That one queue outlasted the deadlines: most branches were answered within milliseconds. That an addition costs more with each one pending: escrow was 1% of the profile.
 That a refund or a read of the payee began a convoy: almost nobody waited for a key.
+
+## A design that lost: no passing at all
+
+A branch that runs as it arrives still passes the backlog, and its answer clears the window. So admission can stay blind to an overloaded shard, though nobody starves there any more.
+With clients that retry over HTTP at twice the capacity, one run had 9,000 transactions waiting for `payments`, and half of all attempts ran out of time.
+[This patch](a-backlog-starves-the-payees-no-passing.patch) has every branch queue while any does. `small` on two cores, in turns, without audits:
+
+| at about twice the capacity | `30009800` | with the patch |
+|---|--:|--:|
+| HTTP: commits a second | 11,956, 11,980, 11,630 | 13,180, 11,893, 11,825 |
+| HTTP: buyers who heard of theirs, sampled | 9,000, 7,500, 7,900 | 10,700, 8,800, 9,400 |
+| clients that keep their windows: commits a second | 20,475, 20,456, 21,580 | 21,341, 17,901, 16,344 |
+
+Neither build aborted like that here, perhaps because leaders had since begun to cache balances. The patch helps over HTTP, but lost two pairs of three with the usual clients, so it was left out.
+More reads were served with it, since they still pass. Having those queue too is the next thing to try.

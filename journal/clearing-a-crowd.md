@@ -100,3 +100,24 @@ The run had 28,779 aborts as `busy`, which fits [a log that had gone over its cl
 
 The Go, TypeScript and Java clients served a crowd newest first, so after an outage those with the least time left went last. Their old calls now go oldest first, behind the new ones, and reads get one turn in eight while commits wait.
 They do not pace a crowd, so their newcomers wait about 250 ms until it is gone. That was tested for order, and not timed. Python's client is unchanged: a call's time starts only with its turn, so nobody runs out of it in the queue.
+
+## Rescuing a crowd
+
+**A wrong claim.** We wrote above that no order of service can meet the surge's goal under 157,000 a second. That holds only while newcomers always go first. In order of arrival, 112,000 would do, but
+everybody would then wait for seconds until the crowd was gone.
+
+**Decision.** Once a crowd has shrunk for 200 ms, the client foresees its end. If that is beyond seven tenths of its calls' time, the oldest go first until 3 s after its peak (`crates/client/src/pace.rs`).
+The newcomers of those seconds take their places, with all their time before them. By calculation that lowers the rate needed to about 148,000. There is no rescue if under an eighth of the capacity is spare.
+A later rescue would save more buyers, but break the promise of usual waits within 5 s.
+
+`small` on two cores had 8,000 buyers a second, and a surge of 8 s. The generators took turns before the same nodes, without audits. The cores' speed varied far more than the gain, so each cell has
+the commits a second in the surge and the 5 s after it, and then those who gave up.
+
+| surge | newcomers always first | with the rescue |
+|--:|---|---|
+| 27,000 | 17,823: 0. 17,621: 4,524. 15,023: 23,046 | 17,755: 204. 17,748: 16. 17,510: 521 |
+| 30,000 | 19,401: 2. 17,477: 21,653. 15,812: 41,387 | 18,032: 7,947. 17,860: 11,090. 16,557: 26,205 |
+| 33,000, and 11,000 around it | 15,164: 101,879. 13,760: 127,613. 12,885: 137,294 | 17,437: 56,158. 15,192: 96,917. 14,708: 89,412 |
+
+At like rates it saves about 5,000, or 2% of the surge's buyers. **The price** is seconds of waiting for those newcomers. And where the old order only just served all, a few can now give up,
+probably buyers who read first and so wait twice. `surge.toml` itself was not run for this.

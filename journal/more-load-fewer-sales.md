@@ -86,3 +86,30 @@ That is 2.5 to 3.3 times the capacity, and in the last two the generator ran up 
 the API's threads took 15%, 36% and 52% of the nodes' time.
 
 **The five windows remain.** Neither cause was in them, and we saw no way to drop one that could be shown safe without long runs under faults.
+
+## Twice the capacity, again
+
+The same small cluster, after [the payees' starvation](a-backlog-starves-the-payees.md) was mended, and offered twice what it can carry and no more. There were no audits, and the cores' speed varied by a tenth or more.
+
+| clients | at about its capacity | offered twice that |
+|---|--:|--:|
+| that keep their windows | 20,264 | 21,580 |
+| that just retry | 13,263 | 12,667 |
+| over HTTP, with four layers around each route | 8,800, 8,512, 8,809 | 9,083, 5,783, 6,448 |
+| over HTTP, with one (`d4b49dd4`), in turns with those | 8,954, 8,850, 8,882 | 8,873, 9,058, 6,082 |
+
+So the first two met 90% in one run each, and HTTP does not. Its buyers do worse than its commits: in some seconds under a fifth heard in time. [A part of that is understood](a-backlog-starves-the-payees.md#a-design-that-lost-no-passing-at-all).
+One layer took the API's threads from 79, 78 and 82% of a core to 73, 75 and 72, at the lower rate.
+
+**What gained nothing.** For clients that retry, those threads use 60% of a core whether they turn away 60,000 calls a second or 180,000. We guessed that they were woken too often, and [tried these](more-load-fewer-sales-pauses.patch), one run each.
+
+| variant | commits a second | the API's threads, % of a core |
+|---|--:|--:|
+| as it is, first and last | 12,235, 11,468 | 59, 62 |
+| all paused connections resume at the same instant | 11,816 | 60 |
+| and go on pausing for 200 ms after an excess | 12,074 | 60 |
+| and for 40 ms at a time, with which far fewer buyers heard | 12,288 | 54 |
+| each thread naps for 2 ms before it sleeps | 11,365 | 60 |
+| one thread for two | 11,890 | 55 |
+
+The cost is in each small message, on its way through the kernel and HTTP/2, and the profile is flat.

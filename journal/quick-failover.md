@@ -32,3 +32,19 @@ no such noise, each of the three holds up a commit for under 500 ms. It has not 
 
 For needless elections, `surge.toml` ran at a tenth of its rate with all 30 nodes and the generator on four cores, which is far beyond what they can carry.
 The old build had 33 elections, and logged 28 handovers for ill health. The new one had 4 elections, and logged none. So a node that gets no core for a third of a second can still be deposed.
+
+## Keeping one's place in admission
+
+After a failover every window is small, so a transaction waits in several lanes in turn. It went to the back of each, so those who had waited longest could be begun last.
+Lanes are now in order of arrival at the leader (`8ee1a64b`). `medium` with groups of five, on 16 cores with data in memory, had 40,000 buyers a second. Nodes were paused for 4 s.
+Cells have the worst second's p99 and the longest wait, in ms, from one run of each build. Both audits passed.
+
+| paused | before | after |
+|---|--:|--:|
+| a decision leader | 326, 383 | 313, 370 |
+| the catalog's leader | 395, 469 | 307, 435 |
+| two decision leaders, and one of `seats` | 466, 606 | 345, 462 |
+| a decision leader, and one of `payments` | 471, 584 | **526, 677** |
+
+So 500 ms is still missed where `payments` fails over, and we did not trace why. The 1.1 s that a cut-off machine cost [on 54 machines](runs/scale.md#on-a5a4be66) did not show here.
+A second's wait in the lanes would explain it, and so would a lease that had been stretched to 750 ms.

@@ -1,6 +1,6 @@
 # Buyers gave up long after a pause at the peak
 
-**This is open.** It has given no wrong answer.
+**This is open, though [the jam](#a-jam-at-half-the-peak) is fixed.** It has given no wrong answer. It stays listed until a restart and a pause have passed at the full peak with that fix.
 
 **How it shows.** In run 33 of [the check of the promises](../runs/fault-tests.md#the-check-of-the-promises-on-6f9ad01), every node was paused at the full peak, on one machine. About 4,700 of the background load's buyers gave up 17 to 24 s afterwards, which fails `resumes`.
 The pause came 5.5 s after a restart of every node, so there was a backlog already. At half the peak the same fault passed then, but [has since failed far worse](#a-jam-at-half-the-peak). The two may have different causes.
@@ -38,7 +38,7 @@ So it is not known whether the jam would have ended by itself. From 38 to 56 s:
 - Reads of `payments` failed too, 61% of them. Single accounts' reads failed from 0% to 80% of the time, so it may have been one shard of the two.
 - No lock was older than 3.6 s. `unlock-5s` failed because its overwrites could not commit.
 
-**A guess, not shown:** one `payments` leader's queue outlasts the deadlines, so that it works for transactions that are then aborted, and their buyers' new tries refill it. The run kept no metrics of the nodes.
+**Its cause** was that [a backlog starved the payees](../a-backlog-starves-the-payees.md), as far as a reproduction can show: the run kept no metrics of the nodes. `e4dd6fe8` mends that.
 On `714682b` the same run had new commits `unavailable` for 10.1 s here. [A cause of that](short-pause-jams-commits.md) was fixed, and it passed on `6f9ad01`.
 
 The test above does not set this scene. This command does, on 32 cores in under three minutes, though its timing differs each time:
@@ -48,3 +48,5 @@ ONCE=true RATE=0.5 REPLICAS=3 DISK=34G \
 FAULTS='^(kill:every|term|race|pause:every|isolate:(every|coord)|storm|old-rebooted|empty|power:|two-(killed:leaders|emptied))' \
 testing/promises/run.sh ledgerline 1500 31
 ```
+
+With the fix, on 16 cores at `RATE=0.4`, its first twelve faults broke no check, and 69 buyers gave up. The run was cut short before the last fault, so it gave no verdict. The old build was not run at that rate.

@@ -46,6 +46,9 @@ With four operations each, the window alone halved those who gave up, from 25,00
 The script passed once on a moderately busy machine, with 8,904 sales a second against 8,766 before the surge. It failed twice, with 7,357 and 7,500, while other work shared its cores. Those two were of a later build, in which only the offending connection pauses. Three more runs on that
 machine reached no verdict, since the nodes could not carry the steady load. [Later runs](../runs/fault-tests.md#bursts-and-surges-after-the-fixes-for-overload) were no better placed. It then passed twice on quiet cores. With the rebuilt commit path it passed three times of three, though some 20,000 who came after the surge still gave up. [Longer pauses](../clearing-a-crowd.md#twice-the-capacity) made it far worse. It passed once more after [the bound on entries](../more-load-fewer-sales.md), with 8,807 against 8,760. It has not had ten such runs, and stays **expected to fail** in `tests/test_known_issues.py`.
 
+The cause is still there on `e4dd6fe8`. With 11,500 buyers a second, which two cores only just carried, sales were about 10,000 a second until the run ended, 26 s after a surge.
+[Five ways to wake the API less](../more-load-fewer-sales.md#twice-the-capacity-again) gained nothing.
+
 **Cost.** A stream that ignores its window can be turned away where it used to wait, and on a cluster whose calls take over 140 ms it then gets about 512 at a time for each coordinator.
 Its calls that are stuck on an absent shard each keep a place for half a second, as the Rust client's do, and its connection's calls take up to 40 ms longer. A short timeout at a busy shard now gives `unknown` where it gave `unavailable`, and keys are held for up to a second longer.
 A client of HTTP/2 can get 503 from a crowded node where it used to wait. Turning a call away still takes about 3 µs on a stream, and far more over HTTP. So a cluster that has almost no capacity to spare, and whose API shares its cores with the stores, is slow to clear a crowd.
