@@ -54,7 +54,7 @@ impl Cluster {
     /// Whether the node runs with the tenure that the latest layout gives it.
     pub(super) fn is_present_holder(&mut self, node: NodeId, group: GroupId) -> bool {
         let since = |it: &Topology| Some(it.find_group(group)?.tenure_of(node)?.since);
-        since(&self.topology_of(node)) == since(&self.topology)
+        since(&self.topology_of(node)).is_some_and(|own| Some(own) == since(&self.topology))
     }
 
     pub(super) fn schedule_chores(&mut self, node: NodeId, count: usize) {
