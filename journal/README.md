@@ -90,7 +90,7 @@ Read in this order, they explain the system.
 - [A shard leader's maps and index, and one busy payee](a-leaders-memory.md)
 - [A branch's memory at its shard](a-branchs-memory.md)
 - [A shard's leader is always cold](a-cold-leader.md), and [keeps its balances in memory](balances-in-memory.md)
-- [Answering a repeated scan from memory](recent-pages.md), and [a shared disk that falls behind](a-disk-that-falls-behind.md)
+- [Answering a repeated scan from memory](recent-pages.md), [a shared disk that falls behind](a-disk-that-falls-behind.md), and [what slows a sync](what-slows-a-sync.md)
 - [A leader does not wait for the disk](cold-reads.md)
 - [Work that can be paused](resumable-work.md), and [a counter that everyone watches](hot-counters.md)
 - [Leaving by way of a hollow follower](leaving-by-a-hollow-follower.md)

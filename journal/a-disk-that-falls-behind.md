@@ -1,6 +1,6 @@
 # A shared disk that falls behind
 
-**Problem.** Some full runs of the peak have a few seconds of slow syncs, which set their p99. **That is not cured.** One cause of bursts in longer runs is removed.
+**Problem.** Some full runs of the peak have a few seconds of slow syncs, which set their p99. **That is not cured.** One cause of bursts in longer runs is removed. Two causes of the slow syncs were [found later](what-slows-a-sync.md).
 
 All runs here are of `brambleway` on 32 cores and one virtual disk, with clean audits.
 
