@@ -2,7 +2,7 @@
 
 **Problem.** At the peak the three open leaders' core threads were 0.87 busy, and the p99 was 24 ms against an aim of 15. The refused waited 55 against 30, and ids that nobody
 steered 112 to 172 against 50. We wanted to halve the thread's time for a checkout. **It fell by a quarter, and the first two aims are still missed.**
-Own ids were within 50 ms with trial switches on a quiet host. The code that was kept has only been timed on a robbed one, where they were not.
+Own ids were within 50 ms with trial switches on a quiet host. The code that was kept has only been timed on a robbed one and on 16 cores, where their median about halved and the p99 was still 90 or more.
 
 ## The profile
 
@@ -125,6 +125,19 @@ Compare rows only within a run. Even there the host drifts, and the first varian
 **The gains do not add up.** In run 7 all of them together take only 1 ms off the median, probably because the coordinators' nine cores are then nearly full. In run 11 the new code lost two pairs of three.
 After run 10 the client was changed to single out no leader while its ids are spread, which was not timed.
 
+### Whole runs on 16 cores
+
+`peak.toml` with `--own-ids --rate-scale 0.5 --time-scale 0.15 --accounts 300000` on `brambleway`, in turns, with clean audits. The later build also has changes to the shards.
+So short a run overstates the bytes, since each new file of a decision log is first filled with zeros.
+
+| build | medians | p99 | refused | CPU, µs | bytes |
+|---|---|---|---|---|---|
+| `2e0bedf7` | 52, 84, 51 | 134, 221, 138 | 216, 343, 217 | 203, 221, 197 | 10,502, 10,483, 10,521 |
+| `5678f623` | 28, 30, 38 | 93, 90, 119 | 132, 135, 173 | 211, 217, 217 | 12,532, 12,351, 12,309 |
+
+So the time that is saved goes into more and smaller rounds, and the CPU time does not fall.
+One more run had steered ids and TLS, at 0.35 of the peak. An open leader was killed, and the last group's leader and a shard's were paused. Nobody gave up, and the audit was clean.
+
 ## What lost
 
 | option | why |
@@ -139,4 +152,4 @@ After run 10 the client was changed to single out no leader while its ids are sp
 
 **Wrong guess.** We took the leader's thread for the limit on one machine. At 0.66 busy it is not: the coordinators' cores are, and then the tick.
 
-**Not measured.** Several machines, TLS, and the highest rate. A first vote now comes back before the wave's last write, so shards [count as far away](pacing-by-distance-and-cores.md) only at a longer round trip.
+**Not measured.** Several machines, the gain with TLS, and the highest rate. A first vote now comes back before the wave's last write, so shards [count as far away](pacing-by-distance-and-cores.md) only at a longer round trip.
