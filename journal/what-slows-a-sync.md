@@ -38,7 +38,7 @@ Flushes did rest after a slow piece, but not once they had fallen behind. So the
 or 50 if it is urgent, replaces the lock and goes ahead. Nodes with different runtime directories, as under the systemd unit, take turns only among their own replicas.
 
 The real disk does not slow on demand, so these runs had a **model** in front of it: one queue for all processes, which takes the pieces of runs at 140 MB/s. It is `slow.c` in [the switches' patch](what-slows-a-sync-switches.patch).
-They had 8 cores, 20 shards, memtables of 6 MB and 7,300 purchases a second with orders of 2 to 16 KB, which about fills that queue. Each lasted 14 s, and passed its audits.
+They had 8 cores, 20 shards, memtables of 6 MB and 7,300 purchases a second with orders of 2 to 16 KB, which about fills that queue. Each lasted 14 s, and passed its audits. Flushes that wait are partly only put off, so a longer run may gain less.
 
 | | median | p99 bought | p99 refused | a small sync's p99 | µs a checkout |
 |---|--:|--:|--:|--:|--:|
@@ -93,7 +93,7 @@ In a profile at a quarter of the peak, flushes took 19 µs a checkout: about 5.5
 
 | option | gain | verdict |
 |---|---|---|
-| A merge copies the block of a value of 4 KiB or more, instead of compressing it again (`858b407f`) | With values of 8 KiB, 3.2, 7.3 and 8.3 ns a byte became 2.3, 3.3 and 3.6, in turns on crowded cores. With 64 KiB, 2.3, 4.4 and 5.5 became 3.7, 2.9 and 1.4. | Kept. The files are the same. It does nothing for the peak's orders. |
+| A merge copies the block of a value of 4 KiB or more, instead of compressing it again (`858b407f`) | In turns, values of 8 KiB went from 3.5, 3.3 and 3.8 ns a byte to 2.3, 2.4 and 2.5. Those of 64 KiB went from 2.3, 2.2 and 2.5 to 1.6, 1.7 and 1.9, and on crowded cores from 2.3, 4.4 and 5.5 to 3.7, 2.9 and 1.4. | Kept. The files are the same. It does nothing for the peak's orders. |
 | Zstandard with a table of 1,024 entries and longer matches | 204 to 285 MB/s on real orders, for 1.2% more bytes | Dropped: about 1.5 µs, and bytes are the scarcer. |
 | Runs written in aligned pieces | 0.66 to 0.55 ns a byte in a small program | Not built: 0.25 µs. |
 | Four times as many layers before large values are merged | A quarter fewer merged bytes (calculated) | Not built. Mostly it puts merges off, and a scan must read every layer. |
