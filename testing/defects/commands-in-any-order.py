@@ -122,7 +122,7 @@ class Operator:
         for step in [self.add_host, *self.dice.choices(steps, k=STEPS)]:
             step()
             if not self.site.serves():
-                self.faults.append(f"nothing is served after {step.__name__}: {self.site.command('status').stderr}")
+                self.faults.append(f"nothing is served after {step.__name__}: {self.site.command('status').stderr.strip()}")
                 return
             time.sleep(1)
 
