@@ -8,9 +8,9 @@ use anyhow::{Result, bail};
 use rustix::process::{Resource, getrlimit};
 
 /// The core thread, the API's, the couriers, the logger's and a few that come and go.
-const OWN_THREADS: usize = 10;
+const OWN_THREADS: usize = 14;
 /// One for each lane, and one more for each job of low priority.
-const REPLICA_THREADS: usize = 14;
+const REPLICA_THREADS: usize = 15;
 /// Files have some tens of megabytes, but the log's can grow until the next is ready. Guessed.
 const LEAST_FILE_BYTES: u64 = 1 << 30;
 
