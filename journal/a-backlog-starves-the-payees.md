@@ -43,6 +43,9 @@ In the jam, moving and searching them was 13% of the leaders' time. They now lie
 | `2e0bedf7`, with 33 coordinators | 28,000 to 57,000 | up to 14,700 | 303,757 |
 | `2e0bedf7` | 38,000 to 79,000, and mostly under 46,000 | up to 12,800 | 223,565 |
 | half to the oldest, alone | 57,000 to 70,000 | 0 | 71,046 |
+| `30009800`, with cached balances and other changes too | 77,000 to 103,000 | 0 | 1,140 |
+
+That is one run each, and only the first was audited. The first and third were paused 3 s later than the others. With the fix, up to 1,500 were still refused in the second after a pause.
 
 The test is the simulator's `floods::a_backlog_of_debits_does_not_starve_their_credits`.
 

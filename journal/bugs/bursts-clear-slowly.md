@@ -27,6 +27,8 @@ We had guessed that the shard would have to tell old calls from new.
 
 In seed 4's last run the fifth and sixth seconds had p99s of 368 and 324 ms. In seed 2's first, reads were slow, and syncs took three times as long as in the others. Neither was traced.
 
+On `ac6ee001`, on quiet cores, the four took 0, 3, 4 and 4 s. That passes, by no more than before.
+
 **Tried.** The fixes for [surges](retries-outlast-the-surge.md) and for [overload that was noticed late](overload-is-noticed-late.md). Side by side on eight seeds, they showed neither a gain nor a loss here.
 
 **Expected to fail:** `test_search`, in `tests/test_known_issues.py`. It runs the first four seeds, and may pass by luck. A failed audit fails CI.
