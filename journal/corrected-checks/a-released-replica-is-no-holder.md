@@ -7,4 +7,5 @@ The check is meant only for present holders, and compared the node's tenure by i
 
 **The change.** `is_present_holder` demands that there is a tenure. Every replica that the latest layout names is checked as before. No node has changed.
 
-**Review.** None yet.
+**Review.** An independent check read it, and did not run the seed. Only one case has changed: that in which neither layout gives the node the replica.
+The checks of bounds, lost commits and halts come before this test, and still cover that case. It is as strict for every present holder.

@@ -7,4 +7,5 @@ The check had come from `carts`, which has no spares, and took two of four for a
 It now counts the clocks that the nodes count: those of the coordinators with a replica. A run is excused if a majority of them, in any of its layouts, was ever put ahead.
 For `carts` that is the same rule as before. The seed is still among those that CI tells.
 
-There has been no review yet.
+**Review.** An independent check read it, and did not run it. The check now counts the same clocks as the nodes do, and is as strict for `carts`.
+In `upgrade` it excuses more than it must: the whole run, though the clocks may have been ahead at different times, or in a layout that had ended.

@@ -7,4 +7,5 @@ That puts nearly all commits in order before the sort, and all 60 seeds passed w
 
 **Is it as strict?** The seeds no longer find the loss of the sort alone. A new unit test in `crates/archive/src/restore/branches.rs` does, and was seen to fail with that edit.
 
-**Review.** There has been none yet.
+**Review.** An independent check read it, and did not run it. Without the sort, the unit test gets 4, 2, 3 where it demands 2, 3, 4, so the two together are as strict for that mistake.
+The seeds alone are looser: they evidently seldom have two groups' entries overlap on one key.
