@@ -131,7 +131,14 @@ fn overloaded_groups_of_twelve_hold_no_key_for_long() -> Result<()> {
 #[test]
 fn a_backlog_of_debits_does_not_starve_their_credits() -> Result<()> {
     const BUYERS: usize = 4_000;
-    let mut script = Script::slow(Shape { shards: [1, 2, 1], ..Shape::default() });
+    let shape = Shape { coordinators: COORDINATORS, shards: [1, 2, 1], ..Shape::default() };
+    let mut setup = Setup::steady(shape);
+    setup.pace.slowdown = 64;
+    setup.tuning.turn_work /= 64;
+    // A debit must fit in one slice, or all would wait in the one line for long branches.
+    setup.tuning.slice_work /= 2;
+    // The limits are not in proportion. Starved attempts would fill a smaller leader, and so stop the debits.
+    let mut script = Script::with(setup);
     let topology = script.setup.topology.clone();
     let payments = topology.store_named("payments").expect("the shape has it");
     let account = |shard: usize, name: String| ops::partition_in(payments, shard % 2, &name);
@@ -156,7 +163,7 @@ fn a_backlog_of_debits_does_not_starve_their_credits() -> Result<()> {
     }));
     let sold = outcomes.iter().filter(|it| matches!(it, Outcome::Committed(_))).count();
     let aborted = outcomes.len() - sold;
-    ensure!(aborted == 0 && sold > BUYERS / 4, "{sold} were sold, and {aborted} begun in vain");
+    ensure!(aborted == 0 && sold > BUYERS / 2, "{sold} were sold, and {aborted} begun in vain");
     ensure!(sold < BUYERS, "{LOST_TRACK}: the shards kept up");
     script.finish()
 }

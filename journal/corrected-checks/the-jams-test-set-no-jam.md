@@ -1,0 +1,11 @@
+# The jam's test set no jam
+
+`floods::a_backlog_of_debits_does_not_starve_their_credits` passed with the planted bug `partitions-only-take-turns`, which undoes [the fix](../a-backlog-starves-the-payees.md).
+
+Its machines are now 64 times slower than real ones, not 128. A debit fits in one slice, and the queues have their real limits. It still allows no abort, and demands twice the sales.
+With the planted bug, 2,548 are sold and 1,452 aborted. Without it, 3,175 are sold and none aborted.
+
+That was the only one of twelve settings in which the planted bug jammed the shards, so a change of costs could lose the scene again. `cargo xtask plant` would show that.
+The real code aborted nothing in any of the twelve.
+
+There has been no review yet.
