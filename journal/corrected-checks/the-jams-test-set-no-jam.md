@@ -8,4 +8,5 @@ With the planted bug, 2,548 are sold and 1,452 aborted. Without it, 3,175 are so
 That was the only one of twelve settings in which the planted bug jammed the shards, so a change of costs could lose the scene again. `cargo xtask plant` would show that.
 The real code aborted nothing in any of the twelve.
 
-There has been no review yet.
+**Review.** An independent check read it, and did not run it. It is stricter about the jam, which the old one missed.
+It is looser about a shard's costs. The old one sold a tenth more than it demanded, and once failed when the cache of counters added work. This one sells 59% more.

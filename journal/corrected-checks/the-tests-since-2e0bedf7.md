@@ -24,5 +24,8 @@ The edits of all 336 planted bugs still found their text at `06781012`. None was
 | The client's test of a crowd | Its coordinator became a type of its own, with the same numbers. |
 | The feed's round trip, and the replacement of every coordinator | They gain large numbers, and a consumer of the feed. |
 | Unit tests of waves, marks, files and the allocator | They pass new arguments, and expect the same. |
-| The test of the least limit on threads | It follows the higher limit. |
 | The archive's drill | It reverses its order in every second turn, and prints more. |
+
+## Later
+
+`c1caa28d` replaces the scene of the jam's script, which had passed with its planted bug. [Its page](the-jams-test-set-no-jam.md) has the review.
