@@ -45,6 +45,11 @@ fn a_replica_that_has_caught_up_is_not_displaced_by_its_own_past() {
 }
 
 #[test]
+fn a_shard_is_refounded_in_time_though_a_guests_disk_stalls() {
+    assert_all_pass(&[2_000_833], &[Story::Slog]);
+}
+
+#[test]
 fn ordinary_seeds_pass() {
     assert_all_pass(&seeds_of_all_sizes(1_000_000..1_000_200), &QUICK);
 }

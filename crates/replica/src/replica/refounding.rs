@@ -217,14 +217,19 @@ impl Refounder<'_> {
                 && links[peer.0].lateness < DEAF_TICKS
                 && muster.reports().all(|(member, ..)| member != peer)
         };
+        let has_undecided = me.others(links.len()).any(is_undecided);
         let is_wanted = match bid {
             Some(Bid { end, .. }) if *end != own.end => false,
+            Some(Bid { stage: Stage::Inviting(era), .. })
+                if muster.passes_over(&era.guests, own, links.len()) =>
+            {
+                probe!("a founder passes over a guest whose disk has stalled");
+                false
+            }
             Some(Bid { stage: Stage::Fencing(era) | Stage::Inviting(era), .. }) => {
                 own.term <= era.first && !own.is_lost && era.has_guests(muster, own, |_| true)
             }
-            _ => {
-                !me.others(links.len()).any(is_undecided) && muster.is_called(*me, own, links.len())
-            }
+            _ => !has_undecided && muster.is_called(*me, own, links.len()),
         };
         if !is_wanted {
             self.give_up();

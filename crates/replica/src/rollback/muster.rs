@@ -57,6 +57,8 @@ pub struct Muster {
     eligible_ticks: u64,
     founding_ticks: u64,
     heard: [Option<Heard>; Membership::MOST],
+    /// By member: whether a bid has been given up for its stalled disk.
+    passed_over: [bool; Membership::MOST],
 }
 
 impl Report {
@@ -115,6 +117,18 @@ impl Muster {
             (it.is_stalled, !it.is_sound, !it.would_vote_for(own.end), it.is_lost)
         });
         followers.into_iter().take(size / 2).map(|(member, life, _)| (member, life)).collect()
+    }
+
+    /// Whether a founder should begin again, since a guest's disk has stalled and a majority's have not.
+    /// Each is passed over only once. Slow disks stall whenever they are invited, and would take turns for ever.
+    pub fn passes_over(&mut self, invited: &[(Member, u64)], own: Report, size: usize) -> bool {
+        let is_stalled = |it: Member| self.heard[it.0].is_some_and(|it| it.report.is_stalled);
+        let stalled = invited.iter().find(|(it, _)| is_stalled(*it) && !self.passed_over[it.0]);
+        let Some((guest, _)) = stalled else { return false };
+        let has_others = self.has_a_following(own, size)
+            && self.guests(own, size).iter().all(|&(it, _)| !is_stalled(it));
+        self.passed_over[guest.0] = has_others;
+        has_others
     }
 
     /// To be asked once in a tick: whether this replica should now set out to be the founder.

@@ -6,7 +6,7 @@ use ledgerline_model::{GroupId, NodeId, Term};
 use ledgerline_protocol::Admin;
 use ledgerline_sim::cluster::{Cluster, platter::Directory};
 use ledgerline_sim::{Time, clients::ops, ms};
-use ledgerline_storage::directory::OVERRULED;
+use ledgerline_storage::{Lane, directory::OVERRULED};
 
 use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
 
@@ -52,6 +52,18 @@ impl Script {
         script.reboot_on(B, backup);
         Ok(script)
     }
+
+    /// A's invitation to B, which has lost its disk, is held. C has come back since, with a shorter log than A's.
+    fn with_a_guest_and_a_latecomer() -> Result<Self> {
+        let mut script = Self::new();
+        script.cluster.crash(C);
+        script.sell_seat("1")?;
+        script.reboot_on(B, Directory::default());
+        script.hold(|_, message| message.contains("Invite"));
+        script.until(script.now() + ms(4_000), "it invites", |it| !it.cluster.held.is_empty())?;
+        script.cluster.start(C);
+        Ok(script)
+    }
 }
 
 #[test]
@@ -83,6 +95,30 @@ fn a_shard_is_refounded_as_often_as_it_takes_and_elects_as_usual_in_between() ->
         script.sell_seat(&format!("b{round}"))?;
         ensure!(script.cluster.era(SHARD) == era, "a mere restart has cost an era");
     }
+    script.finish()
+}
+
+#[test]
+fn a_founder_whose_guest_stalls_invites_another() -> Result<()> {
+    let mut script = Script::with_a_guest_and_a_latecomer()?;
+    script.cluster.stall(B, &[Lane::Log]);
+    script.release();
+    script.until(script.now() + ms(1_500), "it serves", |it| it.cluster.leader(SHARD).is_some())?;
+    script.finds_sold(&["1"])?;
+    script.finish()
+}
+
+#[test]
+fn guests_with_slow_disks_do_not_take_turns_for_ever() -> Result<()> {
+    let mut script = Script::with_a_guest_and_a_latecomer()?;
+    script.run_for(ms(500));
+    [B, C].into_iter().for_each(|node| script.cluster.host(node).disk_delay = ms(700));
+    script.release();
+    script.until(script.now() + ms(10_000), "it is refounded", |it| {
+        it.cluster.replica(A, SHARD).is_some_and(|it| it.leader.is_some())
+    })?;
+    let era = script.cluster.era(SHARD);
+    ensure!(era <= Term(3_000_000), "a guest was passed over twice, on the way to {era:?}");
     script.finish()
 }
 
