@@ -15,6 +15,7 @@ pytestmark = pytest.mark.script
 TIMED_OUT = 124
 
 OPEN = [
+    "feed-does-not-outlast-its-hosts",
     "retries-outlast-the-surge",
 ]
 

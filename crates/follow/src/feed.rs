@@ -22,7 +22,7 @@ impl FeedReader {
     /// It prefers the replicas of this node.
     pub fn new(topology: &Topology, me: NodeId) -> Self {
         let groups = topology.decision_groups().iter();
-        Self { lenders: groups.map(|it| (it.id, Lenders::preferring(it, me))).collect() }
+        Self { lenders: groups.map(|it| (it.id, Lenders::for_the_feed(it, me))).collect() }
     }
 
     /// Fetches until about so many commits or bytes can be merged, or all that is left.

@@ -16,9 +16,12 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(200);
 #[derive(Default)]
 pub struct Lenders {
     passed_over: AtomicUsize,
+    /// A new member has nothing from before it joined, so one that is away may be the last to have it. An archiver
+    /// does better to take a new base than to wait, but a consumer of the feed would lose its place.
+    waits_for_the_silent: bool,
 }
 
-/// Most of the group's replicas no longer have what was asked for, and the others are silent.
+/// Most of the group's replicas no longer have what was asked for, and the others are silent. For the feed, none has it.
 #[derive(Debug)]
 pub struct NotKept;
 
@@ -27,9 +30,11 @@ fn member(group: &Group, passed_over: usize) -> NodeId {
 }
 
 impl Lenders {
-    pub fn preferring(group: &Group, node: NodeId) -> Self {
+    /// It begins with this node, if that is a member.
+    pub fn for_the_feed(group: &Group, node: NodeId) -> Self {
         Self {
             passed_over: group.members.iter().rev().position(|&it| it == node).unwrap_or(0).into(),
+            waits_for_the_silent: true,
         }
     }
 
@@ -68,7 +73,9 @@ impl Lenders {
                 break self.passed_over.store(passed_over + 1, Relaxed);
             }
         }
-        if refusals >= group.members.majority() && !may_have_it {
+        let enough =
+            if self.waits_for_the_silent { group.members.len() } else { group.members.majority() };
+        if refusals >= enough && !may_have_it {
             return Ok(Err(NotKept));
         }
         let cause = last_error.unwrap_or_else(|| anyhow!("it may have no leader"));
