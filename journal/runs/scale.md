@@ -181,3 +181,54 @@ That outage was shorter than the one after which 36,722 gave up, so the two cann
 9. A shard's queue [starved its hottest keys](../bugs/buyers-give-up-after-a-pause.md), and that is fixed. Was it why commits fell by a fifth above 286,000 a second? One machine runs out of cores at half that rate.
 10. A decision leader now leaves its writes and its compression to other threads. On one machine those compete for the same cores. What does it gain where a coordinator has four of its own, and a write goes through TLS and a real interface?
 11. Do a power cut of all machines, a partition and a destroyed machine still leave a clean audit? Only a real loss of power drops what a process had not synced.
+
+## Fourth runs
+
+One cluster of the same 54 machines ran all of these, in this order, for 52 core-hours. Every audit was clean.
+
+`ladder.toml`, one run of each build. Its steps last 5 s, so the last one's crowd is served after the load has ended.
+
+| new buyers a second | `ab39d0c6`: commits/s | gave up | p99 bought | `2e0bedf7`: commits/s | gave up | p99 bought |
+|--:|--:|--:|--:|--:|--:|--:|
+| 100,000 | 98,000 | 0 | 95 | 99,000 | 0 | 97 |
+| 120,000 | 118,000 | 0 | 92 | 118,000 | 0 | 106 |
+| 144,000 | 142,000 | 0 | 96 | 144,000 | 0 | 136 |
+| 173,000 | 172,000 | 0 | 127 | 169,000 | 1 | 143 |
+| 207,000 | 203,000 | 1 | 159 | 191,000 | 50,195 | |
+| 249,000 | 243,000 | 0 | 210 | 207,000 | 138,896 | |
+| 299,000 | 282,000 | 21 | 606 | 195,000 | 543,741 | |
+| 358,000 | 285,000 | 127 | 7,832 | 219,000 | 300,549 | |
+| 430,000 | 306,000 | 0 | 6,651 | 228,000 | 225,454 | |
+
+- **Question 9: more load no longer meant fewer sales.** 149 gave up, all of them interactive, against 1,258,836. The oldest lock was 0.4 s old, against 3.7. The two builds differ in more than that fix.
+  The earlier nodes collapsed two steps sooner than in the third runs, on other hosts, so one ladder says little about where a collapse begins.
+- **The highest rate hardly moved**, and the resource that is full is still the decision leaders' core threads, at 0.87 to 0.89. Their machines used at most 2.8 of 4 cores, and the nodes only 17 of the 30 that were busy in all: the tunnels run there too.
+  The hottest payee's leader was at 0.68. The generators ran 14 and 39 ms late in the last two steps. 1,000,000 a second was not tried.
+
+The peak for 27 s. The round trips are the coordinators', for 25 s that overlap most of the load.
+
+| build | p50 | p99 bought | p99 refused | changes of leader | most stolen from one machine | bare round trip, p50 and p99 |
+|---|--:|--:|--:|--:|--:|--:|
+| `ab39d0c6` | 34 | 90 | 134 | 14 | 2.3 | 3.2, 26 |
+| `f7c2f21` | 44 | 208 | 245 | 0 | 2.0 | 5.4, 53 |
+| `ab39d0c6` | 35 | 88 | 138 | 1 | 0.3 | 2.5, 16 |
+| `f7c2f21` | 44 | 104 | 171 | 0 | 0.4 | 3.9, 19 |
+| `ab39d0c6` | 35 | 76 | 137 | 1 | 0.3 | 2.4, 11 |
+| `f7c2f21` | 40 | 91 | 156 | 0 | 0.5 | 4.8, 21 |
+
+**Question 10: no gain shows in the waits.** The median ratio of p99s to `f7c2f21`'s is 0.83, and was 0.66 in the third runs. The two later builds did not take turns at the peak, so a loss is not ruled out.
+In the second run of `ab39d0c6` a decision took 13 ms at the median to come back from the log, though a sync took 0.8 and a round trip 2.5. That is the next place to look.
+
+**Question 11.** One run at the peak had all these faults. Nobody gave up, its audit of 8.3 million ids was clean, and every group was whole afterwards with nobody acting.
+
+| fault | longest wait, ms |
+|---|--:|
+| None | 180 to 384 in each second |
+| The first coordinator's machine is paused for 3 s | 244, so it may not have been leading |
+| The machine of the catalog's preferred leader is cut off for 4 s | 670 |
+| The second coordinator's machine and a store machine are cut off for 4 s | 828 |
+| Every machine loses power, and the nodes start 2 to 3 s later | 6,819 |
+| The third coordinator's machine is destroyed | 713 |
+| A store machine is destroyed, 7 s later | 621 |
+
+So the goal of 500 ms is still missed.
