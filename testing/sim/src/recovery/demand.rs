@@ -50,6 +50,8 @@ pub struct Demand {
     /// Every id under which the new transaction has been tried.
     canaries: Vec<TxnId>,
     has_served: bool,
+    /// Whether a poll since then has found every key free.
+    has_cleared: bool,
     stuck: BTreeSet<GroupId>,
     /// Those of them that lost their leader to damage, and when.
     beheaded: BTreeMap<GroupId, Time>,
@@ -90,6 +92,7 @@ impl Demand {
             canary: None,
             canaries: Vec::new(),
             has_served: false,
+            has_cleared: false,
             stuck: BTreeSet::new(),
             beheaded: BTreeMap::new(),
             holdings: sim.setup.topology.shards().iter().map(|it| (it.id, unseen())).collect(),
@@ -121,7 +124,9 @@ impl Demand {
     pub fn is_met_by(&mut self, sim: &mut Sim, deadline: Time) -> bool {
         while sim.now() < deadline {
             let poll_at = deadline.min(sim.now() + POLL);
-            if self.all_keys_are_free(sim).is_ok() && self.has_served && sim.unsettled.is_empty() {
+            let is_clear = self.all_keys_are_free(sim).is_ok() && self.has_served;
+            self.has_cleared |= is_clear;
+            if is_clear && sim.unsettled.is_empty() {
                 return true;
             }
             self.ask(sim);
@@ -205,6 +210,13 @@ impl Demand {
             let is_held_up = self.cannot_commit(sim, id) || is_behind_stuck || is_retried;
             let since =
                 self.holdings[shard].since(id).min(sim.now().saturating_sub(ms(lock.age_ms)));
+            // But for its queue of questions, this demand would have been met before that timer fired.
+            let is_firing = !sim.history.contents.contains_key(&id) && !is_retried;
+            if is_firing && self.is_throttled && self.has_cleared {
+                ensure!(since + ONE_ATTEMPT > sim.now(), "shard {shard} has {lock:?}");
+                self.reprieved.insert((since + ONE_ATTEMPT, *shard, id));
+                continue;
+            }
             // A copy of its request, delayed since before the healing, may also start it afresh at
             // the last moment. That gets the time of one attempt, which began by the last straggler.
             let is_excusable = is_trying || is_retried || is_held_up && self.canaries.contains(&id);
