@@ -13,6 +13,7 @@ import pytest
 from harness import eventually, running, seats, tool
 from ledgerline import AsyncClient, Client, Unavailable
 from ledgerline._tls import trusting
+from saved.cluster import FALSE_WALL_CLOCK
 
 SALE = seats.put("A", "1", "ann")
 
@@ -55,12 +56,13 @@ def test_the_end_of_each_certificate_is_exported_and_warned_of(secure_cluster, t
     assert days == {"node": 3650, "authority": 3650}
 
     secure_cluster.kill("orders-0a")
-    command = [tool("faketime"), "-f", "+3640d", *node["command"], "--exit-with-stdin"]
+    command = [*node["command"], "--exit-with-stdin"]
     env, log = (
         os.environ | {"LEDGERLINE_RUNTIME_DIR": str(secure_cluster.directory)},
         tmp_path / "log",
     )
-    env["FAKETIME_DONT_FAKE_MONOTONIC"] = "1"
+    tool("faketime")
+    env |= FALSE_WALL_CLOCK | {"FAKETIME": "+3640d"}
     with log.open("w") as file, running(command, stdin=subprocess.PIPE, stderr=file, env=env):
         eventually("two warnings", lambda: log.read_text().count("certificate expires soon") >= 2)
 
@@ -70,13 +72,12 @@ def test_a_certificate_that_expires_under_a_running_node_is_logged(secure_cluste
     shift.write_text("+0")
     env = os.environ | {
         "LEDGERLINE_RUNTIME_DIR": str(secure_cluster.directory),
-        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+        **FALSE_WALL_CLOCK,
         "FAKETIME_NO_CACHE": "1",
         "FAKETIME_TIMESTAMP_FILE": str(shift),
     }
-    # With that variable gone, the library reads the file.
-    shifted = [tool("faketime"), "-m", "-f", "+0", "env", "-u", "FAKETIME"]
-    command = [*shifted, *secure_cluster.nodes["orders-0a"]["command"], "--exit-with-stdin"]
+    tool("faketime")
+    command = [*secure_cluster.nodes["orders-0a"]["command"], "--exit-with-stdin"]
     secure_cluster.kill("orders-0a")
     with log.open("w") as file, running(command, stdin=subprocess.PIPE, stderr=file, env=env):
         eventually("its start", lambda: "started" in log.read_text())

@@ -23,6 +23,11 @@ T = TypeVar("T")
 PATIENCE_S = 60
 # OpenSSL's X509_V_FLAG_NO_CHECK_TIME, for which Python has no name.
 NO_CHECK_TIME = 0x200000
+# Not the `faketime` command, which fails if a killed process with its id has left a semaphore.
+FALSE_WALL_CLOCK = {
+    "LD_PRELOAD": "/usr/$LIB/faketime/libfaketimeMT.so.1",
+    "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+}
 STORES = ["seats:kv:2", "payments:ledger:1", "orders:documents:1"]
 
 
@@ -41,12 +46,7 @@ class Cluster:
         self.env = {"LEDGERLINE_RUNTIME_DIR": str(directory / "runtime")}
         self.clock_offset_s = 0 if unix_s is None else round(unix_s - time.time())
         if unix_s is not None:
-            ask = ["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"]
-            self.env |= {
-                "LD_PRELOAD": subprocess.check_output(ask, text=True).strip(),
-                "FAKETIME": f"{self.clock_offset_s:+}",
-                "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-            }
+            self.env |= FALSE_WALL_CLOCK | {"FAKETIME": f"{self.clock_offset_s:+}"}
 
     def __enter__(self) -> "Cluster":
         return self

@@ -1,0 +1,8 @@
+# The `faketime` command met a stale semaphore
+
+`test_a_saved_cluster_opens_whole[d786d35b-grown]` once failed before it had started a node: `faketime: sem_open: File exists`.
+The library names a semaphore after its process, and a killed node leaves that behind. The command refuses to run when its own id has been used so, while the library goes on without one.
+
+That test and two in `test_certificates.py` now load the library themselves. Their clocks and assertions are unchanged.
+
+**Review.** None yet.
