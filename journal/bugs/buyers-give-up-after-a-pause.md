@@ -1,6 +1,6 @@
 # Buyers gave up long after a pause at the peak
 
-**This is open, though [the jam](#a-jam-at-half-the-peak) is fixed.** It has given no wrong answer. It stays listed until a restart and a pause have passed at the full peak with that fix.
+**This is open, though [the jam](#a-jam-at-half-the-peak) is fixed.** It has given no wrong answer. With that fix, [run 31 passed, but run 33 failed in this way again](../runs/promises-after-the-jam.md).
 
 **How it shows.** In run 33 of [the check of the promises](../runs/fault-tests.md#the-check-of-the-promises-on-6f9ad01), every node was paused at the full peak, on one machine. About 4,700 of the background load's buyers gave up 17 to 24 s afterwards, which fails `resumes`.
 The pause came 5.5 s after a restart of every node, so there was a backlog already. At half the peak the same fault passed then, but [has since failed far worse](#a-jam-at-half-the-peak). The two may have different causes.

@@ -15,5 +15,5 @@
 An independent check met this first, in run 24 on `ab39d0c6`. Two of a group's three coordinators had been replaced, and the third was killed. The feed took two refusals of three for proof that the changes were gone, and answered 410.
 That tells a consumer to give up its place, yet the same cursor worked once the third was back. The rule was as old as the feed.
 
-The feed now says 410 only if every member refuses, and otherwise 503. The price is that a cursor which has truly expired gets 503 until an absent member returns or is replaced.
+The feed now says 410 only if every member refuses, and otherwise 504. The price is that a cursor which has truly expired gets 504 until an absent member returns or is replaced.
 An archiver keeps the old rule, since it can take a new base. `testing/defects/kept-cursor-is-called-expired.py` sets the scene.

@@ -23,6 +23,7 @@ a damaged log would pass for a short one. More frequent checkpoints would make t
 [Shards' inquiries could bury a backlog](inquiries-bury-an-overload.md), which may be why sales stayed low after a power cut. That is fixed too.
 [A coordinator's work grew with the square of a backlog](short-pause-jams-commits.md), also when it applied its log again at a start. That is fixed as well.
 With these fixes the recorder's power cut at the peak [passed once](../runs/fault-tests.md), on a quiet machine. In [the last whole check](../runs/fault-tests.md#the-check-of-the-promises-on-6f9ad01) it failed again: locks took 5.4 s to clear, a resend 5.2 s, and sales stayed under half for 7.1 s.
+That run passed on `a5a4be66`, and [failed on `3af17e4b`](../runs/promises-after-the-jam.md#the-waits), where outcomes took 6.0 s.
 
 **Expected to fail:** `test_recorder[slow-start-at-the-peak]`, in `tests/test_known_issues.py`.
 

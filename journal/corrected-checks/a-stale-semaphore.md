@@ -5,4 +5,5 @@ The library names a semaphore after its process, and a killed node leaves that b
 
 That test and two in `test_certificates.py` now load the library themselves. Their clocks and assertions are unchanged.
 
-**Review.** None yet.
+**Review.** An independent check read the change, and found it as strict. With such a semaphore planted, the command refused to run, and the library alone shifted the date.
+One of the certificates' tests now has the library's version for threads, as the others had. Both wait for lines that only a shifted clock causes.
