@@ -67,6 +67,6 @@ These fall far short of the aim, which is 20,000 routine seeds and 2,000 of each
 | stories | seeds | runs | failed |
 |---|--:|--:|--:|
 | The four routine ones | 2,800 | 15,120 | 0 |
-| The twelve others | 150 each | 2,633 | 1 |
+| The twelve others | 150 each, and 300 of `upheaval` | 2,633 | 1 |
 
 Of the runs, 13,909 were on `ab39d0c6`, 1,283 on `545f08ee` and 2,561 on `3af17e4b`. Seed 5931123759350 of `upgrade` failed by [a mistake of the check](../corrected-checks/a-timer-fires-at-the-deadline.md), and is kept.
