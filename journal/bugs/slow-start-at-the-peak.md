@@ -25,6 +25,15 @@ a damaged log would pass for a short one. More frequent checkpoints would make t
 With these fixes the recorder's power cut at the peak [passed once](../runs/fault-tests.md), on a quiet machine. In [the last whole check](../runs/fault-tests.md#the-check-of-the-promises-on-6f9ad01) it failed again: locks took 5.4 s to clear, a resend 5.2 s, and sales stayed under half for 7.1 s.
 That run passed on `a5a4be66`, and [failed on `3af17e4b`](../runs/promises-after-the-jam.md#the-waits), where outcomes took 6.0 s.
 
+To tell a slower build from chance, the power cut was then run alone, after 17 s of sales, with the two builds in turns. All six runs passed.
+
+| | `3af17e4b` | `2e0bedf7` |
+|---|--:|--:|
+| Seconds without a commit | 7.3, 7.1, 6.8 | 6.7, 6.7, 5.6 |
+| Buyers who gave up in the run | 38,063, 1, 8 | 69, 38, 5 |
+
+So the later build was slower in each pair, by 0.3 to 1.2 s, and the cause was not looked for. Run 33 had eight times as much data, and a storm of faults just before its cut.
+
 **Expected to fail:** `test_recorder[slow-start-at-the-peak]`, in `tests/test_known_issues.py`.
 
 **Checked.** An independent check read the removal of spare files, and found no fault. It killed a leader ten times among 2,125 large commits, with no damage or wrong read, but did not confirm that a file was removed in that run.
