@@ -23,6 +23,7 @@ Each page records runs as they went, failures included, with the commit and the 
 - [The peak and the sweep on one machine, after waves were paced](one-machine-after-pacing.md)
 - [The operator's commands in sequence, and a reading of the changes after `2e0bedf7`](commands-in-sequence.md)
 - [The check of the promises, on `ab39d0c6` and `3af17e4b`](promises-after-the-jam.md)
+- [The peak on one machine, after the decision leader was lightened](one-machine-after-the-lighter-leader.md)
 
 Three of their results have not been explained or cured:
 
