@@ -139,6 +139,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [overruled-replica-strands-its-shard](overruled-replica-strands-its-shard.md): An overruled replica left its shard waiting for two vouches
 - [forgotten-generation-returns](forgotten-generation-returns.md): A replica took its own forgotten generation for a rival's
 - [founder-waits-for-a-stalled-guest](founder-waits-for-a-stalled-guest.md): A founder waited for a guest whose disk had stalled
+- [client-outlives-its-coordinators](client-outlives-its-coordinators.md): A Rust client was left with only removed coordinators
 
 **Fixed: hangs**
 

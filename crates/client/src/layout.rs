@@ -24,25 +24,35 @@ const STRAGGLERS: Duration = Duration::from_millis(100);
 const FETCH: Duration = Duration::from_secs(1);
 
 /// Fetches the layout when replicas have moved, so that calls go on reaching their leaders without a hop.
+/// It also does when a coordinator is lost. That one may have been removed, and the others may be next.
 pub struct LayoutWatch {
     pub credentials: Credentials,
     fetch: Option<BoxFuture<'static, Option<Layout>>>,
+    /// [`Routes::losses`] when the latest fetch began, and when the latest that succeeded did.
+    asked_at: u64,
+    known_at: u64,
 }
 
 impl LayoutWatch {
     pub fn new(credentials: Credentials) -> Self {
-        Self { credentials, fetch: None }
+        Self { credentials, fetch: None, asked_at: 0, known_at: 0 }
     }
 
     pub fn poll(&mut self, routes: &Routes, context: &mut Context) -> Option<Arc<Topology>> {
         let own = routes.topology();
         if self.fetch.is_none() {
-            let source = Dialler::node(own, routes.has_later_layout()?, &self.credentials);
+            let after_a_loss =
+                || (routes.losses() > self.known_at).then(|| routes.any_trusted())?;
+            let source = routes.has_later_layout().or_else(after_a_loss)?;
+            let source = Dialler::node(own, source, &self.credentials);
+            self.asked_at = routes.losses();
             self.fetch = Some(tokio::spawn(fetch(source)).map(|it| it.ok()?).boxed());
         }
         let Poll::Ready(layout) = self.fetch.as_mut()?.poll_unpin(context) else { return None };
         self.fetch = Some(sleep_until(Instant::now() + FETCH).map(|()| None).boxed());
-        own.with_layout(layout?).ok().filter(|later| later.extends(own)).map(Arc::new)
+        let layout = layout?;
+        self.known_at = self.asked_at;
+        own.with_layout(layout).ok().filter(|later| later.extends(own)).map(Arc::new)
     }
 }
 

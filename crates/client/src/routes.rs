@@ -53,6 +53,8 @@ pub struct Routes {
     /// Who leads each group, by each coordinator's word.
     views: Vec<Vec<Option<NodeId>>>,
     trusted: Vec<bool>,
+    /// How often a coordinator has ceased to be trusted.
+    losses: u64,
     lags: Vec<u32>,
     /// How many groups the load needs, by each coordinator's word. Zero if it has not said.
     needed: Vec<usize>,
@@ -76,6 +78,7 @@ impl Routes {
             nodes,
             views,
             trusted,
+            losses: 0,
             lags,
             needed,
             windows,
@@ -115,6 +118,15 @@ impl Routes {
         at.map(|at| self.nodes[at])
     }
 
+    pub fn losses(&self) -> u64 {
+        self.losses
+    }
+
+    pub fn any_trusted(&self) -> Option<NodeId> {
+        let trusted = Vec::from_iter((0..self.nodes.len()).filter(|&at| self.trusted[at]));
+        fastrand::choice(trusted).map(|at| self.nodes[at])
+    }
+
     pub fn target(&self, route: Route) -> usize {
         match route {
             Route::Leader(group) => self.targets[group],
@@ -132,6 +144,7 @@ impl Routes {
     pub fn set_trusted(&mut self, coordinator: usize, trusted: bool) {
         if self.trusted[coordinator] != trusted {
             self.trusted[coordinator] = trusted;
+            self.losses += u64::from(!trusted);
             self.views[coordinator].clear();
             self.needed[coordinator] = 0;
             self.choose();
