@@ -12,7 +12,7 @@ use ledgerline_model::Topology;
 use ledgerline_model::layout::{Layout, NewHost, NewStore, OldHost, OldShards, Versions};
 use ledgerline_proto::pb::{self, ledgerline_client::LedgerlineClient};
 use serde::{Serialize, de::DeserializeOwned, de::IgnoredAny};
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use crate::dial::{self, Credentials, Dialler};
 use crate::{Client, Error, routes::Routes};
@@ -28,6 +28,7 @@ const FETCH: Duration = Duration::from_secs(1);
 pub struct LayoutWatch {
     pub credentials: Credentials,
     fetch: Option<BoxFuture<'static, Option<Layout>>>,
+    rests_until: Instant,
     /// [`Routes::losses`] when the latest fetch began, and when the latest that succeeded did.
     asked_at: u64,
     known_at: u64,
@@ -35,10 +36,13 @@ pub struct LayoutWatch {
 
 impl LayoutWatch {
     pub fn new(credentials: Credentials) -> Self {
-        Self { credentials, fetch: None, asked_at: 0, known_at: 0 }
+        Self { credentials, fetch: None, rests_until: Instant::now(), asked_at: 0, known_at: 0 }
     }
 
     pub fn poll(&mut self, routes: &Routes, context: &mut Context) -> Option<Arc<Topology>> {
+        if Instant::now() < self.rests_until {
+            return None;
+        }
         let own = routes.topology();
         if self.fetch.is_none() {
             let after_a_loss =
@@ -49,7 +53,7 @@ impl LayoutWatch {
             self.fetch = Some(tokio::spawn(fetch(source)).map(|it| it.ok()?).boxed());
         }
         let Poll::Ready(layout) = self.fetch.as_mut()?.poll_unpin(context) else { return None };
-        self.fetch = Some(sleep_until(Instant::now() + FETCH).map(|()| None).boxed());
+        (self.fetch, self.rests_until) = (None, Instant::now() + FETCH);
         let layout = layout?;
         self.known_at = self.asked_at;
         own.with_layout(layout).ok().filter(|later| later.extends(own)).map(Arc::new)
