@@ -93,3 +93,18 @@ The archive shared the nodes' disk, and their syncs were slower beside it in bot
 ## Left out
 
 These sittings had no time for the drills `restore`, `backup` and `copies.py`, or for `--own-ids`, `surge.toml` and `doors-open.toml` as it is written.
+
+## Three later runs, of `9945ee3a`
+
+These were made because a collapse's audit had been lost. No other build took turns with them. Every audit passed, and the generator ran late in each.
+
+| run | p50 | p99 bought | p99 refused | gave up | CPU, µs | the host took |
+|---|--:|--:|--:|--:|--:|--:|
+| The full peak | 19 | 1,790 | 3,523 | 4 | 214 | 4% |
+| A million carts beside the peak, with kills | 4,744 | infinite | infinite | 2,660,835 | | 10% |
+| The full peak | 66 | 894 | 1,184 | 0 | 220 | 11% |
+
+Away from the kills, the carts lapsed 2,962 ms late at p99.
+
+So three of five full peaks were bad, where `7f749728`'s worst of three was 113 ms. `f7c2f21` also collapsed on busy hosts, but **a regression is not ruled out**.
+The carts' good runs came before the flushes' turns (96bb37fe), the slow freeing (a70da5c6) and the leader's further threads. The next step is the full peak in turns with `2e0bedf7`, and without each of those.
