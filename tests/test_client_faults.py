@@ -14,6 +14,7 @@ import pytest
 from harness import PATIENCE, dev, eventually, orders, seats
 from ledgerline import Aborted, AsyncClient, Client, Error, OutcomeUnknown, Unavailable
 from ledgerline._calls import Favourite
+from ledgerline._ids import new_id_among
 
 WRITERS = 8
 
@@ -162,7 +163,6 @@ def settled_as_committed(client, id):
 
 def test_new_ids_avoid_a_decision_group_that_is_down(tmp_path):
     with dev(tmp_path / "dev-cluster", "--shape", "coordinators=6,groups=2") as cluster:
-        cluster.kill(*cluster.group("decision-1")["members"][1:])
         url = cluster.urls[0]
 
         def ask(path, body):
@@ -171,6 +171,12 @@ def test_new_ids_avoid_a_decision_group_that_is_down(tmp_path):
         def deciding():
             return ask("/v1/reads", {"reads": []}).headers.get("ledgerline-deciding")
 
+        # A new coordinator also says "10", until it has heard of the second group's leader.
+        for only in ["10", "01"]:
+            first = {"id": new_id_among(only), "ops": [seats.add("B", "sold", 1).json]}
+            assert ask("/v1/transactions", first).status_code == 200
+        eventually("the coordinator to offer both groups", lambda: deciding() is None)
+        cluster.kill(*cluster.group("decision-1")["members"][1:])
         eventually("the coordinator to miss the group", lambda: deciding() == "10")
         with Client(url, timeout=PATIENCE) as client:
             client.read(seats.get("A", "sold"))
