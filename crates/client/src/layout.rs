@@ -133,3 +133,38 @@ impl Client {
         dial::first_answer(tries.collect(), self.timeout).await
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::task::Waker;
+
+    use super::*;
+    use crate::routes::tests::{guide, topology};
+
+    #[tokio::test(start_paused = true)]
+    async fn each_lost_coordinator_has_the_layout_fetched_until_that_succeeds() {
+        let mut routes = Routes::new(topology(), guide());
+        let mut watch = LayoutWatch::new(Credentials::default());
+        let mut context = Context::from_waker(Waker::noop());
+        // Whether a fetch begins. It then ends with `answer`, and the rest after it passes.
+        let mut fetches = async |routes: &Routes, answer: Option<Layout>| {
+            watch.poll(routes, &mut context);
+            let Some(fetch) = &mut watch.fetch else { return false };
+            *fetch = async { answer }.boxed();
+            watch.poll(routes, &mut context);
+            watch.poll(routes, &mut context);
+            assert!(watch.fetch.is_none(), "it did not rest");
+            tokio::time::advance(FETCH).await;
+            true
+        };
+        let layout = || Some(topology().layout().clone());
+
+        assert!(!fetches(&routes, layout()).await);
+        for lost in 0..2 {
+            routes.set_trusted(lost, false);
+            assert!(fetches(&routes, None).await);
+            assert!(fetches(&routes, layout()).await);
+            assert!(!fetches(&routes, layout()).await);
+        }
+    }
+}
