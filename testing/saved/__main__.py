@@ -24,9 +24,8 @@ def form(cluster: Cluster, story: Story) -> None:
     cluster.start(cluster.urls)
 
     def are_all_up() -> bool:
-        return {name.split("/")[0] for name in cluster.replicas()} == set(
-            cluster.urls
-        ) - cluster.idle
+        nodes = cluster.insist("GET", "/v1/status").raise_for_status().json()["nodes"]
+        return all(node["status"] for node in nodes)
 
     cluster.wait_for("every node", are_all_up)
     cluster.command("bootstrap")

@@ -6,6 +6,9 @@
 //! A group forms only after three or more replicas have been told that they are new. Two of *every*
 //! group are told before the third of *any*. Once anything has formed, a group that is still to form
 //! therefore has two told replicas, and a group that lost its disks has none.
+//!
+//! The first nodes' disks are not the only evidence. Every replica may since have moved to other nodes,
+//! so nothing is formed while any node is silent, or is missing from the operator's cluster file.
 
 use std::time::{Duration, Instant};
 
@@ -13,15 +16,15 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use ledgerline_client::Client;
 use ledgerline_local::say;
-use ledgerline_model::status::{ReplicaStatus, Standing};
-use ledgerline_model::{Group, Membership, Term};
+use ledgerline_model::status::{NodeStatus, ReplicaStatus, Standing};
+use ledgerline_model::{Group, Membership, NodeId, Term, Topology};
 
 use crate::cluster::{ClusterArg, survey};
 
 /// For the next group to elect its first leader, which takes a fraction of a second on an idle machine.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(15);
 
-/// Form a new cluster's groups. Every node must be running. Safe to repeat if it was cut short
+/// Form a new cluster's groups. Every node must be running, spares too. Safe to repeat if it was cut short
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -46,31 +49,44 @@ enum Plan {
     Lost(usize),
 }
 
+type Answer = (NodeId, Result<NodeStatus>);
+
 pub fn run(args: Args) -> Result<()> {
     let topology = args.cluster.load()?;
-    // The first nodes may all have been replaced, and be back on empty disks.
+    let formed = |advice: &str| {
+        ensure!(args.if_new, "this cluster has already been formed{advice}");
+        Ok(())
+    };
+    if topology.file().restore.is_some() {
+        return formed(", by a restore. Start each node on the directory that the restore wrote");
+    }
+    // This needs only one coordinator, so it spares the wait for nodes that are gone.
     if args.cluster.load_current()?.version() > topology.version() {
-        ensure!(args.if_new, "this cluster has already been formed");
-        return Ok(());
+        return formed("");
     }
     crate::block_on(async {
         let client = args.cluster.client()?.with_timeout(Duration::from_secs(30));
-        let groups = topology.groups();
-        let disks = disks(&client).await?;
+        let (groups, statuses) = (topology.groups(), survey(&client).await);
+        if statuses.iter().flatten().any(|it| it.layout > topology.version()) {
+            return formed("");
+        }
+        let (idle, holders): (Vec<_>, Vec<_>) =
+            topology.nodes().zip(statuses).partition(|&(node, _)| topology.is_idle(node));
+        let disks = disks(&topology, holders)?;
         let unused = groups.iter().zip(&disks).filter(|(_, disks)| !disks.contains(&Disk::Used));
         let unused = Vec::from_iter(unused.map(|(group, _)| group));
         let untold: Vec<_> = match plan(&disks) {
             Plan::Form(indexes) => indexes.into_iter().map(|index| &groups[index]).collect(),
             // An earlier run told everybody, but did not see them elect their leaders.
             Plan::Formed if !unused.is_empty() => Vec::new(),
-            Plan::Formed if args.if_new => return Ok(()),
-            Plan::Formed => bail!("this cluster has already been formed"),
+            Plan::Formed => return formed(""),
             Plan::Lost(index) => bail!(
                 "this cluster has already been formed, and {} has lost its disks. Restore one of \
                  them; `ledgerline status` says more",
                 groups[index].name
             ),
         };
+        rule_out_successors(&client, idle).await?;
         for seat in 0..Membership::MOST {
             let large_enough = untold.iter().filter(|group| seat < group.members.len());
             try_join_all(large_enough.map(|group| tell(&client, group, seat))).await?;
@@ -79,6 +95,39 @@ pub fn run(args: Args) -> Result<()> {
         say!("Formed {} groups.", unused.len());
         Ok(())
     })
+}
+
+/// Fails unless every node to which a replica could have moved has said that it has none.
+async fn rule_out_successors(client: &Client, idle: Vec<Answer>) -> Result<()> {
+    let topology = client.topology();
+    // Any other idle node is neither a member nor a spare, and no server starts it.
+    for (node, status) in idle.into_iter().filter(|&(node, _)| topology.is_added(node)) {
+        status.with_context(|| {
+            format!(
+                "nothing has been formed, because {} does not answer, and may hold this cluster's \
+                 data. Start it, and run this again",
+                whereabouts(topology, node)
+            )
+        })?;
+    }
+    let check_file_of = async |&node: &NodeId| {
+        let layout = client.node(node).layout().await;
+        let nodes = layout.with_context(|| whereabouts(topology, node))?.nodes;
+        match nodes.iter().find(|it| topology.node_named(&it.name).is_none()) {
+            Some(unknown) => bail!(
+                "nothing has been formed, because {} knows of a node {}, which may hold this \
+                 cluster's data. Use the latest cluster file",
+                topology.node(node).name,
+                unknown.name
+            ),
+            None => Ok(()),
+        }
+    };
+    try_join_all(topology.coordinators().iter().map(check_file_of)).await.map(drop)
+}
+
+fn whereabouts(topology: &Topology, node: NodeId) -> String {
+    format!("{} at {}", topology.node(node).name, topology.node(node).api)
 }
 
 /// A replica that is told may know better, or be unable to reach the others.
@@ -107,19 +156,11 @@ async fn await_leaders(client: &Client, groups: &[&Group]) -> Result<()> {
 }
 
 /// By group, then by seat.
-async fn disks(client: &Client) -> Result<Vec<Vec<Disk>>> {
-    let topology = client.topology();
+fn disks(topology: &Topology, holders: Vec<Answer>) -> Result<Vec<Vec<Disk>>> {
     let mut disks =
         Vec::from_iter(topology.groups().iter().map(|it| it.members.map(|_| Disk::Used)));
-    let answers = topology.nodes().zip(survey(client).await);
-    for (node, status) in answers {
-        if topology.is_idle(node) {
-            let has_a_replica = status.is_ok_and(|it| !it.replicas.is_empty());
-            ensure!(!has_a_replica, "this cluster has already been formed");
-            continue;
-        }
-        let entry = topology.node(node);
-        let status = status.with_context(|| format!("{} at {}", entry.name, entry.api))?;
+    for (node, status) in holders {
+        let status = status.with_context(|| whereabouts(topology, node))?;
         for replica in &status.replicas {
             let seat = topology.group(replica.group).members.iter().position(|&m| m == node);
             let at = topology.groups().partition_point(|group| group.id < replica.group);

@@ -5,6 +5,7 @@ use futures_util::future::join_all;
 use http::{HeaderMap, Method, Request, StatusCode};
 use http_body_util::BodyExt;
 use ledgerline_model::access::{Grant, TokenEntry};
+use ledgerline_model::layout::Layout;
 use ledgerline_model::overview::{ClusterStatus, Digest, Locks};
 use ledgerline_model::{
     GroupId, Invalid, NodeId, Rejection,
@@ -178,6 +179,11 @@ impl NodeClient {
 
     pub async fn status(&self) -> Result<NodeStatus, Error> {
         self.ask(Method::GET, "/v1/node").await
+    }
+
+    /// As this coordinator last heard of it, or else as its own cluster file has it.
+    pub async fn layout(&self) -> Result<Layout, Error> {
+        self.ask(Method::GET, "/v1/layout").await
     }
 
     /// Oldest first. Only a shard's leader has any.

@@ -104,6 +104,29 @@ async fn status_succeeds_only_while_every_group_can_serve() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn bootstrap_forms_nothing_while_the_data_may_be_elsewhere() {
+    let cluster = LocalCluster::prepare(BINARY.as_ref(), None, &"small".parse().unwrap()).unwrap();
+    let cluster = cluster.with_spares(1).unwrap();
+    let (file, spare) = (cluster.cluster_file(), cluster.topology().spares().next().unwrap());
+    let says = |words| cluster.run(&["status"]).is_ok_and(|it| it.contains::<&str>(words));
+    cluster.start_all().unwrap();
+    until("the nodes to start", async || says("13 of 13 nodes answered")).await;
+
+    let stale = edited(&cluster, |it| it.spares.clear());
+    assert_refused(run_on(&stale, "bootstrap --if-new"), "knows of a node spare-0");
+    let restored = edited(&cluster, |it| it.restore = Some("1".into()));
+    assert_refused(run_on(&restored, "bootstrap"), "by a restore");
+    assert!(run_on(&restored, "bootstrap --if-new").status.success());
+    cluster.kill(spare);
+    assert_refused(run_on(&file, "bootstrap --if-new"), "because spare-0 at");
+    assert!(says("it has not been formed"));
+
+    cluster.start_node(spare).unwrap();
+    until("the spare to start", async || says("13 of 13 nodes answered")).await;
+    assert!(cluster.run(&["bootstrap"]).unwrap().contains("Formed"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn bootstrap_does_not_say_formed_of_groups_that_cannot_form() {
     let cluster = LocalCluster::prepare(BINARY.as_ref(), None, &"small".parse().unwrap()).unwrap();
     let groups = cluster.topology().groups();
