@@ -20,9 +20,9 @@ Each script is in [`testing/defects`](../../testing/defects/README.md). It fails
 Smaller ones were reported and have fixes, which this check read but did not run: an archive from before `rekey` secured its cluster was restored without tokens, `archive release` took another cluster's archive,
 and two `host add` on one file overwrote each other.
 
-**Two are not fixed.** Both cost only time.
+**Two were left.** Both cost only time.
 
-- If two `host add` run at once from two copies of the file, the loser's copy keeps nodes whose names are taken. A repeat says "there is another node". Use the winner's copy, or one from before.
+- If two `host add` run at once from two copies of the file, the loser's copy keeps nodes whose names are taken. A repeat says "there is another node". The command has since learnt to give those names up, and choose others.
 - A host whose file lists only removed coordinators cannot rejoin on an empty disk. The manual now says to give it the latest file.
 
 ## What held

@@ -70,16 +70,6 @@ impl ClusterArg {
         Ok(Client::new_as(topology, credentials))
     }
 
-    /// Waits for any other command that is changing the file or its keys.
-    pub fn lock(&self) -> Result<File> {
-        let lock = || -> io::Result<_> {
-            fs::metadata(&self.cluster)?;
-            let file = File::create(self.cluster.with_extension("lock"))?;
-            file.lock().map(|()| file)
-        };
-        lock().with_context(|| self.cluster.display().to_string())
-    }
-
     pub fn path(&self) -> &Path {
         &self.cluster
     }
@@ -128,6 +118,16 @@ pub fn load(file: &Path) -> Result<Arc<Topology>> {
         Ok(topology)
     };
     load().map(Arc::new).with_context(|| file.display().to_string())
+}
+
+/// Waits for any other command that is changing the file or its keys.
+pub fn lock(path: &Path) -> Result<File> {
+    let lock = || -> io::Result<_> {
+        fs::metadata(path)?;
+        let file = File::create(path.with_extension("lock"))?;
+        file.lock().map(|()| file)
+    };
+    lock().with_context(|| path.display().to_string())
 }
 
 /// The file holds the cluster's id, so it must never be half written, even by a power cut.

@@ -9,13 +9,13 @@ use std::{collections::BTreeMap, fs};
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_client::Client;
-use ledgerline_local::{Host, say};
+use ledgerline_local::{Host, note, say};
 use ledgerline_model::cluster::{ClusterFile, NodeEntry};
 use ledgerline_model::layout::{Change, NewHost, NodeRecord, Pool};
 use ledgerline_model::{GroupId, Topology};
 use ledgerline_security::{Keys, Signer, Token, issue_for_added};
 
-use crate::cluster::{ClusterArg, replace, save};
+use crate::cluster::{ClusterArg, lock, replace, save};
 
 /// Add a machine to a running cluster, or remove one
 #[derive(clap::Args)]
@@ -64,14 +64,40 @@ pub fn run(Args { action }: Args) -> Result<()> {
 
 impl Add {
     async fn run(self) -> Result<()> {
-        let _turn = self.cluster.lock()?;
+        let _turn = lock(self.cluster.path())?;
         let client = self.cluster.client()?;
         let root = self.root_token(client.topology())?;
         // The catalog answers this, so nothing is written for a cluster that could not take the change.
         client.tokens().await.context("the cluster has not been changed by this run")?;
-        let spares = self.join(&client.refreshed().await, root).await?;
+        let spares = loop {
+            let joined = self.join(&self.cluster.client()?.refreshed().await, root.as_ref()).await;
+            if joined.is_ok() || !self.give_up_taken_names().await? {
+                break joined?;
+            }
+        };
         self.advise(&spares, client.topology().file().security.is_some());
         Ok(())
+    }
+
+    /// A run with another copy of the file may have chosen the same names, and reached the cluster first. This takes
+    /// them from this host in the file, and returns whether there were any.
+    async fn give_up_taken_names(&self) -> Result<bool> {
+        let listed = self.cluster.load()?;
+        let is_here = |node: &NodeEntry| node.host() == self.host.name;
+        // The file's addresses would override the layout's, and hide the difference.
+        let others = Topology::new(without_spares(listed.file(), is_here))?;
+        let client = Client::new_as(others.into(), self.cluster.credentials(&listed)?);
+        let client = client.refreshed().await;
+        let is_taken = |own: &NodeEntry| {
+            let is_rival = |it: &NodeRecord| it.name == own.name && it.entry() != *own;
+            is_here(own) && client.topology().layout().nodes.iter().any(is_rival)
+        };
+        let file = without_spares(listed.file(), is_taken);
+        if file == *listed.file() {
+            return Ok(false);
+        }
+        note!("Another copy of the cluster file has given out the same names. Choosing others.");
+        save(&file, self.cluster.path()).map(|()| true)
     }
 
     /// How many nodes of each pool the host is to have. By default, enough to take any other's place.
@@ -99,7 +125,7 @@ impl Add {
     }
 
     /// Returns all the nodes that the host has been given.
-    async fn join(&self, client: &Client, root: Option<Token>) -> Result<Vec<NodeEntry>> {
+    async fn join(&self, client: &Client, root: Option<&Token>) -> Result<Vec<NodeEntry>> {
         let (topology, keys) = (client.topology(), Keys::beside(self.cluster.path()));
         let has_zones = topology.nodes().any(|it| topology.node(it).zone.is_some());
         ensure!(
@@ -205,6 +231,13 @@ fn with_every_node(topology: &Topology) -> ClusterFile {
         spares,
         ..file.clone()
     }
+}
+
+fn without_spares(file: &ClusterFile, is_dropped: impl Fn(&NodeEntry) -> bool) -> ClusterFile {
+    let mut file = file.clone();
+    file.spares.retain(|it| !is_dropped(it));
+    file.spare_coordinators.retain(|name| file.spares.iter().any(|it| it.name == *name));
+    file
 }
 
 /// Those that were made for any of these nodes.

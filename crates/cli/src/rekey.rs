@@ -32,6 +32,7 @@ pub struct AuthorityArg {
 }
 
 pub fn run(Args { cluster, authority, new_cluster }: Args) -> Result<()> {
+    let _turn = crate::cluster::lock(&cluster)?;
     let topology = crate::cluster::load(&cluster)?;
     ensure!(
         new_cluster || is_layout_as_written(&topology, &text_file::read(&cluster)?),

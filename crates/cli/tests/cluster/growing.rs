@@ -136,6 +136,25 @@ async fn a_secure_cluster_on_old_disks_hears_of_a_host_whose_authority_it_has_fo
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_host_gets_other_names_if_another_copy_of_the_file_has_given_out_its_own() {
+    let cluster = Cluster::small().await;
+    let (winner, loser, copy) = (new_host(), new_host(), cluster.dir().join("copy.toml"));
+    cluster.run(&["host", "add", &winner, "--spares", "1"]).unwrap();
+    // As a run leaves it that began at the same time, and has yet to tell the cluster.
+    let text = fs::read_to_string(cluster.cluster_file()).unwrap();
+    fs::write(&copy, text.replace(&format!("{winner}:"), &format!("{loser}:"))).unwrap();
+
+    let mut add = Command::new(BINARY);
+    add.args(["host", "add", &loser, "--spares", "1", "--cluster"]).arg(&copy);
+    until("the other host to be added", async || add.output().unwrap().status.success()).await;
+    let expected = [("spare-0", &*winner), ("spare-1", &*loser)];
+    let file = ClusterFile::parse(&fs::read_to_string(copy).unwrap()).unwrap();
+    assert_eq!(Vec::from_iter(file.spares.iter().map(|it| (&*it.name, it.host()))), expected);
+    let has_loser = async || status(&cluster)["layout"]["hosts"].to_string().contains(&loser);
+    until("the layout to have it", has_loser).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_change_that_cannot_be_made_changes_nothing() {
     let cluster = Cluster::launch(Shape::Small, |it| it.with_spares(3)).await;
     let file = fs::read(cluster.cluster_file()).unwrap();
