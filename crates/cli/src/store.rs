@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use ledgerline_client::{Client, Error};
 use ledgerline_local::{StoreLayout, note, say};
 use ledgerline_model::{Group, Rejection, layout::NewStore};
@@ -57,9 +57,9 @@ pub fn explain(result: Result<(), Error>) -> Result<()> {
         {
             result.context("the cluster has not been changed")
         }
-        Err(Error::Rejected(_)) => result.context(
-            "one coordinator refused the change. If another was tried too, it may still make it, \
-             which `ledgerline status` would show",
+        Err(refusal @ Error::Rejected(_)) => bail!(
+            "{refusal}.\nSo the change was refused. If a slow coordinator was asked too, and finds \
+             otherwise, it may still make it, as `ledgerline status` would show."
         ),
         _ => result.context("the change may or may not have been made. Run this again"),
     }

@@ -41,7 +41,7 @@ impl<'a> Spares<'a> {
         ways.find_map(|mut it| (0..shards).map(|shard| it.take(shard)).collect()).ok_or_else(|| {
             let apart = if zoning == Zoning::Apart { "in three zones" } else { "on three hosts" };
             let problem = format!(
-                "{shards} would take {} spares, and each shard's must be {apart}. The {count} that \
+                "the change would take {} spares: three for each new shard, {apart}. The {count} that \
                  answer do not allow that. `ledgerline host add` adds more",
                 3 * shards
             );

@@ -175,7 +175,12 @@ fn slots_of_heirs(parents: &[&Group]) -> Result<Vec<Range<u16>>, Invalid> {
     let problem = match parents.len() {
         1 if slots.len() < 2 => format!("{} has only one slot", first.name),
         1 => return Ok(vec![slots.start..middle, middle..slots.end]),
-        _ if first.store() != last.store() => "they are shards of different stores".into(),
+        _ if first.id == last.id => {
+            format!("only neighbours can be merged, and {} is named twice", first.name)
+        }
+        _ if first.store() != last.store() => {
+            format!("{} and {} are shards of different stores", first.name, last.name)
+        }
         _ if first.slots.end != last.slots.start => format!(
             "only neighbours can be merged, but {} has the slots {:?}, and {} has {:?}",
             first.name, first.slots, last.name, last.slots
