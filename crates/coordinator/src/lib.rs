@@ -292,7 +292,7 @@ impl Coordinator {
                 Purpose::Read(read) => self.gateway.handle_stamp(read, timestamp, &mut self.shared),
                 Purpose::Probe(id) => {
                     if let Some((decision_leader, cx)) = self.decision_leader_of(id.group) {
-                        decision_leader.handle_probed(Topology::CATALOG, id, cx.now);
+                        decision_leader.load.handle_probed(Topology::CATALOG, id, cx.now);
                     }
                 }
             }

@@ -3,6 +3,7 @@
 
 mod answering;
 mod applying;
+mod checkpoints;
 pub mod feeds;
 pub mod holds;
 pub mod horizon;
@@ -122,7 +123,6 @@ impl DecisionReplica {
     pub fn handle_new_leader(&mut self, group: GroupId, topology: &Topology) {
         self.announcements = 0;
         if let Some(decision_leader) = &mut self.decision_leader {
-            decision_leader.reopen_window(group, topology);
             decision_leader.handle_new_leader(group, topology);
         }
     }
@@ -164,6 +164,19 @@ impl DecisionReplica {
             self.announce(term, shared);
         }
         Ok(())
+    }
+
+    fn lead(&mut self, term: Term, shared: &mut Shared) {
+        let last_tick = self.last_tick.unwrap_or(shared.clock.now);
+        self.decision_leader =
+            Some(DecisionLeader::new(self.replica.group(), term, &self.state, last_tick, shared));
+        self.begin_roll_call(term, shared);
+        self.announce_afresh();
+    }
+
+    fn stop_leading(&mut self) {
+        (self.decision_leader, self.callers) = Default::default();
+        self.roll_call.take_if(|_| !matches!(self.trust, Trust::Vouched));
     }
 
     fn is_serving(&self, now: Moment) -> bool {

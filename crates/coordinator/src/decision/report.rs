@@ -23,7 +23,7 @@ impl DecisionReplica {
     /// would make those worse, so then only the feeds count: a commit for which they have no room is refused.
     pub fn fullness(&self, tuning: &Tuning, contention: f64) -> Option<f64> {
         let leader = self.decision_leader.as_ref()?;
-        let (throttled, feeds) = (leader.throttled(), leader.room.fullness());
+        let (throttled, feeds) = (leader.load.throttled(), leader.load.fullness_of_feeds());
         if contention >= CROWDED || throttled.iter().any(|&it| it != self.replica.group()) {
             return Some(feeds);
         }
@@ -32,7 +32,7 @@ impl DecisionReplica {
     }
 
     pub fn parked(&self) -> usize {
-        self.decision_leader.as_ref().map_or(0, DecisionLeader::parked)
+        self.decision_leader.as_ref().map_or(0, |it| it.load.parked())
     }
 
     /// `None` unless it leads, since a replica that has just started may have applied little.
@@ -47,7 +47,7 @@ impl DecisionReplica {
     pub fn status(&self, now: Moment) -> ReplicaStatus {
         let in_flight = self.decision_leader.as_ref().map_or(0, DecisionLeader::in_flight) as u64;
         let throttled =
-            self.decision_leader.as_ref().map_or_else(Vec::new, DecisionLeader::throttled);
+            self.decision_leader.as_ref().map_or_else(Vec::new, |it| it.load.throttled());
         let kept = self.state.feeds.commits() as u64;
         let halt = self.roll_call.as_ref().and_then(RollCall::halt);
         let awaited = self.roll_call.as_ref().map_or_else(Vec::new, |it| it.awaited(now));

@@ -1,7 +1,9 @@
 //! The branches that have arrived and have not been voted on: they wait for the thread, a key or the disk.
 
 use ledgerline_model::{GroupId, NodeId, TxnId};
-use ledgerline_protocol::{AttemptId, BranchBody, FeedOffset, Moment, prefetch};
+use ledgerline_protocol::{
+    AttemptId, BranchBody, FeedOffset, Moment, Prepare, prefetch, work::Work,
+};
 use ledgerline_storage::Pins;
 
 use super::fairness::{Flow, Share};
@@ -9,6 +11,9 @@ use crate::Key;
 use crate::branch::evaluation::Evaluation;
 use crate::locks::{Obstacle, Ticket};
 use crate::sorted_queue::{ByAttempt, SortedQueue};
+
+/// The estimated cost of taking a branch in, and of moving it from one state to the next.
+pub const BRANCH_WORK: Work = 500;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Weight {
@@ -23,7 +28,7 @@ pub struct Branch {
     pub attempt: AttemptId,
     pub coordinator: NodeId,
     pub txn: TxnId,
-    /// As in [`Prepare`](ledgerline_protocol::Prepare).
+    /// As in [`Prepare`].
     pub feed_end: FeedOffset,
     pub may_wait: bool,
     pub holds_failure: bool,
@@ -51,6 +56,38 @@ pub struct Branch {
 }
 
 impl Branch {
+    pub fn new(
+        ticket: Ticket,
+        coordinator: NodeId,
+        prepare: &Prepare,
+        body: BranchBody,
+        flow: Flow,
+        now: Moment,
+    ) -> Box<Self> {
+        Box::new(Self {
+            ticket,
+            attempt: prepare.attempt,
+            coordinator,
+            txn: prepare.txn.id,
+            feed_end: prepare.feed_end,
+            may_wait: prepare.may_wait,
+            holds_failure: prepare.holds_failure,
+            body,
+            body_bytes: prepare.body.len(),
+            since: now,
+            share: Share::empty(flow),
+            pins: Pins::default(),
+            pins_share: Share::empty(Flow::Pins),
+            weight: Weight::Light,
+            is_scheduled: false,
+            evaluation: None,
+            obstacle: None,
+            missed_keys: Vec::new(),
+            kept_places: Vec::new(),
+            is_reported: false,
+        })
+    }
+
     /// About how much memory it holds, apart from its pins.
     pub fn bytes(&self) -> usize {
         let decoded = size_of_val(&self.body.steps[..]) + size_of_val(&self.body.reads[..]);

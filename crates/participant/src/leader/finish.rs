@@ -1,4 +1,4 @@
-//! The end of a branch at the leader. Whether it commits or aborts, its keys are free at once.
+//! The second phase at a shard: commit a branch's intent, or drop it. Either way its keys are free at once.
 
 use ledgerline_model::NodeId;
 use ledgerline_protocol::work::{self, Work};
@@ -38,9 +38,10 @@ impl Leader {
         let Some((attempt, decision)) = self.holders.next_decision() else { return false };
         let group = attempt.group;
         match decision {
+            // A feed's commits are applied in its order, so one that is early waits.
             Decision::Commit { at, place } if place > self.batches.progress.place(group).next() => {
                 if self.holders.keep_early(attempt, at, place) {
-                    // The finishes before it were probably lost.
+                    // The finishes before it were probably lost, so the shard will ask for them.
                     self.inquirer.doubt(group, attempt.term);
                 }
             }
@@ -57,9 +58,9 @@ impl Leader {
         cx.stats.held.record(cx.now - holder.since);
         match decision {
             Decision::Commit { at, place } => {
-                let place = self.sessions.reach(attempt, place);
-                // If the group has forgotten commits, to halt now would only put this one at risk.
-                self.batches.pass_over(attempt.group, place.previous(), None, cx);
+                // The same place, unless the decision group has lost the end of its log.
+                let place = self.allow_for_lost_commits(attempt, place, cx);
+                // The versions can be read from here on, and are logged later.
                 self.batches.commit(&holder.intent, (attempt.group, place), at, &mut self.keys, cx);
                 self.issued = self.issued.max(at);
             }

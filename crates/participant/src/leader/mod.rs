@@ -1,9 +1,14 @@
 //! Everything that a shard's leader knows and its followers do not. It lasts one term.
 //!
-//! The leader has one thread, which must also answer Raft's heartbeats, so no turn may be long.
-//! While a turn is young, a request is acted on as it arrives. After that it waits in the run
-//! queue, as does a request that needs more than one *slice* of work. [`Leader::turn`] then gives
-//! each kind of pending work a slice in rotation, until the turn's allowance is spent.
+//! A branch goes through two files. `prepare` evaluates it and votes, and leaves its intent among the `holders`.
+//! `finish` drops the intent, or commits it into a `batch` for the log.
+//!
+//! Nothing else is needed to follow one:
+//!
+//! - A branch that cannot be voted on at once is `waiting` among the `branches`, and comes back to `prepare`.
+//! - `turn`, `schedule`, `fairness`, `long_branches` and `replay_limit` share out the thread and memory under load.
+//! - `recovery`, `takeover`, `adoption`, `inquiry`, `parking` and `session` are for failures, and for late messages.
+//! - `reads` serves reads, `offers` timers, and `observe` operators. `forecast` only prefetches.
 
 mod adoption;
 mod batch;
@@ -19,25 +24,24 @@ mod offers;
 mod parking;
 mod prepare;
 mod reads;
+mod recovery;
 mod replay_limit;
 mod schedule;
 mod session;
 mod takeover;
+mod turn;
 mod waiting;
 
 use std::time::Duration;
 
 use ledgerline_model::status::ShardStats;
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp};
-use ledgerline_protocol::work::{self, Allowance};
-use ledgerline_protocol::{
-    AttemptId, BranchBody, Every, FeedOffset, Inquiry, LayoutMark, Moment, Nonce, Outbox, Page,
-    Reply, ShardMemory, ToShard,
-};
+use ledgerline_protocol::work::Allowance;
+use ledgerline_protocol::{AttemptId, BranchBody, Every, Moment, Nonce, Outbox, Reply, ToShard};
 use ledgerline_replica::{Fetches, Replica};
 use ledgerline_storage::Fault;
 
-use self::fairness::{Flow, Memory};
+use self::fairness::Memory;
 use self::schedule::Schedule;
 use self::session::AttemptState;
 use self::takeover::Takeover;
@@ -56,8 +60,6 @@ const DEFERRED_WAKES_EVERY: Duration = Duration::from_millis(10);
 /// Unfinished requests may hold this many times `Tuning::backlog_bytes`: by default 128 MiB, of which
 /// one partition's branches can have half. That is about two seconds of a hot counter's buyers.
 const PENDING_BACKLOGS: usize = 4;
-/// The estimated cost of putting a request back in the run queue.
-const WAKE_WORK: work::Work = 200;
 
 pub struct Leader {
     term: Term,
@@ -65,6 +67,7 @@ pub struct Leader {
     phase: Phase,
     /// Once the takeover has replayed the feeds.
     adoption: Option<adoption::Adoption>,
+    /// The decision groups that have long had no leader. The shard does without them, and takes nothing from them.
     parked: parking::ParkedGroups,
     keys: Keys,
     sessions: session::Sessions,
@@ -151,13 +154,6 @@ impl Leader {
         }
     }
 
-    /// Nobody has voted since the log's last entry, which has every intent.
-    pub fn note_that_the_log_is_complete(&mut self) {
-        if let Phase::TakingOver(takeover) = &mut self.phase {
-            takeover.has_every_vote = true;
-        }
-    }
-
     /// What would take too long to free within a turn.
     pub fn take_caches(&mut self) -> impl Send + use<> {
         std::mem::take(&mut self.keys.counters)
@@ -174,15 +170,6 @@ impl Leader {
             && state.parkings.values().all(|it| it.intents.is_empty())
             && self.long_branches.slot().is_none()
             && self.batches.progress.commits() == state.progress.commits()
-    }
-
-    pub fn is_fetching(&self, now: Moment) -> bool {
-        matches!(&self.phase, Phase::TakingOver(takeover) if takeover.is_fetching(now))
-    }
-
-    /// Whether another turn is due at once.
-    pub fn has_more(&self) -> bool {
-        self.has_more
     }
 
     /// These requests are about to be handled. Late in a turn, most of them would only be set aside.
@@ -210,10 +197,7 @@ impl Leader {
             ToShard::Read(read) => self.handle_read(from, read, cx)?,
             ToShard::Page(page) => self.handle_page(from, page, cx),
             ToShard::Extent(extent) => self.handle_extent(extent, cx),
-            ToShard::Closed(closed) => match &mut self.phase {
-                Phase::TakingOver(it) => it.handle_closed(&closed, &self.batches.progress),
-                Phase::Serving { .. } => self.park_closed_groups(closed, cx),
-            },
+            ToShard::Closed(closed) => self.handle_closed(closed, cx),
             ToShard::DateReached(date) => self.batches.offers.handle_date(from, date),
             ToShard::Probe(_) if !self.is_serving() => {}
             ToShard::Probe(attempt) => reply(cx.out, from, attempt, Reply::Probed),
@@ -227,200 +211,11 @@ impl Leader {
         Ok(())
     }
 
-    /// The furthest commit of the group's feed that it has heard of, logged or not.
-    pub fn reached(&self, group: GroupId) -> FeedOffset {
-        let read = match &self.phase {
-            Phase::TakingOver(takeover) => takeover.last_read(group),
-            Phase::Serving { .. } => None,
-        };
-        let waiting = [read, self.holders.last_early(group)].into_iter().flatten();
-        waiting.fold(self.batches.progress.place(group), FeedOffset::max)
-    }
-
-    pub fn memory_of(&self, group: GroupId, layout: LayoutMark) -> ShardMemory {
-        let issued = self.issued.max(self.batches.progress.newest);
-        ShardMemory { term: self.term, group_term: self.sessions.term_of(group), issued, layout }
-    }
-
     /// A decision group has a leader in this term. Its older attempts will hear nothing unasked.
     pub fn note_term(&mut self, group: GroupId, term: Term) {
         if self.sessions.note_term(group, term) {
             self.inquirer.note_new_leader(group, term);
         }
-    }
-
-    /// An operator's word that a halted leader may go on without what is lost.
-    pub fn vouch(&mut self, cx: &mut Context) {
-        if let Phase::TakingOver(takeover) = &mut self.phase {
-            takeover.vouch(&mut self.batches, cx);
-        }
-    }
-
-    /// Does at least one round of pending work, and more while the turn's allowance lasts.
-    pub fn turn(&mut self, cx: &mut Context) -> Result<(), Fault> {
-        let room = cx.replica.spare_log_bytes().min(cx.setup.tuning.recent_counters_bytes);
-        self.keys.counters.limit_to(room);
-        self.fetches.advance(cx.replica);
-        loop {
-            self.has_more = self.take_over(cx)?
-                || self.is_serving() && self.serve(cx)?
-                || self.slice(cx, |it, cx| Ok(it.drop_hopeless_request(cx)))?;
-            if !self.has_more || cx.turn.is_spent() {
-                break;
-            }
-        }
-        self.fetches.advance(cx.replica);
-        self.ask_for_parked_groups(cx);
-        self.batches.propose(cx);
-        self.has_more |= self.batches.can_propose_more(cx);
-        Ok(())
-    }
-
-    /// Gives each kind of pending work a slice. Returns false if there was nothing to do.
-    fn serve(&mut self, cx: &mut Context) -> Result<bool, Fault> {
-        let mut has_worked = self.slice(cx, |it, cx| Ok(it.apply_decision(cx)))?;
-        has_worked |=
-            self.slice(cx, |it, cx| Ok(it.expire_branch(cx) || it.expire_read(cx.now)))?;
-        has_worked |= self.slice(cx, |it, cx| Ok(it.inquire(cx)))?;
-        has_worked |= self.slice(cx, |it, cx| Ok(it.wake_fetched(cx.now)))?;
-        has_worked |= self.batches.offers.turn(&mut self.fetches, cx)?;
-        self.wake_waiters(cx);
-        has_worked |= self.slice(cx, Self::retry_waiter)?;
-        has_worked |= self.slice(cx, |it, cx| Ok(it.begin_long_branch(cx) | it.run_next(cx)?))?;
-        Ok(has_worked)
-    }
-
-    /// No takeover ends once the heirs own the slots, and the sender will turn to them. Returns false if there is none.
-    fn drop_hopeless_request(&mut self, cx: &Context) -> bool {
-        if self.is_serving() || !cx.setup.topology.lineage().is_replaced(cx.replica.group()) {
-            return false;
-        }
-        let branch = self.branches.flows().next();
-        branch.inspect(|&(_, ticket)| self.drop_branch(ticket, cx.now)).is_some()
-            || self.expire_read(Moment(u64::MAX))
-    }
-
-    /// Repeats `step` for a slice, or until it has nothing to do. Returns whether it had anything.
-    fn slice(
-        &mut self,
-        cx: &mut Context,
-        step: impl Fn(&mut Self, &mut Context) -> Result<bool, Fault>,
-    ) -> Result<bool, Fault> {
-        let slice = Allowance::of(cx.setup.tuning.slice_work);
-        let has_worked = step(self, cx)?;
-        while has_worked && !slice.is_spent() && step(self, cx)? {}
-        Ok(has_worked)
-    }
-
-    /// Gives a slice to the request whose turn it is. Returns false if there is none.
-    fn run_next(&mut self, cx: &mut Context) -> Result<bool, Fault> {
-        let Some(turn) = self.run_queue.pop() else { return Ok(false) };
-        let (ticket, before) = (turn.ticket, work::spent());
-        // It is neither if it has been aborted, or has expired, while it was in the queue.
-        if let Some(branch) = self.branches.remove(ticket) {
-            self.run_branch(branch, cx)?;
-        } else if let Some(read) = self.reads.remove(ticket) {
-            self.run_read(read, cx)?;
-        }
-        self.run_queue.charge(turn, work::spent() - before);
-        Ok(true)
-    }
-
-    /// Puts one request whose data has come from the disk in the run queue. Returns false if there is none.
-    fn wake_fetched(&mut self, now: Moment) -> bool {
-        let Some(ticket) = self.fetches.pop_fetched() else { return false };
-        work::charge(WAKE_WORK);
-        match self.branches.flow_of(ticket) {
-            Some(flow) => self.run_queue.push(flow, ticket),
-            None if ticket == offers::TICKET => self.batches.offers.handle_fetched(),
-            None => self.wake_fetched_read(ticket, now),
-        }
-        true
-    }
-
-    /// Whether a request that has just arrived may go without queueing for the thread.
-    fn can_run_at_once(&self, flow: Flow, cx: &Context) -> bool {
-        let may_overtake = || self.run_queue.may_overtake(flow, cx.setup.tuning.turn_work / 2);
-        self.is_serving() && !cx.arrivals.is_spent() && may_overtake()
-    }
-
-    /// Runs such a request, and notes what it has taken from those that wait.
-    fn run_at_once<T>(&mut self, run: impl FnOnce(&mut Self) -> T) -> T {
-        let (before, result) = (work::spent(), run(self));
-        self.run_queue.note_overtaking(work::spent() - before);
-        result
-    }
-
-    /// Puts a request in the run queue. During a takeover that is left for when it ends.
-    fn make_ready(&mut self, flow: Flow, ticket: Ticket) {
-        if self.is_serving() {
-            self.run_queue.push(flow, ticket);
-        }
-    }
-
-    /// How long a request has waited, not counting the takeover.
-    fn time_served(&self, arrived: Moment, now: Moment) -> Duration {
-        match self.phase {
-            Phase::TakingOver(_) => Duration::ZERO,
-            Phase::Serving { since } => now - arrived.max(since),
-        }
-    }
-
-    /// Asks about some of the attempts that are in doubt. Returns false if no more are due.
-    fn inquire(&mut self, cx: &mut Context) -> bool {
-        let Some(doubted) = self.inquirer.step(&mut self.holders, cx.now) else { return false };
-        if let Some(&AttemptId { group, .. }) = doubted.attempts.first() {
-            let (asker, shard, attempts) = (cx.setup.me, cx.replica.group(), doubted.attempts);
-            let inquiry = Inquiry { group, asker, shard, shard_term: self.term, attempts };
-            if doubted.needs_help {
-                cx.tell_followers(ToShard::Inquire(inquiry.clone()));
-            }
-            inquiry::ask(inquiry, doubted.round, cx.setup, cx.out);
-        }
-        true
-    }
-
-    fn handle_page(&mut self, from: NodeId, page: Page, cx: &mut Context) {
-        let (group, as_of) = (page.group, page.as_of);
-        if let Phase::TakingOver(takeover) = &mut self.phase
-            && takeover.handle_page(from, page, &self.batches.progress, cx)
-        {
-            self.note_term(group, as_of);
-            self.sessions.note_page(group, as_of);
-        }
-    }
-
-    /// Gives the takeover a slice, if it is not over. Returns whether it could use another.
-    fn take_over(&mut self, cx: &mut Context) -> Result<bool, Fault> {
-        let Phase::TakingOver(takeover) = &mut self.phase else { return Ok(false) };
-        let has_more = takeover.resume(&mut self.keys, &mut self.batches, &mut self.fetches, cx)?;
-        if takeover.is_done() {
-            let adoption = self.adoption.get_or_insert_with(|| {
-                let mut adoption = adoption::Adoption::default();
-                let parkings = takeover.skipped().keys().filter_map(|it| cx.state.parkings.get(it));
-                for parked in parkings.flat_map(|it| &it.intents) {
-                    self.next_ticket += 1;
-                    adoption.push(parked.attempt, parked.revive(self.next_ticket));
-                }
-                adoption
-            });
-            let has_more =
-                adoption.resume(&mut self.keys, &mut self.holders, &mut self.fetches, cx)?;
-            if !adoption.is_done() {
-                return Ok(has_more);
-            }
-            for (group, closing) in takeover.skipped().clone() {
-                self.shut_out(group, closing, cx.now);
-            }
-            self.log_parkings(cx);
-            self.phase = Phase::Serving { since: cx.now };
-            // A branch that depends on one of the predecessors' commits must commit above it.
-            self.issued = self.issued.max(self.batches.progress.newest);
-            for (flow, ticket) in self.branches.flows().chain(self.reads.flows()) {
-                self.run_queue.push(flow, ticket);
-            }
-        }
-        Ok(has_more)
     }
 
     /// Takes in what a message says of its sender's term and floor.

@@ -7,11 +7,12 @@
 //! A shard that is sealed for its heirs has no room at all.
 
 use ledgerline_model::GroupId;
-use ledgerline_protocol::work::Work;
+use ledgerline_protocol::{probe, work::Work};
 
 use super::branches::{Branch, Weight};
 use super::{Context, Leader};
 use crate::Key;
+use crate::branch::evaluation::Verdict;
 use crate::locks::{LockMode, Obstacle, Urgency};
 
 impl Weight {
@@ -34,6 +35,27 @@ impl Leader {
         let is_reserved = queues.waiters() > 0 && queues.is_reserved(&key(), branch.ticket);
         let must_wait = is_reserved || !self.has_room(group, branch.weight, cx);
         must_wait.then(|| Obstacle { key: key(), mode: LockMode::Exclusive })
+    }
+
+    /// Only its first slice can show that a branch is heavy, and then it needs more room.
+    pub(super) fn lack_of_room_if_heavy(
+        &mut self,
+        branch: &mut Branch,
+        verdict: &Verdict,
+        cx: &Context,
+    ) -> Option<Obstacle> {
+        let is_light =
+            matches!(verdict, Verdict::Valid(it) if 2 * it.work <= cx.setup.tuning.slice_work);
+        if is_light || branch.weight == Weight::Heavy {
+            return None;
+        }
+        branch.weight = Weight::Heavy;
+        if let Some(light) = branch.obstacle.take_if(|it| is_room(it)) {
+            self.keys.locks.queues.leave(&light, branch.ticket);
+        }
+        let room = self.lack_of_room(branch, cx)?;
+        probe!("a heavy branch leaves the rest of the room to light ones");
+        Some(room)
     }
 
     pub(super) fn wake_for_room(&mut self, cx: &Context) {

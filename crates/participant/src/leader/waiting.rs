@@ -2,22 +2,24 @@
 
 use std::mem;
 
+use ledgerline_model::Reason;
 use ledgerline_protocol::timing::BRANCH_WAIT;
-use ledgerline_protocol::{Reply, probe};
-use ledgerline_storage::{Fault, Miss};
+use ledgerline_protocol::work::{self, Work};
+use ledgerline_protocol::{Moment, Reply, probe};
+use ledgerline_storage::{Fault, Miss, Pins};
 
-use super::branches::Branch;
+use super::branches::{BRANCH_WORK, Branch};
 use super::fairness::Flow;
 use super::session::AttemptState;
 use super::{Context, Leader, replay_limit, reply};
-use crate::locks::{LockMode, Obstacle};
+use crate::locks::{LockMode, Obstacle, Ticket};
 
 /// One key's queue may grow to this many times the places that are still free in all queues.
 const QUEUE_SHARE: usize = 4;
 
 impl Leader {
     /// Has a branch that is new, or has just been paused, wait for the thread.
-    pub(super) fn set_aside(&mut self, mut branch: Box<Branch>, cx: &mut Context) {
+    pub(super) fn wait_for_thread(&mut self, mut branch: Box<Branch>, cx: &mut Context) {
         let (flow, ticket) = (branch.share.flow(), branch.ticket);
         match &mut branch.evaluation {
             None => self.make_ready(flow, ticket),
@@ -36,6 +38,33 @@ impl Leader {
         }
         branch.is_scheduled = true;
         self.let_others_pass(&branch);
+        self.branches.insert(branch);
+    }
+
+    /// The branch has been paused after this much work.
+    pub(super) fn wait_for_next_slice(
+        &mut self,
+        branch: Box<Branch>,
+        work: Work,
+        cx: &mut Context,
+    ) {
+        if self.long_branches.charge(branch.ticket, work) {
+            self.wait_for_thread(branch, cx);
+        } else {
+            self.give_way(branch, cx);
+        }
+    }
+
+    /// The long branch keeps nothing of its work, and waits until nobody else wants the slot.
+    fn give_way(&mut self, mut branch: Box<Branch>, cx: &mut Context) {
+        self.stop_waiting(&mut branch, cx.now);
+        branch.pins = Pins::default();
+        let bytes = branch.bytes();
+        if !self.memory.resize(&mut branch.share, bytes) {
+            return self.refuse_as_busy(branch, cx);
+        }
+        self.long_branches.defer(branch.ticket);
+        branch.is_scheduled = true;
         self.branches.insert(branch);
     }
 
@@ -65,7 +94,7 @@ impl Leader {
     /// It gives up its places for other keys, which would stand idle for as long as this one is in
     /// doubt. But two busy keys may never be free at once. So if it has seen this one come free
     /// before, it keeps them. Only younger branches wait for those, which can close no cycle.
-    pub(super) fn make_wait(
+    pub(super) fn wait_for_key(
         &mut self,
         mut branch: Box<Branch>,
         mut obstacle: Obstacle,
@@ -126,7 +155,7 @@ impl Leader {
 
     /// Has the branch wait for the disk. It holds no keys meanwhile, and no place in a queue:
     /// those behind it would otherwise have their data read one after another.
-    pub(super) fn await_fetch(
+    pub(super) fn wait_for_disk(
         &mut self,
         mut branch: Box<Branch>,
         mut miss: Miss,
@@ -148,7 +177,7 @@ impl Leader {
         self.branches.insert(branch);
     }
 
-    pub(super) fn leave_queues(&mut self, branch: &mut Branch) {
+    fn leave_queues(&mut self, branch: &mut Branch) {
         for place in branch.obstacle.take().into_iter().chain(branch.kept_places.drain(..)) {
             self.keys.locks.queues.leave(&place, branch.ticket);
         }
@@ -209,5 +238,29 @@ impl Leader {
         if let Some(obstacle) = branch.obstacle.as_ref().filter(|it| it.mode == LockMode::Confirm) {
             self.keys.locks.queues.stay(obstacle, branch.ticket);
         }
+    }
+
+    fn refuse_as_busy(&mut self, branch: Box<Branch>, cx: &mut Context) {
+        self.answer(branch, Reply::Refused { reason: Reason::Busy, op: None }, cx);
+    }
+
+    pub(super) fn drop_branch(&mut self, ticket: Ticket, now: Moment) {
+        work::charge(BRANCH_WORK);
+        let mut branch = self.branches.remove(ticket).expect("it was just seen");
+        self.stop_waiting(&mut branch, now);
+    }
+
+    /// Frees all that the branch has had while it was not yet voted on.
+    pub(super) fn stop_waiting(&mut self, branch: &mut Branch, now: Moment) {
+        if let Some(mut evaluation) = branch.evaluation.take() {
+            probe!("a paused branch is abandoned");
+            evaluation.abandon(&mut self.keys.locks);
+            self.unblock_reads(branch.ticket, now);
+        }
+        self.leave_queues(branch);
+        self.long_branches.release(branch.ticket);
+        self.fetches.forget(branch.ticket);
+        self.memory.release(&mut branch.share);
+        self.memory.release(&mut branch.pins_share);
     }
 }

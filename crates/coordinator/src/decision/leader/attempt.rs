@@ -1,4 +1,4 @@
-//! One try at a transaction: its votes, and then its commit or abort.
+//! One try at a transaction: which of its branches go when, and which have voted.
 //!
 //! As a rule all branches go at once, and none may queue for a key, since the attempt holds others.
 //! If a branch is likely to be refused, it goes first and alone, so a buyer who has lost a race
@@ -9,23 +9,18 @@
 
 use std::time::Duration;
 
-use ledgerline_model::{ByGroup, GroupId, GroupKind, Outcome, Reason, Term, Timestamp, Topology};
-use ledgerline_protocol::timing::{GIVE_UP_AFTER, OVERTIME, RESEND_AFTER, TIMELY, time_on_the_way};
+use ledgerline_model::{ByGroup, GroupId, Term};
+use ledgerline_protocol::timing::time_on_the_way;
 use ledgerline_protocol::{
-    AttemptId, Branch, CommitPlan, Decision, Finish, Moment, Prepare, Reply, Risk, ToShard,
-    Unavailable, WritesHash, probe, work,
+    AttemptId, Branch, CommitPlan, Moment, Prepare, Reply, WritesHash, probe, work,
 };
 use smallvec::{SmallVec, smallvec};
 
 use super::blame::{self, Blame};
-use super::contention::Target;
-use super::{Context, DecisionLeader, admission::Admission, stamping::Stamping};
+use super::contention::{Contention, Target};
+use super::{Context, load::Load, stamping::Stamping};
 use crate::shared::budget::cost;
 use crate::shared::stamper::Bounds;
-
-/// At most one abort in this time is timed. An undo that takes longer goes unrecorded, so this must
-/// be well above the p99. Guessed.
-const UNDO_SAMPLE_GAP: Duration = Duration::from_millis(50);
 
 pub struct Attempt {
     pub plan: CommitPlan,
@@ -35,9 +30,9 @@ pub struct Attempt {
     progress: SmallVec<[Progress; 4]>,
     /// Of the same. A reply finds all that it needs here, without a cache miss in the plan.
     targets: SmallVec<[Target; 4]>,
-    blame: Blame,
+    pub blame: Blame,
     /// What the votes so far demand of its timestamp.
-    bounds: Bounds,
+    pub bounds: Bounds,
     /// One of its branches has met another transaction's keys, in this attempt or an earlier one.
     has_met_conflict: bool,
     phase: Phase,
@@ -71,13 +66,22 @@ enum Progress {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Phase {
+pub enum Phase {
     /// Until the first reply.
     Validating,
     Voting,
     Stamping,
     /// Its commit record is on its way to the log. Only the log can end it now.
     Committing,
+}
+
+/// A branch that has been sent, and has not voted.
+pub struct Awaited {
+    /// Its place in the plan.
+    pub at: usize,
+    /// As in [`Progress::Sent`].
+    pub term: Term,
+    pub heard: u64,
 }
 
 impl Progress {
@@ -106,24 +110,65 @@ impl Attempt {
         }
     }
 
-    /// The shards that have been sent a branch and have not voted.
-    fn awaited_shards(&self) -> impl Iterator<Item = GroupId> {
-        let branches = self.targets.iter().zip(&self.progress);
-        let awaited = branches.filter(|(_, it)| matches!(it, Progress::Sent(..)));
-        awaited.map(|(branch, _)| branch.shard)
+    /// Makes it ready to begin, with no branch sent. It keeps the order that an earlier attempt has learned.
+    pub fn reset(&mut self, cx: &Context) {
+        if self.plan.replan(&cx.shared.topology) {
+            self.order = Order::Together;
+        }
+        self.progress = smallvec![Progress::Idle; self.plan.branches.len()];
+        self.targets = self.plan.branches.iter().map(Target::from).collect();
+        (self.blame, self.bounds) = (self.blame.next_attempt(), Bounds::default());
+        (self.phase, self.phase_began) = (Phase::Validating, cx.now);
     }
 
-    /// What the commit record keeps: each branch, and the hash that its shard voted with.
-    pub fn voted_branches(&self) -> impl Iterator<Item = (&Branch, WritesHash)> {
-        self.plan.branches.iter().zip(&self.progress).map(|(branch, progress)| match progress {
-            Progress::Voted(_, Some(writes)) => (branch, *writes),
-            _ => unreachable!("an attempt commits only with a yes vote from every shard"),
-        })
-    }
-
-    /// Which of the plan's branches is the shard's.
-    fn branch_of(&self, shard: GroupId) -> Option<usize> {
-        self.targets.binary_search_by_key(&shard, |branch| branch.shard).ok()
+    /// Sends the branches whose turn it is. With `again`, also those that have not voted. All of this leader's
+    /// attempts below the `floor` are over, so shards may forget them.
+    pub fn send_prepares(
+        &mut self,
+        (id, floor): (AttemptId, u64),
+        again: bool,
+        (load, stamping): (&mut Load, &Stamping),
+        cx: &mut Context,
+    ) {
+        let front = self.front();
+        let waited = self.trying_since.map_or(Duration::ZERO, |since| cx.now - since);
+        for (at, branch) in self.plan.branches.iter().enumerate() {
+            let leader = cx.shared.directory.leader_of(branch.shard);
+            let (Some(leader), progress) = (leader, &mut self.progress[at]) else { continue };
+            let shard_term = match *progress {
+                Progress::Idle if front.is_none_or(|front| front == at) => {
+                    load.note_sent(branch.shard, id.sequence, branch.body.len(), cx.now);
+                    let heard = stamping.note_sent(
+                        (branch.shard, leader.term),
+                        &mut self.bounds,
+                        &mut cx.shared.timestamp_client,
+                    );
+                    *progress = Progress::Sent(leader.term, heard);
+                    leader.term
+                }
+                Progress::Sent(term, _)
+                    if again && waited >= time_on_the_way(branch.body.len()) =>
+                {
+                    term
+                }
+                _ => continue,
+            };
+            let prepare = Prepare {
+                attempt: id,
+                floor,
+                txn: self.plan.key,
+                shard_term,
+                feed_end: cx.state.feeds.end_of(branch.shard, &cx.shared.topology),
+                may_wait: front == Some(at),
+                holds_failure: self.blame.holds_failures(),
+                body: (),
+            };
+            work::charge(cost::MESSAGE);
+            let is_cut = self.blame.needs_only_reads(&self.plan) && branch.has_reads();
+            let body = if is_cut { &branch.reads_alone() } else { &branch.body };
+            cx.shared.waves.hold_branch(leader.node, prepare, body);
+            self.trying_since.get_or_insert(cx.now);
+        }
     }
 
     /// The branch that may queue, if any may. Everything after it is held back for it.
@@ -146,23 +191,27 @@ impl Attempt {
         }
     }
 
-    fn may_hold_keys(&self) -> bool {
-        self.progress.iter().any(|progress| progress.term().is_some())
+    /// `None` if a reply from that shard would be a repeat, or was never asked for.
+    pub fn awaited_from(&self, shard: GroupId) -> Option<Awaited> {
+        let at = self.targets.binary_search_by_key(&shard, |branch| branch.shard).ok()?;
+        let Progress::Sent(term, heard) = self.progress[at] else { return None };
+        Some(Awaited { at, term, heard })
     }
 
-    /// A shard whose leader has been fenced since it was sent its branch.
-    fn fenced_shard(&self, fences: &ByGroup<Term>) -> Option<GroupId> {
-        self.shard_behind(|shard| fences[shard])
-    }
-
-    /// A shard whose branch went to a leader of an earlier term than the one given.
-    fn shard_behind(&self, term_of: impl Fn(GroupId) -> Term) -> Option<GroupId> {
-        let mut shards = self.plan.branches.iter().map(|branch| branch.shard).zip(&self.progress);
-        shards.find(|(shard, it)| it.term().is_some_and(|it| it < term_of(*shard))).map(|it| it.0)
+    /// A transaction counts once, however often it is blocked or queued before it is refused.
+    pub fn report_contention(&mut self, at: usize, reply: &Reply, contention: &mut Contention) {
+        match (reply, self.has_met_conflict) {
+            (_, true) => {}
+            (Reply::Voted(_), _) => contention.note_vote(self.targets[at]),
+            _ => {
+                self.has_met_conflict = true;
+                contention.note_conflict(self.targets[at]);
+            }
+        }
     }
 
     /// Returns the reply, unless it counts as a vote.
-    fn note_reply(
+    pub fn note_reply(
         &mut self,
         at: usize,
         term: Term,
@@ -198,7 +247,7 @@ impl Attempt {
     }
 
     /// Chooses how the next attempt will go about it.
-    fn note_blocked(&mut self, at: usize) {
+    pub fn note_blocked(&mut self, at: usize) {
         self.trying_since = None;
         self.order = match self.order {
             Order::Together | Order::Guessed(_) => Order::Learned(at),
@@ -209,7 +258,43 @@ impl Attempt {
         };
     }
 
-    fn enter(&mut self, phase: Phase, cx: &mut Context) {
+    pub fn has_unsent_branches(&self) -> bool {
+        self.progress.contains(&Progress::Idle)
+    }
+
+    /// The shards that have been sent a branch and have not voted.
+    pub fn awaited_shards(&self) -> impl Iterator<Item = GroupId> {
+        let branches = self.targets.iter().zip(&self.progress);
+        let awaited = branches.filter(|(_, it)| matches!(it, Progress::Sent(..)));
+        awaited.map(|(branch, _)| branch.shard)
+    }
+
+    /// A shard whose leader has been fenced since it was sent its branch.
+    pub fn fenced_shard(&self, fences: &ByGroup<Term>) -> Option<GroupId> {
+        self.shard_behind(|shard| fences[shard])
+    }
+
+    /// A shard whose branch went to a leader of an earlier term than the one given.
+    pub fn shard_behind(&self, term_of: impl Fn(GroupId) -> Term) -> Option<GroupId> {
+        let mut shards = self.plan.branches.iter().map(|branch| branch.shard).zip(&self.progress);
+        shards.find(|(shard, it)| it.term().is_some_and(|it| it < term_of(*shard))).map(|it| it.0)
+    }
+
+    /// What the commit record keeps: each branch, and the hash that its shard voted with.
+    pub fn voted_branches(&self) -> impl Iterator<Item = (&Branch, WritesHash)> {
+        self.plan.branches.iter().zip(&self.progress).map(|(branch, progress)| match progress {
+            Progress::Voted(_, Some(writes)) => (branch, *writes),
+            _ => unreachable!("an attempt commits only with a yes vote from every shard"),
+        })
+    }
+
+    pub fn branches_that_may_hold_keys(&self) -> impl Iterator<Item = &Branch> {
+        let branches = self.plan.branches.iter().zip(&self.progress);
+        branches.filter(|(_, progress)| progress.term().is_some()).map(|(branch, _)| branch)
+    }
+
+    /// Also records how long the last phase took.
+    pub fn enter(&mut self, phase: Phase, cx: &mut Context) {
         let times = match self.phase {
             Phase::Validating => &mut cx.stats.validate,
             Phase::Voting => &mut cx.stats.vote,
@@ -219,354 +304,11 @@ impl Attempt {
         (self.phase, self.phase_began) = (phase, cx.now);
     }
 
-    /// Prepares the branches whose turn it is. With `again`, also those that have not voted.
-    fn send(
-        &mut self,
-        (id, floor): (AttemptId, u64),
-        again: bool,
-        (admission, stamping): (&mut Admission, &Stamping),
-        cx: &mut Context,
-    ) {
-        let front = self.front();
-        let waited = self.trying_since.map_or(Duration::ZERO, |since| cx.now - since);
-        for (at, branch) in self.plan.branches.iter().enumerate() {
-            let leader = cx.shared.directory.leader_of(branch.shard);
-            let (Some(leader), progress) = (leader, &mut self.progress[at]) else { continue };
-            let shard_term = match *progress {
-                Progress::Idle if front.is_none_or(|front| front == at) => {
-                    admission.sent(branch.shard, id.sequence, branch.body.len(), cx.now);
-                    let heard = stamping.note_sent(
-                        (branch.shard, leader.term),
-                        &mut self.bounds,
-                        &mut cx.shared.timestamp_client,
-                    );
-                    *progress = Progress::Sent(leader.term, heard);
-                    leader.term
-                }
-                Progress::Sent(term, _)
-                    if again && waited >= time_on_the_way(branch.body.len()) =>
-                {
-                    term
-                }
-                _ => continue,
-            };
-            let prepare = Prepare {
-                attempt: id,
-                floor,
-                txn: self.plan.key,
-                shard_term,
-                feed_end: cx.state.feeds.end_of(branch.shard, &cx.shared.topology),
-                may_wait: front == Some(at),
-                holds_failure: self.blame.holds_failures(),
-                body: (),
-            };
-            work::charge(cost::MESSAGE);
-            let is_cut = self.blame.needs_only_reads(&self.plan) && branch.has_reads();
-            let body = if is_cut { &branch.reads_alone() } else { &branch.body };
-            cx.shared.waves.hold_branch(leader.node, prepare, body);
-            self.trying_since.get_or_insert(cx.now);
-        }
-    }
-}
-
-impl DecisionLeader {
-    pub(super) fn begin(&mut self, mut attempt: Attempt, cx: &mut Context) {
-        let sequence = self.attempts.next_number();
-        if attempt.plan.replan(&cx.shared.topology) {
-            attempt.order = Order::Together;
-        }
-        attempt.progress = smallvec![Progress::Idle; attempt.plan.branches.len()];
-        attempt.targets = attempt.plan.branches.iter().map(Target::from).collect();
-        (attempt.blame, attempt.bounds) = (attempt.blame.next_attempt(), Bounds::default());
-        (attempt.phase, attempt.phase_began) = (Phase::Validating, cx.now);
-        work::charge(cost::STEP);
-        self.timers.set(attempt.deadline.min(cx.now + RESEND_AFTER), sequence);
-        attempt.send(
-            (self.attempt_id(sequence), self.attempts.floor()),
-            false,
-            (&mut self.admission, &self.stamping),
-            cx,
-        );
-        self.pending.get_mut(&attempt.plan.key).expect("it was taken on").sequence = sequence;
-        self.attempts.push(attempt);
+    pub fn phase(&self) -> Phase {
+        self.phase
     }
 
-    pub fn handle_reply(&mut self, id: AttemptId, shard: GroupId, reply: Reply, cx: &mut Context) {
-        let (floor, sequence) = (self.attempts.floor(), id.sequence);
-        if id.term != self.term {
-            return;
-        }
-        self.note_load(sequence, shard, &reply, cx.now);
-        if reply == Reply::Probed {
-            return;
-        } else if reply == Reply::Freed {
-            let timed = self.timed_undo.filter(|(timed, _)| *timed == sequence);
-            return timed.into_iter().for_each(|(_, since)| cx.stats.undo.record(cx.now - since));
-        }
-        work::charge(cost::VISIT);
-        let Some(attempt) = self.attempts.get_mut(sequence) else { return };
-        let Some(at) = attempt.branch_of(shard) else { return };
-        let Progress::Sent(term, heard) = attempt.progress[at] else { return };
-        // A transaction counts once, however often it is blocked or queued before it is refused.
-        match (&reply, attempt.has_met_conflict) {
-            (_, true) => {}
-            (Reply::Voted(_), _) => self.contention.note_vote(attempt.targets[at]),
-            _ => {
-                attempt.has_met_conflict = true;
-                self.contention.note_conflict(attempt.targets[at]);
-            }
-        }
-        if reply == Reply::Queued {
-            return;
-        } else if term < self.fences[shard] {
-            probe!("a fenced leader replies");
-            return self.restart_fenced(sequence, shard, cx);
-        }
-        if let Reply::Voted(vote) = &reply {
-            self.stamping.note_vote(
-                (shard, term),
-                heard,
-                vote,
-                &mut attempt.bounds,
-                &mut cx.shared.timestamp_client,
-            );
-        }
-        match attempt.note_reply(at, term, reply, cx) {
-            Some(Reply::Refused { reason, op }) => self.abort(sequence, reason, op, cx),
-            Some(Reply::Expired) => {
-                let pending = self.pending.get_mut(&attempt.plan.key).expect("it was taken on");
-                pending.is_outdated = true;
-                self.abort(sequence, Reason::Conflict, None, cx);
-            }
-            Some(Reply::Blocked) => {
-                attempt.note_blocked(at);
-                self.restart(sequence, cx);
-            }
-            _ if attempt.progress.contains(&Progress::Idle) => {
-                attempt.send((id, floor), false, (&mut self.admission, &self.stamping), cx);
-            }
-            _ if attempt.awaited_shards().next().is_some() => {}
-            _ => match attempt.blame.failure() {
-                None => {
-                    self.admission.sent(Topology::CATALOG, sequence, 0, cx.now);
-                    attempt.enter(Phase::Stamping, cx);
-                    self.try_to_commit(sequence, cx);
-                }
-                Some((reason, op)) => self.try_to_blame(sequence, reason, op, cx),
-            },
-        }
-    }
-
-    /// Every branch has replied, and one has failed.
-    fn try_to_blame(&mut self, sequence: u64, reason: Reason, op: Option<u16>, cx: &mut Context) {
-        let attempt = self.attempts.get_mut(sequence).expect("it is live");
-        if !blame::implies_good_reads(reason, &attempt.plan) {
-            self.abort(sequence, reason, op, cx);
-        } else if let Some(shard) = attempt.fenced_shard(&self.fences) {
-            probe!("a confirmed read is fenced before an operation is blamed");
-            self.restart_fenced(sequence, shard, cx);
-        } else if attempt.blame.is_at_one_instant() {
-            self.abort(sequence, reason, op, cx);
-        } else {
-            probe!("a failure and the reads may not have been true together");
-            attempt.blame.hold_failures();
-            self.restart(sequence, cx);
-        }
-    }
-
-    /// Gives timestamps to the attempts that were waiting for a batch that has now come.
-    pub(super) fn stamp_waiting(&mut self, cx: &mut Context) {
-        let slice = cx.shared.budget.slice();
-        while cx.shared.budget.allows(slice)
-            && let Some(sequence) = self.stamping.pop_ready(&cx.shared.timestamp_client)
-        {
-            self.try_to_commit(sequence, cx);
-        }
-    }
-
-    /// Proposes the commit of an attempt that has all its votes, unless it must wait for a timestamp.
-    fn try_to_commit(&mut self, sequence: u64, cx: &mut Context) {
-        let Some(attempt) = self.attempts.get_mut(sequence) else { return };
-        let timestamp_client = &mut cx.shared.timestamp_client;
-        if self.reopening.precedes(timestamp_client.closing_of(self.group)) {
-            probe!("a commit waits for its group to be reopened");
-            attempt.bounds.batch = timestamp_client.order();
-        }
-        // Any earlier timer of the same name has a lower timestamp, so the batch tells of that one's layout.
-        // Once this node has it too, `reroute` plans the attempt again if need be.
-        if attempt.plan.may_lack_registrations(&cx.shared.topology, timestamp_client.layout()) {
-            probe!("a timer's commit waits for a later layout");
-            attempt.bounds.batch = timestamp_client.order();
-        }
-        let Some(at) = self.stamping.take_or_wait(sequence, attempt.bounds, timestamp_client)
-        else {
-            return;
-        };
-        self.admission.answered(Topology::CATALOG, sequence, cx.now);
-        if let Some(shard) = attempt.fenced_shard(&self.fences) {
-            probe!("a vote is fenced before its commit");
-            return self.restart_fenced(sequence, shard, cx);
-        } else if attempt.plan.snapshot >= Some(at) {
-            // The client made the snapshot up, so nobody can say what it would have read.
-            return self.abort(sequence, Reason::Conflict, None, cx);
-        } else if !cx.shared.tokens.allow(&attempt.plan, cx.now) {
-            return self.give_up(sequence, cx);
-        } else if !self.room.take(&attempt.plan.branches) {
-            probe!("the feeds have no room for a commit");
-            return self.abort(sequence, Reason::Busy, None, cx);
-        }
-        attempt.enter(Phase::Committing, cx);
-        let CommitPlan { key, digest, .. } = attempt.plan;
-        self.propose(key, Some(digest), Outcome::Committed(at), cx);
-    }
-
-    pub fn handle_new_leader(&mut self, group: GroupId, topology: &Topology) {
-        if matches!(topology.group(group).kind, GroupKind::Shard { .. }) {
-            self.rerouting.request();
-        }
-    }
-
-    /// What a shard's last leader held has gone with it, and a shard that had none can now be sent to.
-    pub(super) fn reroute(&mut self, cx: &mut Context) {
-        let slice = cx.shared.budget.slice();
-        while cx.shared.budget.allows(slice)
-            && let Some(sequence) = self.rerouting.next(&self.attempts)
-        {
-            let (attempt, directory) = (&self.attempts[sequence], &cx.shared.directory);
-            let term_of = |shard| directory.leader_of(shard).map_or(Term::default(), |it| it.term);
-            if attempt.phase == Phase::Committing {
-                continue;
-            } else if attempt.shard_behind(term_of).is_some()
-                || attempt.plan.is_outdated(&cx.shared.topology)
-            {
-                probe!("an attempt loses a claim with a shard's leader");
-                self.restart(sequence, cx);
-            } else {
-                self.send(sequence, false, cx);
-            }
-        }
-    }
-
-    pub(super) fn check_timers(&mut self, cx: &mut Context) {
-        let slice = cx.shared.budget.slice();
-        while cx.shared.budget.allows(slice)
-            && let Some(sequence) = self.timers.pop_due(cx.now)
-        {
-            let attempt = self.attempts.get(sequence);
-            let Some(attempt) = attempt.filter(|it| it.phase != Phase::Committing) else {
-                continue;
-            };
-            attempt.awaited_shards().for_each(|shard| cx.shared.directory.doubt(shard));
-            // An id that has expired can neither commit nor be resolved, so it must let go by itself.
-            let deadline = self.deadline_of(attempt, cx.now);
-            if deadline <= cx.now || cx.state.has_expired(attempt.plan.key) {
-                self.give_up(sequence, cx);
-            } else if attempt.trying_since.is_some_and(|since| cx.now - since >= GIVE_UP_AFTER) {
-                probe!("an attempt gets nowhere and gives up");
-                self.give_up(sequence, cx);
-            } else {
-                self.timers.set(deadline.min(cx.now + 2 * RESEND_AFTER), sequence);
-                self.send(sequence, true, cx);
-            }
-        }
-    }
-
-    /// An attempt that only stands in line at busy shards has longer than its caller gave it. They
-    /// will do its work either way, so an abort would waste that, and bring the caller back with a new
-    /// id. The same id, sent again, finds the outcome.
-    ///
-    /// One that lacks only its timestamp has at least that long in all. To give it up leaves no outcome,
-    /// and each copy with the same short timeout would end the same way.
-    fn deadline_of(&self, attempt: &Attempt, now: Moment) -> Moment {
-        if let (Phase::Stamping, Some(since)) = (attempt.phase, attempt.trying_since) {
-            return attempt.deadline.max(since + OVERTIME);
-        }
-        let is_busy = |shard| {
-            let last_answer = self.admission.last_answer(shard);
-            attempt.trying_since.is_some_and(|since| since < last_answer)
-                && now - last_answer <= TIMELY
-        };
-        let is_in_line = attempt.deadline <= now
-            && !self.pending[&attempt.plan.key].is_parked
-            && attempt.awaited_shards().next().is_some()
-            && attempt.awaited_shards().all(is_busy);
-        attempt.deadline + if is_in_line { OVERTIME } else { Duration::ZERO }
-    }
-
-    /// Tells every shard that may hold something. An abort need not wait for the log: once the
-    /// attempt is gone from here, nothing can commit it.
-    pub(super) fn end_attempt(
-        &mut self,
-        sequence: u64,
-        committed_at: Option<Timestamp>,
-        cx: &mut Context,
-    ) -> Option<Attempt> {
-        let attempt = self.attempts.remove(sequence)?;
-        let timed = committed_at.is_none()
-            && attempt.may_hold_keys()
-            && self.timed_undo.is_none_or(|(_, since)| cx.now - since >= UNDO_SAMPLE_GAP);
-        if timed {
-            self.timed_undo = Some((sequence, cx.now));
-        }
-        let (id, floor) = (self.attempt_id(sequence), self.attempts.floor());
-        for (branch, progress) in attempt.plan.branches.iter().zip(&attempt.progress) {
-            if let Some(leader) = cx.shared.directory.leader_of(branch.shard)
-                && progress.term().is_some()
-            {
-                // A commit has just been applied, so it is the last in its feeds.
-                let place = cx.state.feeds.of(branch.shard).end;
-                let decision =
-                    committed_at.map_or(Decision::Abort, |at| Decision::Commit { at, place });
-                let is_urgent = decision == Decision::Abort && branch.risk >= Risk::Stale;
-                let finish = Finish { attempt: id, floor, decision, timed, is_urgent };
-                cx.shared.send(leader.node, ToShard::Finish(finish));
-            }
-        }
-        Some(attempt)
-    }
-
-    fn abort(&mut self, sequence: u64, reason: Reason, op: Option<u16>, cx: &mut Context) {
-        let plan = self.end_attempt(sequence, None, cx).expect("it is live").plan;
-        self.propose(plan.key, Some(plan.digest), Outcome::Aborted { reason, op }, cx);
-    }
-
-    /// `unavailable` says that a store did not vote. If they all have, and the attempt lacks only the
-    /// catalog's word, no reason would be true. So the id is left without an outcome, as if it had been shed.
-    fn give_up(&mut self, sequence: u64, cx: &mut Context) {
-        let attempt = &self.attempts[sequence];
-        if attempt.phase != Phase::Stamping || cx.state.has_expired(attempt.plan.key) {
-            return self.abort(sequence, Reason::Unavailable, None, cx);
-        }
-        let plan = self.end_attempt(sequence, None, cx).expect("it is live").plan;
-        self.turn_away(plan.key, Unavailable::TimedOut, cx);
-    }
-
-    /// A fence that no takeover has set here may be from a history that the shard has given up. No election
-    /// would pass it unless the shard were told.
-    fn restart_fenced(&mut self, sequence: u64, shard: GroupId, cx: &mut Context) {
-        let fence = self.fences[shard];
-        if self.recalled.contains(&shard)
-            && let Some(leader) = cx.shared.directory.leader_of(shard).filter(|it| it.term < fence)
-        {
-            cx.shared.send(leader.node, ToShard::Superseded(fence));
-        }
-        cx.shared.directory.doubt(shard);
-        self.restart(sequence, cx);
-    }
-
-    fn restart(&mut self, sequence: u64, cx: &mut Context) {
-        let attempt = self.end_attempt(sequence, None, cx).expect("it is live");
-        cx.stats.restarts += 1;
-        self.begin(attempt, cx);
-    }
-
-    fn send(&mut self, sequence: u64, again: bool, cx: &mut Context) {
-        let header = (self.attempt_id(sequence), self.attempts.floor());
-        let attempt = self.attempts.get_mut(sequence).expect("it is live");
-        attempt.send(header, again, (&mut self.admission, &self.stamping), cx);
-    }
-
-    fn attempt_id(&self, sequence: u64) -> AttemptId {
-        AttemptId { group: self.group, term: self.term, sequence }
+    pub fn trying_since(&self) -> Option<Moment> {
+        self.trying_since
     }
 }

@@ -5,11 +5,13 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_protocol::{Moment, Request, Tuning};
+use ledgerline_protocol::{Moment, Request, Response, Tuning, Unavailable, probe, work};
 use ledgerline_replica::{Fetches, Replica};
-use ledgerline_storage::Miss;
+use ledgerline_storage::{Fault, Miss};
 
+use super::{Context, DecisionLeader};
 use crate::Caller;
+use crate::shared::budget::cost;
 
 #[derive(Default)]
 pub struct ColdRequests {
@@ -38,7 +40,7 @@ impl ColdRequest {
 impl ColdRequests {
     /// Returns false if there is no room.
     #[must_use]
-    pub fn push(&mut self, request: ColdRequest, tuning: &Tuning) -> bool {
+    fn push(&mut self, request: ColdRequest, tuning: &Tuning) -> bool {
         if self.requests.len() >= tuning.transactions || self.bytes >= tuning.transaction_bytes {
             return false;
         }
@@ -49,10 +51,43 @@ impl ColdRequests {
     }
 
     /// Keeps the fetches going, and returns the oldest request whose block has been read.
-    pub fn pop_fetched(&mut self, replica: &mut Replica) -> Option<ColdRequest> {
+    fn pop_fetched(&mut self, replica: &mut Replica) -> Option<ColdRequest> {
         self.fetches.advance(replica);
         let request = self.requests.remove(&self.fetches.pop_fetched()?).expect("it was pushed");
         self.bytes -= request.bytes();
         Some(request)
+    }
+}
+
+impl DecisionLeader {
+    pub(super) fn try_again_after_fetching(
+        &mut self,
+        miss: Miss,
+        mut request: ColdRequest,
+        cx: &mut Context,
+    ) {
+        probe!("a request waits for an outcome from the disk");
+        request.missed.join_new(miss);
+        let caller = request.caller;
+        if !self.cold.push(request, &cx.shared.tuning) {
+            cx.shared.respond(caller, Response::Unavailable(Unavailable::Overloaded));
+        }
+    }
+
+    /// Handles the requests whose outcomes have come from the disk, and fetches for the others.
+    pub fn resume_cold_requests(&mut self, cx: &mut Context) -> Result<(), Fault> {
+        let slice = cx.shared.budget.slice();
+        while let Some(ColdRequest { caller, request, deadline, missed }) =
+            self.cold.pop_fetched(cx.replica)
+        {
+            work::charge(cost::STEP);
+            if cx.now < deadline {
+                self.try_request(caller, request, deadline - cx.now, missed, cx)?;
+            }
+            if !cx.shared.budget.allows(slice) {
+                break;
+            }
+        }
+        Ok(())
     }
 }

@@ -1,137 +1,211 @@
-//! What the leader does for [`Admission`](super::admission::Admission): it queues commits, starts or sheds those
-//! whose wait is over, reports what the shards say about their load, and sends the probes.
+//! How much a decision leader takes on, and when each commit may start.
+//!
+//! A commit is [queued](Load::enqueue) here and [taken out](Load::dequeue) again, and its progress is noted. That can
+//! delay it or turn it away, and nothing else. [`Admission`] has the queues, and a window for each group.
 
 use std::time::Duration;
 
-use ledgerline_model::{GroupId, GroupKind, Reason, Topology};
+use ledgerline_model::{GroupId, Reason, Term, Topology};
+use ledgerline_protocol::work::Allowance;
 use ledgerline_protocol::{
-    AttemptId, CommitPlan, Moment, Reply, Response, ToShard, TxnKey, Unavailable, probe,
+    AttemptId, Branch, CommitPlan, Moment, Reply, Response, ToShard, Tuning, Unavailable, probe,
 };
 
-use super::admission::{Applicant, Verdict};
-use super::{Context, DecisionLeader, Pending};
+use super::admission::{Admission, Applicant, Verdict};
+use super::{Context, proposals::Proposals};
+use crate::Shared;
+use crate::decision::feeds::{self, FeedBudget, Feeds};
 use crate::decision::outcomes::Record;
 use crate::shared::budget::cost;
 use crate::shared::stamper::Purpose;
 
-impl DecisionLeader {
-    /// Returns the bytes that it holds from now on.
-    pub(super) fn queue_for_admission(
+pub struct Load {
+    group: GroupId,
+    term: Term,
+    admission: Admission,
+    feeds: FeedBudget,
+    /// The ids that have been taken on and have no outcome yet, and their size.
+    ids: usize,
+    bytes: usize,
+    /// How many of those came only to be cancelled.
+    cancelling: usize,
+    /// How many of those have had to wait for a key.
+    parked: usize,
+}
+
+/// What one id adds to the [`Load`], until it is decided or turned away.
+#[derive(Default)]
+#[must_use]
+pub struct Charge {
+    bytes: usize,
+    /// Of its first attempt, by which the windows know it, or zero before that.
+    first_sequence: u64,
+    is_parked: bool,
+    came_to_be_cancelled: bool,
+}
+
+impl Charge {
+    pub fn has_waited_for_a_key(&self) -> bool {
+        self.is_parked
+    }
+
+    pub fn note_attempt(&mut self, sequence: u64) {
+        if self.first_sequence == 0 {
+            self.first_sequence = sequence;
+        }
+    }
+}
+
+/// What a commit calls on its way, in that order.
+impl Load {
+    pub fn enqueue(
         &mut self,
         mut plan: CommitPlan,
         timeout: Duration,
         cx: &mut Context,
-    ) -> Result<usize, Response> {
+    ) -> Result<Charge, Response> {
         if cx.replica.refusal() == Some(Reason::DiskFull) {
             return Err(Response::Unavailable(Unavailable::DiskFull));
         }
         let tuning = &cx.shared.tuning;
         if !self.has_room_for_a_commit(tuning.transactions)
-            || self.pending_bytes >= tuning.transaction_bytes
+            || self.bytes >= tuning.transaction_bytes
             || cx.replica.refusal().is_some()
         {
             return Err(shed(Unavailable::Overloaded, cx));
         }
         plan.replan(&cx.shared.topology);
-        let (bytes, is_crowded) = (plan.bytes(), self.is_crowded(cx));
+        let (bytes, is_crowded) = (plan.bytes(), self.is_crowded(tuning));
         // Leave time to log an abort, which is a better answer than "unknown".
         let applicant = Applicant { plan, arrived: cx.now, deadline: cx.now + timeout * 4 / 5 };
         self.admission.offer(applicant, is_crowded).map_err(|cause| shed(cause, cx))?;
-        Ok(bytes)
+        Ok(self.add(Charge { bytes, ..Charge::default() }))
     }
 
-    pub(super) fn admit(&mut self, cx: &mut Context) {
+    /// Sets this turn's pace, and returns the part of the turn that starting commits may take.
+    pub fn begin_dequeuing(&mut self, proposals: &mut Proposals, cx: &mut Context) -> Allowance {
         // While many ids are being cancelled, commits must leave them the leader's time, since those
         // outcomes are owed in five seconds. With none at all, a flood of `resolve` would stop all sales.
         let room = cx.shared.tuning.transactions;
         let is_flooded = self.cancelling >= room.div_ceil(16);
         self.admission.narrow(is_flooded.then(|| room.div_ceil(128)));
-        self.proposals.note_sync(cx.replica.recent_write());
-        self.admission.hold(self.proposals.is_behind() && !is_flooded);
-        let slice = cx.shared.budget.slice();
-        while cx.shared.budget.allows(slice)
-            && let Some(verdict) = self.admission.poll(self.is_crowded(cx), cx.now)
-        {
-            let (Applicant { plan, deadline, .. }, refusal) = match verdict {
-                Verdict::Admitted(applicant) => (applicant, None),
-                Verdict::TurnedAway(applicant, cause) => (applicant, Some(cause)),
-                Verdict::Moved => continue,
-            };
-            let is_waiting = |it: &&mut Pending| it.sequence == 0 && it.proposed.is_none();
-            let Some(pending) = self.pending.get_mut(&plan.key).filter(is_waiting) else {
-                probe!("a transaction is cancelled before it is admitted");
-                continue;
-            };
-            if let Some(cause) = refusal {
-                // No shard has heard of it, so it can be forgotten without an outcome.
-                self.turn_away(plan.key, cause, cx);
-            } else {
-                pending.first_sequence = self.attempts.next_number();
-                self.start(plan, deadline, cx);
+        proposals.note_sync(cx.replica.recent_write());
+        self.admission.hold(proposals.is_behind() && !is_flooded);
+        cx.shared.budget.slice()
+    }
+
+    /// The next commit whose wait is over, with its deadline, or else with why it must be turned away.
+    pub fn dequeue(
+        &mut self,
+        slice: Allowance,
+        cx: &mut Context,
+    ) -> Option<(CommitPlan, Result<Moment, Unavailable>)> {
+        while cx.shared.budget.allows(slice) {
+            match self.admission.poll(self.is_crowded(&cx.shared.tuning), cx.now)? {
+                Verdict::Admitted(it) => return Some((it.plan, Ok(it.deadline))),
+                Verdict::TurnedAway(it, cause) => return Some((it.plan, Err(cause))),
+                Verdict::Moved => {}
             }
         }
-        // A shard must not sit idle while branches that it has yet to be sent keep its window shut.
+        None
+    }
+
+    /// A shard must not sit idle while branches that it has yet to be sent keep its window shut.
+    pub fn end_dequeuing(&self, cx: &mut Context) {
         for leader in self.admission.shut().filter_map(|group| cx.shared.directory.leader_of(group))
         {
             cx.shared.waves.hurry(leader.node);
         }
     }
 
-    /// Forgets a transaction that has no attempt under way, and gives it no outcome.
-    pub(super) fn turn_away(&mut self, txn: TxnKey, cause: Unavailable, cx: &mut Context) {
-        let pending = self.pending.remove(&txn).expect("it was taken on");
-        self.pending_bytes -= pending.bytes;
-        self.parked -= usize::from(pending.is_parked);
-        if pending.first_sequence > 0 {
-            self.admission.queued(pending.first_sequence);
+    pub fn note_started(&mut self, sequence: u64, plan: &CommitPlan, cx: &Context) {
+        self.admission.admitted(sequence, plan.bytes(), cx.now);
+        for branch in plan.branches.iter() {
+            if cx.shared.directory.leader_of(branch.shard).is_none() {
+                // Nothing can be sent there yet, but its window must fill all the same.
+                self.admission.sent(branch.shard, sequence, 0, cx.now);
+            }
         }
-        let response = shed(cause, cx);
-        pending.askers.into_iter().for_each(|it| cx.shared.respond(it.caller, response.clone()));
     }
 
-    /// Transactions that are stuck must leave room for `resolve`, which needs no store.
-    fn has_room_for_a_commit(&self, room: usize) -> bool {
-        let commits = self.pending.len() - self.cancelling;
-        self.pending.len() < room && commits + room.div_ceil(8) < room
+    pub fn is_overdue(&self, shard: GroupId, now: Moment) -> bool {
+        self.admission.is_overdue(shard, now)
     }
 
-    /// And a flood of `resolve` must leave a little for commits.
-    pub(super) fn has_room_to_cancel(&self, room: usize) -> bool {
-        self.pending.len() < room && self.cancelling + room / 32 < room
-    }
-
-    /// Whether half of the leader's room is taken, so that the rest should be kept for
-    /// transactions that need not wait.
-    pub(super) fn is_crowded(&self, cx: &Context) -> bool {
-        let tuning = &cx.shared.tuning;
-        self.pending.len() > tuning.transactions / 2
-            || self.pending_bytes > tuning.transaction_bytes / 2
+    pub fn note_sent(&mut self, shard: GroupId, sequence: u64, bytes: usize, now: Moment) {
+        self.admission.sent(shard, sequence, bytes, now);
     }
 
     /// Takes any reply of this term, even to an attempt that has ended.
-    pub(super) fn note_load(&mut self, sequence: u64, shard: GroupId, reply: &Reply, now: Moment) {
+    pub fn note_reply(&mut self, sequence: u64, shard: GroupId, reply: &Reply, now: Moment) {
         match reply {
             Reply::Probed => self.admission.probe_answered(shard, sequence, now),
             // A finish overtakes the branches that wait for the shard's thread.
             Reply::Freed => {}
             _ => self.admission.answered(shard, sequence, now),
         }
-        if *reply == Reply::Queued
-            && let Some(attempt) = self.attempts.get(sequence)
-        {
-            let pending = self.pending.get_mut(&attempt.plan.key).expect("it was taken on");
-            self.parked += usize::from(!std::mem::replace(&mut pending.is_parked, true));
-            self.admission.queued(pending.first_sequence);
+    }
+
+    pub fn note_waiting_for_a_key(&mut self, charge: &mut Charge) {
+        self.parked += usize::from(!std::mem::replace(&mut charge.is_parked, true));
+        self.admission.queued(charge.first_sequence);
+    }
+
+    pub fn note_awaiting_timestamp(&mut self, sequence: u64, now: Moment) {
+        self.admission.sent(Topology::CATALOG, sequence, 0, now);
+    }
+
+    pub fn note_stamped(&mut self, sequence: u64, now: Moment) {
+        self.admission.answered(Topology::CATALOG, sequence, now);
+    }
+
+    /// For all of the branches, or else it returns false.
+    pub fn take_room_in_feeds(&mut self, branches: &[Branch]) -> bool {
+        self.feeds.take(branches)
+    }
+
+    /// The branches were to commit, but their id expired on its way to the log.
+    pub fn give_back_room_in_feeds(&mut self, branches: &[Branch]) {
+        branches.iter().for_each(|it| self.feeds.give_back(it.shard, feeds::size(&it.body)));
+    }
+
+    pub fn note_decided(&mut self, charge: Charge, now: Moment) {
+        self.admission.decided(charge.first_sequence, now);
+        self.remove(charge);
+    }
+
+    pub fn note_turned_away(&mut self, charge: Charge, cx: &mut Context) {
+        if charge.first_sequence > 0 {
+            self.admission.queued(charge.first_sequence);
         }
+        self.remove(charge);
+        count_as_shed(cx);
+    }
+}
+
+impl Load {
+    pub fn new(group: GroupId, term: Term, feeds: &Feeds, shared: &Shared) -> Self {
+        let Shared { topology, tuning, .. } = shared;
+        let admission = Admission::new(group, kinds(topology), tuning.attempts);
+        let feeds = FeedBudget::new(feeds, tuning.feed_bytes, topology.shards().len());
+        Self { group, term, admission, feeds, ids: 0, bytes: 0, cancelling: 0, parked: 0 }
+    }
+
+    /// For an id that comes only to be cancelled.
+    pub fn admit_cancellation(&mut self, cx: &mut Context) -> Result<Charge, Response> {
+        if !self.has_room_to_cancel(cx.shared.tuning.transactions) {
+            return Err(shed(Unavailable::Overloaded, cx));
+        }
+        Ok(self.add(Charge { came_to_be_cancelled: true, ..Charge::default() }))
     }
 
     /// Each probe goes the way that the group's real work does.
-    pub(super) fn send_probes(&mut self, cx: &mut Context) {
+    pub fn send_probes(&mut self, proposals: &mut Proposals, cx: &mut Context) {
         for (group, sequence) in self.admission.poll_probes(cx.now) {
             probe!("a shut window probes its group");
             let id = AttemptId { group: self.group, term: self.term, sequence };
             if group == self.group {
-                self.proposals.push(&Record::Probe(id), cost::VISIT);
+                proposals.push(&Record::Probe(id), cost::VISIT);
             } else if group == Topology::CATALOG {
                 cx.shared.timestamp_client.request(Purpose::Probe(id), cx.now);
             } else if let Some(leader) = cx.shared.directory.leader_of(group) {
@@ -148,30 +222,84 @@ impl DecisionLeader {
         }
     }
 
+    /// So many bytes have left the shard's feed.
+    pub fn handle_dropped(&mut self, shard: GroupId, bytes: usize) {
+        self.feeds.give_back(shard, bytes);
+    }
+
     /// A shard's new leader has none of what was sent to the old one, or was meant for it.
-    pub fn reopen_window(&mut self, group: GroupId, topology: &Topology) {
-        if matches!(topology.group(group).kind, GroupKind::Shard { .. }) {
-            self.admission.reopen(group);
-        }
+    pub fn handle_new_leader(&mut self, shard: GroupId) {
+        self.admission.reopen(shard);
+    }
+
+    pub fn handle_topology(&mut self, topology: &Topology) {
+        self.admission.add_groups(kinds(topology));
+        self.feeds.share_among(topology.shards().len());
+    }
+
+    pub fn handle_retired(&mut self, shard: GroupId) {
+        self.admission.retire(shard);
+    }
+
+    pub fn last_answer(&self, shard: GroupId) -> Moment {
+        self.admission.last_answer(shard)
     }
 
     pub fn throttled(&self) -> Vec<GroupId> {
         self.admission.shut().collect()
     }
 
-    pub(super) fn note_admitted(&mut self, plan: &CommitPlan, cx: &Context) {
-        self.admission.admitted(self.attempts.next_number(), plan.bytes(), cx.now);
-        for branch in plan.branches.iter() {
-            if cx.shared.directory.leader_of(branch.shard).is_none() {
-                // Nothing can be sent there yet, but its window must fill all the same.
-                self.admission.sent(branch.shard, self.attempts.next_number(), 0, cx.now);
-            }
-        }
+    pub fn parked(&self) -> usize {
+        self.parked
+    }
+
+    pub fn fullness_of_feeds(&self) -> f64 {
+        self.feeds.fullness()
+    }
+
+    fn add(&mut self, charge: Charge) -> Charge {
+        self.ids += 1;
+        self.bytes += charge.bytes;
+        self.cancelling += usize::from(charge.came_to_be_cancelled);
+        charge
+    }
+
+    fn remove(&mut self, charge: Charge) {
+        self.ids -= 1;
+        self.bytes -= charge.bytes;
+        self.cancelling -= usize::from(charge.came_to_be_cancelled);
+        self.parked -= usize::from(charge.is_parked);
+    }
+
+    /// Transactions that are stuck must leave room for `resolve`, which needs no store.
+    fn has_room_for_a_commit(&self, room: usize) -> bool {
+        let commits = self.ids - self.cancelling;
+        self.ids < room && commits + room.div_ceil(8) < room
+    }
+
+    /// And a flood of `resolve` must leave a little for commits.
+    fn has_room_to_cancel(&self, room: usize) -> bool {
+        self.ids < room && self.cancelling + room / 32 < room
+    }
+
+    /// Whether half of the leader's room is taken, so that the rest should be kept for
+    /// transactions that need not wait.
+    fn is_crowded(&self, tuning: &Tuning) -> bool {
+        self.ids > tuning.transactions / 2 || self.bytes > tuning.transaction_bytes / 2
     }
 }
 
-pub fn shed(cause: Unavailable, cx: &mut Context) -> Response {
+/// Each group, and whether it is a shard.
+fn kinds(topology: &Topology) -> impl Iterator<Item = (GroupId, bool)> {
+    topology.groups().iter().map(|group| (group.id, group.store().is_some()))
+}
+
+fn shed(cause: Unavailable, cx: &mut Context) -> Response {
+    count_as_shed(cx);
+    Response::Unavailable(cause)
+}
+
+fn count_as_shed(cx: &mut Context) {
     probe!("a decision group sheds a request");
     cx.stats.shed += 1;
-    Response::Unavailable(cause)
 }

@@ -1,13 +1,18 @@
 //! Two-phase commit, as run by a decision group's leader for one term.
 //!
-//! A commit goes through three files. `requests` answers it if its id has an outcome already. `deciding`
-//! takes the id on, logs its outcome and gives the answer. In between, `attempt` prepares its branches,
-//! counts the votes, and finishes it at the shards.
+//! A commit goes through four files, each from its top:
 //!
-//! The rest serve those. `admission` and `load` say when an attempt may begin, `contention` in what order
-//! its branches go, and `stamping` gives it its timestamp, or `blame` its reason. `proposals` has what waits
-//! for the log, and `cold` what waits for the disk. `collect` lets old records go, `following` serves the log's
-//! readers, and `recovery` and `reopening` are for after a failure.
+//! 1. `requests` answers an id that has an outcome, and takes on a new one.
+//! 2. `prepare` starts an `attempt`, which sends the branches, and counts the votes.
+//! 3. `decide` proposes the commit or the abort to the log.
+//! 4. `finish` gets it back from there, tells the shards, and answers the client.
+//!
+//! On the way, `contention` says which branch goes first, `stamping` gives a commit its timestamp, `blame` gives an
+//! abort its reason, and `proposals` gathers records into entries.
+//!
+//! Nothing else is needed to follow one. `load`, with its `admission`, is told of each step, and can only delay a commit
+//! or turn it away. `retries`, `resolving`, `recovery` and `reopening` are for after a failure. `cold` fetches old
+//! outcomes, `collect` lets old records go, `following` serves the log's readers, and `undo_timer` keeps a statistic.
 //!
 //! Nobody hears an outcome, commit or abort, before it has come back from the log. A leader that is
 //! deposed just vanishes: its clients ask again, and its shards ask what happened.
@@ -18,28 +23,33 @@ mod blame;
 mod cold;
 mod collect;
 mod contention;
-mod deciding;
+mod decide;
+mod finish;
 mod following;
 mod load;
+mod prepare;
 mod proposals;
 mod recovery;
 mod reopening;
 mod requests;
+mod resolving;
+mod retries;
 mod stamping;
+mod undo_timer;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ledgerline_model::status::DecisionStats;
-use ledgerline_model::{AppId, ByGroup, GroupId, Term, Timestamp, Topology};
-use ledgerline_protocol::{ContentDigest, Every, HashMap, Moment, Request, TxnKey};
+use ledgerline_model::{AppId, ByGroup, GroupId, Term, Timestamp};
+use ledgerline_protocol::{AttemptId, ContentDigest, Every, HashMap, Moment, Request, TxnKey};
 use ledgerline_replica::{Replica, Round};
 use ledgerline_storage::Fault;
 use smallvec::SmallVec;
 
-use self::{admission::Admission, cold::ColdRequests};
 use self::{attempt::Attempt, contention::Contention, proposals::Proposals, stamping::Stamping};
-use crate::decision::{feeds::FeedBudget, outcomes::State};
+use self::{cold::ColdRequests, load::Load, undo_timer::UndoTimer};
+use crate::decision::outcomes::State;
 use crate::shared::numbered::Numbered;
 use crate::shared::timers::{Timers, Walk};
 use crate::shared::waves::LastEntry;
@@ -50,34 +60,28 @@ pub struct DecisionLeader {
     term: Term,
     /// Every id that has been taken on and has no outcome yet.
     pending: HashMap<TxnKey, Pending>,
-    pending_bytes: usize,
-    /// How many of those ids came only to be cancelled.
-    cancelling: usize,
     /// Every application that has had one of those.
     apps: BTreeSet<AppId>,
-    /// How many of those have had to wait for a key.
-    parked: usize,
     /// Every attempt that may still commit, by sequence number.
     attempts: Numbered<Attempt>,
     /// One for each attempt: when to resend its branches, or give up.
     timers: Timers,
     /// Over the attempts, after a shard has changed its leader.
     rerouting: Walk,
-    /// The latest fence that is in the log, or on its way there.
+    /// Each shard's latest *fence* that is in the log, or on its way there. That is the term of a new leader of the
+    /// shard, which has none of its predecessors' claims. So their votes count no more.
     fences: ByGroup<Term>,
     /// The shards for which that is not a takeover's.
     recalled: BTreeSet<GroupId>,
     /// The version whose successions are in the log, or on their way there.
     layout: Timestamp,
-    pub room: FeedBudget,
     proposals: Proposals,
     last_entry: LastEntry,
     /// "No outcome yet" is a read, which a deposed leader must not answer.
     lookups: VecDeque<(Round, Caller, Request)>,
     cold: ColdRequests,
-    /// The abort that is being timed, and since when.
-    timed_undo: Option<(u64, Moment)>,
-    admission: Admission,
+    undo_timer: UndoTimer,
+    pub load: Load,
     contention: Contention,
     stamping: Stamping,
     reopening: reopening::Reopening,
@@ -105,23 +109,15 @@ struct Asker {
 
 struct Pending {
     askers: SmallVec<[Asker; 1]>,
-    bytes: usize,
+    charge: load::Charge,
     arrived: Moment,
-    /// Its first attempt and its latest, or zero before it is admitted.
-    first_sequence: u64,
+    /// Its latest attempt, or zero before it has started.
     sequence: u64,
     /// A shard has said that its snapshot is gone.
     is_outdated: bool,
-    is_parked: bool,
-    came_to_be_cancelled: bool,
     is_cancelled: bool,
     /// When its outcome was put among the proposals. From then on nothing can change it.
     proposed: Option<Moment>,
-}
-
-/// Each group, and whether it is a shard.
-fn kinds(topology: &Topology) -> impl Iterator<Item = (GroupId, bool)> {
-    topology.groups().iter().map(|group| (group.id, group.store().is_some()))
 }
 
 impl DecisionLeader {
@@ -138,27 +134,19 @@ impl DecisionLeader {
             group,
             term,
             pending: HashMap::default(),
-            pending_bytes: 0,
-            cancelling: 0,
             apps: BTreeSet::new(),
-            parked: 0,
             attempts: Numbered::starting_at(first_sequence(shared.clock.unix_ms)),
             timers: Timers::default(),
             rerouting: Walk::default(),
             fences: feeds.clone().map(|(shard, feed)| (shard, feed.fence)).collect(),
             recalled: feeds.filter(|(_, feed)| feed.fenced_by.is_none()).map(|it| it.0).collect(),
             layout: Timestamp::default(),
-            room: FeedBudget::new(
-                &state.feeds,
-                shared.tuning.feed_bytes,
-                shared.topology.shards().len(),
-            ),
             proposals: Proposals::new(shared.tuning.turn_work, shared.tuning.entry_bytes),
             last_entry: LastEntry::default(),
             lookups: VecDeque::new(),
             cold: ColdRequests::default(),
-            timed_undo: None,
-            admission: Admission::new(group, kinds(&shared.topology), shared.tuning.attempts),
+            undo_timer: UndoTimer::default(),
+            load: Load::new(group, term, &state.feeds, shared),
             contention: Contention::default(),
             reopening: reopening::Reopening::default(),
             stamping: Stamping::new(state.newest),
@@ -172,19 +160,16 @@ impl DecisionLeader {
         self.pending.len()
     }
 
-    pub fn parked(&self) -> usize {
-        self.parked
-    }
-
     pub fn attempts(&self) -> usize {
         self.attempts.len()
     }
 
+    /// Runs after each batch of messages. A commit needs only `start_commits`, `stamp_waiting` and `propose_entry`.
     pub fn turn(&mut self, cx: &mut Context) -> Result<(), Fault> {
         if self.chores.is_due(cx.now) {
             self.move_horizon(cx);
             self.survey(cx);
-            self.send_probes(cx);
+            self.load.send_probes(&mut self.proposals, cx);
         }
         self.ask_to_reopen(cx);
         self.stamp_waiting(cx);
@@ -192,9 +177,13 @@ impl DecisionLeader {
         self.reroute(cx);
         self.check_timers(cx);
         self.answer_lookups(cx)?;
-        self.admit(cx);
+        self.start_commits(cx);
         self.propose_entry(cx);
         Ok(())
+    }
+
+    fn attempt_id(&self, sequence: u64) -> AttemptId {
+        AttemptId { group: self.group, term: self.term, sequence }
     }
 }
 

@@ -3,7 +3,7 @@
 use ledgerline_model::{GroupId, Term, Topology};
 use ledgerline_protocol::{AttemptId, Decision, FeedOffset, Fence, Finish, Inquiry, probe, work};
 
-use super::{Context, DecisionLeader, kinds};
+use super::{Context, DecisionLeader};
 use crate::decision::outcomes::Record;
 use crate::shared::budget::cost;
 
@@ -61,8 +61,7 @@ impl DecisionLeader {
     }
 
     pub fn handle_topology(&mut self, topology: &Topology) {
-        self.admission.add_groups(kinds(topology));
-        self.room.share_among(topology.shards().len());
+        self.load.handle_topology(topology);
         // It may outdate the plans of attempts that are under way.
         self.rerouting.request();
     }
@@ -79,7 +78,7 @@ impl DecisionLeader {
                 self.proposals.push(&Record::Succeed { parents, heirs }, cost::VISIT);
             }
             it.parents.iter().for_each(|&parent| self.fences[parent] = Term::RETIRED);
-            it.parents.iter().for_each(|&parent| self.admission.retire(parent));
+            it.parents.iter().for_each(|&parent| self.load.handle_retired(parent));
             self.rerouting.request();
         }
         for shard in topology.layout().retired.iter().filter(|it| feeds.of(it.id).start().is_some())

@@ -1,19 +1,20 @@
-//! Answers a request about an id from the log, if that has its outcome, and otherwise passes it to `deciding`.
+//! A commit's first step. If its id has an outcome, that is the answer. If the id is under way, the request waits for
+//! that outcome too. Otherwise the id is taken on, and `prepare` goes on from there.
 
 use std::time::Duration;
 
 use ledgerline_model::{AppId, Invalid, Rejection};
-use ledgerline_protocol::timing::RESEND_AFTER;
-use ledgerline_protocol::{Request, Response, TxnKey, Unavailable, probe, work};
+use ledgerline_protocol::{CommitPlan, Moment, Request, Response, TxnKey, work};
 use ledgerline_storage::{Fault, Miss};
 
-use super::deciding::{CANCELLED, response};
-use super::{Context, DecisionLeader, cold::ColdRequest};
+use super::{Asker, Context, DecisionLeader, Pending};
+use super::{cold::ColdRequest, finish::response, load::Charge};
 use crate::Caller;
 use crate::decision::outcomes::{self, ANY_APP};
 use crate::shared::budget::cost;
 
-const OVERLOADED: Response = Response::Unavailable(Unavailable::Overloaded);
+/// Requests that may wait for one transaction. Beyond that, the oldest is left to ask again.
+const ASKERS: usize = 16;
 
 impl DecisionLeader {
     pub fn handle_request(
@@ -31,13 +32,13 @@ impl DecisionLeader {
         self.try_request(caller, request, timeout, Miss::default(), cx)
     }
 
-    /// `missed` is what the request's earlier tries have waited for.
-    fn try_request(
+    /// `missed` is what the request's earlier tries have had to fetch from the disk.
+    pub(super) fn try_request(
         &mut self,
         caller: Caller,
         request: Request,
         timeout: Duration,
-        mut missed: Miss,
+        missed: Miss,
         cx: &mut Context,
     ) -> Result<(), Fault> {
         work::charge(cost::STEP);
@@ -50,53 +51,24 @@ impl DecisionLeader {
         let look = || Ok((known(txn, &request, cx)?, is_barred(txn, &request, cx)?));
         let (known, is_barred) = match if is_pending { Ok((None, false)) } else { look() } {
             Err(Fault::Miss(miss)) => {
-                probe!("a request waits for an outcome from the disk");
-                missed.join_new(miss);
                 let cold = ColdRequest { caller, request, deadline: cx.now + timeout, missed };
-                if !self.cold.push(cold, &cx.shared.tuning) {
-                    cx.shared.respond(caller, OVERLOADED);
-                }
+                self.try_again_after_fetching(miss, cold, cx);
                 return Ok(());
             }
             known => known?,
         };
         let response = match (known, request) {
-            (
-                None | Some(Response::Decided(CANCELLED)),
-                Request::Resolve(_, Some(token)) | Request::ResolveAsAdmin(_, Some(token)),
-            ) if cx.shared.tokens.is_revoked(token) => None,
-            // Nobody can say yet whether that one will commit. The gateway asks again.
-            (None | Some(Response::Decided(CANCELLED)), Request::ResolveAsAdmin(..))
-                if self.is_anothers(txn) =>
-            {
-                None
-            }
-            (own @ (None | Some(Response::Decided(CANCELLED))), Request::ResolveAsAdmin(..))
-                if !is_barred
-                    && self
-                        .pending
-                        .get(&txn)
-                        .is_none_or(|it| it.proposed.is_none() || it.is_cancelled) =>
-            {
-                // The answer waits for the second record, and so for both.
-                let first = own.map_or_else(|| self.cancel(None, txn, cx), |_| Ok(()));
-                first
-                    .and_then(|()| self.cancel(Some(caller), TxnKey { app: ANY_APP, ..txn }, cx))
-                    .err()
-            }
-            (Some(response), _) => Some(response),
+            (Some(response), Request::Commit(_)) => Some(response),
             // Its token is revoked, or else this node will soon know better, and the gateway asks again.
             (None, Request::Commit(plan)) if !cx.shared.tokens.allow(&plan, cx.now) => None,
+            // An administrator has cancelled the id, whoever sends it.
             (None, Request::Commit(_))
                 if is_barred || self.pending.contains_key(&TxnKey { app: ANY_APP, ..txn }) =>
             {
                 self.cancel(Some(caller), txn, cx).err()
             }
             (None, Request::Commit(plan)) => self.commit(caller, plan, timeout, cx).err(),
-            (None, Request::Resolve(..) | Request::ResolveAsAdmin(..)) => {
-                self.cancel(Some(caller), txn, cx).err()
-            }
-            (None, request) => self.look_up(caller, request, cx),
+            (known, request) => self.resolve_or_look_up(caller, request, known, is_barred, cx),
         };
         if let Some(response) = response {
             cx.shared.respond(caller, response);
@@ -104,56 +76,56 @@ impl DecisionLeader {
         Ok(())
     }
 
-    /// Whether another application has the same id under way.
-    fn is_anothers(&self, txn: TxnKey) -> bool {
-        let mut others = self.apps.iter().filter(|&&app| app != txn.app && app != ANY_APP);
-        others.any(|&app| self.pending.contains_key(&TxnKey { app, ..txn }))
-    }
-
-    /// Has the request answered once this leader is confirmed, unless it returns a refusal.
-    fn look_up(&mut self, caller: Caller, request: Request, cx: &mut Context) -> Option<Response> {
-        if self.lookups.len() >= cx.shared.tuning.transactions {
-            return Some(OVERLOADED);
-        }
-        self.lookups.push_back((cx.replica.confirm(), caller, request));
-        None
-    }
-
-    pub(super) fn answer_lookups(&mut self, cx: &mut Context) -> Result<(), Fault> {
-        let (confirmed, slice) = (cx.replica.confirmed(), cx.shared.budget.slice());
-        while cx.shared.budget.allows(slice)
-            && let Some((_, caller, request)) =
-                self.lookups.pop_front_if(|next| next.0 <= confirmed)
-        {
-            match known(request.txn().expect("it is about an id"), &request, cx) {
-                // The block has been evicted since the lookup arrived, so that begins again.
-                Err(Fault::Miss(_)) => self.handle_request(caller, request, RESEND_AFTER, cx)?,
-                known => cx.shared.respond(caller, known?.unwrap_or(Response::Undecided)),
-            }
+    /// Queues the commit for [`start_commits`](Self::start_commits), which as a rule takes it later in this turn.
+    /// The error is the answer to one for which there is no room.
+    fn commit(
+        &mut self,
+        caller: Caller,
+        plan: CommitPlan,
+        timeout: Duration,
+        cx: &mut Context,
+    ) -> Result<(), Response> {
+        let (txn, asker) = (plan.key, Some(Asker { caller, digest: Some(plan.digest) }));
+        if !self.join(txn, asker) {
+            let charge = self.load.enqueue(plan, timeout, cx)?;
+            self.take_on(txn, asker, charge, cx.now);
         }
         Ok(())
     }
 
-    /// Handles the requests whose outcomes have come from the disk, and fetches for the others.
-    pub fn resume_cold_requests(&mut self, cx: &mut Context) -> Result<(), Fault> {
-        let slice = cx.shared.budget.slice();
-        while let Some(ColdRequest { caller, request, deadline, missed }) =
-            self.cold.pop_fetched(cx.replica)
-        {
-            work::charge(cost::STEP);
-            if cx.now < deadline {
-                self.try_request(caller, request, deadline - cx.now, missed, cx)?;
-            }
-            if !cx.shared.budget.allows(slice) {
-                break;
-            }
+    /// Has the asker wait for the id's outcome, and returns true, if the id has been taken on.
+    pub(super) fn join(&mut self, txn: TxnKey, asker: Option<Asker>) -> bool {
+        let Some(Pending { askers, .. }) = self.pending.get_mut(&txn) else { return false };
+        if let Some(asker) = asker.filter(|it| !askers.contains(it)) {
+            askers.drain(..askers.len().saturating_sub(ASKERS - 1));
+            askers.push(asker);
         }
-        Ok(())
+        true
+    }
+
+    pub(super) fn take_on(
+        &mut self,
+        txn: TxnKey,
+        asker: Option<Asker>,
+        charge: Charge,
+        now: Moment,
+    ) {
+        self.apps.insert(txn.app);
+        let pending = Pending {
+            askers: asker.into_iter().collect(),
+            charge,
+            arrived: now,
+            sequence: 0,
+            is_outdated: false,
+            is_cancelled: false,
+            proposed: None,
+        };
+        self.pending.insert(txn, pending);
     }
 }
 
 /// The answer, if the applied log has one. An outcome never changes, so any replica could give it.
-fn known(txn: TxnKey, request: &Request, cx: &Context) -> Result<Option<Response>, Fault> {
+pub fn known(txn: TxnKey, request: &Request, cx: &Context) -> Result<Option<Response>, Fault> {
     let digest = if let Request::Commit(plan) = request { Some(plan.digest) } else { None };
     if cx.state.has_expired(txn) {
         return Ok(Some(response(None, digest)));

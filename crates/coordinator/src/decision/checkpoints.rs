@@ -1,0 +1,33 @@
+//! Saves the state beside each checkpoint of the table, and takes it back after a restart or a copy.
+
+use super::DecisionReplica;
+use crate::decision::outcomes::State;
+
+impl DecisionReplica {
+    pub(super) fn restore_checkpoint(&mut self, state: &[u8]) {
+        self.state = State::decode(state).expect("checksummed");
+        self.replica.lender.trail.annotate(self.state.newest, Vec::new());
+        self.state.feeds.rebuild_indexes();
+        (self.outline, self.last_tick) = (None, None);
+    }
+
+    pub(super) fn begin_checkpoint(&mut self) {
+        self.replica.begin_checkpoint(self.state.retention());
+        self.outline = Some(self.state.outline());
+    }
+
+    /// The feeds hold megabytes at any instant, and writing those again would hold up the log. But
+    /// a moment later the shards have logged them, and the checkpoint can leave them out.
+    pub(super) fn complete_checkpoint(&mut self) {
+        if self.replica.lender.trail.awaits_reader() && self.replica.can_checkpoint_wait() {
+            return;
+        }
+        let is_time = |outline: &mut State| {
+            self.state.feeds.have_passed(&outline.feeds) || !self.replica.can_checkpoint_wait()
+        };
+        if let Some(mut state) = self.outline.take_if(is_time) {
+            self.state.feeds.fill(&mut state.feeds);
+            self.replica.complete_checkpoint(state.encode());
+        }
+    }
+}

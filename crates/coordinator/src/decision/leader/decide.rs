@@ -1,0 +1,151 @@
+//! The decision: an attempt with every vote takes a timestamp and commits, and one that is refused aborts. Either
+//! outcome is proposed to the group's log. `finish` goes on once a majority has it on disk.
+
+use ledgerline_model::{Outcome, Reason};
+use ledgerline_protocol::{CommitPlan, ContentDigest, TxnKey, Unavailable, probe, work};
+use ledgerline_storage::Packing;
+use smallvec::SmallVec;
+
+use super::{Context, DecisionLeader, Pending, attempt::Phase, blame};
+use crate::decision::outcomes::{Decided, Record};
+use crate::shared::{budget::cost, cores::Cores};
+
+impl DecisionLeader {
+    /// Every branch has replied.
+    pub(super) fn decide(&mut self, sequence: u64, cx: &mut Context) {
+        let attempt = self.attempts.get_mut(sequence).expect("it is live");
+        if let Some((reason, op)) = attempt.blame.failure() {
+            return self.try_to_blame(sequence, reason, op, cx);
+        }
+        self.load.note_awaiting_timestamp(sequence, cx.now);
+        attempt.enter(Phase::Stamping, cx);
+        self.try_to_commit(sequence, cx);
+    }
+
+    /// Proposes the commit of an attempt that has all its votes, unless it must wait for a timestamp.
+    fn try_to_commit(&mut self, sequence: u64, cx: &mut Context) {
+        let Some(attempt) = self.attempts.get_mut(sequence) else { return };
+        let timestamp_client = &mut cx.shared.timestamp_client;
+        // A group that was long without a leader commits nothing until it has the fences that it missed.
+        if self.reopening.precedes(timestamp_client.closing_of(self.group)) {
+            probe!("a commit waits for its group to be reopened");
+            attempt.bounds.batch = timestamp_client.order();
+        }
+        // Any earlier timer of the same name has a lower timestamp, so the batch tells of that one's layout.
+        // Once this node has it too, `reroute` plans the attempt again if need be.
+        if attempt.plan.may_lack_registrations(&cx.shared.topology, timestamp_client.layout()) {
+            probe!("a timer's commit waits for a later layout");
+            attempt.bounds.batch = timestamp_client.order();
+        }
+        let Some(at) = self.stamping.take_or_wait(sequence, attempt.bounds, timestamp_client)
+        else {
+            return;
+        };
+        self.load.note_stamped(sequence, cx.now);
+        // A vote is only in its leader's memory, so it must get into the log ahead of the next leader's fence.
+        if let Some(shard) = attempt.fenced_shard(&self.fences) {
+            probe!("a vote is fenced before its commit");
+            return self.restart_with_new_leader(sequence, shard, cx);
+        } else if attempt.plan.snapshot >= Some(at) {
+            // The client made the snapshot up, so nobody can say what it would have read.
+            return self.abort(sequence, Reason::Conflict, None, cx);
+        } else if !cx.shared.tokens.allow(&attempt.plan, cx.now) {
+            return self.give_up(sequence, cx);
+        } else if !self.load.take_room_in_feeds(&attempt.plan.branches) {
+            probe!("the feeds have no room for a commit");
+            return self.abort(sequence, Reason::Busy, None, cx);
+        }
+        attempt.enter(Phase::Committing, cx);
+        let CommitPlan { key, digest, .. } = attempt.plan;
+        self.propose(key, Some(digest), Outcome::Committed(at), cx);
+    }
+
+    /// Gives timestamps to the attempts that were waiting for a batch that has now come.
+    pub(super) fn stamp_waiting(&mut self, cx: &mut Context) {
+        let slice = cx.shared.budget.slice();
+        while cx.shared.budget.allows(slice)
+            && let Some(sequence) = self.stamping.pop_ready(&cx.shared.timestamp_client)
+        {
+            self.try_to_commit(sequence, cx);
+        }
+    }
+
+    /// Every branch has replied, and one has failed.
+    fn try_to_blame(&mut self, sequence: u64, reason: Reason, op: Option<u16>, cx: &mut Context) {
+        let attempt = self.attempts.get_mut(sequence).expect("it is live");
+        if !blame::implies_good_reads(reason, &attempt.plan) {
+            self.abort(sequence, reason, op, cx);
+        } else if let Some(shard) = attempt.fenced_shard(&self.fences) {
+            probe!("a confirmed read is fenced before an operation is blamed");
+            self.restart_with_new_leader(sequence, shard, cx);
+        } else if attempt.blame.is_at_one_instant() {
+            self.abort(sequence, reason, op, cx);
+        } else {
+            probe!("a failure and the reads may not have been true together");
+            attempt.blame.hold_failures();
+            self.restart(sequence, cx);
+        }
+    }
+
+    pub(super) fn abort(
+        &mut self,
+        sequence: u64,
+        reason: Reason,
+        op: Option<u16>,
+        cx: &mut Context,
+    ) {
+        let plan = self.end_attempt(sequence, None, cx).expect("it is live").plan;
+        self.propose(plan.key, Some(plan.digest), Outcome::Aborted { reason, op }, cx);
+    }
+
+    /// `unavailable` says that a store did not vote. If they all have, and the attempt lacks only the
+    /// catalog's word, no reason would be true. So the id is left without an outcome, as if it had been shed.
+    pub(super) fn give_up(&mut self, sequence: u64, cx: &mut Context) {
+        let attempt = &self.attempts[sequence];
+        if attempt.phase() != Phase::Stamping || cx.state.has_expired(attempt.plan.key) {
+            return self.abort(sequence, Reason::Unavailable, None, cx);
+        }
+        let plan = self.end_attempt(sequence, None, cx).expect("it is live").plan;
+        self.turn_away(plan.key, Unavailable::TimedOut, cx);
+    }
+
+    /// Adds the outcome to the next entry. From here on only the log can change it.
+    pub(super) fn propose(
+        &mut self,
+        txn: TxnKey,
+        digest: Option<ContentDigest>,
+        outcome: Outcome,
+        cx: &Context,
+    ) {
+        let pending = self.pending.get_mut(&txn).expect("it was taken on");
+        assert!(pending.proposed.replace(cx.now).is_none(), "one outcome for each id");
+        // Only an attempt that commits is still here.
+        let Pending { sequence, is_outdated, .. } = *pending;
+        let branches = self.attempts.get(sequence).into_iter().flat_map(|it| it.voted_branches());
+        let branches = branches.map(|(it, writes)| (it.shard, it.body[..].into(), writes));
+        let branches: SmallVec<_> = branches.collect();
+        // To apply it, the leader also tells each shard and the client.
+        let to_apply = cost::STEP + (1 + branches.len() as u64) * cost::MESSAGE;
+        let decided = Decided { outcome, digest, is_outdated };
+        self.proposals.push(&Record::Decide { txn, decided, sequence, branches }, to_apply);
+        work::charge(cost::STEP);
+    }
+
+    /// Hands the records that have gathered to Raft as one entry, as a rule once in each tick.
+    pub(super) fn propose_entry(&mut self, cx: &mut Context) {
+        self.proposals.note_intake(cx.shared.budget.intake());
+        if !self.proposals.is_empty()
+            && cx.replica.can_propose()
+            && (self.proposals.has_backlog()
+                || cx.shared.waves.grant_entry(&mut self.last_entry, cx.now))
+            && let Some(entry) = self.proposals.pop()
+        {
+            work::charge(entry.len() as u64);
+            match cx.shared.cores {
+                Cores::Spare => cx.replica.propose_soon(entry),
+                Cores::Scarce => cx.replica.propose(entry),
+                Cores::Contested => cx.replica.propose_with(entry, Packing::Quick),
+            }
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! The second phase: once the outcome has come back from the log, tell the shards to finish, and answer the client.
+
+use ledgerline_model::{Outcome, Rejection, Timestamp};
+use ledgerline_protocol::{
+    ContentDigest, Decision, Finish, Response, Risk, ToShard, TxnKey, Unavailable,
+};
+
+use super::{Asker, Context, DecisionLeader, attempt::Attempt};
+use crate::decision::outcomes::{ANY_APP, Decided};
+
+impl DecisionLeader {
+    /// The outcome has come back from the log, or else the id expired on its way there.
+    pub fn handle_decided(&mut self, txn: TxnKey, decided: Option<Decided>, cx: &mut Context) {
+        let pending = self.pending.remove(&txn).expect("this leader proposed it");
+        self.load.note_decided(pending.charge, cx.now);
+        let outcome = decided.map(|decided| decided.outcome);
+        let committed_at = match outcome {
+            Some(Outcome::Committed(at)) => Some(at),
+            _ => None,
+        };
+        assert!(
+            committed_at.is_none_or(|at| at == cx.state.newest),
+            "the log is sorted by timestamp"
+        );
+        let attempt = self.end_attempt(pending.sequence, committed_at, cx);
+        if let (Some(expired), None) = (attempt, committed_at) {
+            self.load.give_back_room_in_feeds(&expired.plan.branches);
+        }
+        for Asker { caller, digest } in pending.askers {
+            cx.shared.respond(caller, response(decided, digest));
+        }
+        match outcome {
+            Some(Outcome::Committed(_)) => cx.stats.committed += 1,
+            Some(Outcome::Aborted { .. }) if txn.app == ANY_APP => {}
+            Some(Outcome::Aborted { reason, .. }) => {
+                *cx.stats.aborted.entry(reason).or_default() += 1
+            }
+            None => {}
+        }
+        cx.stats.decide.record(cx.now - pending.proposed.expect("it was proposed"));
+        cx.stats.total.record(cx.now - pending.arrived);
+    }
+
+    /// Tells every shard that may hold something. An abort need not wait for the log: once the
+    /// attempt is gone from here, nothing can commit it.
+    pub(super) fn end_attempt(
+        &mut self,
+        sequence: u64,
+        committed_at: Option<Timestamp>,
+        cx: &mut Context,
+    ) -> Option<Attempt> {
+        let attempt = self.attempts.remove(sequence)?;
+        let timed = committed_at.is_none()
+            && attempt.branches_that_may_hold_keys().next().is_some()
+            && self.undo_timer.picks(sequence, cx.now);
+        let (id, floor) = (self.attempt_id(sequence), self.attempts.floor());
+        for branch in attempt.branches_that_may_hold_keys() {
+            if let Some(leader) = cx.shared.directory.leader_of(branch.shard) {
+                // A commit has just been applied, so it is the last in its feeds.
+                let place = cx.state.feeds.of(branch.shard).end;
+                let decision =
+                    committed_at.map_or(Decision::Abort, |at| Decision::Commit { at, place });
+                let is_urgent = decision == Decision::Abort && branch.risk >= Risk::Stale;
+                let finish = Finish { attempt: id, floor, decision, timed, is_urgent };
+                cx.shared.send(leader.node, ToShard::Finish(finish));
+            }
+        }
+        Some(attempt)
+    }
+
+    /// Forgets a transaction that has no attempt under way. It gets no outcome, so the client may send it again.
+    pub(super) fn turn_away(&mut self, txn: TxnKey, cause: Unavailable, cx: &mut Context) {
+        let pending = self.pending.remove(&txn).expect("it was taken on");
+        self.load.note_turned_away(pending.charge, cx);
+        for Asker { caller, .. } in pending.askers {
+            cx.shared.respond(caller, Response::Unavailable(cause));
+        }
+    }
+}
+
+/// What to tell somebody who `sent` that content under the id.
+pub fn response(decided: Option<Decided>, sent: Option<ContentDigest>) -> Response {
+    match (decided, sent) {
+        (None, _) => Response::Rejected(Rejection::IdExpired),
+        (Some(decided), _) if decided.is_undone() => Response::Unrestored,
+        (Some(Decided { digest: Some(logged), .. }), Some(sent)) if logged != sent => {
+            Response::Rejected(Rejection::IdReused)
+        }
+        (Some(Decided { is_outdated: true, .. }), Some(_)) => {
+            Response::Rejected(Rejection::SnapshotExpired)
+        }
+        (Some(decided), _) => Response::Decided(decided.outcome),
+    }
+}

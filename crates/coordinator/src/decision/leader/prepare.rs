@@ -1,0 +1,128 @@
+//! The first phase: start an attempt, send its branches to their shards, and count the votes. `decide` goes on from
+//! the last vote, or from a refusal.
+
+use ledgerline_model::{GroupId, Reason};
+use ledgerline_protocol::timing::RESEND_AFTER;
+use ledgerline_protocol::{AttemptId, Branch, CommitPlan, Moment, Reply, probe, work};
+
+use super::attempt::{Attempt, Awaited};
+use super::{Context, DecisionLeader, Pending};
+use crate::shared::budget::cost;
+
+impl DecisionLeader {
+    /// Starts the commits that `requests` has queued. Unless something is overloaded, that is all of them.
+    pub(super) fn start_commits(&mut self, cx: &mut Context) {
+        let slice = self.load.begin_dequeuing(&mut self.proposals, cx);
+        while let Some((plan, deadline)) = self.load.dequeue(slice, cx) {
+            let is_waiting = |it: &Pending| it.sequence == 0 && it.proposed.is_none();
+            if !self.pending.get(&plan.key).is_some_and(is_waiting) {
+                probe!("a transaction is cancelled before it is admitted");
+                continue;
+            }
+            match deadline {
+                Ok(deadline) => self.start(plan, deadline, cx),
+                // No shard has heard of it, so it can be forgotten without an outcome.
+                Err(overload) => self.turn_away(plan.key, overload, cx),
+            }
+        }
+        self.load.end_dequeuing(cx);
+    }
+
+    /// Begins a commit's first attempt. A contended branch goes first, and alone.
+    fn start(&mut self, mut plan: CommitPlan, deadline: Moment, cx: &mut Context) {
+        // A shard may have been split since the commit was divided into branches.
+        plan.replan(&cx.shared.topology);
+        self.load.note_started(self.attempts.next_number(), &plan, cx);
+        let contended = self.contention.predict(&plan.branches, cx.now);
+        // While it waits for a shard that is away, it should hold no keys in the others.
+        let is_away = |branch: &Branch| self.load.is_overdue(branch.shard, cx.now);
+        let first = plan.branches.iter().position(is_away).or(contended);
+        self.begin(Attempt::first(plan, first, deadline), cx);
+    }
+
+    /// Numbers the attempt, and sends its first prepare requests.
+    fn begin(&mut self, mut attempt: Attempt, cx: &mut Context) {
+        let sequence = self.attempts.next_number();
+        attempt.reset(cx);
+        work::charge(cost::STEP);
+        // If it is still under way by then, its requests are sent again, or it is given up.
+        self.timers.set(attempt.deadline.min(cx.now + RESEND_AFTER), sequence);
+        let header = (self.attempt_id(sequence), self.attempts.floor());
+        attempt.send_prepares(header, false, (&mut self.load, &self.stamping), cx);
+        let pending = self.pending.get_mut(&attempt.plan.key).expect("it was taken on");
+        pending.sequence = sequence;
+        pending.charge.note_attempt(sequence);
+        self.attempts.push(attempt);
+    }
+
+    pub fn handle_reply(&mut self, id: AttemptId, shard: GroupId, reply: Reply, cx: &mut Context) {
+        if id.term != self.term {
+            return;
+        }
+        self.load.note_reply(id.sequence, shard, &reply, cx.now);
+        match reply {
+            Reply::Probed => {}
+            Reply::Freed => self.undo_timer.note_freed(id.sequence, cx.now, &mut cx.stats.undo),
+            Reply::Queued => self.handle_queued(id.sequence, shard),
+            _ => self.handle_vote(id, shard, reply, cx),
+        }
+    }
+
+    /// The shard has said yes or no to its branch.
+    fn handle_vote(&mut self, id: AttemptId, shard: GroupId, reply: Reply, cx: &mut Context) {
+        work::charge(cost::VISIT);
+        let (floor, sequence) = (self.attempts.floor(), id.sequence);
+        let Some(attempt) = self.attempts.get_mut(sequence) else { return };
+        let Some(Awaited { at, term, heard }) = attempt.awaited_from(shard) else { return };
+        attempt.report_contention(at, &reply, &mut self.contention);
+        if term < self.fences[shard] {
+            probe!("a fenced leader replies");
+            return self.restart_with_new_leader(sequence, shard, cx);
+        }
+        if let Reply::Voted(vote) = &reply {
+            let timestamp_client = &mut cx.shared.timestamp_client;
+            self.stamping.note_vote(
+                (shard, term),
+                heard,
+                vote,
+                &mut attempt.bounds,
+                timestamp_client,
+            );
+        }
+        match attempt.note_reply(at, term, reply, cx) {
+            Some(Reply::Refused { reason, op }) => self.abort(sequence, reason, op, cx),
+            Some(Reply::Expired) => {
+                let pending = self.pending.get_mut(&attempt.plan.key).expect("it was taken on");
+                pending.is_outdated = true;
+                self.abort(sequence, Reason::Conflict, None, cx);
+            }
+            Some(Reply::Blocked) => {
+                attempt.note_blocked(at);
+                self.restart(sequence, cx);
+            }
+            _ if attempt.has_unsent_branches() => {
+                attempt.send_prepares((id, floor), false, (&mut self.load, &self.stamping), cx);
+            }
+            _ if attempt.awaited_shards().next().is_some() => {}
+            _ => self.decide(sequence, cx),
+        }
+    }
+
+    /// The branch waits at its shard for another transaction's key. Its vote will follow.
+    fn handle_queued(&mut self, sequence: u64, shard: GroupId) {
+        work::charge(cost::VISIT);
+        let Some(attempt) = self.attempts.get_mut(sequence) else { return };
+        let pending = self.pending.get_mut(&attempt.plan.key).expect("it was taken on");
+        self.load.note_waiting_for_a_key(&mut pending.charge);
+        if let Some(Awaited { at, .. }) = attempt.awaited_from(shard) {
+            attempt.report_contention(at, &Reply::Queued, &mut self.contention);
+        }
+    }
+
+    /// Undoes the attempt, and begins another. The client hears nothing of it.
+    pub(super) fn restart(&mut self, sequence: u64, cx: &mut Context) {
+        let attempt = self.end_attempt(sequence, None, cx).expect("it is live");
+        cx.stats.restarts += 1;
+        self.begin(attempt, cx);
+    }
+}

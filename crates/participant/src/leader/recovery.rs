@@ -1,0 +1,143 @@
+//! What the leader does about failures: its predecessor's, a lost finish, and a decision group's that has gone back to
+//! old disks. `takeover`, `adoption`, `inquiry` and `session` keep the state.
+
+use ledgerline_model::{GroupId, NodeId};
+use ledgerline_protocol::closing::Closed;
+use ledgerline_protocol::{
+    AttemptId, FeedOffset, Inquiry, LayoutMark, Moment, Page, ShardMemory, ToShard,
+};
+use ledgerline_storage::Fault;
+
+use super::{Context, Leader, Phase, adoption, branches::Branch, inquiry, session::Trust};
+
+impl Leader {
+    /// Gives the takeover a slice, if it is not over. Returns whether it could use another.
+    pub(super) fn take_over(&mut self, cx: &mut Context) -> Result<bool, Fault> {
+        let Phase::TakingOver(takeover) = &mut self.phase else { return Ok(false) };
+        let has_more = takeover.resume(&mut self.keys, &mut self.batches, &mut self.fetches, cx)?;
+        if takeover.is_done() {
+            let adoption = self.adoption.get_or_insert_with(|| {
+                let mut adoption = adoption::Adoption::default();
+                let parkings = takeover.skipped().keys().filter_map(|it| cx.state.parkings.get(it));
+                for parked in parkings.flat_map(|it| &it.intents) {
+                    self.next_ticket += 1;
+                    adoption.push(parked.attempt, parked.revive(self.next_ticket));
+                }
+                adoption
+            });
+            let has_more =
+                adoption.resume(&mut self.keys, &mut self.holders, &mut self.fetches, cx)?;
+            if !adoption.is_done() {
+                return Ok(has_more);
+            }
+            for (group, closing) in takeover.skipped().clone() {
+                self.shut_out(group, closing, cx.now);
+            }
+            self.log_parkings(cx);
+            self.phase = Phase::Serving { since: cx.now };
+            // A branch that depends on one of the predecessors' commits must commit above it.
+            self.issued = self.issued.max(self.batches.progress.newest);
+            for (flow, ticket) in self.branches.flows().chain(self.reads.flows()) {
+                self.run_queue.push(flow, ticket);
+            }
+        }
+        Ok(has_more)
+    }
+
+    pub(super) fn handle_page(&mut self, from: NodeId, page: Page, cx: &mut Context) {
+        let (group, as_of) = (page.group, page.as_of);
+        if let Phase::TakingOver(takeover) = &mut self.phase
+            && takeover.handle_page(from, page, &self.batches.progress, cx)
+        {
+            self.note_term(group, as_of);
+            self.sessions.note_page(group, as_of);
+        }
+    }
+
+    pub(super) fn handle_closed(&mut self, closed: Closed, cx: &mut Context) {
+        match &mut self.phase {
+            Phase::TakingOver(it) => it.handle_closed(&closed, &self.batches.progress),
+            Phase::Serving { .. } => self.park_closed_groups(closed, cx),
+        }
+    }
+
+    /// Nobody has voted since the log's last entry, which has every intent.
+    pub fn note_that_the_log_is_complete(&mut self) {
+        if let Phase::TakingOver(takeover) = &mut self.phase {
+            takeover.has_every_vote = true;
+        }
+    }
+
+    pub fn is_fetching(&self, now: Moment) -> bool {
+        matches!(&self.phase, Phase::TakingOver(takeover) if takeover.is_fetching(now))
+    }
+
+    /// An operator's word that a halted leader may go on without what is lost.
+    pub fn vouch(&mut self, cx: &mut Context) {
+        if let Phase::TakingOver(takeover) = &mut self.phase {
+            takeover.vouch(&mut self.batches, cx);
+        }
+    }
+
+    /// Asks about some of the attempts that are in doubt. Returns false if no more are due.
+    pub(super) fn inquire(&mut self, cx: &mut Context) -> bool {
+        let Some(doubted) = self.inquirer.step(&mut self.holders, cx.now) else { return false };
+        if let Some(&AttemptId { group, .. }) = doubted.attempts.first() {
+            let (asker, shard, attempts) = (cx.setup.me, cx.replica.group(), doubted.attempts);
+            let inquiry = Inquiry { group, asker, shard, shard_term: self.term, attempts };
+            if doubted.needs_help {
+                cx.tell_followers(ToShard::Inquire(inquiry.clone()));
+            }
+            inquiry::ask(inquiry, doubted.round, cx.setup, cx.out);
+        }
+        true
+    }
+
+    /// The furthest commit of the group's feed that it has heard of, logged or not.
+    pub fn reached(&self, group: GroupId) -> FeedOffset {
+        let read = match &self.phase {
+            Phase::TakingOver(takeover) => takeover.last_read(group),
+            Phase::Serving { .. } => None,
+        };
+        let waiting = [read, self.holders.last_early(group)].into_iter().flatten();
+        waiting.fold(self.batches.progress.place(group), FeedOffset::max)
+    }
+
+    pub fn memory_of(&self, group: GroupId, layout: LayoutMark) -> ShardMemory {
+        let issued = self.issued.max(self.batches.progress.newest);
+        ShardMemory { term: self.term, group_term: self.sessions.term_of(group), issued, layout }
+    }
+
+    /// Whether to vote for this branch's decision leader, which may be on old disks.
+    pub(super) fn trusts_coordinator_of(&mut self, branch: &Branch, cx: &mut Context) -> bool {
+        let (attempt, feed_end) = (branch.attempt, branch.feed_end);
+        let logged = cx.state.progress.place(attempt.group);
+        match self.sessions.trust(attempt, feed_end, logged) {
+            Trust::Trusted => return true,
+            // Otherwise an operator has vouched, and the log is about to say so.
+            Trust::Suspect if feed_end < self.batches.progress.place(attempt.group) => {
+                tracing::warn!(
+                    ?feed_end,
+                    ?logged,
+                    "a feed seems to have gone back, so handing over"
+                );
+                cx.replica.hand_over();
+            }
+            Trust::Suspect | Trust::Stale => {}
+        }
+        false
+    }
+
+    /// Where a commit goes in its feed. That is the `place` that its finish names, unless the group has forgotten
+    /// commits. To halt then would only put this one at risk.
+    pub(super) fn allow_for_lost_commits(
+        &mut self,
+        attempt: AttemptId,
+        place: FeedOffset,
+        cx: &mut Context,
+    ) -> FeedOffset {
+        let place = self.sessions.reach(attempt, place);
+        self.batches.pass_over(attempt.group, place.previous(), None, cx);
+        place
+    }
+}
