@@ -35,92 +35,166 @@ Read in this order, they explain the system.
 
 ## Every page
 
+The code of a design that lost is often a patch beside its page.
+
 **The protocol**
 
-- [The job and the number](job-and-target.md), and [documents for a stranger](documents-for-a-stranger.md)
+- [The job and the number](job-and-target.md)
 - [One forced write](one-forced-write.md)
-- [Early validation](early-validation.md), [queueing](queueing.md) and [escrow](escrow.md)
-- [Undo](undo.md)
 - [A replay must match its vote](a-replay-must-match-its-vote.md)
-- [Prepare all branches at once](prepare-at-once.md)
-- [One order, without clocks](ordering.md), and [timestamps beside the votes](timestamps-beside-the-votes.md)
+- [Early validation, or validating at the vote](early-validation.md)
+- [Prepare all branches at once, unless the partition is contended](prepare-at-once.md)
+- [Queueing, or refusing at once](queueing.md)
+- [Escrow, or locking](escrow.md)
+- [Undo: drop an intent, write nothing back](undo.md)
+- [One order, without clocks](ordering.md)
+- [Fetch the timestamp beside the votes](timestamps-beside-the-votes.md)
 - [Reads without a confirmation](reads-without-a-confirmation.md)
 - [Interactive transactions keep nothing on the servers](interactive-transactions.md)
 - [Telling an interactive buyer "taken" at once](conditions-first.md)
+- [Telling a repeat from a reused id](content-digest.md)
+- [Outcomes that expire on time after an outage](outcomes-after-an-outage.md)
 - [How many decision groups](decision-groups.md)
-- [A layout in the catalog](a-layout-in-the-catalog.md), which replaced [a fixed topology](a-fixed-topology.md)
+- [Closing a decision group](closing-a-decision-group.md)
+- [A leader's farewell](a-leaders-farewell.md)
+
+**Layouts and upgrades**
+
+- [A layout in the catalog](a-layout-in-the-catalog.md)
+- [The safest layout, and other warnings that became defaults](the-safest-layout.md)
 - [Healing](healing.md)
 - [Splitting a shard](splitting-a-shard.md)
+- [Keeping what a release stored](formats.md)
+- [Rolling upgrades](rolling-upgrades.md)
 
-**Replicas and disks**
+**Backups and the change feed**
 
-- [An archive from the decision logs](an-archive-from-the-decision-logs.md), [a feed that keeps up](a-feed-that-keeps-up.md), [archives at the full peak](archives-at-the-full-peak.md), [whose history an archive has](whose-history-an-archive-has.md), and [ids after a restore](ids-after-a-restore.md)
+- [An archive from the decision logs](an-archive-from-the-decision-logs.md)
+- [A feed that keeps up, and what an archive costs](a-feed-that-keeps-up.md)
+- [Whose history a directory or an archive has](whose-history-an-archive-has.md)
+- [Ids after a restore](ids-after-a-restore.md)
+- [The dates of commits](dates.md)
+
+**Replicas and their disks**
+
 - [raft-rs, behind one wrapper](consensus-library.md)
 - [One small table for everything](storage.md)
-- [A table without stalls](a-table-without-stalls.md), and [disks that fill](disks-that-fill.md)
-- [Copies that starve, and disks that stay full](giving-room-back.md)
-- [A memory budget](a-memory-budget.md), and [outcomes that expire on time after an outage](outcomes-after-an-outage.md)
-- [Coming back on an old disk](old-disks.md)
-- [Asking the hypervisor](asking-the-hypervisor.md) whether a machine was resumed
+- [A table without stalls](a-table-without-stalls.md)
+- [Disks that fill, and tables larger than memory](disks-that-fill.md)
+- [A memory budget, and a table that grows](a-memory-budget.md)
+- [Catching up without a pause](catching-up-without-a-pause.md)
+- [Catching up for the price of what was missed](catching-up-from-the-log.md)
 - [Never delete the last copy](the-last-copy.md)
-- [Keeping what a release stored](formats.md), and [rolling upgrades](rolling-upgrades.md)
+
+**Disks that are old or lost**
+
+- [Coming back on an old disk](old-disks.md)
 - [Telling new disks from lost ones](telling-new-disks-from-lost-ones.md)
-- [Catching up without a pause](catching-up-without-a-pause.md), and [for the price of what was missed](catching-up-from-the-log.md)
 - [One disk lost, and another machine rebooted](one-lost-and-one-rebooted.md)
-- [Refounding a shard](refounding.md)
-- [Closing a decision group](closing-a-decision-group.md), and [a leader's farewell](a-leaders-farewell.md)
-- [A whole group on old disks](a-whole-group-on-old-disks.md)
 - [Groups of five, and how one of them rejoins](groups-of-five.md)
-- [One placement policy](one-placement-policy.md), [quick failover](quick-failover.md), [a slow machine's start](a-slow-machines-start.md), [pings in turns](pings-in-turns.md), and [links that half work](links-that-half-work.md)
-- [A leader that is late](a-late-leader.md), and [healthy majorities that did not serve](majorities-that-did-not-serve.md)
+- [A whole group on old disks](a-whole-group-on-old-disks.md)
+- [Asking the hypervisor](asking-the-hypervisor.md)
+- [Refounding a shard](refounding.md)
+
+**Who leads**
+
+- [One placement policy](one-placement-policy.md)
+- [Quick failover](quick-failover.md)
+- [A leader that is late](a-late-leader.md)
 - [A leader whose host steals its cores](a-robbed-leader.md)
-- Before that: [a leader that is partly cut off](partly-cut-off.md), [one that is starved](a-starved-leader.md), and [who leads](who-leads.md)
+- [A slow machine's start](a-slow-machines-start.md)
+- [Links that half work](links-that-half-work.md)
+- [Pings in turns](pings-in-turns.md)
+- [Leaving by way of a hollow follower](leaving-by-a-hollow-follower.md)
 
-**Speed**
+**Too much load**
 
-- [Waves](waves.md), [one clock for a coordinator](one-clock.md), [frames and a flatter leader](frames.md), and [the disk's bandwidth](disk-bandwidth.md)
-- [Opening only the groups that the load needs](open-groups.md), [pacing by distance and by cores](pacing-by-distance-and-cores.md), [a lighter leader](a-lighter-leader.md), and [small savings in logs, feeds and tables](small-savings.md)
-- [Packing entries and runs](packing.md), [dozing through ticks](dozing.md), [taking turns at a shared disk](turns-at-the-disk.md), and [bundles for the slowest follower](bundling.md)
-- [Where a checkout's CPU goes](where-the-cpu-goes.md), and [its bytes](where-the-bytes-go.md)
-- Since removed: [pacing syncs, turns and writes](sync-pacing.md), and [the options compared](sync-pacing-compared.md)
+- [Admission: a window for each group, and the crowd in the clients](admission.md)
+- [A shut window probes its group](probing-a-shut-window.md)
+- [The coordinator names each client's window](a-window-for-each-client.md)
+- [Clients that keep asking](forwarding.md)
+- [Clearing a crowd](clearing-a-crowd.md)
+- [Why more load meant fewer sales](more-load-fewer-sales.md)
+- [A backlog starved the payees](a-backlog-starves-the-payees.md)
+- [A coordinator's turns](a-coordinators-turns.md)
+- [Work that can be paused](resumable-work.md)
+- [A counter that everyone buys from and everyone watches](hot-counters.md)
+- [A leader does not wait for the disk](cold-reads.md)
+- [A bounded edge](a-bounded-edge.md)
+
+**Speed at a coordinator**
+
+- [Where a checkout's CPU goes, and what did not shrink it](where-the-cpu-goes.md)
+- [Waves](waves.md)
+- [One clock for a coordinator](one-clock.md)
+- [Frames, and a flatter decision leader](frames.md)
+- [A lighter decision leader](a-lighter-leader.md)
+- [Opening only the decision groups that the load needs](open-groups.md)
+- [Pacing by distance and by cores](pacing-by-distance-and-cores.md)
+- [Bundles for the slowest follower](bundling.md)
+- [Dozing through ticks](dozing.md)
+- [Small savings in logs, feeds and tables](small-savings.md)
+
+**Speed at a shard**
+
 - [A shard's time is cache misses](cache-misses.md)
-- [Admission](admission.md), [a window for each client](a-window-for-each-client.md), [clearing a crowd](clearing-a-crowd.md), [why more load meant fewer sales](more-load-fewer-sales.md), [a backlog that starved the payees](a-backlog-starves-the-payees.md), and [a coordinator's turns](a-coordinators-turns.md)
-- [A shut window probes its group](probing-a-shut-window.md), and [clients that keep asking](forwarding.md)
-- Since replaced: ranking ids by date, in an [overload](overload.md) and [after an outage](after-an-outage.md)
+- [A shard's leader is always cold](a-cold-leader.md)
 - [A shard leader's maps and index, and one busy payee](a-leaders-memory.md)
 - [A branch's memory at its shard](a-branchs-memory.md)
-- [A shard's leader is always cold](a-cold-leader.md), and [keeps its balances in memory](balances-in-memory.md)
-- [Answering a repeated scan from memory](recent-pages.md), [a shared disk that falls behind](a-disk-that-falls-behind.md), and [what slows a sync](what-slows-a-sync.md)
-- [A leader does not wait for the disk](cold-reads.md)
-- [Work that can be paused](resumable-work.md), and [a counter that everyone watches](hot-counters.md)
-- [Leaving by way of a hollow follower](leaving-by-a-hollow-follower.md)
-- [What a real network changed](real-networks.md)
-- [One thread owns the node and its sockets](one-thread-owns-the-sockets.md), though we tried [a thread for the network](a-thread-for-the-network.md)
-- [What a write costs, and why one machine stops short of 200,000 a second](what-a-write-costs.md)
-- [A bounded edge](a-bounded-edge.md)
-- [The API moves batches](the-api-moves-batches.md), and [what a checkout costs at the edge](cost-at-the-edge.md)
-- [Batches over HTTP, and a Python client that uses them](batches-over-http.md), and [timing every interface](timing-every-interface.md)
+- [Balances in memory, and what else a shard's leader spends](balances-in-memory.md)
+- [Answering a repeated scan from memory](recent-pages.md)
+
+**Speed at the disk**
+
+- [The disk's bandwidth](disk-bandwidth.md)
+- [Where a checkout's bytes go, and why they were not cut](where-the-bytes-go.md)
+- [Packing entries and runs](packing.md)
+- [Taking turns at a shared disk](turns-at-the-disk.md)
+- [A shared disk that falls behind](a-disk-that-falls-behind.md)
+- [What slows a sync](what-slows-a-sync.md)
+
+**Speed at the sockets**
+
+- [One thread owns the node and its sockets](one-thread-owns-the-sockets.md)
+- [A thread for a coordinator's network](a-thread-for-the-network.md)
+- [What a write costs, and the ways to make fewer that were not worth it](what-a-write-costs.md)
+- [The API moves batches, not requests](the-api-moves-batches.md)
+- [What a checkout costs before it reaches a node](cost-at-the-edge.md)
 - [How much is left in decoding and planning?](what-decoding-costs.md)
-- [Fencing the generator](fencing-the-generator.md)
-- [The generator and its audit](benchmark-generator.md), [a fair PostgreSQL peer](a-fair-postgres-peer.md), and [a batched one](a-batched-postgres-peer.md)
+- [Batches over HTTP, and a Python client that uses them](batches-over-http.md)
 
 **Users and security**
 
-- [Timers that a store node cannot forge](timers.md), [why carts lapsed late](late-lapses.md), and [the dates of commits](dates.md)
-- [The safest layout, and other warnings that became defaults](the-safest-layout.md)
-- [Clients that cannot mislead](clients-that-cannot-mislead.md), and [those for Go, TypeScript and Java](three-more-clients.md)
-- [What a stranger can hold, and a rule for every route](what-a-stranger-can-hold.md)
-- [One parser, and one spelling for each document](canonical-json.md)
+- [Timers that a store node cannot forge](timers.md)
+- [Why carts lapsed late](late-lapses.md)
+- [A Python client that cannot mislead, and a console that costs little](clients-that-cannot-mislead.md)
+- [Clients for Go, TypeScript and Java](three-more-clients.md)
 - [Every input is honoured or rejected](honoured-or-rejected.md)
-- [Telling a repeat from a reused id](content-digest.md)
+- [One parser, and one spelling for each document](canonical-json.md)
+- [What a stranger can hold, and a rule for every route](what-a-stranger-can-hold.md)
 - [How a client knows a coordinator from a store node](knowing-a-coordinator.md)
-- [Tokens without a round trip](tokens-without-a-round-trip.md), and [cheap handshakes](cheap-handshakes.md)
+- [Tokens without a round trip](tokens-without-a-round-trip.md)
+- [Cheap handshakes](cheap-handshakes.md)
+
+**Measuring**
+
+- [The generator keeps a record, and the audit needs nothing else](benchmark-generator.md)
+- [Fencing the generator](fencing-the-generator.md)
+- [A fair PostgreSQL peer](a-fair-postgres-peer.md)
+- [Timing every interface](timing-every-interface.md)
+- [Searching for collapses](searching-for-collapses.md)
 
 **Testing**
 
-- [Simulating the whole cluster](simulating-the-whole-cluster.md), and [why it missed two wrong answers](limits-in-the-simulator.md)
-- [A replica made of parts](a-replica-made-of-parts.md), and how to know that it behaves the same
-- [Searching for collapses](searching-for-collapses.md)
+- [Simulating the whole cluster](simulating-the-whole-cluster.md)
+- [Why the simulator missed two wrong answers, and what it does now](limits-in-the-simulator.md)
+- [Does each run that waits for an operator need one?](operators-in-the-simulator.md)
 - [One build for the planted bugs](one-build-for-the-planted-bugs.md)
-- [What the clients say under faults](clients-under-faults.md), and [when the simulator calls an operator](operators-in-the-simulator.md)
+- [What the clients say under faults](clients-under-faults.md)
 - [Were the corrected checks as strict?](corrected-checks/README.md)
+
+**The code and its documents**
+
+- [A commit reads forwards](a-commit-reads-forwards.md)
+- [A replica made of parts](a-replica-made-of-parts.md)
+- [Documents for a stranger](documents-for-a-stranger.md)

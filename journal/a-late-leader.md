@@ -21,7 +21,7 @@ All but the last were argued, not built.
 4. *Late messages are obeyed, and count for nothing.* Chosen.
 
 If every link is slow, each successor would be late too. So a follower that still hears a late leader ignores pre-votes that are late themselves.
-Without that, `late-followers-go-round` shows a group that commits nothing. [Large entries](majorities-that-did-not-serve.md) go in pieces, or they would make a healthy leader late.
+Without that, `late-followers-go-round` shows a group that commits nothing. [Large entries](bugs/majorities-that-did-not-serve.md) go in pieces, or they would make a healthy leader late.
 
 ## Wrong guesses
 

@@ -1,6 +1,6 @@
 # Admission: a window for each group, and the crowd in the clients
 
-**Problem.** [The first design](overload.md) had one window for a whole decision group, of what got decided in
+**Problem.** [The first design](#the-first-design-one-window-and-ids-ranked-by-date) had one window for a whole decision group, of what got decided in
 200 ms, and ranked ids by their dates. That went wrong in four ways.
 
 - An attempt that waited for an absent shard was excused from the window, by a sweep over all attempts. So
@@ -137,3 +137,138 @@ So a window should come from what admission already counts, or from the node's w
 
 **Clients with no gate remained an open problem.** With the gate off, neither `00268e9` nor the new design had recovered 17 s after a short
 surge, and on `00268e9` 241,865 buyers gave up. The generator then used 11 cores, so one machine cannot judge it.
+
+## The first design: one window, and ids ranked by date
+
+*This design has been replaced by the one above. This section describes it as it was.*
+
+**Problem.** Offered twice the peak, the untuned `medium` cluster committed 19,000 a second. Tens of
+thousands of attempts were out at the shards, votes took over a second, attempts timed out and
+started again, and the work done on them was wasted.
+
+**Options.**
+
+1. *A fixed bound on transactions in flight.* Any bound large enough to ride out an election is far
+   too large for a standing overload.
+2. *A window of attempts, and shedding by the queue's age alone.* By the time the head is old,
+   the tail is three times as far away. At 1.5 s, 35,000 attempts in one run ran out of time.
+3. *A window of what gets decided in 120 ms, a short queue, and clients that send little more than is
+   answered.* It kept committing, but did not recover. Buyers ask again every second for ten, so an
+   overload leaves a crowd twenty times the capacity, and newcomers stood in it. And a busy host that
+   makes a commit take over 120 ms shrinks the window to its floor: we think that ruined one run at peak.
+4. *The same with 200 ms, and fresh ids first.* This is what is there.
+
+**How it works.** A burst may queue for eight windows or 1.5 s, in order, and nobody is turned away.
+Beyond that it is an overload: the queue is kept to one window, and until 10 s after the last refusal,
+ids older than half a second get a sixty-fourth of the window. That is 3 ms of work, so they use spare
+capacity without making fresh ids wait, and no threshold has to suit both a fast and a slow network.
+The client keeps a throttle for each kind, and ends the surplus before it is built or encoded.
+
+[An outage is treated differently](#the-first-design-after-an-outage).
+
+An attempt that waits for an absent shard or a contended key takes no place in the window, or one of
+those would shut everybody out.
+
+**Measured.** `small` on three cores, the generator on others, `peak.toml`'s mix: 72,000 buyers a
+second for 15 s, and then 8,000. One run each, while the machine had other work.
+
+| | bought/s meanwhile | p99 in each second after it, ms | generator late, p99 | servers' memory |
+|---|--:|---|--:|--:|
+| option 3 | 17,000-23,000 | gave up, gave up, 8,562, 8,005 … 1,010, and 33 in the twelfth | 1,058 ms | 2.3 GB |
+| option 4 | 19,000-24,000 | 223, 38, 43, 37, 34, 38 | 23 ms | 2.3 GB |
+
+At peak on `brambleway`, killing a decision leader, pausing another and pausing the catalog's shed
+nothing, and the longest wait was 1.6 s.
+
+**The price.** After an overload, those who have waited longest are served last, and more of them give
+up than would have to: under option 3 the crowd was served at 18,000 a second, and now at about 4,000.
+A client whose clock is more than half a second behind counts as one of them. Reads are not shed in
+favour of commits.
+
+**Wrong guesses.**
+
+- We expected turning a request away to be nearly free. Its decoding and planning come first.
+- We first ended an overload after half a second without a refusal. Throttled clients cause such gaps,
+  so it kept turning back into a burst, with a long queue.
+- A turn took only 512 requests ([why](runs/real-networks.md)). That puts the queue in front of the node,
+  where nobody is told and nothing is ranked. It now takes 4,096. After 10 s without a majority at
+  30,000 a second, waits were usual again 6.5 s after the restart.
+
+### Three times its capacity
+
+`small` on three cores of a virtual machine, and the generator on the other five. A machine's *best* is the highest
+step of 3 s, each a tenth above the last, that it carried: 28,000 to 56,000 bought a second, on six noisy machines.
+Then it was offered a multiple of that for 20 s. The rate counts those who came in the fourth to the tenth second.
+
+| offered | runs | rate as a share of the best: median (range) | a second under 50 ms, within 5 s of the end |
+|---|--:|--:|--:|
+| 1.1 times | 10 | 103% (71 to 108) | 10 runs |
+| 3 times the buyers, and the reads of its best | 10 | 95% (80 to 120) | 9 runs |
+| 3 times both | 15 | **87%** (75 to 104) | 13 runs |
+
+So the goal of 90% is met only if the reads do not triple too. They are not shed, and we infer that they take
+the missing tenth. The servers held at most 2.3 GB, and a request that was turned
+away heard so within 141 ms. Until the crowd has left, the p99 stays at 30 to 50 ms, with single seconds above.
+
+**A collapse that this found.** On the fastest machine, commits all but stopped for 8 s in the middle of an overload:
+5 a second, after 60,000. Checkpoints run at a low priority and rest after each slow write, so on cores
+that were never idle they starved. The orders' table grew overfull, and 345,000 attempts were refused as busy. Now a
+checkpoint that finds twice its share in memory is *urgent*, and so are those that follow it closely. On that
+machine, one run each: 199,058 busy and 5 elections before, 8 and none after.
+
+## The first design after an outage
+
+*The first two remedies have been replaced by the design at the top of this page. This section describes them as they were.*
+
+**Problem.** After a power cut of every machine for 2 s at peak, 214,176 buyers gave up, though fresh
+ones were served as usual within 5 s. Resent requests brought 390 MB a second into one machine, and in
+a noisy run an outcome took 4.1 s of the five that are promised.
+
+There were three causes.
+
+1. **An outage was taken for an [overload](#the-first-design-one-window-and-ids-ranked-by-date).** Both fill the queue, and for the next 10 s old ids got a
+   sixty-fourth of the window.
+2. **Clients sent their whole backlog**: every waiting commit, at each change of route, and each buyer's
+   repeat of it every second. Now an old or resent commit needs credit, of which an answer earns two. So the
+   backlog waits in the client, and leaves as fast as the cluster works.
+3. **Every group waited out an election timeout**, for a leader that could not exist. A random replica won,
+   so over half of the groups changed leader again 2 s later, each with a takeover. Now a replica that finds its
+   disk up to date, and has no leader, stands early, and the preferred leader at once.
+
+### How much room for old ids
+
+| | gave up in one cut, about | p99 in the fifth second after a real overload |
+|---|--:|--:|
+| A sixty-fourth of the window | 75,000 | 39 ms |
+| Whatever keeps a decision within twice its time without them (`99fdf09`) | none | 283 ms |
+| The same, within 1.5 times | not run | 112 ms |
+| All spare room until 4 s after the last refusal | none | 167 ms |
+| **All spare room for 10 s after an outage, and otherwise a sixty-fourth** | none | as in the first line |
+
+The cuts are one each, at peak on twelve machines, with the other two changes made. The overloads are medians
+of 13 runs, as in [the section before](#three-times-its-capacity).
+
+**Wrong guess.** Following delay looked like one rule for both cases. But after an overload the crowd outlasts any
+allowance, so the wait stays at its target for nine seconds, and a mean that is doubled has a p99
+of seven times as much. The two cases differ only in their history, so the leader now looks at that: it is
+an outage if the leader is new, or if half a window of attempts have been out for 600 ms.
+
+An earlier try, a quarter of the window for a new leader's first 10 s, was run only on hosts with nothing to spare, and proved nothing.
+
+### Measured
+
+`brambleway` on twelve virtual machines of 8 cores, at 81,000 bought a second. Every node was killed, lost its
+witness and its page cache, and was started 2 s later. Each run had two such cuts, and the runs took turns.
+
+| | before (`bfbbf96`) | after |
+|---|--:|--:|
+| Gave up, in each run | 280,977 and 85,205 | 0 and 0 |
+| First commit after the start | 1.3 to 1.7 s | 0.8 to 0.9 s |
+| Longest wait for an outcome, from the start | 1.3 to 1.6 s | 1.0 to 1.2 s |
+| Elections won in 55 groups | 85 to 93 | 55 or 56 |
+| Most MB a second into one machine | 205 to 239 | 95 to 106 |
+
+These hosts were quiet. [many-machines.md](runs/many-machines.md) has real power cuts, on noisier ones.
+
+**The price.** While a backlog is worked off, fresh buyers wait a few hundred milliseconds. An overload within
+10 s of an election or a stall is treated likewise. Which old id gets a place is still chance, not age.

@@ -13,7 +13,7 @@ cold, and anything touched a batch later is cold again. The hottest lines were a
 |---|--:|--:|
 | A commit's record carries its counters' totals, so followers never read; memtables are indexed only once they are read | applying 3.4 at 0.7 of peak | 2.1 at peak |
 | A leader frees a commit's keys when it is logged, and settles it sooner only if somebody wants them; locks lie inline by partition | handling messages 4.4 | 3.5 |
-| Fewer, larger turns ([sync-pacing.md](sync-pacing.md)) | stores 17.3 | 13.6 |
+| Fewer, larger turns ([sync-pacing.md](waves.md#before-waves-pacing-syncs-turns-and-writes)) | stores 17.3 | 13.6 |
 
 **What did not.** All within the noise of about one core:
 

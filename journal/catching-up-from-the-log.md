@@ -16,7 +16,7 @@ or if its source was silent for a second. So a rolling restart of a cluster with
 | An archive, read by a hollow replica | It is never the only copy of anything, so it needs no sync, no recovery and no repair. It writes nothing while all keep up. |
 
 **How much to keep** needed no new constant. An archive is given up when it is half as large as the table, since a copy then costs at most twice what
-was missed. It is also given up before the disk's space becomes [low](giving-room-back.md).
+was missed. It is also given up before the disk's space becomes [low](bugs/giving-room-back.md).
 
 **Two things that were not obvious.**
 

@@ -26,7 +26,7 @@ Our first try was at the full rate (`f25c775`, a million accounts), in the belie
 would help there. The limit was a payments leader instead. Four groups bought 80,600 and 80,800 a
 second at a p99 of 2.2 s. Eight bought 29,200 and 80,200, and twelve 23,400 and 27,300, with
 elections and about half a million buyers giving up in each collapse. The host was busy (68 and
-107 s of wait in the two rounds), and admission has been [reworked](overload.md) since.
+107 s of wait in the two rounds), and admission has been [reworked](admission.md#the-first-design-one-window-and-ids-ranked-by-date) since.
 
 ## On machines of their own
 

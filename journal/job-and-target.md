@@ -20,7 +20,7 @@ writes, on the 32-core development machine, one run each at 80,000 a second:
 
 The disk gave 20,000 to 27,000 syncs a second in all, from 30 or 160 writers, direct or buffered. So
 the obvious schedule misses 50 ms at full size before it does any work, and the design had to make
-syncs and wake-ups few from the start: see [sync-pacing.md](sync-pacing.md).
+syncs and wake-ups few from the start: see [sync-pacing.md](waves.md#before-waves-pacing-syncs-turns-and-writes).
 
 **Wrong guess.** We took the protocol's own work to be small beside that, about 30 µs a checkout on
 the stores (an estimate). It measured over 150: see [cache-misses.md](cache-misses.md).

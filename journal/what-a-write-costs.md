@@ -39,7 +39,7 @@ Waits are in ms. Each row is the mean of two samples from one run, but a p99 is 
 | A wave is written eight peers a turn | 148,000 | 223 | 11.0 | 21 | 40 |
 
 The differences are about as large as the noise. In later runs, the limits on timestamps and entries together came to between 8 µs more and 8 less, and the threads that they should have relieved saved about 3. That is less than
-[the pacing that we had removed](sync-pacing.md) was worth. A busy leader's turns are long already, so it batches without being told to.
+[the pacing that we had removed](waves.md#before-waves-pacing-syncs-turns-and-writes) was worth. A busy leader's turns are long already, so it batches without being told to.
 
 These saved 4% of the CPU or less, each in another run: pinning core threads to cores, `SCHED_BATCH` for the stores, keeping the allocator from giving memory back, making seat maps wait for
 the wave, and a longer rest after a fuller wave. What did matter is the number of decision groups: see [a thread for the network](a-thread-for-the-network.md).

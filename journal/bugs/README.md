@@ -1,7 +1,8 @@
 # Bug reports
 
 One page for each bug found since `714682b`. Earlier ones are listed by how they were found: [by simulation](bugs-found-by-simulation.md) or
-[on real processes](bugs-found-by-chaos.md). See also [the rule for old disks](../old-disks.md), [the clients under faults](../clients-under-faults.md), [when the simulator calls an operator](../operators-in-the-simulator.md), and
+[on real processes](bugs-found-by-chaos.md). Two pages have several each: [copies that starved and disks that stayed full](giving-room-back.md), and
+[healthy majorities that did not serve](majorities-that-did-not-serve.md). See also [the rule for old disks](../old-disks.md), [the clients under faults](../clients-under-faults.md), [when the simulator calls an operator](../operators-in-the-simulator.md), and
 [where the documents promised less than was required](weaker-promises.md).
 
 **Open**, worst first, as in [the known issues](../../docs/known-issues.md)

@@ -85,7 +85,7 @@ These were found while known gaps were being closed, and the demands made strict
   own term, so it was told to lead before it was told to restore. It logged a finish for an intent
   that had long been finished, and stopped. Restoring now comes first.
 - **Two leaders that were both partly cut off** (291, 1444) stayed, or changed places for ever. See
-  [the wrong guess](../partly-cut-off.md). Only seeds guard this one.
+  [the wrong guess](../one-placement-policy.md#before-the-policy-a-leader-that-is-partly-cut-off). Only seeds guard this one.
 - **A patient commit held a seat through two leaders** (100909). It needed a store that was away. It
   would have given up after three seconds, but after two its group changed leader, and the new one
   began it afresh. A commit that the gateway sends again now gets only what is left of its time.

@@ -64,7 +64,7 @@ This part is by whoever made the changes, not by a reviewer.
 | finding | now |
 |---|---|
 | `ad8f8e1` the clock stops during a copy | Removed. [The system no longer waits](../catching-up-without-a-pause.md). |
-| No new commit is demanded through a partial cut | Removed, with the excuse of `a0cad3c` for keys taken behind such a cut. [The leader hands over](../partly-cut-off.md). |
+| No new commit is demanded through a partial cut | Removed, with the excuse of `a0cad3c` for keys taken behind such a cut. [The leader hands over](../one-placement-policy.md#before-the-policy-a-leader-that-is-partly-cut-off). |
 | `afaa05b` damage excuses a node's groups, and restarts their clock | Only a group that the node led, and that has no leader at the deadline. It must have one five seconds after the stop. The excuse was first removed altogether, and that was wrong: in seed 409379 a leader found damage 20 ms before the deadline. |
 | `4f3fe0a` 1: any key of such an id | Only one taken since the healing. It is looked at again when its own five seconds end. |
 | `4f3fe0a` 2: every shard of a store | Only the shards that the id touches. |

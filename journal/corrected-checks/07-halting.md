@@ -34,6 +34,6 @@ now the stale read catches it.
 **`leaders_return`**, a new check in `testing/independent`, was read before it was final. It first gave a preferred leader
 10 s, and failed when one that had given way as the whole cluster started stayed away for 30. The requirements promise no time, but
 the operations page said two seconds after a restart, so the check was right and the page has since been narrowed. The needless
-handover was [dealt with later](../partly-cut-off.md). Two seconds after a single restart is stricter than before. Otherwise it allowed 60 s, which was looser than
+handover was [dealt with later](../one-placement-policy.md#before-the-policy-a-leader-that-is-partly-cut-off). Two seconds after a single restart is stricter than before. Otherwise it allowed 60 s, which was looser than
 the page's 30 and 2, and now allows 33. `true_staleness` was briefly weakened (`2694183`); then the system was fixed (`49dee48`)
 and the check restored (`8193ea5`).

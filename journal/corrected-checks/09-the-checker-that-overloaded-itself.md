@@ -21,5 +21,5 @@ for up to 2.8 s. Each change below was reviewed by someone who wrote neither it 
 | `415313a`: two new scripts' pauses cut from 200 to 120 ms | **In part.** One had covered something at 200 ms. Both now run at both. |
 | `c54e1ac`: a new script holds more, and for longer | Stricter. It had missed its planted bug. |
 
-The repaired check then found two faults in the system: [starved leaders](../a-starved-leader.md), and
-[a new leader that gave way for nothing](../partly-cut-off.md). Both were fixed there, and the failing runs repeated unchanged.
+The repaired check then found two faults in the system: [starved leaders](../one-placement-policy.md#before-the-policy-a-leader-that-is-starved-of-cpu), and
+[a new leader that gave way for nothing](../one-placement-policy.md#before-the-policy-a-leader-that-is-partly-cut-off). Both were fixed there, and the failing runs repeated unchanged.

@@ -7,6 +7,7 @@ Each page records runs as they went, failures included, with the commit and the 
 - [The independent check, up to `8b13f67`](independent-check.md)
 - [Benchmarks on one machine and on 54, up to `06bf9c3`](benchmarks.md)
 - [The first version on 3 to 54 machines, with faults, and an estimate for a thousand nodes](many-machines.md)
+- [What a real network changed](real-networks.md)
 - [A virtual machine that is resumed during sales](resumed-under-qemu.md)
 - [An attempt to break the fixes made since f7c2f21](breaking-the-fixes.md)
 - [Every test and every script, on `2ffd258`](everything-together.md)
@@ -21,6 +22,8 @@ Each page records runs as they went, failures included, with the commit and the 
 - [Healing and growing, against their goals](healing-and-growing.md)
 - [A newcomer's trial, the first release's clients and every script, on `d786d35b`](a-newcomers-trial.md)
 - [The peak and the sweep on one machine, after waves were paced](one-machine-after-pacing.md)
+- [Every job through every interface, on `554a5edd`](every-interface.md)
+- [Restores, backups, exports and an archive at the full peak](archives-at-the-full-peak.md)
 - [The operator's commands in sequence, and a reading of the changes after `2e0bedf7`](commands-in-sequence.md)
 - [The check of the promises, on `ab39d0c6` and `3af17e4b`](promises-after-the-jam.md)
 - [The peak on one machine, after the decision leader was lightened](one-machine-after-the-lighter-leader.md)

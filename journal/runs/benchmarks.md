@@ -495,7 +495,7 @@ Three runs of the tuned commit at the full rate, with 1 million accounts. Nobody
 
 Leaders were also cut off from the other nodes for about 3 s with a packet filter, on a development
 machine, a few commits earlier. In 24 cuts of 25 the longest wait was 0.7 to 1.3 s. **In one it was 5.3 s**:
-clients were still sending through a former leader. [That was fixed](../who-leads.md), but cuts were
+clients were still sending through a former leader. [That was fixed](../one-placement-policy.md#before-the-policy-who-leads), but cuts were
 not timed on one machine afterwards.
 
 ### Other shapes
@@ -568,7 +568,7 @@ snapshot across its servers, and its coordinator runs inside the generator, whic
 Each was built both ways and measured: [one forced write or two](../one-forced-write.md),
 [early validation](../early-validation.md), [queueing](../queueing.md),
 [escrow](../escrow.md), [decision groups](../decision-groups.md) and
-[the pacing of syncs](../sync-pacing-compared.md). Queueing and escrow were compared only under
+[the pacing of syncs](../waves.md#before-waves-the-pacing-of-syncs-compared). Queueing and escrow were compared only under
 two writes.
 
 ### The first version against its targets
@@ -583,7 +583,7 @@ Only the first line and the elections were measured on `6675816`; the rest are o
 | A kill delays nobody by 1 s, a pause or a cut by 2 s | 0.23 s and 1.3 s | met, but for the one cut above |
 | A return keeps p99 under 100 ms | once 115 | **two of three** |
 | No needless election at peak | none in three full runs | met |
-| 90% of the best rate under overload, back in 5 s | 87% at the median, and back in 13 runs of 15: see [the journal](../overload.md) | **missed** |
+| 90% of the best rate under overload, back in 5 s | 87% at the median, and back in 13 runs of 15: see [the journal](../admission.md#the-first-design-one-window-and-ids-ranked-by-date) | **missed** |
 | 200,000 a second on the best shape | 138,343 within 50 ms once; later code missed 50 ms at 130,100 | **missed** |
 | Ten times PostgreSQL | 11 times, but about 8 times its later run on a quiet machine | **not shown** |
 | 1,000 a second on `small` within 5 ms | p99 4.0, 3.3 and 4.0 | met |

@@ -405,7 +405,7 @@ The attacks, the reviewer's scripts and the runs on 54 machines used outside too
 | [The independent check](../../testing/independent/README.md): all five suites, 71 faults, 901,000 calls, at up to a quarter of the peak | Every promise held. The slowest outcome took 1.6 s, and the oldest lock 2.0 s. **A sixth run failed** when four paused nodes died, probably because the check's shell exited. Its data was right, and it was repeated once. Beside the outages, 555,304 buyers gave up. It was not run on `brambleway`, or at the full peak. |
 | A decision leader given a twelfth of a core for 7 s, twenty times, at the peak on 54 machines | No lock was older than 1.4 s, and the audit was clean. **Failed: 230,084 of 23 million buyers gave up.** |
 | A leader whose peer traffic shares 8 Mbit/s, at 0.3 of the peak on 8 cores (`cargo xtask chaos --sick narrow`) | No lock was older than 1.3 s. **Failed: a buyer waited for over 3 s in 9 tries of 63, and for up to 6.2 s.** [The time goes in the client](../a-late-leader.md#what-still-fails-the-clients-backlog). |
-| An independent attack, shortly before `e48e47f` | It found a way to lose a commit with [two bad disks of five](../majorities-that-did-not-serve.md#two-bad-disks-of-five), and four ways to stall. They were fixed, but for one case with two old disks, which was [fixed later](../bugs/two-old-disks-of-five.md). |
+| An independent attack, shortly before `e48e47f` | It found a way to lose a commit with [two bad disks of five](../bugs/majorities-that-did-not-serve.md#two-bad-disks-of-five), and four ways to stall. They were fixed, but for one case with two old disks, which was [fixed later](../bugs/two-old-disks-of-five.md). |
 | An outside reviewer's reproductions of defects in earlier builds, three times each | 28 passed. One, for a false `conflict`, failed, which was [fixed later](../bugs/false-conflict.md). **The one for a jam after an outage failed its one complete run**, with 24 of 40 seconds too slow. So did `00268e9` straight afterwards, with 29, while the host took a third of the cores. It has yet to be run on a quiet machine.  |
 
 The attack, the reviewer's scripts and the starved leader on 54 machines used outside tools, and cannot be repeated from this repository.

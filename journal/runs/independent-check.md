@@ -101,7 +101,7 @@ None found a wrong outcome, wrong data or a lost commit. This page's history has
 - On `d891d09`, all nine runs passed.
 - On `6675816`, four runs of four passed on `brambleway`, seed 61 among them. One on `small` was stopped unfinished, when a
   review led to more fixes.
-- On `75a3a2d`, the check found three faults in the system, all since fixed. [Leaders that were starved of CPU](../a-starved-leader.md)
+- On `75a3a2d`, the check found three faults in the system, all since fixed. [Leaders that were starved of CPU](../one-placement-policy.md#before-the-policy-a-leader-that-is-starved-of-cpu)
   kept leading, and for 7 s nothing committed to every shard. A leader that had just got its group back gave way for nothing
   (seed 61). And a read at an expired snapshot waited for a held key before it got its 410.
 - On `e21d002`, the one run (seed 61) stopped when a restarted node seemed to give no answer for 60 s. That was

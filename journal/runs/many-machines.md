@@ -152,12 +152,12 @@ usual again 5 s after the restart. Later builds, with longer cuts, [did far wors
 - **A starved coordinator.** In two runs in a row, one of the nine machines lost over half its cores to its host, and
   its median round trip was 26 to 30 ms. It led two decision groups. They shed load throughout, and 916,748 and
   539,506 buyers gave up. A leader then gave way only for a slow disk. It now does
-  [if it loses its CPU in long pauses](../a-starved-leader.md), but this was not run again. We also suspect
-  [admission](../overload.md), whose window then shrank to its floor once a commit took 200 ms. It has since been [replaced](../admission.md).
+  [if it loses its CPU in long pauses](../one-placement-policy.md#before-the-policy-a-leader-that-is-starved-of-cpu), but this was not run again. We also suspect
+  [admission](../admission.md#the-first-design-one-window-and-ids-ranked-by-date), whose window then shrank to its floor once a commit took 200 ms. It has since been [replaced](../admission.md).
 - With coordinators and stores mixed on the nine machines, and 2.8 cores of steal, 20 s of peak had a p99 of 244 ms.
   Apart, a minute later, it was 114 (`cd86a83`).
 - The first cut on 54 machines took 1.2 s to put in place, and delayed buyers by up to 3.9 s, where the goal is 2 s.
-- Earlier code and noisier hosts did worse: see [the journal](../real-networks.md#runs-that-later-ones-replaced).
+- Earlier code and noisier hosts did worse: see [the journal](real-networks.md#runs-that-later-ones-replaced).
 
 ## A thousand nodes and a million checkouts a second
 

@@ -159,7 +159,7 @@ fn is_loopback(address: &str) -> bool {
 }
 
 /// A process that was killed a moment ago may still hold its lock and its ports. On busy cores its threads
-/// of low priority take seconds to end. The wait is guessed: see `journal/giving-room-back.md`.
+/// of low priority take seconds to end. The wait is guessed: see `journal/bugs/giving-room-back.md`.
 fn outwait_predecessor<T>(
     held: io::ErrorKind,
     mut take: impl FnMut() -> io::Result<T>,

@@ -2,7 +2,7 @@
 
 These runs were on 3 to 39 virtual machines, mostly 2 to 6 ms apart. Every figure is from one run, and
 the hosts were noisy. The first two sections are from when a commit took two forced writes.
-[many-machines.md](runs/many-machines.md) has the conditions and the final figures.
+[many-machines.md](many-machines.md) has the conditions and the final figures.
 
 ## An outage that outlasted its cause
 
@@ -21,7 +21,7 @@ new leaders. Neither the simulator nor the chaos runs offer that much load.
 while the thread was busy turning the rest away. The gateway added to it: it sent each of up to
 100,000 waiting calls again every 400 ms, and all at once to a new leader.
 
-**Chosen.** A turn takes 512 requests ([now 4,096](overload.md)). The rest wait, or are turned away, on the API's threads, and
+**Chosen.** A turn takes 512 requests ([now 4,096](../admission.md#the-first-design-one-window-and-ids-ranked-by-date)). The rest wait, or are turned away, on the API's threads, and
 `resolve` goes first. The gateway sends at most 50,000 calls again in a second. The two were not
 measured apart. Backing off each call's resends was the first idea, and was dropped unbuilt: it
 would slow a lone call's recovery, to cure something that only a crowd causes.
@@ -72,7 +72,7 @@ second, and left the same backlog to its successor.
 | With the payments' files read by `cat` at the start, in an earlier cut of that run | 8 s | |
 | With both changes below, two cuts | 5 and 7 s | 0 |
 
-**Chosen.** A shard's leader takes 512 messages in a turn ([now 2 ms of work](resumable-work.md)), and the rest wait in order. And a node that finds
+**Chosen.** A shard's leader takes 512 messages in a turn ([now 2 ms of work](../resumable-work.md)), and the rest wait in order. And a node that finds
 no witness, so has been rebooted, reads its newest gibibyte in the background. The two were not
 measured apart. Reading blocks on other threads would be the full cure for data larger than memory.
 
@@ -81,5 +81,5 @@ measured apart. Reading blocks on other threads would be the full cure for data 
 - On 39 machines of 4 cores, with two forced writes (`967770a`), `peak.toml` bought 81,278 a second at a median of
   44 ms and a p99 of 130. A decision leader's 30,000 packets a second doubled its round trip, from 2.3 to 4.8 ms.
 - On nine machines that lost up to 5 cores each to their hosts, its p99 was 163 and 345 ms (`7930e1d`, `92f2eb6`), and
-  up to a million buyers gave up in a run of three power cuts. [What was done about that](after-an-outage.md).
+  up to a million buyers gave up in a run of three power cuts. [What was done about that](../admission.md#the-first-design-after-an-outage).
 - One run on three machines filled their 8 GiB disks. The nodes exited, as they should, and it has no audit.

@@ -1,6 +1,6 @@
 # Restores, backups, exports and an archive at the full peak
 
-**The problem.** These had been shown only below the peak, or for a few seconds. And three pairs of runs had said that an archive adds [12, 16 and 73%](a-feed-that-keeps-up.md) to the p99, against a goal of 15%.
+**The problem.** These had been shown only below the peak, or for a few seconds. And three pairs of runs had said that an archive adds [12, 16 and 73%](../a-feed-that-keeps-up.md) to the p99, against a goal of 15%.
 
 ## The full peak
 

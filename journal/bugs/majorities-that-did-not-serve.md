@@ -67,7 +67,7 @@ The hand-back compared delays, and silence adds no delay. The preferred leader m
 7.5 MB take 0.6 s at 100 Mbit/s, and followers wait 250 ms. The first two options were argued, not built.
 
 1. *A second connection for heartbeats.* A leader whose entries get nowhere would then keep its group.
-2. *Send it in pieces, each a sign of life.* Everything else still waits 0.6 s, which makes [the leader late](a-late-leader.md).
+2. *Send it in pieces, each a sign of life.* Everything else still waits 0.6 s, which makes [the leader late](../a-late-leader.md).
 3. *The follower fetches an entry of over 1 MiB, 1 MiB at a time.* Chosen. The leader keeps no state, and Raft's own retries cover every loss.
 
 That commit is now logged after 0.8 s, with no election (one run). The price is a round trip for each piece, so such an entry crosses a
