@@ -26,9 +26,11 @@ impl ClusterVersion {
     pub const FIRST: Self = Self(12);
     /// Timers have [registrars](crate::timer).
     pub const REGISTRARS: Self = Self(13);
+    /// A coordinator's replica fetches the old log that it lacks, for the change feed and for archivers.
+    pub const BACKFILL: Self = Self(14);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
-    pub const NEWEST: Self = Self::REGISTRARS;
+    pub const NEWEST: Self = Self::BACKFILL;
 
     pub(crate) fn is_first(&self) -> bool {
         *self == Self::FIRST
