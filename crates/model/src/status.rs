@@ -201,7 +201,7 @@ pub struct StorageStats {
     pub checkpoints: u64,
     pub merges: u64,
     pub snapshots_installed: u64,
-    /// It rises while the replica is copying a table, or the log that it missed.
+    /// It rises while the replica is copying a table, the log that it missed, or old log for the change feed.
     pub snapshot_bytes_received: u64,
     /// Sizes now.
     pub log_disk_bytes: u64,

@@ -89,6 +89,7 @@ impl Node {
     fn update_replicas(&mut self) {
         for replica in self.role.replicas() {
             replica.set_group(self.topology.group(replica.group()));
+            replica.set_active_version(self.topology.layout().versions.active);
             replica.set_leaving(self.topology.is_leaving(self.me));
         }
     }

@@ -68,9 +68,10 @@ async fn watch(mut client: Client, host: &OldHost, patience: Duration) -> Result
         }
         ensure!(
             told_at.elapsed() < patience,
-            "{} has not been removed yet. A replica moves only while all the others of its group are sound, \
-             and its old files are kept while the group has a loss: see `ledgerline status`. Run this again \
-             to wait, or with --cancel to keep the nodes",
+            "{} has not been removed yet. A replica moves only while all the others of its group are sound \
+             and have copied its change feed, and its old files are kept while the group has a loss: see \
+             `ledgerline status`. Run this again to wait, or with --cancel to keep the nodes. If the host is \
+             too sick to be copied from, stop its nodes",
             host.host
         );
         tokio::time::sleep(POLL).await;
@@ -81,6 +82,20 @@ fn describe(topology: &Topology, nodes: &[NodeId], status: &ClusterStatus) -> St
     let held: usize = nodes.iter().map(|&node| topology.groups_of(node).count()).sum();
     let is_ours = |name: &String| nodes.iter().any(|&node| topology.node(node).name == *name);
     let moves = status.layout.moves.iter().filter(|it| it.from.iter().any(is_ours));
-    let summary = format!("Nodes left: {}. Replicas that have yet to move: {held}.", nodes.len());
+    let mut summary =
+        format!("Nodes left: {}. Replicas that have yet to move: {held}.", nodes.len());
+    let copied_mib = copied_by_fellows(topology, nodes, status) >> 20;
+    if copied_mib > 0 {
+        summary += &format!(" The coordinators that stay have copied {copied_mib} MiB.");
+    }
     moves.fold(summary, |text, it| format!("{text}\n  {it}"))
+}
+
+/// A coordinator's replica waits until the rest of its group has the change feed, which can take hours.
+fn copied_by_fellows(topology: &Topology, nodes: &[NodeId], status: &ClusterStatus) -> u64 {
+    let fellows =
+        status.nodes.iter().filter(|it| topology.is_coordinator(it.id) && !nodes.contains(&it.id));
+    let replicas = fellows.flat_map(|it| &it.status).flat_map(|it| &it.replicas);
+    let waits = |group| nodes.iter().any(|&node| topology.groups_of(node).any(|it| it.id == group));
+    replicas.filter(|it| waits(it.group)).map(|it| it.storage.snapshot_bytes_received).sum()
 }

@@ -125,7 +125,7 @@ pub fn retirements(layout: &Layout) -> ByGroup<Term> {
 
 fn sound_members(group: &Group, view: View) -> usize {
     let reports = group.members.iter().filter_map(|&node| view.census.replica(group, node));
-    reports.filter(|it| it.condition == Condition::Sound).count()
+    reports.filter(|it| it.condition >= Condition::Sound).count()
 }
 
 /// Whether the heir has held its log against the feeds, and has lacked nothing.

@@ -1,11 +1,14 @@
 //! What a replica does for readers outside its group. Any replica will do, since all that it has applied is replicated.
 //!
-//! - `trail`: the entries that it has applied, kept for as long as its owner says;
+//! - `trail`: the entries that it has applied, kept for as long as its owner says, and their `files`;
+//! - `backfill`: fetching those that it lacks from the other members;
 //! - `loans`: checkpoints, held open while they are copied;
 //! - `image`: a checkpoint apart from any replica, and a directory that begins with one.
 //!
 //! The group never waits for a reader. What is kept for one is given up when memory or the disk runs short.
 
+pub(crate) mod backfill;
+pub(crate) mod files;
 pub mod image;
 mod loans;
 pub mod trail;

@@ -4,19 +4,22 @@
 //! when a checkpoint passes it, or when memory is full, and a reader that keeps up causes no writes. The file is
 //! synced ahead of the checkpoint's flush, in the same lane.
 //!
-//! Each file stands alone, and its name says what it has. There may be gaps between them, as when the table was
-//! replaced by a copy. A reader that meets a gap or a damaged file turns to another replica.
+//! There may be gaps between the files, as when the table was replaced by a copy, or one was damaged. A reader that
+//! meets a gap turns to another replica, until `backfill` has filled it.
 
 use std::{collections::VecDeque, io, sync::Arc};
 
 use bytes::Bytes;
 use ledgerline_model::{GroupKind, Timestamp};
 use ledgerline_protocol::lending::{AppliedEntry, LogCursor, Stretch};
-use ledgerline_protocol::{Tuning, codec};
-use ledgerline_storage::{Access, Disk, Fault, Job, Lane, directory::TRAIL, seal, unseal};
+use ledgerline_protocol::{Tuning, probe};
+use ledgerline_storage::{Disk, Fault, Job, Lane};
 
+use super::backfill::{Piece, Wish};
+use super::files::{Files, Place, Span};
 use super::{Finished, cursor_after, image::Image};
 use crate::basics::Position;
+use crate::rollback::content;
 use crate::space::disk_space::DiskSpace;
 
 /// What an entry counts for besides its content.
@@ -31,7 +34,7 @@ const DISK_DIVISOR: u64 = 20;
 const CATALOG_BYTES: u64 = 64 << 20;
 
 pub struct Trail {
-    disk: Arc<dyn Disk>,
+    on_disk: Arc<Files>,
     file_bytes: usize,
     catch_up_bytes: usize,
     /// Zero for a shard, whose log nobody reads.
@@ -48,6 +51,10 @@ pub struct Trail {
     checkpoint_index: u64,
     /// What jobs have yet to write.
     saving_bytes: u64,
+    /// The latest entry that another member has asked for before it had a file.
+    hurried_index: u64,
+    /// Files up to here were removed for their age. Other members' last a moment longer, and are not fetched.
+    expired_index: u64,
 }
 
 /// Which entries the log's owner wants kept.
@@ -57,21 +64,6 @@ pub struct Wanted {
     /// By any clock of the owner's that outlasts a restart. Files from before `since_ms` are removed.
     pub now_ms: u64,
     pub since_ms: u64,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Place {
-    pub index: u64,
-    pub mark: Timestamp,
-}
-
-/// What a file has.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Span {
-    after: Place,
-    through: Place,
-    closed_ms: u64,
-    bytes: u64,
 }
 
 struct Closed {
@@ -91,46 +83,6 @@ enum File {
 /// Each stretch that a job was given, and whether it now has a file.
 pub(crate) struct Saved(Vec<(Span, bool)>);
 
-impl From<LogCursor> for Place {
-    fn from(LogCursor { index, mark, .. }: LogCursor) -> Self {
-        Self { index, mark }
-    }
-}
-
-impl Span {
-    fn file_name(&self) -> String {
-        let Self { after, through, closed_ms, bytes } = self;
-        let marks = format!("{}-{}", after.mark.0, through.mark.0);
-        format!("{TRAIL}{}-{}-{marks}-{closed_ms}-{bytes}", after.index, through.index)
-    }
-
-    fn named(name: &str) -> Option<Self> {
-        let numbers = name.strip_prefix(TRAIL)?.split('-').map(|it| it.parse().ok());
-        let numbers: [u64; 6] = numbers.collect::<Option<Vec<_>>>()?.try_into().ok()?;
-        let place = |at: usize| Place { index: numbers[at], mark: Timestamp(numbers[at + 2]) };
-        let (closed_ms, bytes) = (numbers[4], numbers[5]);
-        Some(Self { after: place(0), through: place(1), closed_ms, bytes })
-            .filter(|it| it.file_name() == name)
-    }
-
-    fn read(&self, disk: &dyn Disk) -> Option<Stretch> {
-        let file = disk.open(&self.file_name(), Access::Bulk).ok()?;
-        let mut bytes = vec![0; file.size().ok()? as usize];
-        file.read_at(0, &mut bytes).ok()?;
-        let stretch: Stretch = codec::decode(unseal(&bytes)?).ok()?;
-        let ends = [0, stretch.entries.len()].map(|it| Place::from(cursor_after(&stretch, it)));
-        (ends == [self.after, self.through]).then_some(stretch)
-    }
-
-    fn write(&self, stretch: &Stretch, disk: &dyn Disk) -> io::Result<bool> {
-        let mut content = Vec::with_capacity(self.bytes as usize);
-        codec::encode_into(stretch, &mut content);
-        seal(&mut content, 0);
-        let file = disk.create_if_room(&self.file_name(), &content)?;
-        file.map_or(Ok(false), |file| file.sync().map(|()| true))
-    }
-}
-
 impl Trail {
     pub(crate) fn open(
         disk: Arc<dyn Disk>,
@@ -138,14 +90,9 @@ impl Trail {
         Position { term, index }: Position,
         tuning: &Tuning,
     ) -> io::Result<Self> {
-        let mut files = Vec::from_iter(disk.list()?.iter().filter_map(|name| Span::named(name)));
-        // Nothing says that these were synced, or even that they are of this log.
-        for later in files.extract_if(.., |it| it.through.index > index) {
-            disk.remove(&later.file_name())?;
-        }
-        files.sort_unstable();
+        let (on_disk, files) = Files::open(disk, index)?;
         Ok(Self {
-            disk,
+            on_disk: on_disk.into(),
             file_bytes: CHUNKS_PER_FILE * tuning.chunk_bytes,
             catch_up_bytes: tuning.catch_up_bytes,
             most_disk_bytes: match kind {
@@ -162,6 +109,8 @@ impl Trail {
             open_bytes: 0,
             checkpoint_index: 0,
             saving_bytes: 0,
+            hurried_index: 0,
+            expired_index: 0,
         })
     }
 
@@ -244,8 +193,8 @@ impl Trail {
             return Some(Job::new(Lane::Copy, move || Some(stretch)));
         }
         let span = self.files.get(self.files.partition_point(|it| measure(it.through) <= passed));
-        let (span, disk) = (*span.filter(|it| has(it.after, it.through))?, self.disk.clone());
-        Some(Job::new(Lane::Copy, move || span.read(&*disk).map(Arc::new)))
+        let (span, files) = (*span.filter(|it| has(it.after, it.through))?, self.on_disk.clone());
+        Some(Job::new(Lane::Copy, move || files.read(span).map(Arc::new)))
     }
 
     /// The core thread makes this copy, so it leaves out what the reader has passed.
@@ -270,21 +219,22 @@ impl Trail {
             _ if !room.is_ample() || self.saving_bytes > MOST_MEMORY_BYTES as u64 => return None,
             _ if is_time && self.saving_bytes == 0 => u64::MAX,
             _ if is_flushing => self.checkpoint_index,
+            _ if self.hurried_index > self.wanted.after_index => self.hurried_index,
             _ => return None,
         };
         let mut due = Vec::new();
         for Closed { span, stretch, file } in &mut self.closed {
             let last = span.through.index;
-            if *file == File::None && self.wanted.after_index < last && last <= through {
+            if *file == File::None && self.wanted.after_index < last && span.after.index < through {
                 (*file, self.saving_bytes) = (File::Writing, self.saving_bytes + span.bytes);
                 due.push((*span, stretch.clone()));
             }
         }
-        let disk = (!due.is_empty()).then(|| self.disk.clone())?;
+        let files = (!due.is_empty()).then(|| self.on_disk.clone())?;
         let mut job = Job::new(Lane::Checkpoint, move || {
-            let saved = due.iter().map(|(span, it)| Ok((*span, span.write(it, &*disk)?)));
+            let saved = due.iter().map(|(span, it)| Ok((*span, files.write(*span, it)?)));
             let saved = saved.collect::<io::Result<_>>()?;
-            disk.sync()?;
+            files.disk.sync()?;
             Ok(Finished::Saved(Saved(saved)))
         });
         // On busy cores a large one would starve, and a checkpoint may be queued behind it.
@@ -298,9 +248,15 @@ impl Trail {
             let closed = self.closed.iter_mut().filter(|it| it.span == span);
             closed.for_each(|it| it.file = File::Written);
             if has_file {
-                self.files.insert(self.files.partition_point(|it| *it < span), span);
-                self.disk_bytes += span.bytes;
+                self.add_file(span);
             }
+        }
+    }
+
+    pub(crate) fn add_file(&mut self, span: Span) {
+        if let Err(at) = self.files.binary_search(&span) {
+            self.files.insert(at, span);
+            self.disk_bytes += span.bytes;
         }
     }
 
@@ -317,19 +273,30 @@ impl Trail {
         {
             self.closed_bytes -= gone.span.bytes as usize;
         }
-        let share = if room.is_ample() { room.space().total_bytes / DISK_DIVISOR } else { 0 };
-        let (most_bytes, mut names) = (share.min(self.most_disk_bytes), Vec::new());
+        for span in self.on_disk.take_damaged() {
+            let gone = self.files.binary_search(&span).ok().and_then(|at| self.files.remove(at));
+            self.disk_bytes -= gone.map_or(0, |it| it.bytes);
+        }
+        let (most_bytes, mut names) = (self.most_bytes(room), Vec::new());
         while let Some(gone) = self.files.pop_front_if(|it| {
             self.disk_bytes > most_bytes || !is_wanted(it) || it.closed_ms < since_ms
         }) {
             self.disk_bytes -= gone.bytes;
+            if gone.closed_ms < since_ms {
+                self.expired_index = gone.through.index;
+            }
             names.push(gone);
         }
-        let disk = (!names.is_empty()).then(|| self.disk.clone())?;
+        let files = (!names.is_empty()).then(|| self.on_disk.clone())?;
         Some(Job::new(Lane::Cleanup, move || {
-            names.iter().try_for_each(|it| disk.remove_if_there(&it.file_name()))?;
+            names.iter().try_for_each(|&it| files.remove(it))?;
             Ok(Finished::Removed)
         }))
+    }
+
+    fn most_bytes(&self, room: &DiskSpace) -> u64 {
+        let share = if room.is_ample() { room.space().total_bytes / DISK_DIVISOR } else { 0 };
+        share.min(self.most_disk_bytes)
     }
 
     fn close(&mut self) {
@@ -345,3 +312,92 @@ impl Trail {
         self.closed_bytes += bytes;
     }
 }
+
+/// For both ends of a backfill.
+impl Trail {
+    /// The index of the latest entry that is wanted and missing, if there is room for more.
+    pub(crate) fn gap(&self, room: &DiskSpace) -> Option<u64> {
+        // With less room, it would fetch again each file that it has just had to remove.
+        if !room.is_roomy() || self.disk_bytes + 2 * self.file_bytes as u64 > self.most_bytes(room)
+        {
+            return None;
+        }
+        let spans = self.files.iter().chain(self.closed.iter().map(|it| &it.span)).rev();
+        let back = |index, span: &Span| if span.has(index) { span.after.index } else { index };
+        // It takes a further pass where a fetched file lies between two stretches that are only in memory.
+        let pass = |&index: &u64| Some(spans.clone().fold(index, back)).filter(|&it| it < index);
+        let index = std::iter::successors(Some(self.open.after.index), pass).last()?;
+        (index > self.wanted.after_index.max(self.expired_index)).then_some(index)
+    }
+
+    pub(crate) fn would_keep(&self, span: Span, room: &DiskSpace) -> bool {
+        span.closed_ms >= self.wanted.since_ms
+            && self.disk_bytes + span.bytes <= self.most_bytes(room)
+    }
+
+    /// A job that checks another member's file, and writes its entries up to the end of the gap. It gives nothing
+    /// if the file is damaged or of another history, or if the disk is full.
+    pub(crate) fn store(
+        &self,
+        gap: u64,
+        theirs: Span,
+        pieces: Vec<Bytes>,
+    ) -> Job<io::Result<Option<Span>>> {
+        let mut in_memory = self.closed.iter().map(|it| &*it.stretch).chain([&self.open]);
+        let known = in_memory.find(|it| it.after.index == gap).map(beginning);
+        let next = self.files.get(self.files.partition_point(|it| it.after.index < gap));
+        let (next, files) =
+            (next.copied().filter(|it| it.after.index == gap), self.on_disk.clone());
+        // That lane stands back the most.
+        Job::new(Lane::Merge, move || {
+            let end = known.or_else(|| files.read(next?).as_ref().map(beginning));
+            let stretch = end.and_then(|end| ending_at(end, theirs.decode(&pieces.concat())?));
+            let Some((end, stretch)) = end.zip(stretch) else { return Ok(None) };
+            let bytes = stretch.entries.iter().map(|it| (ENTRY_BYTES + it.data.len()) as u64).sum();
+            let span = Span { through: end.into(), bytes, ..theirs };
+            let has_file = files.write(span, &stretch)?;
+            probe!("a replica fetches a file of the trail");
+            files.disk.sync().map(|()| has_file.then_some(span))
+        })
+    }
+
+    /// `None` unless a file has that entry.
+    pub(crate) fn read_piece(&self, wish: Wish, most: usize) -> Option<Job<Option<Piece>>> {
+        let span = self.files.get(self.files.partition_point(|it| it.through.index < wish.index));
+        let (span, files) = (*span.filter(|it| it.has(wish.index))?, self.on_disk.clone());
+        Some(Job::new(Lane::Copy, move || {
+            let (bytes, is_last) = files.read_piece(span, wish.offset, most).ok()?;
+            Some(Piece { span, bytes, is_last })
+        }))
+    }
+
+    /// Returns whether an entry that has no file is going to get one, and has that written without delay.
+    pub(crate) fn hurry(&mut self, index: u64, room: &DiskSpace) -> bool {
+        let is_unsaved = index > self.open.after.index
+            || self.closed.iter().any(|it| it.span.has(index) && it.file != File::Written);
+        if !is_unsaved || index <= self.wanted.after_index || self.most_bytes(room) == 0 {
+            return false;
+        }
+        if (self.open.after.index + 1..=self.end().index).contains(&index) {
+            self.close();
+        }
+        self.hurried_index = self.hurried_index.max(index);
+        true
+    }
+}
+
+/// The place before a stretch. A checkpoint has no checksum of its last entry, but the next entry of that term has.
+fn beginning(Stretch { after, entries }: &Stretch) -> LogCursor {
+    let next = entries.first().filter(|it| it.term == after.term);
+    LogCursor { checksum: after.checksum.or_else(|| content::previous(&next?.data)), ..*after }
+}
+
+/// What comes before that place, if the stretch leads there. An entry's checksum covers its leader's earlier ones.
+fn ending_at(end: LogCursor, mut stretch: Stretch) -> Option<Stretch> {
+    stretch.entries.truncate(end.index.saturating_sub(stretch.after.index) as usize);
+    let count = stretch.entries.len();
+    (count > 0 && cursor_after(&stretch, count).agrees_with(&end)).then_some(stretch)
+}
+
+#[cfg(test)]
+mod tests;

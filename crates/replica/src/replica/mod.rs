@@ -4,11 +4,12 @@
 //! - `envelopes`, `leadership`, `own_sync`, `callers` and `large_entry`: agreeing on the log;
 //! - `persist`, `checkpoint`, `fetches` and `scrub`: writing and reading its disk;
 //! - `space` and `log_files`: as that fills;
-//! - `hollow`, `missed_log`, `transfer` and `replacing`: catching up;
+//! - `hollow`, `missed_log`, `transfer`, `replacing` and `backfill`: catching up;
 //! - `rollback`, `rejoin`, `refounding` and `quarantine`: old and empty disks.
 //!
 //! An entry's way from a proposal to its owner is in `proposing`, `turn` and `persist`.
 
+mod backfill;
 pub mod callers;
 mod checkpoint;
 mod envelopes;
@@ -36,8 +37,9 @@ mod turn;
 use std::{collections::VecDeque, io, sync::Arc};
 
 use bytes::Bytes;
+use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::status::StorageStats;
-use ledgerline_model::{Group, GroupId, NodeId, Term, Timestamp};
+use ledgerline_model::{Group, GroupId, Membership, NodeId, Term, Timestamp};
 use ledgerline_protocol::work::Allowance;
 use ledgerline_protocol::{Moment, Tuning};
 use ledgerline_storage::{Disk, Fault, Job, Log, Table, directory};
@@ -62,7 +64,7 @@ use crate::consensus::pulse::Pulse;
 use crate::consensus::raft::Raft;
 use crate::durable::scrub::Scrub;
 use crate::job::{Done, Finished};
-use crate::lending::Lender;
+use crate::lending::{Lender, backfill::Backfill};
 use crate::link::Link;
 use crate::message::Envelope;
 use crate::rollback::content;
@@ -137,6 +139,10 @@ pub struct Replica {
     set_aside: Quarantine,
 
     pub lender: Lender,
+    backfill: Backfill,
+    /// By member: whether a job is reading a piece for its backfill.
+    reads_trail_for: [bool; Membership::MOST],
+    active_version: ClusterVersion,
     reading: Reading,
     /// See [`Self::take_digest`].
     digest: Option<(u64, u64)>,

@@ -83,6 +83,7 @@ impl From<&Replica> for ReplicaReport {
                 status::Standing::Suspect { .. } => Condition::Suspect,
                 status::Standing::CatchingUp { .. } => Condition::CatchingUp,
                 status::Standing::Copying => Condition::Copying,
+                status::Standing::Sound if replica.is_backfilling() => Condition::Backfilling,
                 status::Standing::Sound => Condition::Sound,
             },
             term: Term(replica.raft.term()),

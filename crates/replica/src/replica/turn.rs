@@ -75,6 +75,8 @@ impl Replica {
             Message::Check(request) => self.handle_check(from, request),
             Message::Checking { request, is_done } => self.handle_checking(from, request, is_done),
             Message::Decline { is_too_large } => self.handle_decline(from, is_too_large),
+            Message::WantTrail { wish, most } => self.handle_want_trail(from, wish, most),
+            Message::Trail { wish, piece } => self.handle_trail(from, wish, piece),
         }
     }
 
@@ -100,6 +102,8 @@ impl Replica {
                 self.digest = Some((applied_index, digest))
             }
             Finished::Lending(finished) => self.lender.handle_done(finished),
+            Finished::TrailRead { to, wish, piece } => self.handle_trail_read(to, wish, piece),
+            Finished::Backfilled(file) => self.handle_backfilled(file),
             Finished::Fetched => self.reading.end(),
             Finished::Chore => {}
         }
@@ -175,9 +179,12 @@ impl Replica {
         (&mut self.output, due)
     }
 
+    pub(super) fn is_trusted_to_lend(&self) -> bool {
+        self.standing.is_sound() && !self.detector.is_forked() && self.to_restore.is_none()
+    }
+
     fn lend(&mut self) {
-        let is_trusted =
-            self.standing.is_sound() && !self.detector.is_forked() && self.to_restore.is_none();
+        let is_trusted = self.is_trusted_to_lend();
         let (now, is_flushing) = (self.now, self.is_flushing());
         let (Checkpoints { latest, wanted_index, .. }, room) = (&mut self.checkpoints, &self.room);
         let cx = lending::Context { now, is_trusted, is_flushing, latest, wanted_index, room };
@@ -203,6 +210,7 @@ impl Replica {
         self.reading.tick();
         self.tick_gap();
         self.tick_transfers();
+        self.tick_backfill();
         self.tick_room();
         self.tick_scrub();
         self.tidy_set_aside();

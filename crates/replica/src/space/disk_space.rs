@@ -94,6 +94,11 @@ impl DiskSpace {
         self.space.free_bytes >= (LOW_RESERVES + 1) * self.reserve_bytes()
     }
 
+    /// Space is ample, with a reserve to spare.
+    pub fn is_roomy(&self) -> bool {
+        self.space.free_bytes >= (LOW_RESERVES + 2) * self.reserve_bytes()
+    }
+
     /// Or it will be, once it has written what it owes.
     pub fn is_well_into_reserve(&self, owed_bytes: u64) -> bool {
         self.space.free_bytes < self.reserve_bytes() / 4 * 3 || self.for_catching_up(0) < owed_bytes

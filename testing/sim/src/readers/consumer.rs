@@ -11,7 +11,7 @@ use ledgerline_protocol::CommitPlan;
 use ledgerline_protocol::lending::{Borrow, Hold, Lent};
 
 use super::tasks::World;
-use crate::{Sim, ms, recovery};
+use crate::{Dice, Sim, ms, recovery};
 
 #[derive(Clone, Default)]
 pub struct Consumer(Rc<RefCell<Consumed>>);
@@ -42,6 +42,16 @@ impl Consumer {
     /// While it is behind it stays with its coordinator, which keeps its backlog.
     pub fn with_one_coordinator() -> Self {
         Self(RefCell::new(Consumed { keeps_its_backlog: true, ..Consumed::default() }).into())
+    }
+
+    /// Another consumer, at one of the cursors that this one has had.
+    pub fn set_back(&self, dice: &mut Dice) -> Self {
+        let Consumed { pages, cursor, .. } = &*self.0.borrow();
+        let cursor = dice.pick(&Vec::from_iter(pages.iter().map(|it| it.0).chain([*cursor])));
+        Self(
+            RefCell::new(Consumed { cursor, keeps_its_backlog: true, ..Consumed::default() })
+                .into(),
+        )
     }
 
     pub async fn follow(self, world: World) {

@@ -1,13 +1,15 @@
 //! The story in which archivers and a consumer of the change feed follow a cluster through one of the other stories.
 //!
 //! Archivers are killed at random, two may run at once, and their shelf fails. In the end the feed must
-//! equal the committed history, and exports and restores to random instants must equal the model.
+//! equal the committed history, all members must lend the same old log,
+//! and exports and restores to random instants must equal the model.
 
 mod consumer;
 mod exporter;
 mod restoring;
 mod shelf;
 mod tasks;
+mod trails;
 
 use std::{cell::Cell, pin::pin, rc::Rc};
 
@@ -16,13 +18,14 @@ use futures_util::future::select;
 use ledgerline_archive::{Source, restore::Instant};
 use ledgerline_follow::Replicas;
 use ledgerline_history::check::{order, outcomes};
-use ledgerline_model::Timestamp;
+use ledgerline_model::{Timestamp, Topology};
 
 pub use self::consumer::Consumer;
 use self::exporter::Exporter;
 pub use self::restoring::{at_once, restore, restore_and_check};
 pub use self::shelf::Shelf;
 pub use self::tasks::{Tasks, World};
+pub use self::trails::check_trails;
 use crate::{Dice, Sim, ms};
 
 pub struct Readers {
@@ -82,6 +85,17 @@ impl Readers {
     pub fn check(mut self, sim: &mut Sim) -> Result<()> {
         if self.has_consumer {
             self.consumer.check(sim).context("the change feed")?;
+        }
+        sim.tasks().kill_all();
+        check_trails(sim, Topology::CATALOG)?;
+        if self.has_consumer {
+            for group in sim.cluster.topology.clone().decision_groups() {
+                check_trails(sim, group.id)?;
+            }
+            let (consumer, world) =
+                (self.consumer.set_back(&mut self.dice), sim.tasks().world.clone());
+            sim.tasks().spawn(consumer.clone().follow(world));
+            consumer.check(sim).context("reading the change feed again")?;
         }
         sim.tasks().kill_all();
         self.exporter.check(sim).context("exporting")?;

@@ -176,6 +176,13 @@ fn reason(view: View, group: &Group, member: usize) -> Option<Reason> {
         {
             false
         }
+        // The holder may have the last copy of some of the change feed.
+        _ if others
+            .clone()
+            .any(|it| condition(view, group, it) == Some(Condition::Backfilling)) =>
+        {
+            false
+        }
         _ => sound == others.count() && !group.has_newcomer(),
     };
     // An heir serves only after the handover, which waits for all of its members.
@@ -188,7 +195,9 @@ fn homes(View { topology, census, .. }: View) -> Homes {
 }
 
 fn is_sound(view: View, group: &Group, member: usize) -> bool {
-    view.census
-        .replica(group, group.members[member])
-        .is_some_and(|it| it.condition == Condition::Sound)
+    condition(view, group, member) >= Some(Condition::Sound)
+}
+
+fn condition(view: View, group: &Group, member: usize) -> Option<Condition> {
+    view.census.replica(group, group.members[member]).map(|it| it.condition)
 }

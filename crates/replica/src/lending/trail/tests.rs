@@ -1,0 +1,68 @@
+use std::ops::RangeInclusive;
+
+use ledgerline_storage::MemoryDisk;
+
+use super::*;
+use crate::fixtures::room;
+use crate::rollback::content::Author;
+
+/// Of a replica that has applied those of the entries 1 to 9, in one term. Only the third names the buyer.
+fn trail(applied: RangeInclusive<u64>, buyer: &str) -> (Arc<MemoryDisk>, Trail) {
+    let (disk, mut author) = (Arc::new(MemoryDisk::default()), Author::default());
+    let checkpoint = Position { term: 1, index: applied.start() - 1 };
+    let mut trail =
+        Trail::open(disk.clone(), GroupKind::Decision, checkpoint, &Tuning::default()).unwrap();
+    for index in 1..=9 {
+        let data = author.entry_with(if index == 3 { buyer } else { "tick" }.as_bytes());
+        if applied.contains(&index) {
+            trail.push(Position { term: 1, index }, &data.into());
+        }
+    }
+    trail.note_checkpoint();
+    let Ok(Finished::Saved(saved)) = trail.save(false, &room(1_000)).unwrap().run() else {
+        panic!("it was not saved");
+    };
+    trail.handle_saved(saved);
+    (disk, trail)
+}
+
+fn fetch(own: &Trail, other: &Trail, harm: fn(&mut Vec<u8>)) -> Option<Span> {
+    let index = own.gap(&room(1_000)).unwrap();
+    let piece = other.read_piece(Wish { index, offset: 0 }, usize::MAX).unwrap().run().unwrap();
+    let mut bytes = piece.bytes.to_vec();
+    harm(&mut bytes);
+    own.store(index, piece.span, vec![bytes.into()]).run().unwrap()
+}
+
+#[test]
+fn a_gap_is_filled_only_with_an_intact_file_of_the_same_history() {
+    let ((disk, mut own), (_, fellow)) = (trail(6..=9, "ann"), trail(1..=8, "ann"));
+    assert_eq!(fetch(&own, &trail(1..=8, "bob").1, |_| ()), None);
+    assert_eq!(fetch(&own, &fellow, |bytes| bytes[20] ^= 1), None);
+    assert_eq!(disk.contents().len(), 1);
+    let span = fetch(&own, &fellow, |_| ()).unwrap();
+    own.add_file(span);
+    assert_eq!((span.after.index, span.through.index, own.gap(&room(1_000))), (0, 5, None));
+    assert_eq!(own.read_beyond(0, |it| it.index).unwrap().run().unwrap().entries.len(), 5);
+}
+
+#[test]
+fn a_file_that_a_reader_finds_damaged_becomes_a_gap() {
+    let (disk, mut own) = trail(1..=9, "ann");
+    disk.put(&disk.list().unwrap()[0], b"rot");
+    assert_eq!(own.gap(&room(1_000)), None);
+    assert!(own.read_beyond(0, |it| it.index).unwrap().run().is_none());
+    own.trim(&room(1_000));
+    assert_eq!((own.gap(&room(1_000)), own.disk_bytes()), (Some(9), 0));
+}
+
+#[test]
+fn nothing_is_fetched_that_is_unwanted_or_has_expired_or_would_crowd_the_disk() {
+    let (_, mut own) = trail(6..=9, "ann");
+    assert_eq!([450, 1_000].map(|it| own.gap(&room(it))), [None, Some(5)]);
+    own.keep(Wanted { after_index: 5, ..Wanted::default() });
+    assert_eq!(own.gap(&room(1_000)), None);
+    own.keep(Wanted { since_ms: 1, ..Wanted::default() });
+    assert!(own.trim(&room(1_000)).is_some());
+    assert_eq!(own.gap(&room(1_000)), None);
+}

@@ -1,0 +1,87 @@
+//! Both ends of a [`Backfill`](crate::lending::backfill::Backfill).
+
+use ledgerline_model::layout::ClusterVersion;
+use ledgerline_storage::Fault;
+
+use super::Replica;
+use crate::basics::Member;
+use crate::catch_up::pacing::Large;
+use crate::job::Finished;
+use crate::lending::backfill::{Piece, Wish};
+use crate::lending::files::Span;
+use crate::message::Message;
+
+/// A piece is at most this share of a chunk. With one in each tick, that makes 10 MB/s by default.
+const PIECES_PER_CHUNK: usize = 2;
+
+impl Replica {
+    pub fn set_active_version(&mut self, version: ClusterVersion) {
+        self.active_version = version;
+    }
+
+    /// Whether readers want entries that it lacks, and that another member may have.
+    pub(super) fn is_backfilling(&self) -> bool {
+        self.gap_in_trail().is_some_and(|gap| self.backfill.has_hope(gap, self.peers()))
+    }
+
+    pub(super) fn tick_backfill(&mut self) {
+        if self.group.store().is_some()
+            || !(self.is_trusted_to_lend() && self.is_whole() && self.backfill.tick())
+        {
+            return;
+        }
+        let mut peers = Vec::from_iter(self.peers());
+        peers.sort_by_key(|&it| self.raft.leader() == Some(it));
+        if let Some((to, wish, most)) = self.backfill.ask(self.gap_in_trail(), &peers, self.ticks) {
+            self.send(to, Message::WantTrail { wish, most });
+        }
+    }
+
+    pub(super) fn handle_want_trail(&mut self, to: Member, wish: Wish, most: usize) {
+        if self.reads_trail_for[to.0] || self.has_just_answered(to, Large::Trail(wish)) {
+            return;
+        }
+        let most = most.min(self.tuning.chunk_bytes.div_ceil(PIECES_PER_CHUNK));
+        match self.lender.trail.read_piece(wish, most) {
+            Some(read) if self.is_trusted_to_lend() => {
+                self.reads_trail_for[to.0] = true;
+                let finished = move |piece| Finished::TrailRead { to, wish, piece };
+                self.spawn(read.map(Ok::<_, Fault>), finished);
+            }
+            None if !self.lender.trail.hurry(wish.index, &self.room) => {
+                self.send(to, Message::Trail { wish, piece: None });
+            }
+            // A refusal could have this member moved, and its copy deleted.
+            _ => {}
+        }
+    }
+
+    pub(super) fn handle_trail_read(&mut self, to: Member, wish: Wish, piece: Option<Piece>) {
+        self.reads_trail_for[to.0] = false;
+        self.send_answer(to, Large::Trail(wish), Message::Trail { wish, piece });
+    }
+
+    pub(super) fn handle_trail(&mut self, from: Member, wish: Wish, piece: Option<Piece>) {
+        if !self.backfill.awaits(from, wish) {
+            return;
+        }
+        let Some(piece) = piece.filter(|it| self.lender.trail.would_keep(it.span, &self.room))
+        else {
+            return self.backfill.note_refusal(from, self.ticks);
+        };
+        self.stats.snapshot_bytes_received += piece.bytes.len() as u64;
+        if let Some((span, file)) = self.backfill.add(from, piece, self.ticks) {
+            self.spawn(self.lender.trail.store(wish.index, span, file), Finished::Backfilled);
+        }
+    }
+
+    pub(super) fn handle_backfilled(&mut self, file: Option<Span>) {
+        file.into_iter().for_each(|span| self.lender.trail.add_file(span));
+        self.backfill.handle_stored(file.is_some(), self.ticks);
+    }
+
+    fn gap_in_trail(&self) -> Option<u64> {
+        let may_ask = self.active_version >= ClusterVersion::BACKFILL;
+        may_ask.then(|| self.lender.trail.gap(&self.room)).flatten()
+    }
+}

@@ -1,0 +1,83 @@
+//! Once the faults are over, every member of a group must lend the same old log, however it came by its place.
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_follow::Replicas;
+use ledgerline_model::{Group, GroupId, NodeId};
+use ledgerline_protocol::codec;
+use ledgerline_protocol::lending::{Borrow, Lent, LogCursor, Stretch};
+use ledgerline_replica::lending::cursor_after;
+use ledgerline_storage::{directory::TRAIL, unseal};
+
+use crate::{Sim, ms, recovery};
+
+/// Readers must want all of that group's log.
+pub fn check_trails(sim: &mut Sim, group: GroupId) -> Result<()> {
+    // A member that has refused is asked again after a minute.
+    sim.wait(2 * recovery::PATIENCE, |sim| {
+        let group = sim.cluster.topology.group(group).clone();
+        compare(sim, &group).inspect_err(|_| sim.run_for(ms(1_000)))
+    })?
+}
+
+/// The outer error may pass, and the inner will not.
+fn compare(sim: &mut Sim, group: &Group) -> Result<Result<()>> {
+    let starts = group.members.into_iter().filter_map(|node| start_of_files(sim, node, group.id));
+    let mut starts = Vec::from_iter(starts);
+    starts.dedup();
+    for start in starts {
+        let mut logs = Vec::new();
+        for node in group.members {
+            logs.push((node, read_log(sim, node, group.id, start)?));
+        }
+        let Some((holder, longest)) = logs.iter().max_by_key(|(_, it)| it.as_ref().map(Vec::len))
+        else {
+            continue;
+        };
+        for ((node, log), longest) in logs.iter().zip(longest.iter().cycle()) {
+            let (name, index) = (&group.name, start.index);
+            let is_cramped = sim.cluster.host(*node).drive.state().capacity_bytes.is_some();
+            ensure!(
+                log.is_some() || is_cramped,
+                "{node} lacks some of {name}'s log after {index}, which {holder} has"
+            );
+            if log.as_ref().is_some_and(|it| !longest.starts_with(it)) {
+                let problem = format!("{node} and {holder} lend different logs of {name}");
+                return Ok(None.context(problem));
+            }
+        }
+    }
+    Ok(Ok(()))
+}
+
+/// Where the latest of its files that follow on from each other begin.
+fn start_of_files(sim: &mut Sim, node: NodeId, group: GroupId) -> Option<LogCursor> {
+    let mut drive = sim.cluster.host(node).drive.state();
+    let files = drive.directory(group).files.iter().filter(|(name, _)| name.starts_with(TRAIL));
+    let mut stretches: Vec<Stretch> =
+        files.filter_map(|(_, it)| codec::decode(unseal(&it.content().bytes)?).ok()).collect();
+    stretches.sort_by_key(|it| it.after.index);
+    let mut runs =
+        stretches.chunk_by(|a, b| a.after.index + a.entries.len() as u64 >= b.after.index);
+    runs.next_back().map(|it| it[0].after)
+}
+
+/// Each entry from there to its end, encoded. `None` if it lends nothing, or has a gap.
+fn read_log(
+    sim: &mut Sim,
+    node: NodeId,
+    group: GroupId,
+    mut after: LogCursor,
+) -> Result<Option<Vec<Vec<u8>>>> {
+    let (world, mut log) = (sim.tasks().world.clone(), Vec::new());
+    let end = sim.cluster.replica(node, group).context("a member is down")?.applied_index;
+    sim.complete(async move {
+        while after.index < end {
+            let Lent::Log(stretch) = world.borrow(node, group, Borrow::Log { after }).await? else {
+                return Ok(None);
+            };
+            after = cursor_after(&stretch, stretch.entries.len());
+            log.extend(stretch.entries.iter().map(codec::encode));
+        }
+        Ok(Some(log).filter(|it| !it.is_empty()))
+    })?
+}

@@ -1,0 +1,108 @@
+//! The change feed outlasts the replacement of the members that it was first kept by.
+
+use anyhow::{Result, ensure};
+use ledgerline_model::layout::{Change, ClusterVersion, Versions};
+use ledgerline_model::{GroupId, NodeId};
+use ledgerline_protocol::{Request, Tuning};
+use ledgerline_sim::clients::ops;
+use ledgerline_sim::healing::{is_whole_without, removal};
+use ledgerline_sim::readers::{Consumer, check_trails};
+use ledgerline_sim::{Setup, Shape, ms};
+use ledgerline_storage::{Lane, directory::TRAIL};
+
+use crate::{C0, C1, C2, LOST_TRACK, Script};
+
+impl Script {
+    /// A consumer has looked once, and has been away for more sales than a new member is sent the log of.
+    fn with_an_unread_feed(version: ClusterVersion) -> Result<(Self, GroupId)> {
+        let setup = Setup::steady(Shape::default()).with_spares(0, 3).with_first_version(version);
+        let tuning = Tuning {
+            checkpoint_log_bytes: 32 << 10,
+            catch_up_bytes: 8 << 10,
+            chunk_bytes: 512,
+            ..setup.tuning
+        };
+        let mut script = Self::with(Setup { tuning, ..setup });
+        script.read_the_whole_feed()?;
+        for _ in 0..200 {
+            script.commit(C0, vec![ops::add("gala", "sold", 1, None, None)])?;
+        }
+        let group = script.setup.topology.decision_groups()[0].id;
+        Ok((script, group))
+    }
+
+    fn read_the_whole_feed(&mut self) -> Result<()> {
+        let (consumer, world) = (Consumer::default(), self.tasks().world.clone());
+        self.tasks().spawn(consumer.clone().follow(world));
+        self.run_for(ms(3_000));
+        consumer.check(self)?;
+        self.tasks().kill_all();
+        ensure!(consumer.expiries() == 0, "the beginning of the feed is gone");
+        Ok(())
+    }
+
+    fn remove_coordinator(&mut self, node: NodeId) -> Result<()> {
+        let topology = self.cluster.topology.clone();
+        self.cluster.ask(node, removal(&topology, node, false));
+        self.wait(ms(40_000), |sim| is_whole_without(&sim.cluster.topology, &[node]))
+    }
+
+    /// New members then take part as usual, but write nothing that they fetch.
+    fn stall_the_spares(&mut self) -> Vec<NodeId> {
+        let spares = self.cluster.topology.coordinators()[3..].to_vec();
+        spares.iter().for_each(|&node| self.cluster.stall(node, &[Lane::Merge]));
+        spares
+    }
+}
+
+#[test]
+fn the_last_holder_of_the_feed_is_removed_only_once_the_others_have_it() -> Result<()> {
+    let (mut script, group) = Script::with_an_unread_feed(ClusterVersion::NEWEST)?;
+    let spares = script.stall_the_spares();
+    for node in [C0, C1] {
+        script.cluster.crash(node);
+        script.wait(ms(45_000), |sim| is_whole_without(&sim.cluster.topology, &[node]))?;
+    }
+    _ = script.remove_coordinator(C2);
+    ensure!(script.cluster.topology.group(group).members.contains(&C2), "the last copy has gone");
+    for node in spares {
+        script.cluster.cut_power(node);
+        script.cluster.heal();
+        script.cluster.start(node);
+        script.run_for(ms(700));
+    }
+    script.remove_coordinator(C2)?;
+    script.finish()?;
+    script.read_the_whole_feed()?;
+    check_trails(&mut script, group)
+}
+
+#[test]
+fn the_feed_outlasts_all_of_its_hosts_though_no_member_has_every_file_intact() -> Result<()> {
+    let (mut script, group) = Script::with_an_unread_feed(ClusterVersion::NEWEST)?;
+    for (node, place) in [(C1, 1), (C2, 8)] {
+        let mut drive = script.cluster.host(node).drive.state();
+        let mut files = drive.directory(group).files.iter().filter(|it| it.0.starts_with(TRAIL));
+        files.nth(place).expect(LOST_TRACK).1.content().flip_bit(30, 0);
+    }
+    [C0, C1, C2].into_iter().try_for_each(|node| script.remove_coordinator(node))?;
+    script.finish()?;
+    script.read_the_whole_feed()?;
+    check_trails(&mut script, group)
+}
+
+/// A member with the earlier build could not read the request.
+#[test]
+fn nothing_is_fetched_before_the_upgrade_is_finished() -> Result<()> {
+    let (mut script, group) = Script::with_an_unread_feed(ClusterVersion::REGISTRARS)?;
+    script.remove_coordinator(C0)?;
+    ensure!(check_trails(&mut script, group).is_err());
+    let required = ClusterVersion::BACKFILL;
+    for active in [ClusterVersion::REGISTRARS, required] {
+        script
+            .cluster
+            .ask(C1, Request::Reshape(Change::Upgrade(Versions { required, active }).into()));
+        script.run_for(ms(2_000));
+    }
+    check_trails(&mut script, group)
+}
