@@ -30,6 +30,7 @@ const LEAST_TRIES: usize = 3;
 const PATIENCE: Duration = Duration::from_millis(150);
 /// A segment takes no more of a group's log once it has so much.
 const GROUP_BYTES: usize = 4 << 20;
+const OUTRUN: &str = "another base was quicker";
 
 pub struct Archiver<'a, S, P> {
     source: &'a S,
@@ -223,13 +224,15 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
 
     /// A damaged one counts as none, so that another is taken.
     async fn newest_base(&self) -> Result<Option<Base>> {
-        let Some(number) = self.archive.base_numbers().await?.pop() else { return Ok(None) };
+        let Some(number) = self.archive.newest_base_number().await? else { return Ok(None) };
         self.bases.update(|bases| bases.max(number + 1));
         self.archive.base_if_intact(number).await
     }
 
     async fn try_base(&self, checked: &RefCell<BTreeSet<String>>) -> Result<Timestamp> {
         let (start, earlier) = (self.caught_up().await, self.newest_base().await?);
+        // Pruning keeps the log only from the newest base on.
+        ensure!(earlier.as_ref().is_none_or(|it| it.segment <= start.number), OUTRUN);
         let number = self.bases.get();
         let Self { source, archive, report, .. } = *self;
         let taker =
@@ -240,10 +243,10 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
         let end = self.caught_up().await;
         ensure!(end.chain == start.chain, "the log has a gap, so the base must be taken again");
         base.unix_ms = source.now().as_millis() as u64;
-        // Its number may have been taken and pruned again, together with its files.
-        let is_next = archive.base_numbers().await?.pop() < Some(number);
+        // Its number may have been taken and pruned again, together with its files, even while it is written.
+        let is_next = archive.newest_base_number().await? < Some(number);
         let is_own = is_next && archive.create(&base_name(number), &base).await?;
-        ensure!(is_own, "another base was quicker");
+        ensure!(is_own && archive.base_numbers().await?.contains(&number), OUTRUN);
         self.bases.set(number + 1);
         archive.put_head(Head { segments: end.number + 1, bases: number + 1 }).await?;
         report(Progress::Based(base.earliest));
@@ -413,7 +416,7 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
         let mut is_own = self.archive.create(&segment_name(number), segment).await?;
         let mut tail = segment.summary.clone();
         // While this archiver was paused, another may have used the number, and pruned it.
-        if !is_own || self.archive.base_numbers().await?.pop() >= Some(self.bases_at_tail.get()) {
+        if !is_own || self.archive.newest_base_number().await? >= Some(self.bases_at_tail.get()) {
             let Head { segments, bases } = self.archive.head().await?;
             tail = self.archive.summary(segments - 1).await?;
             is_own &= tail.number == number;

@@ -8,12 +8,13 @@
 //! | `layouts/VERSION` | a layout that a segment or a base names |
 //! | `layouts/identity` | a copy of `identity`, without which no other file can be checked. Early archives lack it. |
 //! | `bases/N` | a [`Base`], once all that it needs is there |
+//! | `pruned/N` | nothing. It shows that the bases before N have been pruned. |
 //! | `runs/N/…` | the pieces of the runs that base N was the first to have |
 //!
 //! Only `head` ever changes, and the settings in `identity`. Each file ends in a hash that also covers its name and the
 //! archive's random id, so none can pass for another.
 //! A segment is written only if its number is free, so archivers cannot disagree. Pruning frees numbers again, but
-//! only below every base, where nobody reads.
+//! only below the oldest base that stays, where nobody reads.
 
 use std::collections::BTreeSet;
 
@@ -126,6 +127,14 @@ pub fn base_name(number: u64) -> String {
     format!("bases/{number:06}")
 }
 
+pub fn floor_name(number: u64) -> String {
+    format!("pruned/{number:06}")
+}
+
+pub fn floor_number(name: &str) -> Option<u64> {
+    number_in(name).filter(|&it| floor_name(it) == name)
+}
+
 pub fn segment_number(name: &str) -> Option<u64> {
     number_in(name).filter(|&it| segment_name(it) == name)
 }
@@ -148,6 +157,7 @@ pub fn is_own_name(name: &str) -> bool {
     let version = name.strip_prefix("layouts/").and_then(|it| it.parse().ok());
     version.is_some_and(|it| layout_name(it) == name)
         || [HEAD, IDENTITY, IDENTITY_COPY].contains(&name)
+        || floor_number(name).is_some()
         || segment_number(name).or(base_number(name)).or(base_of_piece(name)).is_some()
 }
 
@@ -279,19 +289,38 @@ impl<P: Place> Archive<P> {
     /// As the other files show it. Nothing then tells whether the last ones are missing.
     pub(crate) async fn listed_head(&self) -> Result<Head> {
         let after = |last: Option<u64>| last.map_or(0, |it| it + 1);
-        let segments = self.place.list("log").await?;
-        let segments = after(segments.iter().filter_map(|it| segment_number(it)).max());
-        Ok(Head { segments, bases: after(self.base_numbers().await?.pop()) })
+        let segments = after(self.numbers_in("log", segment_number).await?.pop());
+        Ok(Head { segments, bases: after(self.newest_base_number().await?) })
     }
 
     pub(crate) async fn put_head(&self, head: Head) -> Result<()> {
         self.put(HEAD, codec::encode(&head)).await
     }
 
-    /// In order.
+    pub(crate) async fn newest_base_number(&self) -> Result<Option<u64>> {
+        Ok(self.numbers_in("bases", base_number).await?.pop())
+    }
+
+    /// In order. An archiver that was paused may write a base whose number has been used and pruned since,
+    /// together with its files. Such a one is left out.
     pub(crate) async fn base_numbers(&self) -> Result<Vec<u64>> {
-        let names = self.place.list("bases").await?;
-        let mut numbers = Vec::from_iter(names.iter().filter_map(|it| base_number(it)));
+        let mut numbers = self.numbers_in("bases", base_number).await?;
+        for floor in self.numbers_in("pruned", floor_number).await? {
+            let pruned = numbers.partition_point(|&it| it < floor);
+            if (1..numbers.len()).contains(&pruned) {
+                match self.content(&floor_name(floor)).await {
+                    Err(error) if error.is::<Damaged>() => {}
+                    result => result.map(|_| drop(numbers.drain(..pruned)))?,
+                }
+            }
+        }
+        Ok(numbers)
+    }
+
+    /// In order.
+    async fn numbers_in(&self, directory: &str, of: fn(&str) -> Option<u64>) -> Result<Vec<u64>> {
+        let names = self.place.list(directory).await?;
+        let mut numbers = Vec::from_iter(names.iter().filter_map(|it| of(it)));
         numbers.sort_unstable();
         Ok(numbers)
     }

@@ -7,8 +7,8 @@ use futures_util::TryStreamExt;
 use ledgerline_coordinator::history;
 use ledgerline_model::{Timestamp, Topology};
 
-use crate::files::{Archive, Segment};
-use crate::files::{base_name, base_of_piece, is_own_name, segment_name, segment_number};
+use crate::files::{Archive, Segment, base_number, floor_name, floor_number};
+use crate::files::{base_of_piece, is_own_name, segment_name, segment_number};
 use crate::{Place, Progress, Report};
 
 /// The instants that one chain can be restored to. Each end has a second that is within it, if any is.
@@ -77,8 +77,9 @@ impl<P: Place> Archive<P> {
     pub async fn prune(&self, before_unix_ms: u64) -> Result<usize> {
         let mut numbers = self.base_numbers().await?;
         let newest = *numbers.last().context("the archive has no complete base yet")?;
-        let (mut pieces, mut first_segment) = (BTreeSet::new(), u64::MAX);
+        let (mut pieces, mut first_segment, mut oldest) = (BTreeSet::new(), u64::MAX, newest);
         while let Some(number) = numbers.pop() {
+            oldest = number;
             let base = self.base(number).await?;
             pieces.extend(base.pieces());
             first_segment = first_segment.min(base.segment);
@@ -96,15 +97,19 @@ impl<P: Place> Archive<P> {
                 break;
             }
         }
-        // The bases go first, and the oldest first, so that an interruption leaves a whole archive.
-        for &number in &numbers {
-            self.place.remove(vec![base_name(number)]).await?;
+        // The bases go first, and all at one stroke, so that an interruption leaves a whole archive.
+        if !numbers.is_empty() {
+            self.put(&floor_name(oldest), Vec::new()).await?;
         }
+        let mut bases =
+            [self.place.list("bases").await?, self.place.list("pruned").await?].concat();
+        bases.retain(|it| base_number(it).or(floor_number(it)).is_some_and(|it| it < oldest));
+        self.place.remove(bases.clone()).await?;
         let mut names = self.place.list("runs").await?;
         names.retain(|it| base_of_piece(it).is_some_and(|it| it <= newest) && !pieces.contains(it));
         let segments = self.place.list("log").await?.into_iter();
         names.extend(segments.filter(|it| segment_number(it).is_some_and(|it| it < first_segment)));
-        let count = numbers.len() + names.len();
+        let count = bases.len() + names.len();
         self.place.remove(names).await?;
         Ok(count + self.place.remove_drafts(is_own_name).await?)
     }

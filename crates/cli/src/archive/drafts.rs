@@ -9,7 +9,9 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(3_600);
 pub fn remove(root: &Path, is_own: fn(&str) -> bool) -> io::Result<usize> {
     let runs = names_in(root, "runs/")?.into_iter().map(|it| it + "/");
     let mut count = 0;
-    for directory in ["", "log/", "bases/", "layouts/"].map(String::from).into_iter().chain(runs) {
+    for directory in
+        ["", "log/", "bases/", "layouts/", "pruned/"].map(String::from).into_iter().chain(runs)
+    {
         for name in names_in(root, &directory)? {
             let Some((file, number)) = name.split_once('#') else { continue };
             let is_numbered = number.parse::<u32>().is_ok_and(|it| it.to_string() == number);

@@ -1,7 +1,7 @@
 //! A place for an archive, which is slow and sometimes fails.
 
 use std::cell::{Cell, RefCell};
-use std::{collections::BTreeMap, rc::Rc};
+use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
@@ -17,11 +17,17 @@ pub struct Shelf {
     pub files: Rc<RefCell<BTreeMap<String, Bytes>>>,
     /// How likely a call is to fail before it takes effect, and as likely after.
     pub failure_percent: Rc<Cell<u32>>,
+    /// How long this handle's writer is paused just before it writes a base.
+    pause: Duration,
 }
 
 impl Shelf {
     pub fn new(world: World) -> Self {
-        Self { world, files: Rc::default(), failure_percent: Rc::default() }
+        Self { world, files: Rc::default(), failure_percent: Rc::default(), pause: ms(0) }
+    }
+
+    pub fn with_a_pause_before_bases(&self, pause: Duration) -> Self {
+        Self { pause, ..self.clone() }
     }
 
     pub async fn archive(&self) -> Result<Archive<Self>> {
@@ -71,6 +77,9 @@ impl Place for Shelf {
     }
 
     async fn create(&self, name: &str, content: Bytes) -> Result<bool> {
+        if name.starts_with("bases/") {
+            self.world.sleep(self.pause).await;
+        }
         self.call(|it| !it.contains_key(name) && it.insert(name.into(), content).is_none()).await
     }
 

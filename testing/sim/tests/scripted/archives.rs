@@ -8,7 +8,7 @@ use ledgerline_sim::clients::ops;
 use ledgerline_sim::readers::{Consumer, Shelf, at_once, restore_and_check};
 use ledgerline_sim::{Dice, Setup, Shape, ms};
 
-use crate::{C0, C1, C2, SEATS, Script};
+use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
 
 impl Script {
     /// A few commits make a checkpoint, and memory keeps next to nothing of the log before it.
@@ -114,6 +114,33 @@ fn a_disk_that_fills_gives_up_the_log_of_an_absent_archiver_which_then_takes_a_n
     }
     ensure!(script.finish_archive(&shelf)? == 2);
     restore_and_check(&script, &shelf, Instant::At(early), &mut Dice::new(2)).map(drop)
+}
+
+#[test]
+fn a_base_that_a_paused_archiver_writes_after_its_number_was_pruned_does_no_harm() -> Result<()> {
+    let (mut script, shelf) = Script::with_short_logs()?;
+    let paused = shelf.with_a_pause_before_bases(ms(30_000));
+    script.tasks().spawn(async move {
+        _ = paused.archive_during(async |it| it.take_base().await).await;
+    });
+    script.run_for(ms(5_000));
+    for _ in 0..2 {
+        script.sell_tickets(10)?;
+        let other = shelf.clone();
+        script.complete(async move {
+            other.archive_during(async |it| it.take_base().await).await
+        })??;
+    }
+    let prune = || at_once(async { shelf.archive().await?.prune(u64::MAX).await });
+    let has_the_first = || shelf.files.borrow().contains_key("bases/000000");
+    prune()?;
+    ensure!(!has_the_first(), "{LOST_TRACK}");
+    script.until(script.now() + ms(30_000), "it has woken", |_| has_the_first())?;
+    script.tasks().kill_all();
+    ensure!(script.finish_archive(&shelf)? == 1);
+    prune()?;
+    ensure!(!has_the_first(), "it is never cleared away");
+    Ok(())
 }
 
 #[test]
