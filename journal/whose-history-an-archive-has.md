@@ -22,7 +22,9 @@ A file that has a mark is refused, and not marked anew. Its cluster may be servi
 - **The archiver had been paused** while another took bases and pruned. Its next number was free again, so it wrote there, and set `head` back. A place offers no conditional overwrite in a directory, so `head` can always go back.
   Readers now look for the end from the newest base on. A writer lists the bases after each segment, and looks for the end again if there is a new one. To check that the segment before is still there would not do, since pruning removes files in any order.
 
-One window is left. An archiver that is paused between listing the bases and writing its own, for so long that this number is taken and pruned, leaves a base without files. By reading, `verify` then fails and later bases can still be restored.
+An archiver that was paused between listing the bases and writing its own, for so long that this number was taken and pruned, left a base without files, and `verify` failed.
+The writer cannot put that right, since it may be killed just afterwards. So pruning first writes `pruned/N`, and readers ignore any base below that. To leave a tombstone for each base would have made older builds refuse the archive.
+By reading, a pause just before the listing could also give a base that begins before the one which it follows, in log that may have been pruned. That is now tried again. No test forces it.
 
 ## Smaller ones
 

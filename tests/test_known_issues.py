@@ -15,7 +15,6 @@ pytestmark = pytest.mark.script
 TIMED_OUT = 124
 
 OPEN = [
-    "feed-does-not-outlast-its-hosts",
     "retries-outlast-the-surge",
 ]
 

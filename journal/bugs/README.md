@@ -17,7 +17,6 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [rebooted-replica-waits](rebooted-replica-waits.md): A group cannot trust a rebooted replica while another is away
 - [four-of-five-stuck](four-of-five-stuck.md): Four of five wait after a power cut
 - [resumed-leader-leaves-no-leader](resumed-leader-leaves-no-leader.md): A resumed leader can leave its group without a leader
-- [feed-does-not-outlast-its-hosts](feed-does-not-outlast-its-hosts.md): The feed does not outlast its hosts
 - [slow-start-at-the-peak](slow-start-at-the-peak.md): Nodes start slowly at the peak
 - [buyers-give-up-after-a-pause](buyers-give-up-after-a-pause.md): Buyers gave up long after a pause at the peak
 - [writes-wait-for-copies-and-merges](writes-wait-for-copies-and-merges.md): Writes wait for a long copy, or for merges that are far behind
@@ -27,6 +26,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 
 **Fixed: lost commits**
 
+- [feed-does-not-outlast-its-hosts](feed-does-not-outlast-its-hosts.md): The feed did not outlast its hosts
 - [bootstrap-forms-a-twin](bootstrap-forms-a-twin.md): `bootstrap` took silence for a new cluster
 - [a-copy-of-an-overruled-history](a-copy-of-an-overruled-history.md): A replica installed a copy of an overruled history
 - [missed-log-of-an-overruled-history](missed-log-of-an-overruled-history.md): A replica applied missed entries that a founder had overruled

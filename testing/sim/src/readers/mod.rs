@@ -19,6 +19,7 @@ use ledgerline_archive::{Source, restore::Instant};
 use ledgerline_follow::Replicas;
 use ledgerline_history::check::{order, outcomes};
 use ledgerline_model::{Timestamp, Topology};
+use ledgerline_protocol::probe;
 
 pub use self::consumer::Consumer;
 use self::exporter::Exporter;
@@ -107,9 +108,12 @@ impl Readers {
             |at: &Timestamp| reaches.iter().any(|it| (it.earliest..=it.latest).contains(at));
         let instants = commits.iter().map(|it| it.timestamp).filter(is_reached);
         let instants = Vec::from_iter(instants.chain(reaches.iter().map(|it| it.earliest)));
+        // A restored cluster begins with none.
+        let probes = probe::take();
         for instant in [Instant::At(self.dice.pick(&instants)), Instant::Latest] {
             restore_and_check(sim, &self.shelf, instant, &mut self.dice).context("restoring")?;
         }
+        probes.into_iter().for_each(probe::reach);
         Ok(())
     }
 }

@@ -63,6 +63,14 @@ fn the_last_holder_of_the_feed_is_removed_only_once_the_others_have_it() -> Resu
         script.cluster.crash(node);
         script.wait(ms(45_000), |sim| is_whole_without(&sim.cluster.topology, &[node]))?;
     }
+    script.cluster.pause(C2);
+    let (consumer, world) = (Consumer::default(), script.tasks().world.clone());
+    script.tasks().spawn(consumer.clone().follow(world));
+    script.run_for(ms(15_000));
+    ensure!(consumer.expiries() == 0, "the feed was given up while its holder was only away");
+    script.tasks().kill_all();
+    script.cluster.resume(C2, ms(0));
+    script.run_for(ms(5_000));
     _ = script.remove_coordinator(C2);
     ensure!(script.cluster.topology.group(group).members.contains(&C2), "the last copy has gone");
     for node in spares {

@@ -1,0 +1,34 @@
+# Backfilling the trail
+
+**The problem.** The change feed is read from the *trail*, which each replica makes of the entries that it applies. One that is sent a table has applied none of the earlier ones.
+So [the feed's history went](bugs/feed-does-not-outlast-its-hosts.md) with the last of a group's first hosts, and so did the log that was held for a stalled archiver.
+
+## The design
+
+A sound replica looks for the latest entry that is wanted and missing, and asks the other members in turn, followers first, for the file that has it. It keeps the entries up to that one, and asks for the one before.
+
+- **No other history gets in.** The file must pass its checksum, and end in the index, term and mark that the replica's own history has there. The checksum of that entry must agree too, unless it ended both a checkpoint and a term, or nothing follows it yet.
+- **A file keeps its age**, so it expires everywhere together. Nothing is fetched that is unwanted, or beyond the trail's share of the disk, or into a disk that is within a reserve of giving its trail up.
+- **The pace** is one piece of up to 256 KiB in a tick, which is at most 10 MB/s for each replica. Pieces shrink on a slow link, and files are written in the merges' lane.
+- **A planned move waits** until no other member is backfilling. Each then has all that the leaving one has. A silent member is replaced regardless, and neither votes nor `status`'s "sound" depend on the trail.
+
+## Options
+
+These were decided by argument. Only the chosen ones were built.
+
+| choice | instead of | why |
+|---|---|---|
+| Two new messages, and so version 14 | The readers' `Borrow::Log` | That reads forwards from a known place. Nothing says where a trail begins or how old a file is, and what had come could be checked only once the whole gap was closed. Its answers of 4 MiB would also jam a slow link. The price: a cluster that has not finished its upgrade still loses its feed. |
+| Fetching after the replica is whole | Sending the trail with the table | It can be a twentieth of a disk. The group would be a voter short for hours. |
+| The next move waits | Keeping the former holder until its successor has the trail | A former holder is shut out, so it could lend nothing. And one `host remove` need not wait at all, since two copies stay. |
+| It waits without limit | Giving up after a time | `host remove` shows the progress. An operator who would rather lose the feed stops the host, which is then silent. |
+
+## Wrong first thoughts
+
+- To fetch whatever is missing would fetch again each file that had just been removed for its age or for room, since the others keep theirs a moment longer. To bar all that was ever removed would leave a disk that was once full without a trail. So age bars, and room needs a margin.
+- A file's name was taken as proof that it was whole, since it is synced before the next checkpoint. A fetched one is older than the checkpoint from the start. All are now written as drafts, and renamed.
+
+## Left
+
+- Nothing scrubs the trail. A file is found damaged, removed and fetched again only when a reader meets it.
+- Members that die faster than their successors can fetch still take the oldest changes with them. At 10 MB/s, a trail of 50 GB takes an hour and a half (calculated).
