@@ -35,7 +35,8 @@ struct State {
     wake_at: Time,
     wakers: Vec<Waker>,
     dice: Dice,
-    /// Each coordinator's.
+    coordinators: Vec<NodeId>,
+    /// Each coordinator's. One may be removed while a task is talking to it.
     topologies: BTreeMap<NodeId, Arc<Topology>>,
     requests: u64,
     outbox: Vec<(NodeId, RequestId, Request)>,
@@ -44,8 +45,18 @@ struct State {
 
 impl Tasks {
     pub fn new(dice: Dice) -> Self {
-        let (now, wake_at, wakers, topologies, outbox, replies) = Default::default();
-        let state = State { now, wake_at, wakers, dice, topologies, requests: 0, outbox, replies };
+        let (now, wake_at, wakers, coordinators, topologies, outbox, replies) = Default::default();
+        let state = State {
+            now,
+            wake_at,
+            wakers,
+            dice,
+            coordinators,
+            topologies,
+            requests: 0,
+            outbox,
+            replies,
+        };
         Self { world: World(Rc::new(state.into())), running: Vec::new() }
     }
 
@@ -81,8 +92,8 @@ impl Tasks {
         let mut state = self.world.0.borrow_mut();
         (state.now, state.wake_at) = (cluster.now(), Time::MAX);
         let coordinators = cluster.topology.coordinators().to_vec();
-        state.topologies =
-            coordinators.into_iter().map(|it| (it, cluster.topology_of(it))).collect();
+        state.topologies.extend(coordinators.iter().map(|&it| (it, cluster.topology_of(it))));
+        state.coordinators = coordinators;
         state.wakers.drain(..).for_each(Waker::wake);
         drop(state);
         let mut context = Context::from_waker(Waker::noop());
@@ -99,7 +110,7 @@ impl World {
     }
 
     pub fn any_coordinator(&self) -> NodeId {
-        let coordinators = Vec::from_iter(self.0.borrow().topologies.keys().copied());
+        let coordinators = self.0.borrow().coordinators.clone();
         self.roll(|dice| dice.pick(&coordinators))
     }
 

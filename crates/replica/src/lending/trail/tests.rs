@@ -6,12 +6,15 @@ use super::*;
 use crate::fixtures::room;
 use crate::rollback::content::Author;
 
+fn open(disk: &Arc<MemoryDisk>, index: u64) -> Trail {
+    let checkpoint = Position { term: 1, index };
+    Trail::open(disk.clone(), GroupKind::Decision, checkpoint, &Tuning::default()).unwrap()
+}
+
 /// Of a replica that has applied those of the entries 1 to 9, in one term. Only the third names the buyer.
 fn trail(applied: RangeInclusive<u64>, buyer: &str) -> (Arc<MemoryDisk>, Trail) {
     let (disk, mut author) = (Arc::new(MemoryDisk::default()), Author::default());
-    let checkpoint = Position { term: 1, index: applied.start() - 1 };
-    let mut trail =
-        Trail::open(disk.clone(), GroupKind::Decision, checkpoint, &Tuning::default()).unwrap();
+    let mut trail = open(&disk, applied.start() - 1);
     for index in 1..=9 {
         let data = author.entry_with(if index == 3 { buyer } else { "tick" }.as_bytes());
         if applied.contains(&index) {
@@ -48,7 +51,8 @@ fn a_gap_is_filled_only_with_an_intact_file_of_the_same_history() {
 
 #[test]
 fn a_file_that_a_reader_finds_damaged_becomes_a_gap() {
-    let (disk, mut own) = trail(1..=9, "ann");
+    let (disk, _) = trail(1..=9, "ann");
+    let mut own = open(&disk, 9);
     disk.put(&disk.list().unwrap()[0], b"rot");
     assert_eq!(own.gap(&room(1_000)), None);
     assert!(own.read_beyond(0, |it| it.index).unwrap().run().is_none());
