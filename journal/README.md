@@ -71,13 +71,13 @@ The code of a design that lost is often a patch beside its page.
 
 - [An archive from the decision logs](an-archive-from-the-decision-logs.md)
 - [A feed that keeps up, and what an archive costs](a-feed-that-keeps-up.md)
+- [Backfilling the trail](backfilling-the-trail.md)
 - [Whose history a directory or an archive has](whose-history-an-archive-has.md)
 - [Ids after a restore](ids-after-a-restore.md)
 - [The dates of commits](dates.md)
 
 **Replicas and their disks**
 
-- [An archive from the decision logs](an-archive-from-the-decision-logs.md), [a feed that keeps up](a-feed-that-keeps-up.md), [backfilling the trail](backfilling-the-trail.md), [archives at the full peak](archives-at-the-full-peak.md), [whose history an archive has](whose-history-an-archive-has.md), and [ids after a restore](ids-after-a-restore.md)
 - [raft-rs, behind one wrapper](consensus-library.md)
 - [One small table for everything](storage.md)
 - [A table without stalls](a-table-without-stalls.md)
