@@ -1,0 +1,17 @@
+# Helpers that scripts share
+
+**What changed.** No test was wrong. Some had their own copies of the same helper, and now share one.
+
+| tests | helper |
+|---|---|
+| `offers-jam-a-link`, `takeover-asks-jam-links`, and through it `huge-page-deposes-leader` | The proxy is `NarrowLinks`. It is given the script's own rate. |
+| `cold-commit-starves`, `cold-replay-never-ends` | `evicting` and `bytes_read` are in `disks.py`. Each script gives its own period. |
+| Six scripts that subclassed `Cluster` only to pass `--shape` | `Shaped`, with the same shape. |
+| Four crates' unit tests, and the two step rigs | `ClusterFile::of_groups`, which gives the same nodes in the same order. |
+
+Several planted edits followed [the commit path's code](../a-commit-reads-forwards.md). Four had to be written differently, to plant the same mistake:
+`waiters-fill-the-window`, `idle-shard-throttled`, `late-replies-not-counted` and `patience-renewed-by-an-election`.
+
+**Is it as strict?** No assertion, limit, pause or workload changed.
+
+There has been no review yet.
