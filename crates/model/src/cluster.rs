@@ -128,6 +128,32 @@ impl NodeEntry {
 }
 
 impl ClusterFile {
+    /// Has a node for each name in the groups, in order of first mention, and no addresses. It is for
+    /// clusters whose messages are carried by a test.
+    pub fn of_groups(
+        catalog: Members,
+        decision_groups: Vec<Members>,
+        stores: Vec<StoreEntry>,
+    ) -> Self {
+        let shards = stores.iter().flat_map(|store| &store.shards);
+        let names = [&catalog].into_iter().chain(&decision_groups).chain(shards).flatten();
+        let mut seen = BTreeSet::new();
+        let node = |name: &String| NodeEntry { name: name.clone(), ..NodeEntry::default() };
+        Self {
+            id: "test".into(),
+            nodes: names.filter(|&name| seen.insert(name)).map(node).collect(),
+            catalog,
+            decision_groups,
+            stores,
+            first_version: ClusterVersion::default(),
+            restore: None,
+            retention: Retention::default(),
+            spare_coordinators: Vec::new(),
+            spares: Vec::new(),
+            security: None,
+        }
+    }
+
     pub fn parse(text: &str) -> Result<Self, Invalid> {
         toml::from_str(text).map_err(|error| Invalid::new("cluster file", error.to_string()))
     }

@@ -7,7 +7,7 @@ use ledgerline_participant::{Draft, Found, Key, RowFilter, Selection, Span, Stop
 use ledgerline_protocol::Step;
 use ledgerline_protocol::work::{self, Work};
 
-use crate::{OWN_ANSWER, ROUTED, blob, empty_page, page_of, require, text};
+use crate::{OWN_ANSWER, ROUTED, blob, empty_page, page_of, require, span_of, text};
 
 /// What it costs to walk a byte of a document, to patch or to filter it. An order takes 0.3 ns, and
 /// the worst text that we know takes 4.2: see `journal/canonical-json.md`.
@@ -43,10 +43,7 @@ impl Store for Documents {
     }
 
     fn span(&self, query: &Query) -> Span {
-        match query.as_scan() {
-            Some(scan) => Span::From(Key::after(scan.partition, scan.after)),
-            None => Span::Only(key_of(query)),
-        }
+        span_of(query, key_of)
     }
 
     fn select(&self, query: &Query) -> (Selection, Answer) {

@@ -5,7 +5,7 @@ use ledgerline_model::{Action, Answer, Query, Reason, TxnId, Versioned, export::
 use ledgerline_participant::{Bounds, Draft, Found, Key, Selection, Span, Stop, Store, Value};
 use ledgerline_protocol::Step;
 
-use crate::{OWN_ANSWER, ROUTED, blob, empty_page, page_of, require, text};
+use crate::{OWN_ANSWER, ROUTED, blob, empty_page, page_of, require, span_of, text};
 
 pub struct Kv;
 
@@ -36,10 +36,7 @@ impl Store for Kv {
     }
 
     fn span(&self, query: &Query) -> Span {
-        match query.as_scan() {
-            Some(scan) => Span::From(Key::after(scan.partition, scan.after)),
-            None => Span::Only(key_of(query)),
-        }
+        span_of(query, key_of)
     }
 
     fn select(&self, query: &Query) -> (Selection, Answer) {

@@ -7,9 +7,9 @@ mod kv;
 mod ledger;
 mod timers;
 
-use ledgerline_model::{Condition, Json, Page, Reason, Scan, StoreKind, Text};
+use ledgerline_model::{Condition, Json, Page, Query, Reason, Scan, StoreKind, Text};
 use ledgerline_participant::{
-    Current, Draft, Key, PageSelection, RowFilter, Selection, Stop, Store, Value,
+    Current, Draft, Key, PageSelection, RowFilter, Selection, Span, Stop, Store, Value,
 };
 
 use self::timers::WithTimers;
@@ -49,6 +49,14 @@ fn blob(text: &str) -> Option<Value<'_>> {
 
 fn text(bytes: impl AsRef<[u8]>) -> Text {
     str::from_utf8(bytes.as_ref()).expect("it was text when it was stored").into()
+}
+
+/// Of a scan by keys' names, or else of the one key that the query gets.
+fn span_of(query: &Query, key_of: impl FnOnce(&Query) -> Key) -> Span {
+    match query.as_scan() {
+        Some(scan) => Span::From(Key::after(scan.partition, scan.after)),
+        None => Span::Only(key_of(query)),
+    }
 }
 
 /// A page whose cursor is a key's name.

@@ -11,3 +11,11 @@ pub mod participant {
     pub mod rig;
     pub mod scenes;
 }
+
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
+
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
+}

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use ledgerline_model::cluster::NodeEntry;
 use ledgerline_protocol::{CommitPlan, codec};
 
 use super::*;
@@ -17,7 +18,7 @@ fn digest(plan: CommitPlan) -> String {
 }
 
 /// Stored outcomes have these digests, so they may never change. The values were computed with
-/// Python's `hashlib`, from the description in `crates/protocol/src/digest.rs`.
+/// Python's `hashlib`, from the description in `crates/model/src/digest.rs`.
 #[test]
 fn digests_are_as_they_have_always_been() {
     let payment = r#"{"id": "01a3185c-5000-7cc3-98c4-dc0c0c07398f", "ops": [

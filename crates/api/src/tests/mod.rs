@@ -15,7 +15,7 @@ use std::sync::{Arc, LazyLock};
 use axum::body::{Body, to_bytes};
 use axum::http::{Request, header::CONTENT_TYPE};
 use http_body_util::BodyExt;
-use ledgerline_model::cluster::{ClusterFile, NodeEntry, StoreEntry};
+use ledgerline_model::cluster::{ClusterFile, StoreEntry};
 use ledgerline_model::{NodeId, StoreKind, Topology, Transaction, TxnId, limits};
 use ledgerline_proto::{BATCH_CALLS, Call, Encoded, pb};
 use ledgerline_protocol as protocol;
@@ -36,26 +36,12 @@ static TOPOLOGY: LazyLock<Arc<Topology>> = LazyLock::new(|| {
     let members = |group: &str| Vec::from([0, 1, 2].map(|seat| format!("{group}{seat}")));
     let store =
         |name: &str, kind| StoreEntry { name: name.into(), kind, shards: vec![members(name)] };
-    let names = ["c", "seats", "payments", "orders"].into_iter().flat_map(members);
-    let file = ClusterFile {
-        id: "test".into(),
-        spares: Vec::new(),
-        spare_coordinators: Vec::new(),
-        first_version: Default::default(),
-        restore: None,
-        security: None,
-        retention: Default::default(),
-        catalog: members("c"),
-        decision_groups: vec![members("c")],
-        stores: vec![
-            store("seats", StoreKind::Kv),
-            store("payments", StoreKind::Ledger),
-            store("orders", StoreKind::Documents),
-        ],
-        nodes: names
-            .map(|name| NodeEntry { name, peer: "".into(), api: "".into(), zone: None })
-            .collect(),
-    };
+    let stores = vec![
+        store("seats", StoreKind::Kv),
+        store("payments", StoreKind::Ledger),
+        store("orders", StoreKind::Documents),
+    ];
+    let file = ClusterFile::of_groups(members("c"), vec![members("c")], stores);
     Arc::new(Topology::new(file).unwrap())
 });
 

@@ -196,7 +196,7 @@ pub fn is_far_ahead(id: TxnId, unix_ms: u64) -> bool {
 #[cfg(test)]
 mod tests {
     use ledgerline_model::StoreKind;
-    use ledgerline_model::cluster::{ClusterFile, NodeEntry, StoreEntry};
+    use ledgerline_model::cluster::{ClusterFile, StoreEntry};
 
     use super::*;
 
@@ -206,22 +206,9 @@ mod tests {
     /// The first of three coordinators, which has just started under a slow clock.
     fn started() -> Dates {
         let members = |group: &str| Vec::from([0, 1, 2].map(|member| format!("{group}{member}")));
-        let node = |name| NodeEntry { name, peer: "".into(), api: "".into(), zone: None };
         let store =
             StoreEntry { name: "s".into(), kind: StoreKind::Kv, shards: vec![members("s")] };
-        let file = ClusterFile {
-            id: "test".into(),
-            spares: Vec::new(),
-            spare_coordinators: Vec::new(),
-            first_version: Default::default(),
-            restore: None,
-            security: None,
-            retention: Default::default(),
-            catalog: members("c"),
-            decision_groups: vec![members("c")],
-            stores: vec![store],
-            nodes: ["c", "s"].into_iter().flat_map(members).map(node).collect(),
-        };
+        let file = ClusterFile::of_groups(members("c"), vec![members("c")], vec![store]);
         let mut dates = Dates::new(&Topology::new(file).unwrap());
         dates.set_clock(Clock { unix_ms: WRONG_MS, ..Clock::default() });
         dates.hear(NodeId(0), WRONG_MS, None);

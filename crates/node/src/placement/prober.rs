@@ -315,28 +315,16 @@ impl Prober {
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_model::cluster::{ClusterFile, NodeEntry, StoreEntry};
+    use ledgerline_model::cluster::{ClusterFile, StoreEntry};
 
     use super::*;
 
     /// Nodes 0 to 2 have the catalog and two decision groups, and 3 to 5 a shard.
     fn topology() -> Topology {
         let names = |names: &str| Vec::from_iter(names.chars().map(String::from));
-        let node = |name| NodeEntry { name, peer: "".into(), api: "".into(), zone: None };
         let (name, kind) = ("seats".into(), ledgerline_model::StoreKind::Kv);
-        let file = ClusterFile {
-            id: "test".into(),
-            catalog: names("abc"),
-            decision_groups: vec![names("bca"), names("cab")],
-            stores: vec![StoreEntry { name, kind, shards: vec![names("def")] }],
-            nodes: names("abcdef").into_iter().map(node).collect(),
-            spares: Vec::new(),
-            spare_coordinators: Vec::new(),
-            first_version: Default::default(),
-            restore: None,
-            security: None,
-            retention: Default::default(),
-        };
+        let stores = vec![StoreEntry { name, kind, shards: vec![names("def")] }];
+        let file = ClusterFile::of_groups(names("abc"), vec![names("bca"), names("cab")], stores);
         Topology::new(file).unwrap()
     }
 

@@ -15,20 +15,8 @@ fn topology() -> Topology {
     let names = ["c", "s"].into_iter().flat_map(members);
     let node = |name| NodeEntry { name, peer: "host:1".into(), api: "host:2".into(), zone: None };
     let store = StoreEntry { name: "s".into(), kind: StoreKind::Kv, shards: vec![members("s")] };
-    let file = ClusterFile {
-        id: "test".into(),
-        spares: Vec::new(),
-        spare_coordinators: Vec::new(),
-        first_version: Default::default(),
-        restore: None,
-        security: None,
-        retention: Default::default(),
-        catalog: members("c"),
-        decision_groups: vec![members("c")],
-        stores: vec![store],
-        nodes: names.map(node).collect(),
-    };
-    Topology::new(file).unwrap()
+    let file = ClusterFile::of_groups(members("c"), vec![members("c")], vec![store]);
+    Topology::new(ClusterFile { nodes: names.map(node).collect(), ..file }).unwrap()
 }
 
 #[test]

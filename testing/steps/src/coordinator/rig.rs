@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::{sync::Arc, time::Duration};
 
-use ledgerline_model::cluster::{ClusterFile, NodeEntry, StoreEntry};
+use ledgerline_model::cluster::{ClusterFile, StoreEntry};
 use ledgerline_model::{GroupId, NodeId, StoreKind, Term, Timestamp, Topology};
 use ledgerline_node::{Done, Message, Node, Output};
 use ledgerline_protocol::{
@@ -14,7 +14,6 @@ use ledgerline_protocol::{
     Response, ToCoordinator, ToShard, Tuning, WritesHash, work,
 };
 use ledgerline_storage::MemoryDisk;
-use rustix::time::{ClockId, clock_gettime};
 
 pub const DECISIONS: GroupId = GroupId(1);
 /// The one shard of the store `calm`, which votes for everything at once, and that of `hot`.
@@ -221,7 +220,7 @@ impl Rig {
 impl Host {
     fn turn(&mut self, now: Moment) -> Output {
         let mut output = Output::default();
-        let (cpu, work) = (cpu_time(), work::spent());
+        let (cpu, work) = (crate::cpu_time(), work::spent());
         self.node.set_clock(clock_at(now));
         for input in self.inputs.drain(..self.inputs.len().min(INPUTS_PER_TURN)) {
             let handled = match input {
@@ -232,7 +231,7 @@ impl Host {
             handled.expect("a disk in memory has no faults");
         }
         self.due = self.node.turn(&mut output).expect("a disk in memory has no faults");
-        let (cpu, work, cost) = (cpu_time() - cpu, work::spent() - work, &mut self.cost);
+        let (cpu, work, cost) = (crate::cpu_time() - cpu, work::spent() - work, &mut self.cost);
         (cost.cpu, cost.longest_turn) = (cost.cpu + cpu, cost.longest_turn.max(cpu));
         (cost.work, cost.most_work_in_a_turn) =
             (cost.work + work, cost.most_work_in_a_turn.max(work));
@@ -250,27 +249,16 @@ fn topology() -> Arc<Topology> {
         kind: StoreKind::Kv,
         shards: vec![three(name)],
     };
-    let node = |name| NodeEntry { name, peer: String::new(), api: String::new(), zone: None };
+    let file =
+        ClusterFile::of_groups(three("c"), vec![three("c")], ["calm", "hot"].map(store).into());
     let file = ClusterFile {
         id: "steps".into(),
-        spares: Vec::new(),
-        spare_coordinators: Vec::new(),
         first_version: ledgerline_model::layout::ClusterVersion::NEWEST,
-        restore: None,
-        security: None,
-        retention: Default::default(),
-        catalog: three("c"),
-        decision_groups: vec![three("c")],
-        stores: ["calm", "hot"].map(store).into(),
-        nodes: ["c", "calm", "hot"].into_iter().flat_map(three).map(node).collect(),
+        ..file
     };
     Arc::new(Topology::new(file).expect("it is a valid cluster"))
 }
 
 fn clock_at(now: Moment) -> Clock {
     Clock { now, unix_ms: START_MS + now.0 / 1_000, ..Clock::default() }
-}
-
-fn cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
 }

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use ledgerline_model::cluster::{ClusterFile, NodeEntry, StoreEntry};
+use ledgerline_model::cluster::{ClusterFile, StoreEntry};
 use ledgerline_model::{
     Action, AppId, GroupId, NodeId, Query, StoreKind, Term, Timestamp, Topology, TxnId, kv,
 };
@@ -18,7 +18,6 @@ use ledgerline_protocol::{
     ToCoordinator, ToShard, Tuning, TxnKey, Vote, codec, work,
 };
 use ledgerline_storage::MemoryDisk;
-use rustix::time::{ClockId, clock_gettime};
 
 const COORDINATOR: NodeId = NodeId(0);
 const DECISIONS: GroupId = GroupId(1);
@@ -208,10 +207,10 @@ impl Rig {
         if host.inputs.is_empty() && host.due > self.now {
             return false;
         }
-        let (me, cpu, work) = (host.me, cpu_time(), work::spent());
+        let (me, cpu, work) = (host.me, crate::cpu_time(), work::spent());
         let Output { messages, jobs, .. } = host.turn(self.now);
         if me == self.leader.0 {
-            self.cost.add_turn(cpu_time() - cpu, work::spent() - work);
+            self.cost.add_turn(crate::cpu_time() - cpu, work::spent() - work);
         }
         host.inputs.extend(jobs.into_iter().map(|(group, job)| Input::Done(group, job.run())));
         for (to, message) in messages {
@@ -293,28 +292,17 @@ fn txn(branch: Branch) -> TxnId {
 
 fn topology(kind: StoreKind) -> Arc<Topology> {
     let three = |prefix: &str| ["0", "1", "2"].map(|member| format!("{prefix}{member}"));
-    let node = |name| NodeEntry { name, peer: String::new(), api: String::new(), zone: None };
     let shards = vec![three("s").into()];
+    let stores = vec![StoreEntry { name: "seats".into(), kind, shards }];
+    let file = ClusterFile::of_groups(three("c").into(), vec![three("c").into()], stores);
     let file = ClusterFile {
         id: "steps".into(),
-        spares: Vec::new(),
-        spare_coordinators: Vec::new(),
         first_version: ledgerline_model::layout::ClusterVersion::NEWEST,
-        restore: None,
-        security: None,
-        retention: Default::default(),
-        catalog: three("c").into(),
-        decision_groups: vec![three("c").into()],
-        stores: vec![StoreEntry { name: "seats".into(), kind, shards }],
-        nodes: ["c", "s"].into_iter().flat_map(three).map(node).collect(),
+        ..file
     };
     Arc::new(Topology::new(file).expect("it is a valid cluster"))
 }
 
 fn clock_at(now: Moment) -> Clock {
     Clock { now, unix_ms: now.0 / 1_000, ..Clock::default() }
-}
-
-fn cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
 }
