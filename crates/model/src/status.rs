@@ -2,10 +2,13 @@
 //!
 //! A figure that a node's JSON lacks reads as zero, so that one build can survey another's nodes.
 
+mod histogram;
+
 use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
+pub use self::histogram::Histogram;
 use crate::layout::ClusterVersion;
 use crate::loss::Loss;
 use crate::{GroupId, NodeId, Reason, Term, Timestamp, Topology, TxnId};
@@ -98,13 +101,14 @@ impl NodeStatus {
     fn is_fit_for_a_store(&self) -> bool {
         let [ReplicaStatus { storage, work: Work::Shard(stats), .. }] = &self.replicas[..] else {
             let TurnStats { wall, cpu, .. } = &self.turns;
-            let is_plausible = [&self.reads, wall, cpu].iter().all(|it| it.is_plausible());
+            let is_plausible = [&self.reads, wall, cpu].iter().all(|it| it.is_within(PLAUSIBLE));
             return self.replicas.is_empty() && is_plausible;
         };
         let counts = [stats.holders, stats.in_doubt, stats.waiters, stats.staged];
         let TurnStats { wall, cpu, .. } = &self.turns;
         let times = [&self.reads, wall, cpu, &storage.log_syncs, &stats.held, &stats.waited];
-        counts.iter().all(|&count| count < PLAUSIBLE) && times.iter().all(|it| it.is_plausible())
+        counts.iter().all(|&count| count < PLAUSIBLE)
+            && times.iter().all(|it| it.is_within(PLAUSIBLE))
     }
 }
 
@@ -373,89 +377,4 @@ pub enum LockState {
     Waiting,
     Voted,
     InDoubt,
-}
-
-/// Durations, in buckets that split each power of two of microseconds in eight.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Histogram {
-    counts: Vec<u64>,
-    sum_us: u64,
-}
-
-impl Histogram {
-    pub fn record(&mut self, duration: Duration) {
-        let us = duration.as_micros().min(u128::from(u32::MAX)) as u64;
-        let shift = (us | 8).ilog2() - 3;
-        *self.bucket(shift as usize * 8 + (us >> shift) as usize) += 1;
-        self.sum_us = self.sum_us.saturating_add(us);
-    }
-
-    pub fn count(&self) -> u64 {
-        self.counts.iter().sum()
-    }
-
-    pub fn sum(&self) -> Duration {
-        Duration::from_micros(self.sum_us)
-    }
-
-    /// Each bucket's exclusive upper bound and its count, in ascending order.
-    pub fn buckets(&self) -> impl Iterator<Item = (Duration, u64)> {
-        self.counts.iter().enumerate().map(|(index, &count)| {
-            let shift = (index / 8).saturating_sub(1);
-            (Duration::from_micros(((index - shift * 8 + 1) as u64) << shift), count)
-        })
-    }
-
-    /// An upper bound on the quantile, at most an eighth too high.
-    pub fn quantile(&self, quantile: f64) -> Option<Duration> {
-        let wanted = ((self.count() as f64 * quantile).ceil() as u64).max(1);
-        let mut seen = 0;
-        self.buckets().find_map(|(bound, count)| {
-            seen += count;
-            (seen >= wanted).then_some(bound)
-        })
-    }
-
-    pub fn merge(&mut self, other: &Self) {
-        for (index, count) in other.counts.iter().enumerate() {
-            *self.bucket(index) += count;
-        }
-        self.sum_us = self.sum_us.saturating_add(other.sum_us);
-    }
-
-    /// What was recorded after `earlier`, a copy taken from the same histogram.
-    pub fn since(&self, earlier: &Self) -> Self {
-        let before = earlier.counts.iter().chain(std::iter::repeat(&0));
-        Self {
-            counts: self.counts.iter().zip(before).map(|(a, b)| a.saturating_sub(*b)).collect(),
-            sum_us: self.sum_us.saturating_sub(earlier.sum_us),
-        }
-    }
-
-    fn is_plausible(&self) -> bool {
-        let count = self.counts.iter().fold(0, |sum: u64, count| sum.saturating_add(*count));
-        self.counts.len() <= 8 * u32::BITS as usize && count < PLAUSIBLE
-    }
-
-    fn bucket(&mut self, index: usize) -> &mut u64 {
-        if self.counts.len() <= index {
-            self.counts.resize(index + 1, 0);
-        }
-        &mut self.counts[index]
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_quantile_is_just_above_the_true_value() {
-        for us in [0, 7, 8, 15, 16, 17, 999, 50_000, 9_999_999] {
-            let mut histogram = Histogram::default();
-            histogram.record(Duration::from_micros(us));
-            let bound = histogram.quantile(0.99).unwrap().as_micros() as u64;
-            assert!(us < bound && bound <= us + us / 8 + 1, "{us} was put below {bound}");
-        }
-    }
 }

@@ -10,8 +10,10 @@ pub mod calendar;
 pub mod census;
 mod closing;
 mod dating;
+mod log;
 mod pins;
 mod planner;
+mod registry;
 mod reshaping;
 pub mod restored;
 pub mod roll_call;
@@ -20,35 +22,32 @@ pub mod successions;
 use std::collections::{BTreeMap, VecDeque};
 use std::{cmp::Ordering, mem, sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use ledgerline_model::status::{ReplicaStatus, Work};
 use ledgerline_model::{
-    ByGroup, GroupId, Invalid, NodeId, Rejection, Term, Timestamp, Topology, layout::Layout,
-    partition_hash,
+    ByGroup, GroupId, Invalid, NodeId, Term, Timestamp, Topology, layout::Layout, partition_hash,
 };
 use ledgerline_protocol::closing::AboutClosing;
 use ledgerline_protocol::{
-    EncodedLayout, FeedOffset, Fence, Nonce, REMOVALS, Registry, Request, Response, Stamps,
-    ToCoordinator, Unavailable, codec, removals,
+    EncodedLayout, FeedOffset, Fence, Nonce, Registry, Request, Response, Stamps, ToCoordinator,
+    Unavailable,
 };
-use ledgerline_replica::{Event, Replica, Round};
+use ledgerline_replica::{Replica, Round};
 use ledgerline_storage::Fault;
-use ledgerline_storage::table::{Retention, Verdict};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 
-use crate::catalog::calendar::{Calendar, DateMark};
+use crate::catalog::calendar::Calendar;
 use crate::catalog::census::Census;
-use crate::catalog::closing::{Closer, Closing, Closings};
+use crate::catalog::closing::{Closer, Closings};
 use crate::catalog::dating::Dating;
+use crate::catalog::log::{Entry, Tail, with_tail};
 use crate::catalog::pins::{Pinning, Pins, Present};
 use crate::catalog::planner::View;
+use crate::catalog::registry::Change;
 use crate::catalog::reshaping::Reshaping;
 use crate::catalog::roll_call::Confirmation;
 use crate::catalog::successions::Successions;
 use crate::{Caller, Shared};
 
-const REGISTRY_ENTRIES: usize = 2_048;
-const ENTRY_BYTES: usize = 4_096;
 const PENDING_REQUESTS: usize = 256;
 
 pub struct Catalog {
@@ -67,35 +66,6 @@ pub struct Catalog {
 struct State {
     registry: Registry,
     fences: ByGroup<Term>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct Entry {
-    changes: Vec<Change>,
-    fences: Vec<Fence>,
-    /// The fences that the decision groups know of, if the log had forgotten any.
-    recalled: ByGroup<Term>,
-}
-
-/// Any number of these follow an [`Entry`] or a [`State`]. Format 11 has none.
-#[derive(Serialize, Deserialize)]
-enum Tail {
-    Layout(EncodedLayout),
-    /// After an entry.
-    Date(DateMark),
-    /// After a state.
-    Calendar(Calendar),
-    Closings(ByGroup<Closing>),
-    Pins(Pins),
-}
-
-/// As in [`Request::Register`].
-#[derive(Serialize, Deserialize)]
-struct Change {
-    name: String,
-    value: Option<Bytes>,
-    removals: u64,
-    by: Option<String>,
 }
 
 #[derive(Default)]
@@ -140,33 +110,6 @@ impl Reign {
         roll_call::raise(&mut self.recalled, &retirements);
         layout.into()
     }
-}
-
-impl State {
-    fn change(&mut self, Change { name, value, removals: seen, by }: Change) -> Response {
-        let removals = removals(&self.registry);
-        match value {
-            Some(_) if seen != removals => {
-                return Response::Rejected(Invalid::new("registry", "has changed").into());
-            }
-            Some(value) => drop(self.registry.insert(name, value)),
-            None if !self.registry.contains_key(&name) => {}
-            None if by.is_some_and(|by| !self.registry.contains_key(&by)) => {
-                return Response::Rejected(Rejection::Unauthenticated);
-            }
-            None => {
-                self.registry.remove(&name);
-                self.registry.insert(REMOVALS.into(), codec::encode(&(removals + 1)).into());
-            }
-        }
-        Response::Done
-    }
-}
-
-fn with_tail(head: &impl Serialize, tail: impl IntoIterator<Item = Tail>) -> Vec<u8> {
-    let mut bytes = codec::encode(head);
-    tail.into_iter().for_each(|it| codec::encode_into(&it, &mut bytes));
-    bytes
 }
 
 impl Catalog {
@@ -334,8 +277,7 @@ impl Catalog {
         }
         match request {
             Request::Register { name, value: Some(value), .. }
-                if name.len() + value.len() > ENTRY_BYTES
-                    || self.state.registry.len() > REGISTRY_ENTRIES =>
+                if !registry::has_room(&self.state.registry, &name, &value) =>
             {
                 let problem = "is too large, or the registry is full";
                 shared.respond(caller, Response::Rejected(Invalid::new("name", problem).into()));
@@ -474,21 +416,6 @@ impl Catalog {
         }
     }
 
-    /// Takes in the tail of an entry or a state, and returns the rest.
-    fn decode<T: DeserializeOwned>(&mut self, bytes: &[u8]) -> T {
-        let (head, tail) = codec::decode_first(bytes).expect("checksummed");
-        for part in codec::decode_each(tail) {
-            match part.expect("checksummed") {
-                Tail::Layout(layout) => self.layout = layout,
-                Tail::Date(mark) => self.calendar.apply(mark, self.replica.table_mut()),
-                Tail::Closings(latest) => self.closings = Closings::new(latest),
-                Tail::Calendar(calendar) => self.calendar = calendar,
-                Tail::Pins(pins) => self.pins = pins,
-            }
-        }
-        head
-    }
-
     pub fn status(&self) -> ReplicaStatus {
         let confirmation = self.reign.as_ref().and_then(|it| it.confirmation.as_ref());
         let awaited = confirmation.map_or_else(Vec::new, Confirmation::awaited);
@@ -502,67 +429,10 @@ impl Catalog {
         partition_hash(&format!("{parts:?}"))
     }
 
-    fn apply(&mut self, entry: &[u8], shared: &mut Shared) {
-        let Entry { changes, fences, recalled } = self.decode(entry);
-        let responses = Vec::from_iter(changes.into_iter().map(|it| self.state.change(it)));
-        for fence in &fences {
-            self.state.fences[fence.shard] = fence.leader.term;
-        }
-        roll_call::raise(&mut self.state.fences, &recalled);
-        self.reign.iter_mut().for_each(|reign| reign.is_plan_due = true);
-        self.reign.iter_mut().for_each(|reign| reign.dating.note_applied());
-        self.reign.iter_mut().for_each(|reign| reign.pinning.note_applied(shared));
-        if let Some(callers) = self.reign.as_mut().and_then(|reign| reign.proposed.take()) {
-            callers.into_iter().zip(responses).for_each(|(caller, it)| shared.respond(caller, it));
-            fences.into_iter().for_each(|fence| self.answer_fence(fence, shared));
-        }
-    }
-
     fn answer_fence(&self, fence: Fence, shared: &mut Shared) {
         let in_force = self.state.fences[fence.shard];
         let as_of = self.replica.applied_term();
         shared
             .send(fence.asker, fence.answer(in_force, as_of, Vec::new(), 0, FeedOffset::default()));
-    }
-
-    fn follow_log(&mut self, shared: &mut Shared) {
-        while let Some(event) = self.replica.poll() {
-            match event {
-                Event::Restore(state) => {
-                    (self.layout, self.calendar, self.closings, self.pins) = Default::default();
-                    self.state = self.decode(&state);
-                }
-                Event::Apply(_, entry) => self.apply(&entry, shared),
-                Event::Lead(term) => {
-                    let fences = self.state.fences.clone().into();
-                    let groups = shared.topology.decision_groups().iter().map(|it| it.id).collect();
-                    let confirmation = (!self.replica.is_in_use())
-                        .then(|| Confirmation::new(shared.nonce(term), groups));
-                    let closer = Closer::new(&self.closings, self.replica.is_in_use());
-                    let census = Census::new(shared.nonce(term));
-                    self.reign = Some(Reign {
-                        term,
-                        fences,
-                        confirmation,
-                        census,
-                        closer,
-                        ..Reign::default()
-                    });
-                    shared.announce(Topology::CATALOG, term);
-                }
-                Event::Yield => self.reign = None,
-                Event::CheckpointDue => {
-                    // The table has only the calendar's older sheets. The rest is small enough to save whole.
-                    let sieve = Arc::new(|_: &[u8], _: &[u8]| Verdict::Keep);
-                    let retention = Retention { sieve, lowest_family: 0 };
-                    let layout = Some(self.layout.clone()).filter(|it| !it.json.is_empty());
-                    let calendar = Tail::Calendar(self.calendar.clone());
-                    let tail = layout.map(Tail::Layout).into_iter().chain([calendar]);
-                    let tail = tail.chain([Tail::Closings(self.closings.latest.clone())]);
-                    let tail = tail.chain([Tail::Pins(self.pins.clone())]);
-                    self.replica.checkpoint(with_tail(&self.state, tail), retention);
-                }
-            }
-        }
     }
 }

@@ -25,7 +25,7 @@ impl RestoredCatalog {
     pub fn apply(&mut self, entry: &AppliedEntry, table: &mut Table) -> Result<(), Malformed> {
         let Some(content) = content_of(entry) else { return Ok(()) };
         let (Entry { changes, .. }, tail) = decode(&content)?;
-        changes.into_iter().for_each(|change| drop(self.state.change(change)));
+        changes.into_iter().for_each(|change| drop(change.apply(&mut self.state.registry)));
         for part in tail {
             if let Tail::Date(mark) = part {
                 self.calendar.apply(mark, table);

@@ -12,6 +12,7 @@ mod estate;
 mod heir;
 mod inheritance;
 mod scan;
+mod steps;
 mod trail;
 
 pub use self::estate::Estate;

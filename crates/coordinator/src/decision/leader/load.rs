@@ -12,9 +12,9 @@ use ledgerline_protocol::{
 };
 
 use super::admission::{Admission, Applicant, Verdict};
-use super::{Context, proposals::Proposals};
+use super::{Context, feed_budget::FeedBudget, proposals::Proposals};
 use crate::Shared;
-use crate::decision::feeds::{self, FeedBudget, Feeds};
+use crate::decision::feeds::{self, Feeds};
 use crate::decision::outcomes::Record;
 use crate::shared::budget::cost;
 use crate::shared::stamper::Purpose;

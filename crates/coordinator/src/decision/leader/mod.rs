@@ -10,7 +10,7 @@
 //! On the way, `contention` says which branch goes first, `stamping` gives a commit its timestamp, `blame` gives an
 //! abort its reason, and `proposals` gathers records into entries.
 //!
-//! Nothing else is needed to follow one. `load`, with its `admission`, is told of each step, and can only delay a commit
+//! Nothing else is needed to follow one. `load`, with its `admission` and `feed_budget`, is told of each step, and can only delay a commit
 //! or turn it away. `retries`, `resolving`, `recovery` and `reopening` are for after a failure. `cold` fetches old
 //! outcomes, `collect` lets old records go, `following` serves the log's readers, and `undo_timer` keeps a statistic.
 //!
@@ -24,6 +24,7 @@ mod cold;
 mod collect;
 mod contention;
 mod decide;
+mod feed_budget;
 mod finish;
 mod following;
 mod load;

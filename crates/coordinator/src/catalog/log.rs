@@ -1,0 +1,116 @@
+//! What the catalog's entries and checkpoints hold, and how every replica applies them.
+
+use std::sync::Arc;
+
+use ledgerline_model::{ByGroup, Term, Topology};
+use ledgerline_protocol::{EncodedLayout, Fence, codec};
+use ledgerline_replica::Event;
+use ledgerline_storage::table::{Retention, Verdict};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::calendar::{Calendar, DateMark};
+use super::closing::{Closer, Closing, Closings};
+use super::roll_call::{self, Confirmation};
+use super::{Catalog, Reign, census::Census, pins::Pins, registry::Change};
+use crate::Shared;
+
+#[derive(Serialize, Deserialize)]
+pub struct Entry {
+    pub changes: Vec<Change>,
+    pub fences: Vec<Fence>,
+    /// The fences that the decision groups know of, if the log had forgotten any.
+    pub recalled: ByGroup<Term>,
+}
+
+/// Any number of these follow an [`Entry`] or a [`State`](super::State). Format 11 has none.
+#[derive(Serialize, Deserialize)]
+pub enum Tail {
+    Layout(EncodedLayout),
+    /// After an entry.
+    Date(DateMark),
+    /// After a state.
+    Calendar(Calendar),
+    Closings(ByGroup<Closing>),
+    Pins(Pins),
+}
+
+pub fn with_tail(head: &impl Serialize, tail: impl IntoIterator<Item = Tail>) -> Vec<u8> {
+    let mut bytes = codec::encode(head);
+    tail.into_iter().for_each(|it| codec::encode_into(&it, &mut bytes));
+    bytes
+}
+
+impl Catalog {
+    pub(super) fn follow_log(&mut self, shared: &mut Shared) {
+        while let Some(event) = self.replica.poll() {
+            match event {
+                Event::Restore(state) => {
+                    (self.layout, self.calendar, self.closings, self.pins) = Default::default();
+                    self.state = self.decode(&state);
+                }
+                Event::Apply(_, entry) => self.apply(&entry, shared),
+                Event::Lead(term) => {
+                    let fences = self.state.fences.clone().into();
+                    let groups = shared.topology.decision_groups().iter().map(|it| it.id).collect();
+                    let confirmation = (!self.replica.is_in_use())
+                        .then(|| Confirmation::new(shared.nonce(term), groups));
+                    let closer = Closer::new(&self.closings, self.replica.is_in_use());
+                    let census = Census::new(shared.nonce(term));
+                    self.reign = Some(Reign {
+                        term,
+                        fences,
+                        confirmation,
+                        census,
+                        closer,
+                        ..Reign::default()
+                    });
+                    shared.announce(Topology::CATALOG, term);
+                }
+                Event::Yield => self.reign = None,
+                Event::CheckpointDue => {
+                    // The table has only the calendar's older sheets. The rest is small enough to save whole.
+                    let sieve = Arc::new(|_: &[u8], _: &[u8]| Verdict::Keep);
+                    let retention = Retention { sieve, lowest_family: 0 };
+                    let layout = Some(self.layout.clone()).filter(|it| !it.json.is_empty());
+                    let calendar = Tail::Calendar(self.calendar.clone());
+                    let tail = layout.map(Tail::Layout).into_iter().chain([calendar]);
+                    let tail = tail.chain([Tail::Closings(self.closings.latest.clone())]);
+                    let tail = tail.chain([Tail::Pins(self.pins.clone())]);
+                    self.replica.checkpoint(with_tail(&self.state, tail), retention);
+                }
+            }
+        }
+    }
+
+    fn apply(&mut self, entry: &[u8], shared: &mut Shared) {
+        let Entry { changes, fences, recalled } = self.decode(entry);
+        let responses =
+            Vec::from_iter(changes.into_iter().map(|it| it.apply(&mut self.state.registry)));
+        for fence in &fences {
+            self.state.fences[fence.shard] = fence.leader.term;
+        }
+        roll_call::raise(&mut self.state.fences, &recalled);
+        self.reign.iter_mut().for_each(|reign| reign.is_plan_due = true);
+        self.reign.iter_mut().for_each(|reign| reign.dating.note_applied());
+        self.reign.iter_mut().for_each(|reign| reign.pinning.note_applied(shared));
+        if let Some(callers) = self.reign.as_mut().and_then(|reign| reign.proposed.take()) {
+            callers.into_iter().zip(responses).for_each(|(caller, it)| shared.respond(caller, it));
+            fences.into_iter().for_each(|fence| self.answer_fence(fence, shared));
+        }
+    }
+
+    /// Takes in the tail of an entry or a state, and returns the rest.
+    fn decode<T: DeserializeOwned>(&mut self, bytes: &[u8]) -> T {
+        let (head, tail) = codec::decode_first(bytes).expect("checksummed");
+        for part in codec::decode_each(tail) {
+            match part.expect("checksummed") {
+                Tail::Layout(layout) => self.layout = layout,
+                Tail::Date(mark) => self.calendar.apply(mark, self.replica.table_mut()),
+                Tail::Closings(latest) => self.closings = Closings::new(latest),
+                Tail::Calendar(calendar) => self.calendar = calendar,
+                Tail::Pins(pins) => self.pins = pins,
+            }
+        }
+        head
+    }
+}
