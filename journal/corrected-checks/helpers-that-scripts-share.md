@@ -10,7 +10,7 @@
 | Four crates' unit tests, and the two step rigs | `ClusterFile::of_groups`, which gives the same nodes in the same order. |
 
 Several planted edits followed [the commit path's code](../a-commit-reads-forwards.md). Four had to be written differently, to plant the same mistake:
-`waiters-fill-the-window`, `idle-shard-throttled`, `late-replies-not-counted` and `patience-renewed-by-an-election`.
+`waiters-fill-the-window`, `idle-shard-throttled`, `late-replies-not-counted` and `patience-renewed-by-an-election`. Each was put behind a temporary switch, and its script, or random seeds, failed.
 
 **Is it as strict?** No assertion, limit, pause or workload changed.
 

@@ -17,6 +17,7 @@ impl Leader {
         if self.parked.contains(attempt.group) {
             return;
         }
+        // Its prepare request may still come, late or repeated, and must not then be taken for new.
         self.track(attempt, floor);
         self.sessions.close(attempt);
         if timed {

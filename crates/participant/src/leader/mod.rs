@@ -232,7 +232,7 @@ impl Leader {
 }
 
 impl Keys {
-    /// Gives a branch's evaluation one slice.
+    /// Gives a branch's evaluation one *slice*: a small part of a turn, and far more than a checkout needs.
     fn resume(
         &mut self,
         evaluation: &mut Evaluation,

@@ -12,6 +12,7 @@ use crate::locks::Owner;
 use crate::mvcc::view::BYTE_WORK;
 
 impl Leader {
+    /// Nothing is taken from a decision group that is *parked*, for having long had no leader.
     pub(super) fn handle_prepare(
         &mut self,
         from: NodeId,
@@ -93,6 +94,7 @@ impl Leader {
     /// Has the store type evaluate the branch's operations, and claims their keys if they are valid. A long branch
     /// is paused after a slice, and keeps its evaluation.
     fn evaluate(&mut self, branch: &mut Branch, cx: &Context) -> Result<Verdict, Fault> {
+        // The log takes no new writes, as when the disks are nearly full.
         if let Some(reason) = cx.replica.refusal() {
             return Ok(Verdict::Refused(reason, None));
         }
@@ -109,6 +111,7 @@ impl Leader {
                     .holding_failure(branch.holds_failure)
             }
         };
+        // Its pins are whatever has been fetched from the disk for it.
         let verdict = branch.pins.lend(|| self.keys.resume(&mut evaluation, &branch.body, cx))?;
         if !matches!(verdict, Verdict::Valid(_) | Verdict::Paused) {
             // Reads may have waited for the keys that it claimed in earlier slices.

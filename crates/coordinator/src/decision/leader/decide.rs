@@ -50,6 +50,7 @@ impl DecisionLeader {
             // The client made the snapshot up, so nobody can say what it would have read.
             return self.abort(sequence, Reason::Conflict, None, cx);
         } else if !cx.shared.tokens.allow(&attempt.plan, cx.now) {
+            // Its token has been revoked, or can no longer be checked.
             return self.give_up(sequence, cx);
         } else if !self.load.take_room_in_feeds(&attempt.plan.branches) {
             probe!("the feeds have no room for a commit");

@@ -24,6 +24,7 @@ impl DecisionLeader {
         );
         let attempt = self.end_attempt(pending.sequence, committed_at, cx);
         if let (Some(expired), None) = (attempt, committed_at) {
+            // It was to commit, but its id expired first.
             self.load.give_back_room_in_feeds(&expired.plan.branches);
         }
         for Asker { caller, digest } in pending.askers {

@@ -61,6 +61,7 @@ impl DecisionLeader {
         }
         self.load.note_reply(id.sequence, shard, &reply, cx.now);
         match reply {
+            // These two are not about a branch: a sign of life, and the receipt for an abort that is being timed.
             Reply::Probed => {}
             Reply::Freed => self.undo_timer.note_freed(id.sequence, cx.now, &mut cx.stats.undo),
             Reply::Queued => self.handle_queued(id.sequence, shard),
