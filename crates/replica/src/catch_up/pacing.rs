@@ -7,7 +7,6 @@
 use std::mem;
 
 use crate::basics::Position;
-use crate::lending::backfill::Wish;
 
 /// This takes 52 ms at 10 Mbit/s.
 pub const FIRST_PIECE_BYTES: usize = 64 << 10;
@@ -79,7 +78,10 @@ pub enum Large {
         run: u64,
         offset: u64,
     },
-    Trail(Wish),
+    Trail {
+        index: u64,
+        offset: u64,
+    },
 }
 
 /// The last of each kind that went to one peer, each with its tick.

@@ -38,7 +38,9 @@ impl Replica {
     }
 
     pub(super) fn handle_want_trail(&mut self, to: Member, wish: Wish, most: usize) {
-        if self.reads_trail_for[to.0] || self.has_just_answered(to, Large::Trail(wish)) {
+        if self.reads_trail_for[to.0]
+            || self.has_just_answered(to, Large::Trail { index: wish.index, offset: wish.offset })
+        {
             return;
         }
         let most = most.min(self.tuning.chunk_bytes.div_ceil(PIECES_PER_CHUNK));
@@ -58,7 +60,11 @@ impl Replica {
 
     pub(super) fn handle_trail_read(&mut self, to: Member, wish: Wish, piece: Option<Piece>) {
         self.reads_trail_for[to.0] = false;
-        self.send_answer(to, Large::Trail(wish), Message::Trail { wish, piece });
+        self.send_answer(
+            to,
+            Large::Trail { index: wish.index, offset: wish.offset },
+            Message::Trail { wish, piece },
+        );
     }
 
     pub(super) fn handle_trail(&mut self, from: Member, wish: Wish, piece: Option<Piece>) {
