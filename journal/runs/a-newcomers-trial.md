@@ -57,3 +57,45 @@ These six gave no verdict:
 | `firewall-forgets-idle-links` | It gives no pass unless the whole machine's load is below its number of cores. | The same. Both changes of leader took 0.01 s. |
 | `four-of-five-stuck`, a known issue | The bug stops its control too. | |
 | `retries-outlast-the-surge`, a known issue | Its two cores could not carry the steady load. | |
+
+## A trial at 775d98b5
+
+An independent reader, a model that had not read the journal, judged this claim: "A newcomer can read prepare, decide and finish
+without opening the code for load or recovery." It began at `docs/architecture.md`, followed one commit, and compiled nothing.
+
+**The claim held.** The reader opened no file for load or recovery. It did have to read past calls into them.
+
+| opened | why |
+|---|---|
+| the decision leader's `mod.rs`, `requests.rs`, `prepare.rs`, `attempt.rs` | prepare |
+| the shard leader's `mod.rs` and `prepare.rs`, `evaluation.rs`, the top of `draft.rs`, the stores' `kv.rs` | the vote |
+| `decide.rs`, `stamping.rs`, `persist.rs`, `applying.rs`, `outcomes.rs` | the decision and its log |
+| both `finish.rs`, the gateway's `mod.rs`, `batch.rs`, `collect.rs` | the answer and the finish |
+| `effect.rs`, `holders.rs`, which the page does not list | what a vote holds, where keys are freed, and how decisions queue |
+| the glossary | our words |
+
+The steps, in the reader's words:
+
+- **Prepare.** The id's decision leader answers from a known outcome, or sends each shard its branch and orders timestamps. A shard evaluates
+  the branch in memory, locks its keys, and votes with a hash of its writes and a timestamp that the commit must exceed.
+- **Decide.** With every vote, the leader takes such a timestamp, checks that no voter has been fenced, and logs the outcome with the branches.
+  It is committed once a majority has synced that.
+- **Finish.** On applying the record, the leader tells the shards and answers the client, without waiting for them. Each shard applies
+  commits in its feed's order, frees the keys, and logs the rows later. A survey then lets the feed drop them.
+
+What confused it:
+
+- Every commit passes through `load.enqueue` and `load.dequeue`, and the second returns a `deadline` that may be an overload error.
+  The reader took the comments' word that they usually pass everything on.
+- Most of `try_to_commit` is rare cases: reopening, timers, fences, tokens and full feeds.
+- The gateway's `mod.rs` mixes the path with load, and `persist.rs` mixes it with old disks. For those two steps the claim would not hold.
+- `note_reply` returns `None` for a vote, so the usual case is the last wildcard of `handle_vote`. A failure can be `Progress::Voted`.
+- *Tick*, *frame*, *timer* and *probe* each mean two things. A shard's `issued` is a timestamp that it has seen, not one that it issued.
+
+What was untrue, and is mended:
+
+- `load` "can only delay a commit or turn it away". It can also have one aborted as busy, and choose the first branch.
+- "A contended branch goes first". One whose shard is away goes before it.
+- "Every branch has replied", twice. A spared branch is never sent.
+- A finish frees keys "at once". A commit that is early in its feed waits.
+- The page had aborts begin only at a refusal or a timeout. The decision's last checks abort too.

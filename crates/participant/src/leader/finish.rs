@@ -1,4 +1,5 @@
-//! The second phase at a shard: commit a branch's intent, or drop it. Either way its keys are free at once.
+//! The second phase at a shard: commit a branch's intent, or drop it. Either frees its keys, without waiting for the
+//! shard's log. A commit waits for those before it in its feed.
 
 use ledgerline_model::NodeId;
 use ledgerline_protocol::work::{self, Work};

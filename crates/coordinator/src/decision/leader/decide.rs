@@ -11,7 +11,7 @@ use crate::decision::outcomes::{Decided, Record};
 use crate::shared::{budget::cost, cores::Cores};
 
 impl DecisionLeader {
-    /// Every branch has replied.
+    /// Every branch that had to be sent has replied.
     pub(super) fn decide(&mut self, sequence: u64, cx: &mut Context) {
         let attempt = self.attempts.get_mut(sequence).expect("it is live");
         if let Some((reason, op)) = attempt.blame.failure() {
@@ -71,7 +71,7 @@ impl DecisionLeader {
         }
     }
 
-    /// Every branch has replied, and one has failed.
+    /// Every branch that had to be sent has replied, and one has failed.
     fn try_to_blame(&mut self, sequence: u64, reason: Reason, op: Option<u16>, cx: &mut Context) {
         let attempt = self.attempts.get_mut(sequence).expect("it is live");
         if !blame::implies_good_reads(reason, &attempt.plan) {

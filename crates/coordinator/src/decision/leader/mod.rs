@@ -10,8 +10,9 @@
 //! On the way, `contention` says which branch goes first, `stamping` gives a commit its timestamp, `blame` gives an
 //! abort its reason, and `proposals` gathers records into entries.
 //!
-//! Nothing else is needed to follow one. `load`, with its `admission` and `feed_budget`, is told of each step, and can only delay a commit
-//! or turn it away. `retries`, `resolving`, `recovery` and `reopening` are for after a failure. `cold` fetches old
+//! Nothing else is needed to follow one. `load`, with its `admission` and `feed_budget`, is told of each step. It can delay a commit,
+//! turn it away, have a branch for an overdue shard go first, or have it aborted as busy if the feeds are full.
+//! `retries`, `resolving`, `recovery` and `reopening` are for after a failure. `cold` fetches old
 //! outcomes, `collect` lets old records go, `following` serves the log's readers, and `undo_timer` keeps a statistic.
 //!
 //! Nobody hears an outcome, commit or abort, before it has come back from the log. A leader that is

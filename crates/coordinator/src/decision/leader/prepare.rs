@@ -28,7 +28,7 @@ impl DecisionLeader {
         self.load.end_dequeuing(cx);
     }
 
-    /// Begins a commit's first attempt. A contended branch goes first, and alone.
+    /// Begins a commit's first attempt. A branch whose shard is away, or else a contended one, goes first and alone.
     fn start(&mut self, mut plan: CommitPlan, deadline: Moment, cx: &mut Context) {
         // A shard may have been split since the commit was divided into branches.
         plan.replan(&cx.shared.topology);
