@@ -232,3 +232,9 @@ In the second run of `ab39d0c6` a decision took 13 ms at the median to come back
 | A store machine is destroyed, 7 s later | 621 |
 
 So the goal of 500 ms is still missed.
+
+## The fifth questions
+
+12. Twice the machines carried only 1.1 times the commits, but that run had the shards' jam, which is fixed. Do they now carry 1.7 times, and what is full then? One machine runs out of cores at a third of that rate.
+    It needs a ladder on the 54, and one on 108 straight after it.
+13. Start-up, reads' routes and the growth of logs have changed. Questions 1 and 11 again, on the 54 that question 12 needs anyway.
