@@ -10,6 +10,9 @@ use ledgerline_archive::{Archive, Place};
 use object_store::aws::AmazonS3Builder;
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
 use object_store::{local::LocalFileSystem, path::Path, prefix::PrefixStore};
+use tokio::task::spawn_blocking;
+
+use super::drafts;
 
 /// After this a failure is reported. An archiver then tries again.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(15);
@@ -81,6 +84,21 @@ impl Address {
     }
 }
 
+impl Objects {
+    /// Returns false if a file that it may not replace is in the way.
+    async fn write(&self, name: &str, content: Bytes, mode: PutMode) -> Result<bool> {
+        if let Address::Directory(root) = self.1.clone() {
+            let (name, may_replace) = (name.to_owned(), mode == PutMode::Overwrite);
+            let write = move || drafts::write(&root, &name, &content, may_replace);
+            return Ok(spawn_blocking(write).await??);
+        }
+        match self.0.put_opts(&name.into(), content.into(), mode.clone().into()).await {
+            Err(Error::AlreadyExists { .. }) if mode == PutMode::Create => Ok(false),
+            result => Ok(result.map(|_| true)?),
+        }
+    }
+}
+
 impl Place for Objects {
     async fn get(&self, name: &str) -> Result<Option<Bytes>> {
         match self.0.get(&name.into()).await {
@@ -90,14 +108,11 @@ impl Place for Objects {
     }
 
     async fn put(&self, name: &str, content: Bytes) -> Result<()> {
-        Ok(self.0.put(&name.into(), content.into()).await.map(drop)?)
+        self.write(name, content, PutMode::Overwrite).await.map(drop)
     }
 
     async fn create(&self, name: &str, content: Bytes) -> Result<bool> {
-        match self.0.put_opts(&name.into(), content.into(), PutMode::Create.into()).await {
-            Err(Error::AlreadyExists { .. }) => Ok(false),
-            result => Ok(result.map(|_| true)?),
-        }
+        self.write(name, content, PutMode::Create).await
     }
 
     async fn list(&self, directory: &str) -> Result<Vec<String>> {
@@ -116,6 +131,6 @@ impl Place for Objects {
 
     async fn remove_drafts(&self, of: fn(&str) -> bool) -> Result<usize> {
         let Address::Directory(root) = self.1.clone() else { return Ok(0) };
-        Ok(tokio::task::spawn_blocking(move || super::drafts::remove(&root, of)).await??)
+        Ok(spawn_blocking(move || drafts::remove(&root, of)).await??)
     }
 }
