@@ -28,6 +28,13 @@ These were decided by argument. Only the chosen ones were built.
 - To fetch whatever is missing would fetch again each file that had just been removed for its age or for room, since the others keep theirs a moment longer. To bar all that was ever removed would leave a disk that was once full without a trail. So age bars, and room needs a margin.
 - A file's name was taken as proof that it was whole, since it is synced before the next checkpoint. A fetched one is older than the checkpoint from the start. All are now written as drafts, and renamed.
 
+An independent review of the first version found four more ways to lose the feed:
+
+- A fetched file can enclose one of the replica's own. The binary searches by a file's end then missed it, so entries that were there were refused. They now go through the list.
+- A leaving node counted as silent after 2.5 s. So a short pause of the last holder, during the hours that its removal waits, had it moved. It now gets the usual 30 s while another member is backfilling.
+- A passing error in reading a file was sent as a refusal, which ended the wait.
+- Nothing showed a backfill to an operator who swaps disks in turn. `status` now does.
+
 ## Left
 
 - Nothing scrubs the trail. A file is found damaged, removed and fetched again only when a reader meets it.

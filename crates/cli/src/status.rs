@@ -1,6 +1,7 @@
 //! `ledgerline status`: who leads, who lags, and what each waiting group is waiting for.
 
 mod advice;
+mod backfills;
 mod generation_ids;
 mod hosts;
 pub mod losses;
@@ -141,6 +142,7 @@ impl View<'_> {
         let up = nodes.iter().filter(|node| node.status.is_some()).count();
         lines.push(format!("\n{}", hosts::summary(&self.status.layout)));
         lines.push(format!("\n{}", generation_ids::summary(self.status)));
+        lines.extend(backfills::summary(self.status));
         lines.extend(crate::upgrade::summary(self.status, self.topology.layout().versions));
         lines.push(format!("{up} of {} nodes answered. In doubt: {in_doubt}.", nodes.len()));
         for (group, status) in self.groups() {

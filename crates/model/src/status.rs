@@ -34,6 +34,18 @@ pub struct NodeStatus {
     /// That of its build.
     #[serde(default)]
     pub newest_version: ClusterVersion,
+    /// A replica here lacks some of the change feed, and another member may have it.
+    /// Between nodes it ends the message, and is absent before cluster version 14, so it must stay last.
+    #[serde(
+        default,
+        skip_serializing_if = "std::ops::Not::not",
+        deserialize_with = "false_if_absent"
+    )]
+    pub is_backfilling: bool,
+}
+
+fn false_if_absent<'de, D: serde::Deserializer<'de>>(from: D) -> Result<bool, D::Error> {
+    Ok(bool::deserialize(from).unwrap_or(false))
 }
 
 /// Where a node reads the id that its hypervisor changes when it resumes a snapshot.

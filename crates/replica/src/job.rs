@@ -10,8 +10,8 @@ use crate::basics::Member;
 use crate::catch_up::check::Check;
 use crate::catch_up::transfer::Stored;
 use crate::durable::scrub::Findings;
-use crate::lending::backfill::{Piece, Wish};
-use crate::lending::{self, files::Span};
+use crate::lending;
+use crate::lending::backfill::{Filled, Piece, Wish};
 use crate::rollback::content::Draft;
 
 /// The result of a job.
@@ -42,8 +42,8 @@ pub(crate) enum Finished {
     Scrubbed(Findings),
     Checked(Box<Check>),
     Lending(lending::Finished),
-    TrailRead { to: Member, wish: Wish, piece: Option<Piece> },
-    Backfilled(Option<Span>),
+    TrailRead { to: Member, wish: Wish, piece: Result<Piece, Fault> },
+    Backfilled(Filled),
     Fetched,
     Digest { applied_index: u64, digest: u64 },
     Chore,

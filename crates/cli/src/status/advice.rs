@@ -269,6 +269,7 @@ mod tests {
                 turns,
                 generation_id_source: None,
                 timers_failed: 0,
+                is_backfilling: false,
                 newest_version: Default::default(),
                 layout: topology.version(),
             });

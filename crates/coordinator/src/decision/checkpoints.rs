@@ -7,8 +7,15 @@ impl DecisionReplica {
     pub(super) fn restore_checkpoint(&mut self, state: &[u8]) {
         self.state = State::decode(state).expect("checksummed");
         self.replica.lender.trail.annotate(self.state.newest, Vec::new());
+        // Or a stretch that ends in this very turn would pass for as old as the cluster.
+        self.pass_on_holds();
         self.state.feeds.rebuild_indexes();
         (self.outline, self.last_tick) = (None, None);
+    }
+
+    pub(super) fn pass_on_holds(&mut self) {
+        let trail = &mut self.replica.lender.trail;
+        trail.keep(self.state.holds.wanted(trail.is_young()));
     }
 
     pub(super) fn begin_checkpoint(&mut self) {

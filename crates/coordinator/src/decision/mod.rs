@@ -147,8 +147,7 @@ impl DecisionReplica {
             decision_leader.turn(&mut cx)?;
         }
         self.follow_log(shared);
-        let trail = &mut self.replica.lender.trail;
-        trail.keep(self.state.holds.wanted(trail.is_young()));
+        self.pass_on_holds();
         self.complete_checkpoint();
         if let Some(roll_call) = &mut self.roll_call {
             roll_call.turn(&self.state.feeds, &self.replica, shared);

@@ -14,7 +14,7 @@ use super::files::Span;
 use crate::basics::Member;
 use crate::catch_up::pacing::{ABANDON_TICKS, Pace, REPEAT_TICKS, SILENCE_TICKS};
 
-/// A minute. A member may have refused because of a passing error, so it is then asked again.
+/// A minute. A member that has refused is then asked again, since it may only have been behind.
 const REFUSAL_TICKS: u64 = 2_400;
 
 /// For part of the file that has the entry at this index.
@@ -29,6 +29,16 @@ pub struct Piece {
     pub span: Span,
     pub bytes: Bytes,
     pub is_last: bool,
+}
+
+/// What became of a file that had arrived.
+#[derive(Clone, Copy)]
+pub enum Filled {
+    Kept(Span),
+    /// It is damaged or of another history, or the disk is full.
+    Useless,
+    /// This replica could not read its own entries after the gap.
+    Unjudged,
 }
 
 #[derive(Default)]
@@ -108,10 +118,10 @@ impl Backfill {
         self.begin_again();
     }
 
-    pub fn handle_stored(&mut self, is_kept: bool, tick: u64) {
+    pub fn handle_stored(&mut self, filled: Filled, tick: u64) {
         self.is_storing = false;
         match self.source {
-            Some(source) if !is_kept => self.note_refusal(source, tick),
+            Some(source) if matches!(filled, Filled::Useless) => self.note_refusal(source, tick),
             _ => self.begin_again(),
         }
     }

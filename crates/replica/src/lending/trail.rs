@@ -15,7 +15,7 @@ use ledgerline_protocol::lending::{AppliedEntry, LogCursor, Stretch};
 use ledgerline_protocol::{Tuning, probe};
 use ledgerline_storage::{Disk, Fault, Job, Lane};
 
-use super::backfill::{Piece, Wish};
+use super::backfill::{Filled, Piece, Wish};
 use super::files::{Files, Place, Span};
 use super::{Finished, cursor_after, image::Image};
 use crate::basics::Position;
@@ -40,7 +40,7 @@ pub struct Trail {
     /// Zero for a shard, whose log nobody reads.
     most_disk_bytes: u64,
     wanted: Wanted,
-    /// Oldest first, like the next.
+    /// In the order of their beginnings, like the next. A fetched one may overlap others, or enclose them.
     files: VecDeque<Span>,
     disk_bytes: u64,
     closed: VecDeque<Closed>,
@@ -192,8 +192,8 @@ impl Trail {
         if let Some(stretch) = in_memory {
             return Some(Job::new(Lane::Copy, move || Some(stretch)));
         }
-        let span = self.files.get(self.files.partition_point(|it| measure(it.through) <= passed));
-        let (span, files) = (*span.filter(|it| has(it.after, it.through))?, self.on_disk.clone());
+        let span = *self.files.iter().rfind(|it| has(it.after, it.through))?;
+        let files = self.on_disk.clone();
         Some(Job::new(Lane::Copy, move || files.read(span).map(Arc::new)))
     }
 
@@ -283,7 +283,7 @@ impl Trail {
         }) {
             self.disk_bytes -= gone.bytes;
             if gone.closed_ms < since_ms {
-                self.expired_index = gone.through.index;
+                self.expired_index = self.expired_index.max(gone.through.index);
             }
             names.push(gone);
         }
@@ -335,14 +335,13 @@ impl Trail {
             && self.disk_bytes + span.bytes <= self.most_bytes(room)
     }
 
-    /// A job that checks another member's file, and writes its entries up to the end of the gap. It gives nothing
-    /// if the file is damaged or of another history, or if the disk is full.
+    /// A job that checks another member's file, and writes its entries up to the end of the gap.
     pub(crate) fn store(
         &self,
         gap: u64,
         theirs: Span,
         pieces: Vec<Bytes>,
-    ) -> Job<io::Result<Option<Span>>> {
+    ) -> Job<io::Result<Filled>> {
         let mut in_memory = self.closed.iter().map(|it| &*it.stretch).chain([&self.open]);
         let known = in_memory.find(|it| it.after.index == gap).map(beginning);
         let next = self.files.get(self.files.partition_point(|it| it.after.index < gap));
@@ -351,23 +350,24 @@ impl Trail {
         // That lane stands back the most.
         Job::new(Lane::Merge, move || {
             let end = known.or_else(|| files.read(next?).as_ref().map(beginning));
-            let stretch = end.and_then(|end| ending_at(end, theirs.decode(&pieces.concat())?));
-            let Some((end, stretch)) = end.zip(stretch) else { return Ok(None) };
+            let Some(end) = end else { return Ok(Filled::Unjudged) };
+            let stretch = theirs.decode(&pieces.concat()).and_then(|it| ending_at(end, it));
+            let Some(stretch) = stretch else { return Ok(Filled::Useless) };
             let bytes = stretch.entries.iter().map(|it| (ENTRY_BYTES + it.data.len()) as u64).sum();
             let span = Span { through: end.into(), bytes, ..theirs };
             let has_file = files.write(span, &stretch)?;
             probe!("a replica fetches a file of the trail");
-            files.disk.sync().map(|()| has_file.then_some(span))
+            files.disk.sync().map(|()| if has_file { Filled::Kept(span) } else { Filled::Useless })
         })
     }
 
     /// `None` unless a file has that entry.
-    pub(crate) fn read_piece(&self, wish: Wish, most: usize) -> Option<Job<Option<Piece>>> {
-        let span = self.files.get(self.files.partition_point(|it| it.through.index < wish.index));
-        let (span, files) = (*span.filter(|it| it.has(wish.index))?, self.on_disk.clone());
+    pub(crate) fn read_piece(&self, wish: Wish, most: usize) -> Option<Job<Result<Piece, Fault>>> {
+        let span = *self.files.iter().rfind(|it| it.has(wish.index))?;
+        let files = self.on_disk.clone();
         Some(Job::new(Lane::Copy, move || {
-            let (bytes, is_last) = files.read_piece(span, wish.offset, most).ok()?;
-            Some(Piece { span, bytes, is_last })
+            let (bytes, is_last) = files.read_piece(span, wish.offset, most)?;
+            Ok(Piece { span, bytes, is_last })
         }))
     }
 

@@ -7,8 +7,7 @@ use super::Replica;
 use crate::basics::Member;
 use crate::catch_up::pacing::Large;
 use crate::job::Finished;
-use crate::lending::backfill::{Piece, Wish};
-use crate::lending::files::Span;
+use crate::lending::backfill::{Filled, Piece, Wish};
 use crate::message::Message;
 
 /// A piece is at most this share of a chunk. With one in each tick, that makes 10 MB/s by default.
@@ -20,7 +19,7 @@ impl Replica {
     }
 
     /// Whether readers want entries that it lacks, and that another member may have.
-    pub(super) fn is_backfilling(&self) -> bool {
+    pub fn is_backfilling(&self) -> bool {
         self.gap_in_trail().is_some_and(|gap| self.backfill.has_hope(gap, self.peers()))
     }
 
@@ -58,13 +57,18 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_trail_read(&mut self, to: Member, wish: Wish, piece: Option<Piece>) {
+    pub(super) fn handle_trail_read(
+        &mut self,
+        to: Member,
+        wish: Wish,
+        piece: Result<Piece, Fault>,
+    ) {
         self.reads_trail_for[to.0] = false;
-        self.send_answer(
-            to,
-            Large::Trail { index: wish.index, offset: wish.offset },
-            Message::Trail { wish, piece },
-        );
+        // Such an error may pass, as when the process is out of descriptors.
+        if !matches!(piece, Err(Fault::Io(_))) {
+            let answer = Large::Trail { index: wish.index, offset: wish.offset };
+            self.send_answer(to, answer, Message::Trail { wish, piece: piece.ok() });
+        }
     }
 
     pub(super) fn handle_trail(&mut self, from: Member, wish: Wish, piece: Option<Piece>) {
@@ -81,9 +85,11 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_backfilled(&mut self, file: Option<Span>) {
-        file.into_iter().for_each(|span| self.lender.trail.add_file(span));
-        self.backfill.handle_stored(file.is_some(), self.ticks);
+    pub(super) fn handle_backfilled(&mut self, filled: Filled) {
+        if let Filled::Kept(span) = filled {
+            self.lender.trail.add_file(span);
+        }
+        self.backfill.handle_stored(filled, self.ticks);
     }
 
     fn gap_in_trail(&self) -> Option<u64> {

@@ -72,6 +72,12 @@ fn the_last_holder_of_the_feed_is_removed_only_once_the_others_have_it() -> Resu
     script.cluster.resume(C2, ms(0));
     script.run_for(ms(5_000));
     _ = script.remove_coordinator(C2);
+    script.cluster.pause(C2);
+    script.run_for(ms(10_000));
+    script.cluster.resume(C2, ms(0));
+    let newcomer =
+        script.cluster.topology.group(group).members.into_iter().max().expect(LOST_TRACK);
+    ensure!(script.cluster.status(newcomer).is_some_and(|it| it.is_backfilling));
     ensure!(script.cluster.topology.group(group).members.contains(&C2), "the last copy has gone");
     for node in spares {
         script.cluster.cut_power(node);
@@ -82,6 +88,7 @@ fn the_last_holder_of_the_feed_is_removed_only_once_the_others_have_it() -> Resu
     script.remove_coordinator(C2)?;
     script.finish()?;
     script.read_the_whole_feed()?;
+    ensure!(script.cluster.status(newcomer).is_some_and(|it| !it.is_backfilling));
     check_trails(&mut script, group)
 }
 

@@ -148,8 +148,12 @@ fn reason(view: View, group: &Group, member: usize) -> Option<Reason> {
     let View { topology, census, replace_after, .. } = view;
     let holder = group.members[member];
     let (is_leaving, has_moved) = (topology.is_leaving(holder), group.tenure(member).since.0 > 0);
+    let others = (0..group.members.len()).filter(|&other| other != member);
+    // The holder may have the last copy of some of the change feed.
+    let is_needed =
+        others.clone().any(|it| condition(view, group, it) == Some(Condition::Backfilling));
     let reason = if census.absence(group, member) >= replace_after
-        || is_leaving && census.report(holder).is_none()
+        || is_leaving && !is_needed && census.report(holder).is_none()
     {
         Reason::Silent
     } else if is_leaving {
@@ -162,7 +166,6 @@ fn reason(view: View, group: &Group, member: usize) -> Option<Reason> {
         return None;
     };
     let leader = census.leader(group)?;
-    let others = (0..group.members.len()).filter(|&other| other != member);
     let sound = others.clone().filter(|&other| is_sound(view, group, other));
     let sound = sound.filter(|&other| census.has_just_answered(group.members[other])).count();
     let is_ready = match reason {
@@ -176,14 +179,7 @@ fn reason(view: View, group: &Group, member: usize) -> Option<Reason> {
         {
             false
         }
-        // The holder may have the last copy of some of the change feed.
-        _ if others
-            .clone()
-            .any(|it| condition(view, group, it) == Some(Condition::Backfilling)) =>
-        {
-            false
-        }
-        _ => sound == others.count() && !group.has_newcomer(),
+        _ => sound == others.count() && !group.has_newcomer() && !is_needed,
     };
     // An heir serves only after the handover, which waits for all of its members.
     let serves = leader.serves || topology.lineage().is_waiting(group.id);

@@ -34,7 +34,8 @@ fn fetch(own: &Trail, other: &Trail, harm: fn(&mut Vec<u8>)) -> Option<Span> {
     let piece = other.read_piece(Wish { index, offset: 0 }, usize::MAX).unwrap().run().unwrap();
     let mut bytes = piece.bytes.to_vec();
     harm(&mut bytes);
-    own.store(index, piece.span, vec![bytes.into()]).run().unwrap()
+    let filled = own.store(index, piece.span, vec![bytes.into()]).run().unwrap();
+    if let Filled::Kept(span) = filled { Some(span) } else { None }
 }
 
 #[test]
@@ -69,4 +70,37 @@ fn nothing_is_fetched_that_is_unwanted_or_has_expired_or_would_crowd_the_disk() 
     own.keep(Wanted { since_ms: 1, ..Wanted::default() });
     assert!(own.trim(&room(1_000)).is_some());
     assert_eq!(own.gap(&room(1_000)), None);
+}
+
+/// Applies these entries of 1 to 30, with a file ending at each of `ends`. A table is sent in place of the others.
+fn with_files(applied: impl Fn(u64) -> bool, ends: &[u64]) -> Trail {
+    let (disk, mut author) = (Arc::new(MemoryDisk::default()), Author::default());
+    let mut trail = open(&disk, 0);
+    for index in 1..=30 {
+        let (position, data) = (Position { term: 1, index }, author.entry_with(b"tick"));
+        match applied(index) {
+            true => trail.push(position, &data.into()),
+            false => trail.skip_to(position),
+        }
+        trail.annotate(Timestamp(index), Vec::new());
+        if ends.contains(&index) {
+            trail.note_checkpoint();
+        }
+    }
+    let Ok(Finished::Saved(saved)) = trail.save(false, &room(1_000)).unwrap().run() else {
+        panic!("it was not saved");
+    };
+    trail.handle_saved(saved);
+    trail
+}
+
+#[test]
+fn a_fetched_file_that_begins_before_an_own_one_is_lent_all_the_same() {
+    let mut own = with_files(|it| it <= 10 || it > 20, &[8, 10, 30]);
+    own.add_file(fetch(&own, &with_files(|_| true, &[5, 25, 30]), |_| ()).unwrap());
+    assert_eq!(own.gap(&room(1_000)), None);
+    let is_refused = |&it: &u64| own.read_piece(Wish { index: it, offset: 0 }, 1).is_none();
+    let is_gone = |&it: &u64| own.read_beyond(it, |it| it.mark.0).is_none();
+    let (refused, gone) = ((1..=30).filter(is_refused), (0..30).filter(is_gone));
+    assert_eq!((Vec::from_iter(refused), Vec::from_iter(gone)), (vec![], vec![]));
 }
