@@ -72,6 +72,7 @@ The code of a design that lost is often a patch beside its page.
 - [An archive from the decision logs](an-archive-from-the-decision-logs.md)
 - [A feed that keeps up, and what an archive costs](a-feed-that-keeps-up.md)
 - [Backfilling the trail](backfilling-the-trail.md)
+- [A gentle archiver](a-gentle-archiver.md)
 - [Whose history a directory or an archive has](whose-history-an-archive-has.md)
 - [Ids after a restore](ids-after-a-restore.md)
 - [The dates of commits](dates.md)

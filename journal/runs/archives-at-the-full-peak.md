@@ -38,4 +38,4 @@ So an archive adds about half a millisecond to the median. Its share of the p99 
 A second such run, with eleven groups, overloaded those cores and showed nothing.
 
 **A wrong guess.** The archiver hands the disk 19 MB at once, where the nodes take care never to give it more than 256 KB. We expected the logs' syncs to wait behind that.
-But writing in pieces gained nothing, and neither did writing nothing. So `object_store` still writes the files.
+But writing in pieces gained nothing, and neither did writing nothing. A finer measure [later showed the wait](../a-gentle-archiver.md).
