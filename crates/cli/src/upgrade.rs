@@ -40,6 +40,7 @@ pub fn summary(status: &ClusterStatus, Versions { required, active }: Versions) 
     let back = if required < newest { "can still" } else { "can no longer" };
     Some(format!(
         "Upgrading from cluster version {active} to {newest}: {upgraded} of {all} nodes run the new \
-         build, and {back} be rolled back. Once all do, run `ledgerline upgrade finish`."
+         build, and {back} be rolled back to one of version {active}. \
+         Once all do, run `ledgerline upgrade finish`."
     ))
 }
