@@ -1,20 +1,15 @@
 //! `cargo xtask sim`: runs one seed, or many.
 
-use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
 use std::num::NonZero;
-use std::path::Path;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use ledgerline_sim::{Story, TRACING, runner, seeds_of_all_sizes};
+use ledgerline_sim::{Story, TRACING, probes, runner, seeds_of_all_sizes};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
-/// Fewer seeds than this cannot be expected to reach every probe.
-const SEEDS_FOR_ALL_PROBES: u64 = 20_000;
 
 /// Runs the whole cluster on a simulated network, disk and clock, and checks every promise.
 #[derive(Parser)]
@@ -70,10 +65,7 @@ fn run_many(args: &Args) -> Result<()> {
         args.failures,
     );
 
-    let mut unreached = BTreeSet::new();
-    for sources in ["../../crates", "../history"] {
-        find_probes(&Path::new(env!("CARGO_MANIFEST_DIR")).join(sources), &mut unreached)?;
-    }
+    let mut unreached = probes::left_to_stories()?;
     unreached.retain(|name| !report.probes.contains_key(&**name));
     for (name, runs) in &report.probes {
         println!("{runs:>8} runs: {name}");
@@ -97,21 +89,7 @@ fn run_many(args: &Args) -> Result<()> {
         report.failures.is_empty(),
         "replay one with `cargo xtask sim --seed N --story S --trace`"
     );
-    let is_thorough = args.seeds >= SEEDS_FOR_ALL_PROBES
-        && Story::ROUTINE.iter().all(|story| args.story.contains(story));
-    ensure!(unreached.is_empty() || !is_thorough, "a probe was not reached");
-    Ok(())
-}
-
-/// A probe that never runs cannot announce itself, so their names are taken from the source.
-fn find_probes(path: &Path, names: &mut BTreeSet<String>) -> Result<()> {
-    if path.is_dir() {
-        return path.read_dir()?.try_for_each(|entry| find_probes(&entry?.path(), names));
-    }
-    if path.extension().is_some_and(|extension| extension == "rs") {
-        let source = std::fs::read_to_string(path)?;
-        let uses = source.split("probe!(\"").skip(1);
-        names.extend(uses.filter_map(|rest| Some(rest.split_once('"')?.0.to_owned())));
-    }
+    unreached.retain(|name| probes::is_due(name, &args.story, args.seeds));
+    ensure!(unreached.is_empty(), "these probes were not reached: {unreached:?}");
     Ok(())
 }

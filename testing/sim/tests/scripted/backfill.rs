@@ -7,7 +7,7 @@ use ledgerline_protocol::{Request, Tuning};
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::healing::{is_whole_without, removal};
 use ledgerline_sim::readers::{Consumer, check_trails};
-use ledgerline_sim::{Setup, Shape, ms};
+use ledgerline_sim::{Setup, Shape, ms, probes};
 use ledgerline_storage::{Lane, directory::TRAIL};
 
 use crate::{C0, C1, C2, LOST_TRACK, Script};
@@ -39,6 +39,15 @@ impl Script {
         self.tasks().kill_all();
         ensure!(consumer.expiries() == 0, "the beginning of the feed is gone");
         Ok(())
+    }
+
+    fn damage_trails(&mut self, group: GroupId, files: &[(NodeId, usize)], byte: usize) {
+        for &(node, place) in files {
+            let mut drive = self.cluster.host(node).drive.state();
+            let mut files =
+                drive.directory(group).files.iter().filter(|it| it.0.starts_with(TRAIL));
+            files.nth(place).expect(LOST_TRACK).1.content().flip_bit(byte, 0);
+        }
     }
 
     fn remove_coordinator(&mut self, node: NodeId) -> Result<()> {
@@ -95,15 +104,20 @@ fn the_last_holder_of_the_feed_is_removed_only_once_the_others_have_it() -> Resu
 #[test]
 fn the_feed_outlasts_all_of_its_hosts_though_no_member_has_every_file_intact() -> Result<()> {
     let (mut script, group) = Script::with_an_unread_feed(ClusterVersion::NEWEST)?;
-    for (node, place) in [(C1, 1), (C2, 8)] {
-        let mut drive = script.cluster.host(node).drive.state();
-        let mut files = drive.directory(group).files.iter().filter(|it| it.0.starts_with(TRAIL));
-        files.nth(place).expect(LOST_TRACK).1.content().flip_bit(30, 0);
-    }
+    script.damage_trails(group, &[(C1, 1), (C2, 8)], 30);
     [C0, C1, C2].into_iter().try_for_each(|node| script.remove_coordinator(node))?;
     script.finish()?;
     script.read_the_whole_feed()?;
     check_trails(&mut script, group)
+}
+
+#[test]
+fn a_consumer_misses_nothing_though_both_followers_have_damaged_files() -> Result<()> {
+    let (mut script, group) = Script::with_an_unread_feed(ClusterVersion::NEWEST)?;
+    script.finish()?;
+    script.damage_trails(group, &Vec::from_iter((0..30).flat_map(|it| [(C0, it), (C1, it)])), 10);
+    script.read_the_whole_feed()?;
+    probes::demand("a file of the trail is damaged or missing")
 }
 
 /// A member with the earlier build could not read the request.

@@ -7,7 +7,7 @@ use ledgerline_model::{NodeId, Op, Outcome, kv};
 use ledgerline_protocol::Response;
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::cluster::platter::{Directory, Inode};
-use ledgerline_sim::{Dice, Setup, Shape, ms};
+use ledgerline_sim::{Dice, Setup, Shape, ms, probes};
 use ledgerline_storage::Lane;
 
 use crate::room::{DISK_BYTES, awaits_a_copy, put, with_small_disks};
@@ -93,6 +93,24 @@ fn a_follower_whose_merges_are_behind_leaves_them_room() -> Result<()> {
 #[test]
 fn a_follower_whose_checkpoints_are_behind_too_leaves_them_room() -> Result<()> {
     recovers_from_a_stall(&[Lane::Merge, Lane::Checkpoint], 2)
+}
+
+/// Another program takes the room of its ballast too, so only a copy can make its table smaller.
+#[test]
+fn a_follower_that_can_merge_no_more_skips() -> Result<()> {
+    let (mut script, node) = (with_small_disks(1), SEATS[1]);
+    script.limit_disks(&[SEATS[0], SEATS[2]], 100 * DISK_BYTES);
+    script.cluster.stall(node, &[Lane::Merge]);
+    script.fill(node, 50, 0)?;
+    script.cluster.host(node).drive.state().has_greedy_neighbour = true;
+    script.cluster.stall(node, &[]);
+    script.run_for(ms(1_000));
+    (0..3).try_for_each(|key| script.commit(C0, put(key, 1)))?;
+    script.run_for(ms(20_000));
+    probes::demand("a follower that is stuck on a full disk skips")?;
+    script.cluster.host(node).drive.state().has_greedy_neighbour = false;
+    script.limit_disks(&[node], 2 * DISK_BYTES);
+    script.finish_in_health()
 }
 
 #[test]

@@ -6,7 +6,7 @@ use ledgerline_model::status::{Standing, StorageStats};
 use ledgerline_model::{NodeId, Op, Outcome, ReadRequest, Reason, Transaction, kv};
 use ledgerline_protocol::{Response, Tuning, Unavailable};
 use ledgerline_sim::clients::ops;
-use ledgerline_sim::{Dice, Setup, Shape, ms, us};
+use ledgerline_sim::{Dice, Setup, Shape, ms, probes, us};
 use ledgerline_storage::{Lane, PAGE_BYTES};
 
 use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script, forgetful};
@@ -290,6 +290,7 @@ fn a_replica_that_was_away_catches_up_without_room_for_two_tables() -> Result<()
     script.fill(SEATS[0], 80, key)?;
     script.cluster.start(node);
     awaits_a_copy(&mut script, node)?;
+    probes::demand("a hollow replica gives up its table to make room")?;
     script.finish()
 }
 

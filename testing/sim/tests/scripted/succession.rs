@@ -12,7 +12,7 @@ use ledgerline_protocol::{
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::healing::{has_no_leftovers, is_whole_without};
 use ledgerline_sim::splitting::replacement;
-use ledgerline_sim::{Setup, Shape, ms};
+use ledgerline_sim::{Setup, Shape, ms, probes};
 
 use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script, forgetful};
 
@@ -411,6 +411,7 @@ fn a_key_that_was_half_copied_stays_deleted_though_its_deletion_has_expired() ->
     script.replace(&[PARENT])?;
     script.lose_held();
     script.commit(C0, sale("first"))?;
+    probes::demand("the last version that an heir has copied has expired")?;
     script.finish()
 }
 
@@ -425,6 +426,7 @@ fn a_copy_that_no_replica_can_continue_is_cancelled() -> Result<()> {
     script.restart(&SEATS);
     script.lose_held();
     script.until(script.now() + ms(6_000), "it is cancelled", |script| script.stage().is_none())?;
+    probes::demand("a succession is cancelled because an heir is stranded")?;
     script.end_the_split()
 }
 
@@ -493,6 +495,7 @@ fn a_catalog_from_before_its_decision_does_not_abandon_the_try() -> Result<()> {
     script.restore_with_layout(Topology::CATALOG, backup);
     [C0, C1, C2].into_iter().for_each(|it| script.cluster.host(it).layout = Some(sealing.clone()));
     script.start_all_for(3_000);
+    probes::demand("a restored catalog finds that it had committed a succession")?;
     script.end_the_split()
 }
 

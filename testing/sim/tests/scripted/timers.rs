@@ -11,7 +11,7 @@ use ledgerline_model::{
 use ledgerline_node::Message;
 use ledgerline_protocol::{self as protocol, Response, Timer, TimerOffer, ToCoordinator, codec};
 use ledgerline_sim::readers::{Shelf, restore};
-use ledgerline_sim::{Dice, Setup, Shape, clients::ops, ms};
+use ledgerline_sim::{Dice, Setup, Shape, clients::ops, ms, probes};
 
 use crate::{C0, C1, C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script};
 
@@ -449,6 +449,7 @@ fn a_cart_ends_though_its_decision_leader_had_gone_back_to_before_the_upgrade() 
         script.run_for(ms(2_000));
         script.end_the_second_cart(is_paid)?;
     }
+    probes::demand("a timer's commit waits for a later layout")?;
     Ok(())
 }
 
