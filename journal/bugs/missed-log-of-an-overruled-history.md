@@ -20,4 +20,4 @@ The window is a turn or two, or as long as a full disk keeps the batch from bein
 
 **Tests.** `absence::no_missed_log_is_taken_from_a_peer_that_a_founder_has_overruled` and `absence::what_was_fetched_before_a_refounding_is_not_applied_after_it`.
 The planted bugs are `missed-log-from-an-overruled-peer` and `missed-log-outlasts-its-era`.
-The second removes both of the first two rules, since the script's batch arrives after the replica has heard the founder's term. Only a unit test covers the first rule alone.
+The second removes both of the first two rules, since the script's batch arrives after the replica has heard the founder's term. `fetched-batch-outlasts-its-era` removes the first alone.

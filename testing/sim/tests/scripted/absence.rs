@@ -5,7 +5,7 @@ use ledgerline_model::NodeId;
 use ledgerline_model::status::{Standing, StorageStats};
 use ledgerline_protocol::Tuning;
 use ledgerline_sim::clients::ops;
-use ledgerline_sim::cluster::platter::Directory;
+use ledgerline_sim::cluster::{network::Link, platter::Directory};
 use ledgerline_sim::{Dice, Setup, Shape, ms};
 use ledgerline_storage::{Lane, PAGE_BYTES};
 
@@ -19,6 +19,8 @@ const ROW_BYTES: u64 = 8 << 10;
 const TABLE_ROWS: u64 = 400;
 const MISSED_ROWS: u64 = 100;
 const MISSED_BYTES: u64 = MISSED_ROWS * ROW_BYTES;
+
+type Held = Vec<(Link, Vec<u8>)>;
 
 /// A shard whose table is much larger than the log that its replicas keep in memory.
 struct Absence {
@@ -285,10 +287,9 @@ fn no_missed_log_is_taken_from_a_peer_that_a_founder_has_overruled() -> Result<(
     script.finish()
 }
 
-/// The last batch goes on beyond the gap, to a sale that a founder then overrules. The founder's skip widens the gap
-/// before that batch has been applied.
-#[test]
-fn what_was_fetched_before_a_refounding_is_not_applied_after_it() -> Result<()> {
+/// The last batch goes on beyond the gap, to a sale that a founder then overrules. Returns that batch, which has
+/// yet to reach the replica. The replica is paused and cut off.
+fn with_an_overruled_batch() -> Result<(Absence, Held)> {
     let mut setup = Setup::steady(Shape::default());
     setup.tuning.turn_work = 500;
     let mut it = Absence::begin_with(setup)?;
@@ -326,7 +327,41 @@ fn what_was_fetched_before_a_refounding_is_not_applied_after_it() -> Result<()> 
     script.cluster.network.heal();
     script.cut(&[LEADER, OTHER], &[AWAY]);
     it.write(MISSED_ROWS / 2)?;
+    Ok((it, batch))
+}
 
+/// The batch comes first, and waits for room on the disk until the founder's skip has widened the gap.
+#[test]
+fn a_batch_that_waits_to_be_applied_is_dropped_when_an_era_begins() -> Result<()> {
+    let (mut it, batch) = with_an_overruled_batch()?;
+    let script = &mut it.script;
+    script.cluster.resume(AWAY, ms(60_000));
+    script.limit_disks(&[AWAY], 1 << 40);
+    // Whatever it frees is taken too.
+    for _ in 0..40 {
+        let space = script.cluster.host(AWAY).drive.state().space();
+        script.limit_disks(&[AWAY], (space.total_bytes - space.free_bytes) * 51 / 50);
+        script.run_for(ms(20));
+    }
+    ensure!(script.storage(AWAY)?.disk_short, "{LOST_TRACK}");
+    script.cluster.pause(LEADER);
+    script.cluster.network.mend(&[(LEADER, AWAY)]);
+    batch.into_iter().for_each(|(link, bytes)| script.cluster.release(link, bytes));
+    script.run_for(ms(5));
+    script.cluster.network.heal();
+    script.run_for(ms(100));
+    script.limit_disks(&[AWAY], 1 << 40);
+    script.cluster.resume(LEADER, ms(0));
+    script.run_for(ms(3_000));
+    script.sell_seat("2")?;
+    script.finds_sold(&["1", "2"])?;
+    script.finish()
+}
+
+/// The batch comes after the founder's term, and just before its skip.
+#[test]
+fn what_was_fetched_before_a_refounding_is_not_applied_after_it() -> Result<()> {
+    let (mut it, batch) = with_an_overruled_batch()?;
     let script = &mut it.script;
     script.hold(|_, sent| sent.contains("MsgSnapshot"));
     script.cluster.network.mend(&[(OTHER, AWAY), (AWAY, OTHER)]);

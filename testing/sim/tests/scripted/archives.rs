@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use ledgerline_archive::restore::Instant;
-use ledgerline_model::{Rejection, Timestamp, status::Work};
+use ledgerline_model::{Rejection, Timestamp, kv, status::Work};
 use ledgerline_protocol::Tuning;
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::readers::{Consumer, Shelf, at_once, restore_and_check};
@@ -224,4 +224,22 @@ fn a_disk_that_fills_breaks_a_pin() -> Result<()> {
     script.run_for(ms(6_000));
     ensure!(script.count_seats(snapshot)?.is_none());
     Ok(())
+}
+
+/// An entry is merged by the mark before it, so a quiet group's next commit is read ahead of a busy one's earlier ones.
+#[test]
+fn a_restore_orders_the_commits_of_two_groups_to_one_seat() -> Result<()> {
+    let mut script = Script::with_two_decision_groups();
+    let shelf = Shelf::new(script.tasks().world.clone());
+    script.archive_to(&shelf)?;
+    script.keep_archiving(&shelf);
+    for (seat, busy, quiet) in [("1", C0, C2), ("2", C2, C0), ("3", C0, C2)] {
+        let refund = ops::kv("block", seat, kv::Change::Delete, None);
+        let [first, second] = ["ann", "bob"].map(|buyer| ops::take("block", seat, buyer));
+        for (leader, op) in [(busy, first), (busy, refund), (quiet, second)] {
+            let ask = script.led_by(leader, vec![op]);
+            script.decide(C1, ask)?;
+        }
+    }
+    script.finish_archive(&shelf).map(drop)
 }

@@ -11,6 +11,7 @@ use ledgerline_sim::{Dice, Setup, Shape, ms};
 use ledgerline_storage::Lane;
 
 use crate::conflicts::scan;
+use crate::room::{put, with_small_files};
 use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script, forgetful};
 
 /// A gateway, both kinds of leader, and a follower.
@@ -80,6 +81,16 @@ fn nothing_grows_under_steady_load_with_a_replica_away() -> Result<()> {
     for (short, long) in short.as_flattened().iter().zip(long.as_flattened()) {
         ensure!(*long <= short * 2, "from {short} bytes to {long} in a run eight times as long");
     }
+    Ok(())
+}
+
+#[test]
+fn a_leader_keeps_little_in_memory_for_a_follower_that_is_away() -> Result<()> {
+    let mut script = with_small_files();
+    script.cluster.crash(SEATS[2]);
+    (0..1_000).try_for_each(|key| script.commit(C0, put(key, 0)))?;
+    let held = -allocation_counter::measure(|| script.cluster.crash(SEATS[0])).bytes_current;
+    ensure!(held < 3 << 20, "it held {held} bytes, after 8 MB were written");
     Ok(())
 }
 

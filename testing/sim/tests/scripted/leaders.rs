@@ -236,6 +236,28 @@ fn a_leader_does_not_keep_handing_over_to_an_heir_that_is_deaf() -> Result<()> {
     script.finish()
 }
 
+/// Otherwise its farewell, which only the other follower logs, would make that one the better heir.
+#[test]
+fn nor_does_it_if_the_deaf_one_is_the_only_heir_that_is_fit() -> Result<()> {
+    let (mut script, [leader, other, deaf]) = (Script::new(), SEATS);
+    script.cluster.network.cut(&[(leader, deaf), (other, deaf)]);
+    script.hold(move |link, message| link == (deaf, leader) && message.contains("PreVote"));
+    script.cluster.drain(other);
+    script.run_for(ms(2_500));
+    let (link, bytes) = script.lose_held().remove(0);
+    script.hold(move |link, message| link == (leader, deaf) && message.contains("TimeoutNow"));
+    script.cluster.drain(leader);
+    for _ in 0..30 {
+        script.cluster.release(link, bytes.clone());
+        script.run_for(ms(100));
+    }
+    ensure!(script.cluster.held.is_empty(), "it has been told to take over");
+    let group = script.group_of(leader);
+    let status = script.cluster.replica(leader, group).context(LOST_TRACK)?;
+    ensure!(status.serving && status.term.0 == 1, "the leader has given up its term");
+    script.finish()
+}
+
 /// The leader of `group` keeps its followers, and loses its links to `lost`.
 fn commits_though_cut_off(group: impl Fn(&Topology) -> GroupId, lost: &[NodeId]) -> Result<()> {
     let mut script = Script::with(Setup::steady(Shape { coordinators: 5, ..Shape::default() }));
