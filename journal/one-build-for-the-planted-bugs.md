@@ -26,3 +26,23 @@ Of 320 mistakes, 314 were seen to fail their catcher, in several runs on commits
   `saved-transfer-read-backwards` failed by a timeout on a busy machine, which shows little without a control.
 - Six were not run, though the earlier run had caught them: `commit-collected-too-soon`, `id-read-after-the-witness`, `poor-link-unseen`, `stamp-before-a-takeover`, `survey-answered-from-memory` and `told-by-an-event`.
 - `unbounded-backlog-for-dead-peer` alone takes over nine minutes of one core, and the seeds wait for it.
+
+## Scaffolds
+
+The 18 builds ran one after another, and were reckoned at 20 minutes. Most were needed only for a new field or method that does nothing until the mistake uses it.
+Such an edit is now a `[[scaffold]]`, and is made in the one build for all mistakes, so the controls show that it is harmless. Edits of constants moved to where each is used.
+Only the two mistakes of saved clusters still have builds of their own. The seeds no longer wait for the scripts.
+
+## The models' broken variants
+
+Every variant of the models of re-seating, closing, refounding, succession and resumption has a planted bug, mostly of the same name. These differ:
+
+| variant | planted bug |
+|---|---|
+| A copy is sound at once | `earlier-tenure-is-sound-at-once` |
+| An old holder's word still counts | `former-holders-word-still-counts` |
+| Any message unparks, or a page of any epoch does | `fenced-leader-unparks`, `any-reopening-unparks` |
+| `VotesBeforeFetching` | `guest-votes-before-fetching` |
+
+The designs' other models have variants of mechanisms that were never built, so there is no code to break: a follower's echo of each vote (four), a decision group that is added beside an archive (one),
+and shards or reads that judge by a date whether a hold has ended (three).

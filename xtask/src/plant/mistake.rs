@@ -24,6 +24,10 @@ pub struct Mistake {
 struct Description {
     about: String,
     caught_by: Catcher,
+    /// Edits that change no behaviour, such as a new field or method. With those made beforehand, the
+    /// mistake changes only the bodies of functions, and needs no build of its own.
+    #[serde(rename = "scaffold", default)]
+    scaffolds: Vec<Edit>,
     #[serde(rename = "edit")]
     edits: Vec<Edit>,
 }
@@ -37,32 +41,39 @@ struct Edit {
     replace: String,
 }
 
-impl Mistake {
-    /// In the order of their names.
-    pub fn load_all(root: &Path) -> Result<Vec<Self>> {
-        let mut mistakes = Vec::new();
-        for entry in root.join("testing/planted").read_dir()? {
-            let path = entry?.path();
-            let name = path.file_stem().unwrap_or_default().to_string_lossy();
-            let mistake = Self::parse(root, &name, &fs::read_to_string(&path)?);
-            mistakes.push(mistake.with_context(|| format!("update testing/planted/{name}.toml"))?);
-        }
-        mistakes.sort_by(|one, other| one.name.cmp(&other.name));
-        Ok(mistakes)
+/// Returns the files that have scaffolds, and the mistakes in the order of their names. Every mistake is made
+/// on top of all the scaffolds.
+pub fn load_all(root: &Path) -> Result<(Files, Vec<Mistake>)> {
+    let advice = |name: &str| format!("update testing/planted/{name}.toml");
+    let (mut descriptions, mut base) = (BTreeMap::<String, Description>::new(), Files::new());
+    for entry in root.join("testing/planted").read_dir()? {
+        let path = entry?.path();
+        let name = path.file_stem().unwrap_or_default().to_string_lossy();
+        let description = toml::from_str(&fs::read_to_string(&path)?);
+        descriptions.insert(name.to_string(), description.with_context(|| advice(&name))?);
     }
+    for (name, description) in &descriptions {
+        base = edited(base, &description.scaffolds, root).with_context(|| advice(name))?;
+    }
+    let mut mistakes = Vec::new();
+    for (name, Description { about, caught_by, edits, .. }) in descriptions {
+        let files = edited(base.clone(), &edits, root).with_context(|| advice(&name))?;
+        let files = files.into_iter().filter(|(file, text)| base.get(file) != Some(text)).collect();
+        mistakes.push(Mistake { name, about: about.trim().into(), caught_by, files });
+    }
+    Ok((base, mistakes))
+}
 
-    fn parse(root: &Path, name: &str, description: &str) -> Result<Self> {
-        let Description { about, caught_by, edits } = toml::from_str(description)?;
-        let mut files = Files::new();
-        for edit in edits {
-            let text = match files.remove(&edit.file) {
-                Some(edited) => edited,
-                None => fs::read_to_string(root.join(&edit.file))?,
-            };
-            files.insert(edit.file.clone(), edit.apply(text)?);
-        }
-        Ok(Self { name: name.into(), about: about.trim().into(), caught_by, files })
+/// From `changed`, or else from the project.
+pub fn text_of(file: &Path, changed: &Files, root: &Path) -> Result<String> {
+    Ok(changed.get(file).cloned().map_or_else(|| fs::read_to_string(root.join(file)), Ok)?)
+}
+
+fn edited(mut files: Files, edits: &[Edit], root: &Path) -> Result<Files> {
+    for edit in edits {
+        files.insert(edit.file.clone(), edit.apply(text_of(&edit.file, &files, root)?)?);
     }
+    Ok(files)
 }
 
 impl Edit {

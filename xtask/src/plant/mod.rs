@@ -20,13 +20,13 @@ use scratch::Scratch;
 
 /// Plants the named mistakes, or else every one. Only one is ever in effect.
 pub fn run(root: &Path, names: &[String]) -> Result<()> {
-    let mut mistakes = Mistake::load_all(root)?;
+    let (base, mut mistakes) = mistake::load_all(root)?;
     if let Some(unknown) = names.iter().find(|name| mistakes.iter().all(|it| it.name != **name)) {
         bail!("there is no testing/planted/{unknown}.toml");
     }
     mistakes.retain(|it| names.is_empty() || names.contains(&it.name));
-    let (shared, alone) = switches::share(root, &mistakes)?;
-    let scratch = Scratch::of(root);
+    let (shared, alone) = switches::share(root, &base, &mistakes)?;
+    let scratch = Scratch::of(root, base);
 
     let (missed, controls) = (Mutex::new(BTreeSet::new()), Mutex::new(BTreeSet::new()));
     let judge = |mistake: &Mistake| {
@@ -66,8 +66,8 @@ pub fn run(root: &Path, names: &[String]) -> Result<()> {
 
 /// Checks that every mistake still applies, and compiles.
 pub fn lint(root: &Path) -> Result<()> {
-    let mistakes = Mistake::load_all(root)?;
-    let (shared, alone) = switches::share(root, &mistakes)?;
+    let (base, mistakes) = mistake::load_all(root)?;
+    let (shared, alone) = switches::share(root, &base, &mistakes)?;
     let mut trees: Vec<Files> = Vec::new();
     for Mistake { files, .. } in alone {
         match trees.iter_mut().find(|tree| files.keys().all(|file| !tree.contains_key(file))) {
@@ -75,7 +75,7 @@ pub fn lint(root: &Path) -> Result<()> {
             None => trees.push(files.clone()),
         }
     }
-    let scratch = Scratch::of(root);
+    let scratch = Scratch::of(root, base);
     for files in trees.iter().chain([&shared.files]) {
         scratch.fill(files)?;
         let checked = scratch.cargo("check", "--package ledgerline-sim --lib").output()?;
@@ -88,7 +88,8 @@ pub fn lint(root: &Path) -> Result<()> {
     Ok(())
 }
 
-/// A scripted test takes one core, so those run side by side. Any other catcher takes them all.
+/// A scripted test takes one core, so those run side by side. Any other catcher takes them all, so those
+/// take turns. They do not wait for the tests, of which a few are long.
 fn on_every_core<T: Sync>(
     items: Vec<&T>,
     catcher: impl Fn(&T) -> &Catcher,
@@ -101,12 +102,12 @@ fn on_every_core<T: Sync>(
     let cores = thread::available_parallelism()?.get();
     thread::scope(|scope| {
         let workers = Vec::from_iter((0..cores).map(|_| scope.spawn(worker)));
+        others.into_iter().try_for_each(&work)?;
         workers.into_iter().try_for_each(|worker| worker.join().unwrap())
-    })?;
-    others.into_iter().try_for_each(work)
+    })
 }
 
 #[test]
 fn every_mistake_can_still_be_planted() -> Result<()> {
-    Mistake::load_all(crate::root()).map(drop)
+    mistake::load_all(crate::root()).map(drop)
 }

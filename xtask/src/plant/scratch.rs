@@ -1,10 +1,11 @@
 //! The copy of the tree in which mistakes are made.
 
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::{fs, process::Command};
 
 use anyhow::Result;
+
+use super::mistake::Files;
 
 /// All that a build reads.
 const SOURCES: [&str; 8] = [
@@ -24,11 +25,13 @@ pub const SWITCH: &str = "LEDGERLINE_PLANTED";
 pub struct Scratch {
     root: PathBuf,
     copy: PathBuf,
+    /// What every filling has in place of the tree's files.
+    base: Files,
 }
 
 impl Scratch {
-    pub fn of(root: &Path) -> Self {
-        Self { root: root.into(), copy: root.join("target/planted") }
+    pub fn of(root: &Path, base: Files) -> Self {
+        Self { root: root.into(), copy: root.join("target/planted"), base }
     }
 
     pub fn target(&self) -> PathBuf {
@@ -36,7 +39,7 @@ impl Scratch {
     }
 
     /// Makes it equal to the tree, except for the changed files.
-    pub fn fill(&self, changed: &BTreeMap<PathBuf, String>) -> Result<()> {
+    pub fn fill(&self, changed: &Files) -> Result<()> {
         fs::create_dir_all(&self.copy)?;
         SOURCES.iter().try_for_each(|name| self.mirror(Path::new(name), changed))
     }
@@ -50,11 +53,13 @@ impl Scratch {
     }
 
     /// Leaves equal files alone, so that only what changed is built again.
-    fn mirror(&self, path: &Path, changed: &BTreeMap<PathBuf, String>) -> Result<()> {
+    fn mirror(&self, path: &Path, changed: &Files) -> Result<()> {
         let (from, to) = (self.root.join(path), self.copy.join(path));
         if from.is_file() {
-            let bytes =
-                changed.get(path).map_or_else(|| fs::read(from), |it| Ok(it.clone().into()))?;
+            let bytes = changed
+                .get(path)
+                .or(self.base.get(path))
+                .map_or_else(|| fs::read(from), |it| Ok(it.clone().into()))?;
             if fs::read(&to).ok().as_ref() != Some(&bytes) {
                 fs::write(to, bytes)?;
             }

@@ -6,13 +6,13 @@
 //! if /* the environment names this mistake */ { return { /* the whole changed body */ }; }
 //! ```
 
-use std::{collections::BTreeMap, fs, ops::Range, path::Path};
+use std::{collections::BTreeMap, ops::Range, path::Path};
 
 use anyhow::{Context, Result};
 use syn::visit::Visit;
 
 use super::catcher::Catcher;
-use super::mistake::{Files, Mistake};
+use super::mistake::{Files, Mistake, text_of};
 use super::scratch::SWITCH;
 
 pub struct Shared<'a> {
@@ -21,13 +21,17 @@ pub struct Shared<'a> {
 }
 
 /// Also returns the mistakes that need a build of their own.
-pub fn share<'a>(root: &Path, all: &'a [Mistake]) -> Result<(Shared<'a>, Vec<&'a Mistake>)> {
+pub fn share<'a>(
+    root: &Path,
+    base: &Files,
+    all: &'a [Mistake],
+) -> Result<(Shared<'a>, Vec<&'a Mistake>)> {
     let (mut mistakes, mut alone, mut sources) = (Vec::new(), Vec::new(), BTreeMap::new());
     for mistake in all {
         let mut changed = Vec::new();
         for (file, text) in &mistake.files {
             if !sources.contains_key(file) {
-                sources.insert(file, Source::parse(fs::read_to_string(root.join(file))?)?);
+                sources.insert(file, Source::parse(text_of(file, base, root)?)?);
             }
             changed.push((file, Source::parse(text.clone()).context(mistake.name.clone())?));
         }
