@@ -35,3 +35,14 @@ Rolling upgrades will need the raise to wait for an operator's word. This upgrad
 Postcard encodes by position. Append variants to an enum, and never reorder or remove a field or a variant. Never add a field to a stored struct: add a variant that has it.
 A struct that ends its buffer, such as a shard's entry, can instead be followed by further records of a tagged enum, which old data simply lacks. The catalog's entries and checkpoints have such a tail, and so do those of a shard that is copying its parents.
 An operation's meaning never changes, because feeds hold branches that a later build replays.
+
+## Added within version 13
+
+`a1c49abf` stores two things that `2e0bedf7` does not, under the same cluster version. We started the older build on each.
+
+| what | what `2e0bedf7` does | verdict |
+|---|---|---|
+| The empty files `overruled` and `overruled-N`, put into a sound replica's directory | It ignores them and leaves them, and every sale is there. | Harmless. `N` comes from the directory's salt, so a note that outlives its directory counts for nothing. |
+| The cluster file's line `restore` | It refuses the file. With the line deleted it refuses the directories, as another cluster's. The newer build then serves every sale. | A cluster that `a1c49abf` or a later build restored cannot be rolled back beyond that. It never ran there. |
+
+Neither can be misread, so version 14 does nothing about them.
