@@ -124,7 +124,7 @@ pub fn load(file: &Path) -> Result<Arc<Topology>> {
 pub fn lock(path: &Path) -> Result<File> {
     let lock = || -> io::Result<_> {
         fs::metadata(path)?;
-        let file = File::create(path.with_extension("lock"))?;
+        let file = File::options().append(true).create(true).open(path.with_extension("lock"))?;
         file.lock().map(|()| file)
     };
     lock().with_context(|| path.display().to_string())
