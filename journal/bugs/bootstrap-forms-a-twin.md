@@ -6,7 +6,7 @@
 |---|---|---|
 | The first hosts, which had all been replaced | On their successors, which are down | Every node of the file must answer, spares too. |
 | The same, and the operator has the first cluster file | On nodes that this file lacks | No coordinator's own file may list a node that the operator's lacks. |
-| A restored cluster, whose directories have not been moved in | Where the restore wrote it | A file with a restore's mark is never bootstrapped. |
+| A restored cluster, whose directories have not been moved in | Where the restore wrote it | A file with a restore's mark is never bootstrapped. The nodes refuse too, since the operator's copy may lack it. |
 
 **Cause.** The command dates from when a group's members were fixed, so that [their disks were all the evidence](../telling-new-disks-from-lost-ones.md).
 It had since learnt to refuse on news of a later layout, but went ahead without any. It also gave the coordinators only a second for that news. It now takes it from any node's status too.

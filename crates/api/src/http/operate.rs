@@ -133,7 +133,14 @@ pub async fn drain(api: Api) -> Result<Json<Done>, Problem> {
     responses((status = 200, description = "Done.", body = Done)),
 )]
 pub async fn bootstrap(api: Api, group: Segment) -> Result<Json<Done>, Problem> {
-    done(api.ask_me(Admin::Bootstrap(api.my_group(group)?)).await)
+    let group = api.my_group(group)?;
+    // The operator's copy of the cluster file may be from before the restore.
+    if api.topology().file().restore.is_some() {
+        let problem =
+            "was formed by a restore. Start each node on the directory that the restore wrote";
+        return Err(Invalid::new("cluster", problem).into());
+    }
+    done(api.ask_me(Admin::Bootstrap(group)).await)
 }
 
 /// Vouch for a replica's disk

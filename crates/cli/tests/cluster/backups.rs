@@ -367,7 +367,11 @@ async fn an_archive_that_is_ahead_of_its_cluster_is_not_taken_to_have_its_commit
     drop(cluster);
     [home.join("data"), witnesses].into_iter().try_for_each(fs::remove_dir_all).unwrap();
     fs::write(home.join("unformed"), "").unwrap();
+    let marked = fs::read_to_string(home.join("cluster.toml")).unwrap();
+    fs::write(home.join("cluster.toml"), marked.replace("\nrestore =", "\n# restore =")).unwrap();
     let cluster = Cluster::in_directory(&home).await;
+    // The nodes would not have formed with the mark, and the archive is named after it.
+    fs::write(cluster.cluster_file(), marked).unwrap();
     let mut command = ledgerline("backup --cluster {} --to {}", &[&cluster.cluster_file(), &place]);
     let mut backup = Running(command.stderr(Stdio::piped()).spawn().unwrap());
     let mut lines = BufReader::new(backup.0.stderr.take().unwrap()).lines();

@@ -127,6 +127,15 @@ async fn bootstrap_forms_nothing_while_the_data_may_be_elsewhere() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restored_nodes_refuse_a_bootstrap_with_a_file_from_before_the_restore() {
+    let cluster = LocalCluster::prepare(BINARY.as_ref(), None, &"small".parse().unwrap()).unwrap();
+    let restored = edited(&cluster, |it| it.restore = Some("1".into()));
+    cluster.topology().nodes().for_each(|it| cluster.start_node_with(it, &restored, &[]).unwrap());
+    let is_refusal = |it: anyhow::Error| it.to_string().contains("was formed by a restore");
+    until("a refusal", async || cluster.run(&["bootstrap"]).is_err_and(is_refusal)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn bootstrap_does_not_say_formed_of_groups_that_cannot_form() {
     let cluster = LocalCluster::prepare(BINARY.as_ref(), None, &"small".parse().unwrap()).unwrap();
     let groups = cluster.topology().groups();
