@@ -15,8 +15,10 @@ use crate::pb;
 /// value is its text.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct ItemPage {
+    /// Items that a server has written as it came to them. They go before the others.
+    encoded: Vec<u8>,
     items: Vec<kv::Item>,
-    next: Option<Text>,
+    pub next: Option<Text>,
     /// An item was left out of `items`, because its value is missing or of an unknown kind.
     is_incomplete: bool,
 }
@@ -29,32 +31,55 @@ const VALUE: u32 = 2;
 const VERSION: u32 = 3;
 const TEXT: u32 = 1;
 const COUNTER: u32 = 2;
+/// Two bytes each before the key, the value and its text, and one before the version.
+const SHORT_ITEM_HEADS: usize = 7;
 
 impl ItemPage {
+    /// A page that is only to be sent, with room for so many bytes of items.
+    pub fn with_capacity(bytes: usize) -> Self {
+        Self { encoded: Vec::with_capacity(bytes), ..Self::default() }
+    }
+
+    pub fn push(&mut self, item: &kv::Item) {
+        encode_item(item, &mut self.encoded);
+    }
+
+    /// `None` unless the key and the text are UTF-8.
+    #[inline]
+    pub fn push_text(&mut self, key: &[u8], text: &[u8], version: Timestamp) -> Option<()> {
+        let length = SHORT_ITEM_HEADS + key.len() + text.len() + size_of::<u64>();
+        if length >= 0x80 || !key.is_ascii() || !text.is_ascii() {
+            self.push(&text_item(key, text, version)?);
+            return Some(());
+        }
+        let [items, keys, values, texts] =
+            [ITEMS, KEY, VALUE, TEXT].map(|field| first_byte(field, WireType::LengthDelimited));
+        self.encoded.extend([items, length as u8, keys, key.len() as u8]);
+        self.encoded.extend_from_slice(key);
+        self.encoded.extend([values, text.len() as u8 + 2, texts, text.len() as u8]);
+        self.encoded.extend_from_slice(text);
+        self.encoded.push(first_byte(VERSION, WireType::SixtyFourBit));
+        self.encoded.extend(version.0.to_le_bytes());
+        Some(())
+    }
+
     /// `None` if some item has no value that this build knows.
     pub(crate) fn into_page(self) -> Option<Page<kv::Item>> {
+        assert!(self.encoded.is_empty(), "such a page is only sent");
         (!self.is_incomplete).then_some(Page { items: self.items, next: self.next })
     }
 }
 
 impl From<Page<kv::Item>> for ItemPage {
     fn from(Page { items, next }: Page<kv::Item>) -> Self {
-        Self { items, next, is_incomplete: false }
+        Self { items, next, ..Self::default() }
     }
 }
 
 impl Message for ItemPage {
     fn encode_raw(&self, buffer: &mut impl BufMut) {
-        for item in &self.items {
-            encode_head(ITEMS, item_len(item), buffer);
-            string::encode(KEY, &item.key, buffer);
-            encode_head(VALUE, value_len(&item.value), buffer);
-            match &item.value {
-                kv::Value::Text(text) => string::encode(TEXT, text, buffer),
-                kv::Value::Counter(count) => sint64::encode(COUNTER, count, buffer),
-            }
-            fixed64::encode(VERSION, &item.version.0, buffer);
-        }
+        buffer.put_slice(&self.encoded);
+        self.items.iter().for_each(|item| encode_item(item, buffer));
         if let Some(next) = &self.next {
             string::encode(NEXT, next, buffer);
         }
@@ -62,7 +87,7 @@ impl Message for ItemPage {
 
     fn encoded_len(&self) -> usize {
         let items: usize = self.items.iter().map(|item| field_len(item_len(item))).sum();
-        items + self.next.as_ref().map_or(0, |next| field_len(next.len()))
+        self.encoded.len() + items + self.next.as_ref().map_or(0, |next| field_len(next.len()))
     }
 
     fn merge_field(
@@ -99,6 +124,17 @@ impl Message for ItemPage {
     }
 }
 
+fn encode_item(item: &kv::Item, buffer: &mut impl BufMut) {
+    encode_head(ITEMS, item_len(item), buffer);
+    string::encode(KEY, &item.key, buffer);
+    encode_head(VALUE, value_len(&item.value), buffer);
+    match &item.value {
+        kv::Value::Text(text) => string::encode(TEXT, text, buffer),
+        kv::Value::Counter(count) => sint64::encode(COUNTER, count, buffer),
+    }
+    fixed64::encode(VERSION, &item.version.0, buffer);
+}
+
 fn item_len(item: &kv::Item) -> usize {
     field_len(item.key.len()) + field_len(value_len(&item.value)) + 1 + size_of::<u64>()
 }
@@ -120,6 +156,7 @@ fn encode_head(field: u32, length: usize, buffer: &mut impl BufMut) {
     prost::encoding::encode_varint(length as u64, buffer);
 }
 
+#[inline]
 fn first_byte(field: u32, wire_type: WireType) -> u8 {
     (field as u8) << 3 | wire_type as u8
 }
@@ -136,9 +173,13 @@ fn decode_short(bytes: &[u8]) -> Option<(kv::Item, usize)> {
     };
     let version =
         u64::from_le_bytes(after(VERSION, WireType::SixtyFourBit, rest)?.try_into().ok()?);
+    Some((text_item(key, text, Timestamp(version))?, 1 + item.len()))
+}
+
+#[inline]
+fn text_item(key: &[u8], text: &[u8], version: Timestamp) -> Option<kv::Item> {
     let (key, text) = (str::from_utf8(key).ok()?, str::from_utf8(text).ok()?);
-    let (value, version) = (kv::Value::Text(text.into()), Timestamp(version));
-    Some((kv::Item { key: key.into(), value, version }, 1 + item.len()))
+    Some(kv::Item { key: key.into(), value: kv::Value::Text(text.into()), version })
 }
 
 /// What follows the first byte, if that is this field's.
@@ -149,7 +190,7 @@ fn after(field: u32, wire_type: WireType, bytes: &[u8]) -> Option<&[u8]> {
 
 /// Splits off as many bytes as a length of one byte announces.
 #[inline]
-fn split_short(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+pub fn split_short(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
     let [length @ ..0x80, rest @ ..] = bytes else { return None };
     rest.split_at_checked((*length).into())
 }

@@ -48,6 +48,10 @@ impl Gathered {
         self.snapshot
     }
 
+    pub fn is_stale(&self) -> bool {
+        self.stale
+    }
+
     pub fn has_entries(&self) -> bool {
         self.has_entries
     }
@@ -58,22 +62,30 @@ impl Gathered {
 
     /// `None` if a shard did not send exactly one answer for each of its queries.
     pub fn decode(self) -> Option<ReadResponse> {
+        let (snapshot, stale) = (self.snapshot, self.stale);
+        let results = self.results(|bytes| codec::decode_first::<Answer>(bytes).ok())?;
+        Some(ReadResponse { snapshot, results, stale })
+    }
+
+    /// The answers in the order of their queries. `split` reads one, and returns what follows it.
+    pub fn results<A>(self, split: impl Fn(&[u8]) -> Option<(A, &[u8])>) -> Option<Vec<A>> {
         let mut results = Vec::new();
         for (indexes, encoded) in self.parts {
             if encoded.len() > PART_BYTES {
                 return None;
             }
-            let mut answers = codec::decode_each::<Answer>(&encoded);
+            let mut rest = &encoded[..];
             for index in indexes {
-                results.push((index, answers.next()?.ok()?));
+                let (answer, after) = split(rest)?;
+                results.push((index, answer));
+                rest = after;
             }
-            if answers.next().is_some() {
+            if !rest.is_empty() {
                 return None;
             }
         }
         results.sort_by_key(|(index, _)| *index);
-        let results = results.into_iter().map(|(_, answer)| answer).collect();
-        Some(ReadResponse { snapshot: self.snapshot, results, stale: self.stale })
+        Some(results.into_iter().map(|(_, answer)| answer).collect())
     }
 }
 

@@ -1,6 +1,7 @@
 //! The gRPC front: the service of `proto/`, with the standard health and reflection services.
 
 mod health;
+mod pages;
 mod places;
 pub(crate) mod stream;
 

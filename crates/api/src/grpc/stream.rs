@@ -262,9 +262,11 @@ fn reply(Delivery { tag, about, response, .. }: Delivery) -> pb::Reply {
         reply::Response::Outcome(pb::Outcome { id, ..outcome })
     };
     let unavailable = |cause: pb::Unavailable| reply::Response::Unavailable(cause.into());
-    let response = match response.decoded() {
+    let response = match response {
         Response::Decided(outcome) => with_id(outcome.into()),
         Response::Undecided => with_id(pb::Outcome::unknown(UNDECIDED)),
+        Response::Gathered(gathered) => super::pages::read_response(gathered)
+            .map_or(unavailable(pb::Unavailable::TimedOut), reply::Response::Read),
         Response::Read(response) => reply::Response::Read(response.into()),
         Response::Leaders(leaders, open) => {
             reply::Response::Leaders(pb::Leaders { open_groups: open.into(), ..leaders.into() })
