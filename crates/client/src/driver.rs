@@ -15,7 +15,7 @@ use ledgerline_proto::pb::{self, reply::Response};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
-use crate::backlog::{Age, Backlog, Window};
+use crate::backlog::{Age, Backlog, Kind, Window};
 use crate::call::{Call, OVERLOADED};
 use crate::dial::{Credentials, Dialler};
 use crate::flights::{Flights, MOST_BYTES, bytes_of};
@@ -24,6 +24,7 @@ use crate::laggards::Laggards;
 use crate::layout::LayoutWatch;
 use crate::link::{Link, SWEEP};
 use crate::pace::{Pace, calls_in};
+use crate::readers::Outstanding;
 use crate::repeats::Repeats;
 use crate::routes::{Guide, Route, Routes};
 
@@ -43,9 +44,9 @@ struct Driver {
     backlogs: ByGroup<Backlog<Call>>,
     /// Indexed by link. Questions about ids have their own, so that no crowd of commits delays them.
     repeats: Vec<[Repeats<Call>; 2]>,
-    /// Of all the calls: how many each group has, and their size.
-    outstanding: ByGroup<usize>,
+    outstanding: Outstanding,
     decision_groups: Vec<GroupId>,
+    /// The size of all the calls.
     bytes: usize,
     pace: Pace,
     laggards: Laggards,
@@ -78,7 +79,7 @@ impl Driver {
             links: topology.coordinators().iter().map(link).collect(),
             flights: Flights::default(),
             backlogs: ByGroup::default(),
-            outstanding: ByGroup::default(),
+            outstanding: Outstanding::default(),
             decision_groups: topology.decision_groups().iter().map(|group| group.id).collect(),
             repeats: topology
                 .coordinators()
@@ -114,7 +115,7 @@ impl Driver {
                     self.start(call);
                 }
             }
-            gathering.end_round(self.outstanding.values().sum(), self.now, context);
+            gathering.end_round(self.outstanding.all.values().sum(), self.now, context);
             if self.now >= self.next_steering {
                 self.routes.steer(&self.outstanding);
                 self.next_steering = self.now + STEERING;
@@ -152,7 +153,8 @@ impl Driver {
         self.bytes += bytes_of(&call);
         self.pace.note_call(call.made, call.last_start());
         if let Route::Leader(group) = call.route {
-            self.outstanding[group] += 1;
+            self.outstanding.all[group] += 1;
+            self.outstanding.reads[group] += usize::from(matches!(call.kind(), Kind::Read));
         }
         if self.bytes > MOST_BYTES {
             call.ending.response = Some(OVERLOADED);
@@ -291,7 +293,8 @@ impl Driver {
     fn end(&mut self, call: Call) {
         self.bytes -= bytes_of(&call);
         if let Route::Leader(group) = call.route {
-            self.outstanding[group] -= 1;
+            self.outstanding.all[group] -= 1;
+            self.outstanding.reads[group] -= usize::from(matches!(call.kind(), Kind::Read));
             if !call.is_question() && matches!(call.ending.response, Some(Response::Outcome(_))) {
                 self.laggards.note_wait(group, self.now - call.made);
             }

@@ -8,14 +8,14 @@
 //! Of the other groups, only the first few are *open*: as many as the coordinators say that the load
 //! needs. New work goes to the open group with the fewest calls outstanding. So a leader on a slower
 //! machine gets less, and one that stops answering gets nothing more long before anyone suspects it.
-//!
-//! A busy leader would keep a read waiting for its next wave. So one group beyond the open ones takes
-//! the reads, for as long as it has fewer calls outstanding than they do.
+//! The [`Readers`] are chosen among the same groups.
 
 use std::sync::Arc;
 
 use ledgerline_model::{ByGroup, Group, GroupId, NodeId, Topology};
 use tokio::sync::watch;
+
+use crate::readers::{Outstanding, Readers};
 
 /// A leader is slow if it lags twice as much as most leaders, and this many sweeps more. That is
 /// 40 to 60 ms, about what makes the cluster itself move a leader.
@@ -27,15 +27,14 @@ pub struct Guide {
     pub leaders: ByGroup<Option<NodeId>>,
     /// The decision group for new ids.
     pub next: GroupId,
-    /// The one whose leader is to carry out reads.
-    pub reader: GroupId,
+    pub readers: Readers,
 }
 
 impl Guide {
     /// Before any coordinator has spoken.
     pub fn new(topology: &Topology) -> Self {
         let next = fastrand::choice(topology.decision_groups()).expect("there is one").id;
-        Self { leaders: ByGroup::default(), next, reader: next }
+        Self { leaders: ByGroup::default(), next, readers: Readers::only(next) }
     }
 }
 
@@ -173,23 +172,15 @@ impl Routes {
     }
 
     /// Picks the group for new work. Those that tie take turns.
-    pub fn steer(&self, outstanding: &ByGroup<usize>) {
-        let open = self.open_groups(outstanding);
-        let spare = self.spare_group(&self.fit[open.len()..], outstanding);
+    pub fn steer(&self, outstanding: &Outstanding) {
+        let open = self.open_groups(&outstanding.all);
+        let closed = &self.fit[open.len()..];
+        let closed = &closed[..closed.partition_point(|it| !self.resting.contains(it))];
         self.guide.send_modify(|guide| {
-            let rank = |&group: &GroupId| (outstanding[group], group <= guide.next);
+            let rank = |&group: &GroupId| (outstanding.all[group], group <= guide.next);
             guide.next = open.iter().copied().min_by_key(rank).expect("there is one");
-            let has_fewer = |&group: &GroupId| outstanding[group] < outstanding[guide.next];
-            guide.reader = spare.filter(has_fewer).unwrap_or(guide.next);
+            guide.readers = Readers::choose(guide.next, open.len(), closed, outstanding);
         });
-    }
-
-    /// The last is the same for all clients, and stays so while more groups are opened. There is none while most of
-    /// the others have calls too, as they do when the application makes its own ids.
-    fn spare_group(&self, closed: &[GroupId], outstanding: &ByGroup<usize>) -> Option<GroupId> {
-        let last = closed.iter().copied().rfind(|it| !self.resting.contains(it))?;
-        let in_use = closed.iter().filter(|&&it| it != last && outstanding[it] > 0);
-        (2 * in_use.count() < closed.len()).then_some(last)
     }
 
     /// By most coordinators' word. One that a group has kept waiting names them all, for the sake of clients
@@ -238,8 +229,10 @@ impl Routes {
         self.guide.send_modify(|guide| {
             guide.leaders = leaders;
             guide.next = *self.fit.iter().find(|&&it| it == guide.next).unwrap_or(&self.fit[0]);
-            if !self.fit.contains(&guide.reader) {
-                guide.reader = guide.next;
+            for reader in [&mut guide.readers.of_keys, &mut guide.readers.of_scans] {
+                if !self.fit.contains(reader) {
+                    *reader = guide.next;
+                }
             }
         });
     }
@@ -308,6 +301,10 @@ pub mod tests {
         watch::Sender::new(Guide::new(&topology()))
     }
 
+    fn commits(counts: [usize; 5]) -> Outstanding {
+        Outstanding { all: counts.to_vec().into(), ..Outstanding::default() }
+    }
+
     #[test]
     fn new_work_avoids_a_group_whose_leader_is_missing_silent_or_slower_than_most() {
         let mut file = topology().file().clone();
@@ -318,7 +315,7 @@ pub mod tests {
         let guide = guide();
         let mut routes = Routes::new(Arc::new(Topology::new(file).unwrap()), guide.clone());
         let open = |routes: &Routes| {
-            let turns = (0..4).map(|_| (routes.steer(&vec![0; 5].into()), guide.borrow().next.0).1);
+            let turns = (0..4).map(|_| (routes.steer(&commits([0; 5])), guide.borrow().next.0).1);
             Vec::from_iter(std::collections::BTreeSet::from_iter(turns))
         };
         assert_eq!(open(&routes), [1, 2, 3, 4], "nothing is known yet");
@@ -334,8 +331,8 @@ pub mod tests {
         routes.set_view(0, view.into());
         routes.set_trusted(3, false);
         assert_eq!(open(&routes), [1, 2]);
-        routes.steer(&vec![0, 9, 8, 0, 0].into());
-        routes.steer(&vec![0, 9, 8, 0, 0].into());
+        routes.steer(&commits([0, 9, 8, 0, 0]));
+        routes.steer(&commits([0, 9, 8, 0, 0]));
         assert_eq!(guide.borrow().next.0, 2, "it has fewer calls outstanding");
     }
 
@@ -351,7 +348,7 @@ pub mod tests {
         let mut routes = Routes::new(Arc::new(Topology::new(file).unwrap()), guide.clone());
         // The later a group, the fewer calls it has, so the last open one is chosen.
         let last_open = |routes: &Routes| {
-            routes.steer(&vec![0, 9, 8, 7, 6].into());
+            routes.steer(&commits([0, 9, 8, 7, 6]));
             guide.borrow().next.0
         };
         let led_by = |nodes: [u16; 5]| nodes.map(|node| Some(NodeId(node))).into();
@@ -413,7 +410,7 @@ pub mod tests {
         (0..4).for_each(|coordinator| routes.set_window(coordinator, 1));
         for (needed, last) in [(1, 2), (2, 4), (3, 4)] {
             routes.set_needed(2, needed);
-            routes.steer(&vec![0, 9, 8, 7, 6].into());
+            routes.steer(&commits([0, 9, 8, 7, 6]));
             assert_eq!(guide.borrow().next.0, last);
         }
     }
@@ -430,8 +427,9 @@ pub mod tests {
         routes.set_view(1, [3, 0, 1, 2, 3].map(|node| Some(NodeId(node))).into());
         routes.set_needed(1, 2);
         let reader = |routes: &Routes, outstanding: [usize; 5]| {
-            routes.steer(&outstanding.to_vec().into());
-            guide.borrow().reader.0
+            let reads = vec![0, 0, 0, 0, outstanding[4]].into();
+            routes.steer(&Outstanding { reads, ..commits(outstanding) });
+            guide.borrow().readers.of_keys.0
         };
         assert_eq!(reader(&routes, [0, 9, 8, 0, 7]), 4);
         assert_eq!(reader(&routes, [0, 9, 8, 0, 8]), 2, "it has as many as an open group");
@@ -441,7 +439,7 @@ pub mod tests {
         routes.set_resting(vec![GroupId(4)]);
         assert_eq!(reader(&routes, [0, 9, 8, 0, 0]), 3);
         routes.set_trusted(2, false);
-        assert_eq!(guide.borrow().reader.0, 2, "a silent leader is left at once");
+        assert_eq!(guide.borrow().readers.of_keys.0, 2, "a silent leader is left at once");
     }
 
     #[test]

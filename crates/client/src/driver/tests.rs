@@ -83,7 +83,7 @@ fn held_back_at(round_trip_ms: u64, backlog: usize, millis: u64) -> Vec<usize> {
             driver.sweep();
         }
         driver.send_backlogs();
-        driver.outstanding[GroupId(1)] - driver.flights.iter().len()
+        driver.outstanding.all[GroupId(1)] - driver.flights.iter().len()
     };
     (0..millis).map(&mut millisecond).collect()
 }
