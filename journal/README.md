@@ -145,6 +145,7 @@ The code of a design that lost is often a patch beside its page.
 - [A branch's memory at its shard](a-branchs-memory.md)
 - [Balances in memory, and what else a shard's leader spends](balances-in-memory.md)
 - [Answering a repeated scan from memory](recent-pages.md)
+- [A flood of reads](a-flood-of-reads.md)
 
 **Speed at the disk**
 
