@@ -61,6 +61,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 
 **Fixed: wrong answers**
 
+- [slow-start-skips-the-listening](slow-start-skips-the-listening.md): A slow start used up the time for which a coordinator listens
 - [unregistered-timer-never-ends](unregistered-timer-never-ends.md): A timer that was planned before an upgrade could never end
 - [lying-store-fires-a-cancelled-timer](lying-store-fires-a-cancelled-timer.md): A store that lied could fire a timer that was cancelled
 - [forked-client-swaps-answers](forked-client-swaps-answers.md): Forked processes took each other's answers

@@ -14,7 +14,7 @@ So is `forgotten::a_snapshot_outlasts_a_restored_catalog_though_nobody_remembers
 
 So is `reshaping::an_added_stores_sale_survives_though_only_its_silent_nodes_know_of_it`. If every first node is from before a `store add`, only that store's nodes know of it.
 While they are silent, the rest see just what they would after a power cut in a cluster whose spares stay down, or that never had any. Waiting for them would stop that cluster for good.
-So a rebooted decision group listens for 1.5 s before it answers for earlier ids, and stops whenever one of them is heard. An id that was asked about in between has been aborted.
+So a rebooted decision group [listens](slow-start-skips-the-listening.md) for 1.5 s before it answers for earlier ids, and stops whenever one of them is heard. An id that was asked about in between has been aborted.
 On a secure cluster, a node of a later host is believed only with a [ticket](../a-layout-in-the-catalog.md#nodes-that-the-coordinators-have-forgotten). One that has lost its tickets cannot be told from a stranger, and counts as silent.
 
 **Checked.** There is no fix to break, and no independent check of the argument above is on record.

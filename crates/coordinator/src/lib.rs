@@ -48,6 +48,7 @@ use self::shared::cores::Cores;
 use self::shared::dates::Dates;
 use self::shared::detours::Detours;
 use self::shared::directory::Directory;
+use self::shared::listening::Listening;
 use self::shared::open_groups::OpenGroups;
 use self::shared::stamper::{Answer, Purpose, TimestampClient};
 use self::shared::thread_load::ThreadLoad;
@@ -104,7 +105,7 @@ impl Coordinator {
                 tokens: Tokens::default(),
                 waves: Waves::new(&tuning),
                 life: first_number,
-                rebooted: may_be_old.then_some(now),
+                listening: Listening::new(may_be_old, now),
                 clock: Clock::default(),
                 out: Outbox::new(),
                 topology,
@@ -123,6 +124,12 @@ impl Coordinator {
         self.shared.clock = clock;
         self.shared.dates.set_clock(clock);
         self.replicas().for_each(|replica| replica.set_clock(clock));
+        if self.shared.listening.advance(clock.now) {
+            // The requests that were dropped meanwhile fill their clients' windows, so they go again at once.
+            for it in self.decision_replicas.iter().filter(|it| it.replica.is_serving()) {
+                self.gateway.handle_new_leader(it.replica.group());
+            }
+        }
     }
 
     /// A client's request, from the API layer.

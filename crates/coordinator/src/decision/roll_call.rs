@@ -42,10 +42,6 @@ use crate::Shared;
 use crate::decision::feeds::Feeds;
 
 const PATIENCE: Duration = Duration::from_secs(1);
-/// Twice what a node that is up takes to call a coordinator that has just started.
-const LISTENING: Duration = Duration::from_millis(250);
-/// For one that is starting too, or whose dial to a machine that was off has yet to time out.
-const LISTENING_FOR_OLD_IDS: Duration = Duration::from_millis(1_500);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
 /// What a replica has learnt of its group's log since it started.
@@ -63,8 +59,8 @@ pub enum Trust {
 pub struct RollCall {
     pub nonce: Nonce,
     waits_until: Moment,
-    /// Until then, a node that the layout lacks may have yet to call.
-    listens_until: Option<Moment>,
+    /// A node that the layout lacks may be up, and have yet to call.
+    is_listening: bool,
     /// As [`Replica::is_in_use`]. Until then it waits for as long as it takes.
     is_in_use: bool,
     /// As [`Replica::is_excused`].
@@ -112,14 +108,12 @@ enum Finding {
 
 /// Whether the request must wait a little, because only a node that has yet to call may know that its id has committed.
 pub fn is_too_soon_for(request: &Request, shared: &Shared) -> bool {
-    let age = shared.rebooted.map(|it| shared.clock.now - it);
-    let Some(age) = age.filter(|&it| it < LISTENING_FOR_OLD_IDS) else { return false };
     let id = match request {
         Request::Commit(plan) => plan.key.id,
         Request::Lookup(txn) | Request::Resolve(txn, _) | Request::ResolveAsAdmin(txn, _) => txn.id,
         _ => return false,
     };
-    id.unix_ms() + (age.as_millis() as u64) < shared.clock.unix_ms
+    shared.listening.holds_up(id, shared.clock)
 }
 
 impl RollCall {
@@ -132,7 +126,7 @@ impl RollCall {
         let mut roll_call = Self {
             nonce: shared.nonce(term),
             waits_until: shared.clock.now + patience,
-            listens_until: shared.rebooted.map(|it| it + LISTENING),
+            is_listening: shared.listening.has_just_begun(),
             is_in_use: replica.is_in_use(),
             is_excused: replica.is_excused(),
             asking: Every::new(ASK_AGAIN_AFTER),
@@ -208,7 +202,7 @@ impl RollCall {
 
     pub fn holds_up_service(&self, now: Moment) -> bool {
         self.finding.is_some()
-            || !self.is_in_use && !self.is_vouched && Some(now) < self.listens_until
+            || !self.is_in_use && !self.is_vouched && self.is_listening
             || !self.is_in_use && now < self.waits_until && self.silent_spares().next().is_some()
             || self.lacks_a_shard()
             || self.silent.values().any(|&tally| self.waits_on(tally, now))
@@ -298,6 +292,7 @@ impl RollCall {
     pub fn turn(&mut self, feeds: &Feeds, replica: &Replica, shared: &mut Shared) {
         self.is_in_use |= replica.is_in_use();
         self.is_excused = replica.is_excused();
+        self.is_listening = shared.listening.has_just_begun();
         self.heed(shared.forgotten, &shared.topology);
         self.unfenced.retain(|&shard, term| *term > feeds.of(shard).fence);
         for (&shard, tally) in &mut self.silent {

@@ -6,6 +6,7 @@ pub mod dates;
 pub mod detours;
 pub mod directory;
 pub mod distance;
+pub mod listening;
 pub mod numbered;
 pub mod open_groups;
 pub mod stamper;
@@ -18,9 +19,10 @@ use std::sync::Arc;
 
 use ledgerline_model::{GroupId, NodeId, Term, Topology};
 use ledgerline_protocol::{
-    Clock, LayoutMark, Message, Moment, Nonce, Outbox, RequestId, Response, Tuning, work,
+    Clock, LayoutMark, Message, Nonce, Outbox, RequestId, Response, Tuning, work,
 };
 
+use self::listening::Listening;
 use self::{budget::Budget, cores::Cores, dates::Dates, detours::Detours, directory::Directory};
 use self::{open_groups::OpenGroups, stamper::TimestampClient, tokens::Tokens, waves::Waves};
 
@@ -30,8 +32,7 @@ pub struct Shared {
     pub tuning: Tuning,
     /// Drawn at random when the node started.
     pub life: u64,
-    /// When the node started, unless its disks were empty or had been in use since the machine booted.
-    pub rebooted: Option<Moment>,
+    pub listening: Listening,
     pub clock: Clock,
     pub budget: Budget,
     pub cores: Cores,

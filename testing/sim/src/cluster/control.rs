@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, io::ErrorKind, time::Duration};
 
 use ledgerline_model::{Group, GroupId, NodeId};
 use ledgerline_node::{Hypervisor, HypervisorWatch, Node};
-use ledgerline_protocol::Admin;
+use ledgerline_protocol::{Admin, Clock};
 use ledgerline_storage::{Fault, Lane};
 
 use super::host::{Doubt, Process};
@@ -19,6 +19,11 @@ pub const PROMPT_RESTART: Duration = ms(50);
 impl Cluster {
     /// Does nothing to a node that is up.
     pub fn start(&mut self, node: NodeId) {
+        self.start_after_reading(node, Duration::ZERO);
+    }
+
+    /// As if the process had begun so long ago, and had been reading its logs since.
+    pub fn start_after_reading(&mut self, node: NodeId, reading: Duration) {
         let host = &mut self.hosts[usize::from(node.0)];
         if host.is_up() || !self.topology.has_node(node) {
             return;
@@ -30,6 +35,8 @@ impl Cluster {
         let topology = host.layout.clone().unwrap_or_else(|| self.layouts.first_of(node));
         let tuning = self.tuning.clone();
         let (seed, clock) = (self.dice.u64(..), host.clocks.read(self.now));
+        let clock = Clock { unix_ms: clock.unix_ms - reading.as_millis() as u64, ..clock };
+        host.clocks.offset_us += reading.as_micros() as i64;
         let id = host.id_page.generation_id();
         let watch = HypervisorWatch::start(host.id_page.clone());
         host.id_page.show();

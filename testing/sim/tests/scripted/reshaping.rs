@@ -62,6 +62,16 @@ impl Script {
         self.run_for(ms(millis));
     }
 
+    fn waits_a_second_for_payments(&mut self, id: TxnId) -> Result<()> {
+        let response = self.call(C0, Ask::Resolve(id), ms(1_000));
+        ensure!(
+            !matches!(response, Some(Response::Decided(_))),
+            "too soon, it was told {response:?}"
+        );
+        SPARES.into_iter().for_each(|node| self.cluster.start(node));
+        self.denies_no_sale(id)
+    }
+
     fn say(&mut self, from: NodeId, to: NodeId, message: protocol::Message) {
         self.cluster.release((from, to), codec::encode(&Message::Protocol(message)));
         self.run_for(ms(500));
@@ -157,6 +167,45 @@ fn a_store_on_hosts_that_were_added_after_the_backup_exposes_old_disks() -> Resu
     script.denies_no_sale(id)?;
     script.run_for(ms(3_000));
     script.denies_no_sale(id)
+}
+
+/// Its nodes have logs to read too, and take a second longer.
+#[test]
+fn so_it_does_however_long_the_coordinators_have_read_their_logs() -> Result<()> {
+    let (mut script, id) = restored_to_before_payments(0)?;
+    SPARES.into_iter().for_each(|node| script.cluster.crash(node));
+    SEATS.into_iter().for_each(|node| script.cluster.start(node));
+    script.run_for(ms(3_000));
+    [C0, C1, C2].into_iter().for_each(|it| script.cluster.start_after_reading(it, ms(3_000)));
+    script.waits_a_second_for_payments(id)
+}
+
+#[test]
+fn and_though_they_are_paused_while_they_listen() -> Result<()> {
+    let (mut script, id) = restored_to_before_payments(0)?;
+    SPARES.into_iter().for_each(|node| script.cluster.crash(node));
+    [C0, C1, C2].into_iter().chain(SEATS).for_each(|node| script.cluster.start(node));
+    script.run_for(ms(100));
+    [C0, C1, C2].into_iter().for_each(|node| script.cluster.pause(node));
+    script.run_for(ms(3_000));
+    [C0, C1, C2].into_iter().for_each(|node| script.cluster.resume(node, ms(0)));
+    script.waits_a_second_for_payments(id)
+}
+
+#[test]
+fn an_id_from_before_a_power_cut_is_answered_as_soon_as_its_group_has_listened() -> Result<()> {
+    for sent_after in [1_200, 1_300, 1_400] {
+        let mut script = Script::new();
+        let sale = script.transaction(vec![ops::take("block", "1", "ann")]);
+        script.cluster.topology.nodes().for_each(|node| script.cluster.cut_power(node));
+        script.run_for(ms(2_000));
+        script.start_all_for(sent_after);
+        let leader = script.cluster.leader(DECISION).context(LOST_TRACK)?;
+        let response = script.call(leader, sale, ms(1_600 - sent_after));
+        ensure!(matches!(response, Some(Response::Decided(_))), "it was told {response:?}");
+        script.finish()?;
+    }
+    Ok(())
 }
 
 #[test]
