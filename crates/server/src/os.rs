@@ -193,6 +193,11 @@ mod linux {
         direct
     }
 
+    /// Through this handle. The system may otherwise give the device megabytes at once.
+    pub fn read_nothing_ahead(file: &fs::File) {
+        let _ = fadvise(file, 0, None, Advice::Random);
+    }
+
     /// Reads as much as the page cache has. Since Linux 5.9 it also begins to read the rest.
     pub fn read_without_waiting(
         file: &fs::File,
@@ -335,6 +340,8 @@ mod portable {
     pub fn reopen_uncached(_: &fs::File) -> Option<fs::File> {
         None
     }
+
+    pub fn read_nothing_ahead(_: &fs::File) {}
 
     pub fn read_without_waiting(_: &fs::File, _offset: u64, _: &mut [u8]) -> io::Result<usize> {
         Err(io::ErrorKind::Unsupported.into())

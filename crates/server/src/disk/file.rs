@@ -12,7 +12,7 @@ use super::{freeing::Freeing, turns::Turns};
 use crate::os;
 
 /// The most that one writer gives the device at once.
-const PIECE_BYTES: usize = 256 << 10;
+pub const PIECE_BYTES: usize = 256 << 10;
 
 /// A piece that takes longer has met a queue. Its writer then stands back, for so many times the
 /// excess, and leaves the disk to the logs. Tables have room in memory for several seconds of that.
@@ -33,7 +33,7 @@ pub fn stand_back_as(lane: Lane) {
 }
 
 /// After a piece of a bulk file that took this long.
-fn rest_after(took: Duration) -> Duration {
+pub fn rest_after(took: Duration) -> Duration {
     let Some(lane) = STANDS_BACK_AS.get() else { return Duration::ZERO };
     let for_queue = took.saturating_sub(UNQUEUED) * YIELD_FACTOR;
     let for_gentleness = if lane == Lane::Merge { took * GENTLE_FACTOR } else { Duration::ZERO };
