@@ -111,3 +111,12 @@ Surface case 12 wanted 403 for an application's token on `GET /v1/layout`, as on
 For that one method and path the case now wants 200, with no token, private key or name of data in the answer. Strangers and the metrics token must still be refused, as must a writer who changes the layout.
 
 **An independent check** read the change and found it as strict. The route is new, it has the rule of the cluster file, and every older route is held to what it was.
+
+## The feed outlasts its hosts
+
+The recorder never excused a 410, but no fault took all of a group's nodes, so it could not see [that loss](../bugs/feed-does-not-outlast-its-hosts.md). It did excuse an old cursor that only ever timed out.
+
+The new fault `replace-all:decision-0` has a run of its own, 25, so that run 24 draws the faults that it always did. After that fault, and at the end of every run with `CHANGE`, about forty old cursors must get their pages within a minute.
+On `a1c49abf` the oldest got 410 for the whole minute. On `e980f412` the run passed, and caught its 71 planted violations. Each was run once, on eight cores.
+
+This only adds demands. It was written by an independent check of the backfill, and nobody else has reviewed it.

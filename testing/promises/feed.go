@@ -99,6 +99,19 @@ func (f *Feed) mark(hundredths int) string {
 // rewind reads a short page from anywhere in the past.
 func (w *Workload) rewind() { w.changes("rewind", w.feed.mark(100), pick([]int{1, 7, 500})) }
 
+// revisitFeed insists on pages from all over the past. A rewind gives up at once, so it would not notice a cursor that only ever times out.
+func (w *Workload) revisitFeed() {
+	w.feed.mu.Lock()
+	left := slices.Collect(slices.Chunk(w.feed.marks, 1+len(w.feed.marks)/40))
+	w.feed.mu.Unlock()
+	w.cluster.await("feed-kept", fmt.Sprint("a page after each of ", len(left), " old cursors"), now(), func() bool {
+		for len(left) > 0 && w.changes("revisit", left[0][0], 500).Status == 200 {
+			left = left[1:]
+		}
+		return len(left) == 0
+	})
+}
+
 // drainFeed waits until the follower has all that has committed so far.
 func (w *Workload) drainFeed() {
 	var goal uint64

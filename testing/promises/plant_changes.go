@@ -52,6 +52,7 @@ var changePlants = []plant{
 	tooSlow("a shard waited 5.1 s for a closed group", "takeover-5s", millis(5100), 200),
 	tooSlow("a split never ended", "reshapes", time.Second, 500),
 	tooSlow("a backup could not be restored", "backs-up", time.Second, 500),
+	tooSlow("an old cursor never got its page", "feed-kept", time.Second, 500),
 	inPage("the feed left out a sale", "feed", "checkout", func(_ *Judge, page *Page, at int) {
 		page.Transactions = slices.Delete(page.Transactions, at, at+1)
 	}),

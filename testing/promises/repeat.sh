@@ -29,7 +29,8 @@ grow) # 16 cores
     load 23 DISK=16G REPLICAS=3 GROW=10 FAULTS='^((kill|pause|isolate|churn):catalog|kill:(coordinators|stores)|storm|freeze|power:|old-rebooted|whole-old)'
     ;;
 change) # 16 cores
-    load 24 DISK=16G REPLICAS=3 RATE=0.1 CHANGE=true SKIP='^reshape'
+    load 24 DISK=16G REPLICAS=3 RATE=0.1 CHANGE=true SKIP='^(reshape|replace-all)'
+    load 25 DISK=16G REPLICAS=3 RATE=0.1 CHANGE=true FAULTS='^replace-all'
     ;;
 full) # 16 cores
     step "$here/surface.py" "$binary"

@@ -19,9 +19,13 @@ var changeFaults = strings.Fields(`
 	reshape:seats&empty:seats+decision reshape:payments&damaged:payments+catalog reshape:orders&old-rebooted:orders+decision
 	reshape:seats&closed:seats reshape:seats&refound:seats reshape:payments&trap-empty:decision reshape:orders&trap-old:catalog
 	reshape:seats&kill:coordinators reshape:payments&kill:stores reshape:orders&pause:every-leader reshape:seats&power:everything
-	reshape:payments&isolate:every-leader reshape:seats&limbo:seats+decision reshape:orders&freeze:everything reshape:payments&lossy:everything`)
+	reshape:payments&isolate:every-leader reshape:seats&limbo:seats+decision reshape:orders&freeze:everything reshape:payments&lossy:everything
+	replace-all:decision-0`)
 
 const sparesForChanges = 24
+
+// A younger group sends a new member its whole log, and so its whole feed.
+const logAgeMs = 40_000
 
 // The longest that each kind of awaited thing may take, by the name of its check.
 var patienceFor = map[string]time.Duration{"heals": 2 * time.Minute, "refounds-5s": bound, "takeover-5s": bound,
@@ -149,10 +153,30 @@ func (x *Nemesis) inflictChange(fault string) bool {
 	case "destroy-twice":
 		groups, _ := x.target(name)
 		x.destroyTwice(groups)
+	case "replace-all":
+		x.replaceAll(x.group(name, false))
 	default:
 		return false
 	}
 	return true
+}
+
+// replaceAll removes each of a group's nodes as soon as the last has gone, and kills each successor once.
+func (x *Nemesis) replaceAll(g Group) {
+	x.sleep(logAgeMs, logAgeMs)
+	for _, n := range x.members(g) {
+		before := x.members(x.group(g.Name, false))
+		n.ending.Store(true)
+		if _, removed := <-x.insistOn("reshapes", "host", "remove", n.Name); !removed {
+			return
+		}
+		x.status()
+		x.destroy([]*Node{n})
+		successors := without(x.members(x.group(g.Name, false)), before)
+		x.kill(successors...)
+		x.restart(successors...)
+	}
+	x.load.revisitFeed()
 }
 
 func (x *Nemesis) destroy(nodes []*Node) {
