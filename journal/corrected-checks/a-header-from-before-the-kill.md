@@ -12,4 +12,5 @@ In 25 starts, polled every 10 ms, one showed such a header, `01`, for the first 
 
 **Why not change the coordinator?** It could offer a group until it has been silent for a second. One that restarted during an outage would then give out ids that wait for the outage's end.
 
-**Review.** None yet.
+**An independent check** read the change and found it as strict. The two new commits add to another key than the one whose sum is checked.
+It is a little stricter, since the header must now change because of the kill.

@@ -14,4 +14,5 @@ Our first edit for the restore kept the resolved commits in their order of arriv
 
 The second rule for the missed log still has no catcher of its own. We found no history in which the other two rules do not cover for it.
 
-**Review.** None yet.
+**An independent check** read the changes and found them as strict. Every old script stays, with the same steps, and the two mistakes that have new catchers are unchanged.
+`restore-unsorted` is now another mistake than it was, so only the unit test answers for the sort itself.

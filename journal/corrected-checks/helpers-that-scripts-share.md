@@ -14,4 +14,5 @@ Several planted edits followed [the commit path's code](../a-commit-reads-forwar
 
 **Is it as strict?** No assertion, limit, pause or workload changed.
 
-There has been no review yet.
+**An independent check** read the scripts and the planted edits, and found them as strict: each script has its old shape, rate and period.
+The second edit of `waiters-fill-the-window` is the other half of a function that was split, and no second defence.

@@ -18,4 +18,5 @@ Its four kept seeds are not among those, and no other story has changed.
 
 **Is it as strict?** `cargo xtask explore` and the scripts together still fail if any probe is not reached. The routine seeds alone no longer answer for those two.
 
-**Review.** None yet.
+**An independent check** read the change and found it as strict, provided that the other stories are run with 2,000 seeds each.
+A first version drew the stall by chance, which would have changed the kept seeds: all four have refoundings. It now goes by the seed's remainder.
