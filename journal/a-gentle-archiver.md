@@ -35,3 +35,6 @@ Builds shared the disk and the host, and the p99 follows the host's share, in br
 | spread | 20.7 (2%), 20.2 (1%), 22.3 (2%) | 0.07, 0.07, 0.07 | 54, 56, 54% | 31, 33, 31% |
 
 Serving the archiver costs the leaders nothing that shows. It reads from each group's last member, whose API threads took one or two percent of a core more.
+
+In one further run the two archivers took turns, seven times for 2 s each, beside that small writer. Its syncs had a p99 of 4.0 ms with whole files and 3.5 ms with spread ones, and a p99.7 of 5.9 and 4.6 ms.
+Single turns had p99s from 2.5 to 4.5 ms, and from 1.7 to 5.5 ms. So that is no proof either, and the full peak has yet to be measured.

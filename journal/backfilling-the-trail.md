@@ -35,6 +35,12 @@ An independent review of the first version found four more ways to lose the feed
 - A passing error in reading a file was sent as a refusal, which ended the wait.
 - Nothing showed a backfill to an operator who swaps disks in turn. `status` now does.
 
+## Evidence
+
+- 648 runs of the stories `archive`, `heal`, `split` and `upgrade` passed. A file was fetched in 371 of them, and found damaged in 21. Those with readers end by demanding that all members lend the same old log.
+- Only a unit test offers a file of another history.
+- Five hosts went from a1c49abf to the first version of this, back, up again and to version 14, at 10,000 checkouts a second. Nobody gave up.
+
 ## Left
 
 - Nothing scrubs the trail. A file is found damaged, removed and fetched again only when a reader meets it.

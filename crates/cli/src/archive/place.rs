@@ -65,9 +65,14 @@ impl Address {
     }
 
     fn objects(&self) -> Result<Objects> {
-        let store: Box<dyn ObjectStore> = match self {
+        // A link may be moved meanwhile, and reads and writes must still go to one directory.
+        let address = match self {
+            Self::Directory(path) => Self::Directory(path.canonicalize()?),
+            Self::S3 { .. } => self.clone(),
+        };
+        let store: Box<dyn ObjectStore> = match &address {
             Self::Directory(path) => {
-                Box::new(LocalFileSystem::new_with_prefix(path.canonicalize()?)?.with_fsync(true))
+                Box::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true))
             }
             Self::S3 { bucket, prefix } => {
                 #[allow(
@@ -80,7 +85,7 @@ impl Address {
                 Box::new(PrefixStore::new(bucket.build()?, prefix.clone()))
             }
         };
-        Ok(Objects(store, self.clone()))
+        Ok(Objects(store, address))
     }
 }
 
@@ -132,5 +137,22 @@ impl Place for Objects {
     async fn remove_drafts(&self, of: fn(&str) -> bool) -> Result<usize> {
         let Address::Directory(root) = self.1.clone() else { return Ok(0) };
         Ok(spawn_blocking(move || drafts::remove(&root, of)).await??)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_directory_stays_the_same_though_the_link_that_named_it_is_moved() {
+        let [links, monday, tuesday] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let link = links.path().join("current");
+        std::os::unix::fs::symlink(&monday, &link).unwrap();
+        let place = Address::Directory(link.clone()).make().unwrap();
+        std::fs::remove_file(&link).unwrap();
+        std::os::unix::fs::symlink(&tuesday, &link).unwrap();
+        place.put("head", "new".into()).await.unwrap();
+        assert_eq!([monday, tuesday].map(|it| it.path().join("head").exists()), [true, false]);
     }
 }
