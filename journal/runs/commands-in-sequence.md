@@ -54,3 +54,17 @@ By reading, `status --before-restart` would then hold up their upgrade. That was
 | Values of 40 KB over TLS, so that couriers and the packing thread ran, through pauses, kills and a power cut | All 2,426 were exact on `06781012`, and all 2,601 on `8a474ec3`. |
 
 The recorder was not part of this check.
+
+## More sequences, after `a1c49abf`
+
+These were run by the author of [the second fix to `bootstrap`](../bugs/bootstrap-forms-a-twin.md), once each, on tiny secure clusters. Beyond that bug they gave no wrong answer, and the books held.
+
+| sequence | what happened |
+|---|---|
+| Three `host add` at once, from three copies of the file | Two chose other names, twice each. All 18 nodes joined. |
+| A split, a new store, a removal and a backup at once, from three different copies | All four ended. |
+| Two dead hosts are removed in turn, and return on their old disks while their successors are down. Then `bootstrap` and a `vouch` for each node, from the first file. | Nothing was served until the successors were back. The removed nodes ran on, since nobody tells one that was removed while it was down. |
+| A host is added and a shard split while builds of versions 13 and 14 are mixed. The split's command is killed, and a host is rolled back. | The split ended. |
+| `upgrade finish` from the first file while an old host is up, down, and then removed | It was refused twice, and then went through. |
+| After that, the older build adds a host and starts its nodes, archives, and backs up | The cluster refused those nodes, and the archiver and the backup asked for a newer build. |
+| That archive is restored into a file from the older `init` | It was refused, with the reason. |
