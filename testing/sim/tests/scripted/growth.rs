@@ -85,10 +85,12 @@ fn nothing_grows_under_steady_load_with_a_replica_away() -> Result<()> {
 }
 
 #[test]
-fn a_leader_keeps_little_in_memory_for_a_follower_that_is_away() -> Result<()> {
+fn a_leader_keeps_little_log_for_a_follower_that_is_away() -> Result<()> {
     let mut script = with_small_files();
     script.cluster.crash(SEATS[2]);
     (0..1_000).try_for_each(|key| script.commit(C0, put(key, 0)))?;
+    let logged = script.storage(SEATS[0])?.log_disk_bytes;
+    ensure!(logged < 3 << 20, "its log has {logged} bytes, after 8 MB were written");
     let held = -allocation_counter::measure(|| script.cluster.crash(SEATS[0])).bytes_current;
     ensure!(held < 3 << 20, "it held {held} bytes, after 8 MB were written");
     Ok(())
