@@ -121,3 +121,23 @@ the commits a second in the surge and the 5 s after it, and then those who gave 
 
 At like rates it saves about 5,000, or 2% of the surge's buyers. **The price** is seconds of waiting for those newcomers. And where the old order only just served all, a few can now give up,
 probably buyers who read first and so wait twice. `surge.toml` itself was not run for this.
+
+## A design that lost: sharing a crowd by the groups' speeds
+
+`surge.toml` ran at half its rates on 16 quiet cores, 12 of them the servers'. It had a million accounts, its data in memory, and phases of 3, 6, 8, 5 and 10 s.
+Some groups then committed 7,000 a second and others 23,000. About one buyer in twelve gave up in most seconds of the surge, even early ones that the rescue should have reached.
+New ids go to the group with the fewest calls outstanding, so we took the slow groups' backlogs to last three times as long.
+
+[A patch](clearing-a-crowd-by-speed.patch) makes each backlog proportional to its window. In the client's model, with groups that serve 4 and 11 calls a millisecond, nobody then ran out of time, against 9,625. On real nodes it did worse:
+
+| in this order | commits a second in the surge | gave up | seconds until the p99 was within 250 ms |
+|---|--:|--:|--:|
+| `a1c49abf` | 74,410 | 60,557 | 8 |
+| by speed | 70,621 | 66,182 | 10 |
+| by count, in the same build | 73,266 | 49,448 | 8 |
+| by speed | about 67,000 | 113,413 | |
+
+The last was stopped before its report, and the others' audits passed. In both runs by speed, one of the first two groups got almost nothing from about the third second on.
+We did not find why. A window follows what its group was given as well as what it can do, so a small one may keep itself small.
+
+**The goal is still missed.** Nobody would give up at about 74,000 a second if the crowd were shared perfectly, so there is no slack. The servers' cores were full, at about 135 µs a commit.
