@@ -11,7 +11,7 @@ use ledgerline_protocol::{Clock, Tuning};
 
 use self::steward::Steward;
 use crate::version_file::VersionFile;
-use crate::{disk::DataDir, layout_file::LayoutFile, memory, network::Tickets};
+use crate::{disk::DataDir, layout_file::LayoutFile, memory, network::Tickets, os};
 
 pub const OPENING_POLL: Duration = Duration::from_millis(2);
 
@@ -80,7 +80,8 @@ impl Site {
         };
         let node =
             Node::open_with(topology, me, tuning, seed, clock, hypervisor.clone(), open_all)?;
-        data.warm()?;
+        // Logs are slow to read where many nodes share a disk, and those with longer ones are still at it.
+        data.warm(os::monotonic() - clock.now)?;
         Ok(node.with_newest_version(self.version_file.newest))
     }
 

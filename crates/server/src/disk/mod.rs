@@ -19,6 +19,7 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{self, Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_model::{Group, GroupId, NodeId, Topology};
@@ -197,8 +198,8 @@ impl DataDir {
     }
 
     /// For when the logs have been read, which would otherwise share the disk with this.
-    pub fn warm(&self) -> io::Result<()> {
-        warm::warm(self.cold.clone())
+    pub fn warm(&self, delay: Duration) -> io::Result<()> {
+        warm::warm(self.cold.clone(), delay)
     }
 
     pub fn disk(&self, group: GroupId) -> Arc<dyn Disk> {

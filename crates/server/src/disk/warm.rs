@@ -8,7 +8,8 @@
 
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
-use std::{cmp::Reverse, fs, thread, time::Instant};
+use std::time::{Duration, Instant};
+use std::{cmp::Reverse, fs, thread};
 
 use ledgerline_storage::Lane;
 
@@ -18,11 +19,12 @@ use crate::os;
 /// For each replica. The newest rows are the likeliest to be asked for.
 const WARM_BYTES: u64 = 1 << 30;
 
-/// In the background. A failure does no harm, and whoever needs the file will meet it again.
-pub fn warm(replicas: Vec<PathBuf>) -> io::Result<()> {
+/// In the background, after `delay`. A failure does no harm, and whoever needs the file will meet it again.
+pub fn warm(replicas: Vec<PathBuf>, delay: Duration) -> io::Result<()> {
     let work = move || {
         os::lower_thread_priority();
         stand_back_as(Lane::Checkpoint);
+        thread::sleep(delay);
         replicas.iter().for_each(|path| drop(read_newest_runs(path)));
     };
     thread::Builder::new().name("warm".into()).spawn(work).map(drop)
