@@ -1,13 +1,25 @@
 # Buyers gave up long after a pause at the peak
 
-**This is open, though [the jam](#a-jam-at-half-the-peak) is fixed.** It has given no wrong answer. With that fix, [run 31 passed, but run 33 failed in this way again](../runs/promises-after-the-jam.md).
+**This is open, though [the jam](#a-jam-at-half-the-peak) is fixed, and the rest may be the test's own doing.** It has given no wrong answer. With that fix, [run 31 passed, but run 33 failed in this way again](../runs/promises-after-the-jam.md).
 
 **How it shows.** In run 33 of [the check of the promises](../runs/fault-tests.md#the-check-of-the-promises-on-6f9ad01), every node was paused at the full peak, on one machine. About 4,700 of the background load's buyers gave up 17 to 24 s afterwards, which fails `resumes`.
 The pause came 5.5 s after a restart of every node, so there was a backlog already. At half the peak the same fault passed then, but [has since failed far worse](#a-jam-at-half-the-peak). The two may have different causes.
 
-**Cause.** It has not been found. The recorder's own checkouts took under 0.2 s meanwhile, so those buyers may have been waiting in the load generator. That has not been shown.
+**Cause.** In a smaller scene, it was the recorder, whose [clients had one thread's share of the cores](../corrected-checks/clients-with-one-threads-share.md). The same layout had 16 quiet cores and `RATE=0.52`, and every node was paused and then killed.
+The generator's threads then wanted a core nearly all the time, though about three stood idle. One run each:
 
-**Tried.** Nothing. It was found after the last fixes.
+| the clients' weight, in threads | 1 | 9 |
+|---|--:|--:|
+| Cores that the generator had, and waited for | 0.9, 1.5 | 1.3, 1.2 |
+| The same for the recorder | 1.1, 11 | 1.3, 3.5 |
+| Bought a second from the backlog, where 42,000 is usual | 32,000 to 73,000 | 58,000 to 92,000 |
+| Seconds for which buyers went on giving up after the restart | 30 | 12 |
+| Gave up | 30,776 | 11,094 |
+| `resumes` | Failed | Held |
+
+It stays open until run 33 has passed with that change. The second in which that run's own checkouts timed out may have had the same cause, since its recorder was held up for up to 728 ms.
+
+**Wrong guess.** We suspected flushes that a common restart had put in step, and that starved until their tables were overfull. In two surges, polled each second, no memtable passed 16 MiB of its 64.
 
 **Expected to fail:** `test_recorder[buyers-give-up-after-a-pause]`, in `tests/test_known_issues.py`. It has the pause alone, so it may well pass.
 

@@ -10,7 +10,7 @@
 The coordinators came last, with about 200 MB each. It took 5 s of CPU time, mostly to copy those bytes and to fault in the memory for them. The tables cost next to nothing.
 
 A log goes round its files, so a replica has about 40 MB of them at any load. By calculation, the 210 replicas of a full cluster then read 8 GB or more, which is 5 s at the 1.6 GB/s seen here, and only half a second of 32 cores.
-So on one machine a start waits for the one disk. With a disk for every few nodes, as in production, each has a hundred megabytes or two to read. We have not traced a start at the peak itself.
+So on one machine a start waits for the one disk. With a disk for every few nodes, as in production, each has a hundred megabytes or two to read.
 
 **Fixed in part.** A log that had grown while a checkpoint was late, or a peer was away, kept all its files for ever if the disk had room, and every later start read them. Spare files beyond twice the usual size are now removed:
 `checkpoints::the_files_that_a_late_checkpoint_added_to_the_log_are_not_kept`. If checkpoints keep coming that late, files are made and removed again, which costs a decision group twice the writing for those.
@@ -32,7 +32,10 @@ To tell a slower build from chance, the power cut was then run alone, after 17 s
 | Seconds without a commit | 7.3, 7.1, 6.8 | 6.7, 6.7, 5.6 |
 | Buyers who gave up in the run | 38,063, 1, 8 | 69, 38, 5 |
 
-So the later build was slower in each pair, by 0.3 to 1.2 s, and the cause was not looked for. Run 33 had eight times as much data, and a storm of faults just before its cut.
+So the later build was slower in each pair, by 0.3 to 1.2 s. Run 33 had eight times as much data, and a storm of faults just before its cut.
+
+[A time line of the start](../a-start-after-a-power-cut.md) found the two builds equally slow on the same disk, and showed why more data took longer. That is fixed.
+What remains is the reading of the logs, and then [1.5 s of listening](slow-start-skips-the-listening.md). The fix has been run only at half the peak.
 
 **Expected to fail:** `test_recorder[slow-start-at-the-peak]`, in `tests/test_known_issues.py`.
 
