@@ -27,6 +27,7 @@ A cell is the second at which the last one got that far, in one run. [A patch](a
 So the start waited for nearly all the tables too, and grew with the data, up to a gigabyte for each replica. Logs do not grow with it.
 
 **Decision.** The cache is filled a piece at a time, with no read-ahead, and with the rests that a flush takes when it meets a queue (`crates/server/src/disk/warm.rs`).
+That begins only after as long again as the node's own logs took, which is a moment on a disk of its own.
 
 | option | verdict |
 |---|---|
@@ -34,4 +35,26 @@ So the start waited for nearly all the tables too, and grew with the data, up to
 | Rest for 50 times whatever a piece takes beyond 1 ms | 0.07 s sooner. By calculation, an idle network disk would then give only a few megabytes a second. |
 | Skip a log's files that are only waiting to be reused | Not built. One page would have to vouch for its file, and a damaged log could then pass for a short one. |
 
-The time line also showed that [a slow start used up the listening for forgotten nodes](bugs/slow-start-skips-the-listening.md). With that mended, ids from before the start are answered 1.5 s after their leader has read its logs: by calculation, after 3.2 s here.
+The time line also showed that [a slow start used up the listening for forgotten nodes](bugs/slow-start-skips-the-listening.md). With that mended, ids from before the start are answered 1.5 s after their leader has read its logs.
+
+## Each change by itself
+
+Seconds until the last node had started, on that image, with the builds in turns:
+
+| change | without | with |
+|---|---|---|
+| Pieces and rests | 2.31, 2.35, 2.41 | 1.80, 2.05, 1.82 |
+| The delay, on top of those | 2.00, 1.94, 1.76 | 1.57, 1.67, 1.62 |
+
+## Under load: within five seconds, but not by much
+
+The recorder paused, killed and cut the power of every node, at `RATE=0.52` on 16 quiet cores, with its disk in memory. These are all its runs, and the seconds after the cut. None gave a wrong answer.
+
+| nodes | [its clients' weight](corrected-checks/clients-with-one-threads-share.md) | all nodes answered | longest wait for an outcome or a key | verdict |
+|---|--:|---|---|---|
+| With pieces and rests | 1 | 3.2 | **5.9** | Failed |
+| The same | 9 | 2.3 | 4.7 | Passed |
+| With the delay too | 9 | 2.2, 2.0, 1.9 | 4.8, 4.3, 4.6 | Passed |
+
+About 2 s of that is the logs, and 1.5 s the listening. The earlier nodes were not run with the greater weight, and nothing was run at the full peak, where the logs are larger.
+To count some of the reading as listening would save up to 0.9 s. But a node that is starting too has logs of its own to read, and a wrong answer is worse than a late one.
