@@ -11,8 +11,11 @@ use rustix::io::Errno;
 use super::{freeing::Freeing, turns::Turns};
 use crate::os;
 
-/// The most that one writer gives the device at once.
+/// The most that a bulk file's writer gives the device at once.
 pub const PIECE_BYTES: usize = 256 << 10;
+/// The same for a log. Each piece waits out the device's whole queue, while the next frame grows. So with
+/// smaller ones, a busy log would fall ever further behind once that queue was 20 ms long.
+const LOG_PIECE_BYTES: usize = 2 << 20;
 
 /// A piece that takes longer has met a queue. Its writer then stands back, for so many times the
 /// excess, and leaves the disk to the logs. Tables have room in memory for several seconds of that.
@@ -241,9 +244,12 @@ impl File for RealFile {
         if self.access == Access::Bulk {
             return wait_for_room(|| self.write_bulk(offset, bytes));
         }
-        piece_offsets(offset).zip(bytes.chunks(PIECE_BYTES)).try_for_each(|(offset, piece)| {
+        let is_aligned = bytes.as_ptr().addr().is_multiple_of(PAGE_BYTES);
+        let piece_bytes = if is_aligned { LOG_PIECE_BYTES } else { PIECE_BYTES };
+        let mut pieces = (offset..).step_by(piece_bytes).zip(bytes.chunks(piece_bytes));
+        pieces.try_for_each(|(offset, piece)| {
             let write = |aligned: &[u8]| wait_for_room(|| self.file.write_all_at(aligned, offset));
-            if piece.as_ptr().addr().is_multiple_of(PAGE_BYTES) {
+            if is_aligned {
                 return write(piece);
             }
             with_aligned(piece.len(), |aligned| {
@@ -319,6 +325,28 @@ mod tests {
         let file = fs::File::options().write(true).open("/dev/full").unwrap();
         let error = bulk(file).write_if_room(0, b"rows").unwrap_err();
         assert_eq!(error.kind(), io::ErrorKind::StorageFull);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_frame_of_a_megabyte_is_one_write_and_a_larger_one_is_still_whole() {
+        let writes = || {
+            let figures = fs::read_to_string("/proc/thread-self/io").ok()?;
+            figures.lines().find_map(|it| it.strip_prefix("syscw: ")?.parse::<usize>().ok())
+        };
+        let log = RealFile { access: Access::Log, ..bulk(tempfile::tempfile().unwrap()) };
+        os::bypass_page_cache(&log.file).unwrap();
+        let mut memory = vec![0; 3 * LOG_PIECE_BYTES];
+        fastrand::fill(&mut memory);
+        let pages = &memory[memory.as_ptr().addr().wrapping_neg() % PAGE_BYTES..];
+        for (bytes, expected) in [(1 << 20, 1), (2 * LOG_PIECE_BYTES + PAGE_BYTES, 3)] {
+            let before = writes();
+            log.write_at(PAGE_BYTES as u64, &pages[..bytes]).unwrap();
+            assert_eq!(writes(), before.map(|it| it + expected));
+            let mut read = vec![0; bytes];
+            log.read_at(PAGE_BYTES as u64, &mut read).unwrap();
+            assert!(read == pages[..bytes]);
+        }
     }
 
     #[test]
