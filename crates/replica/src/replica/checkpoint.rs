@@ -129,9 +129,14 @@ impl Replica {
     /// [`Event::Restore`](crate::Event::Restore) cancels it.
     pub fn begin_checkpoint(&mut self, retention: Retention) {
         // On cores that are never idle it would starve, and the table would grow overfull.
-        let is_urgent = self.table.unflushed_bytes() > 2 * self.tuning.checkpoint_table_bytes
+        let is_behind = self.table.unflushed_bytes() > 2 * self.tuning.checkpoint_table_bytes
             || self.checkpoints.hurried.is_some_and(|at| self.now - at < URGENT_GAP);
-        self.checkpoints.hurried = is_urgent.then_some(self.now);
+        self.checkpoints.hurried = is_behind.then_some(self.now);
+        // Such a run is about a tenth of the log that it releases. To stand back would spare a slow disk that
+        // much, and give it new files of the log instead. See `journal/a-slow-spell.md`.
+        let releases_much = matches!(self.group.kind, GroupKind::Decision)
+            && self.checkpoints.logged_bytes >= self.tuning.checkpoint_log_bytes / 2;
+        let is_urgent = is_behind || releases_much;
         let mut flush = self.table.flush(&retention);
         flush.is_urgent = is_urgent;
         let step = Step::Frozen(flush);

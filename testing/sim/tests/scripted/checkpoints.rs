@@ -101,6 +101,24 @@ fn a_checkpoint_is_urgent_only_while_checkpoints_have_fallen_behind() -> Result<
     script.finish()
 }
 
+/// On a slow disk they would fall behind for good, and the log would grow by ever more files.
+#[test]
+fn the_checkpoints_that_release_a_full_decision_log_do_not_stand_back() -> Result<()> {
+    let mut setup = Setup::steady(Shape::default());
+    (setup.tuning.checkpoint_log_bytes, setup.tuning.segment_bytes) = (64 << 10, 16 << 10);
+    let mut script = Script::with(setup);
+    (0..100).try_for_each(|_| script.commit(C0, sale()))?;
+    script.run_for(ms(1_000));
+    let (taken, urgent) = (script.decision_checkpoints()?, script.cluster.urgent_checkpoints);
+    ensure!(taken >= 3, "{LOST_TRACK}");
+    // Each replica's first one may come early.
+    ensure!(
+        urgent >= 3 * (taken - 1),
+        "three replicas took {taken} each, and {urgent} were urgent"
+    );
+    script.finish()
+}
+
 /// The next start would have to read them all.
 #[test]
 fn the_files_that_a_late_checkpoint_added_to_the_log_are_not_kept() -> Result<()> {
