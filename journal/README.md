@@ -156,6 +156,7 @@ The code of a design that lost is often a patch beside its page.
 - [Taking turns at a shared disk](turns-at-the-disk.md)
 - [A shared disk that falls behind](a-disk-that-falls-behind.md)
 - [What slows a sync](what-slows-a-sync.md)
+- [A slow spell of the disk, and how we made it a collapse](a-slow-spell.md)
 
 **Speed at the sockets**
 

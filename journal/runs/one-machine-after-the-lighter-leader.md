@@ -107,4 +107,4 @@ These were made because a collapse's audit had been lost. No other build took tu
 Away from the kills, the carts lapsed 2,962 ms late at p99.
 
 So three of five full peaks were bad, where `7f749728`'s worst of three was 113 ms. `f7c2f21` also collapsed on busy hosts, but **a regression is not ruled out**.
-The carts' good runs came before the flushes' turns (96bb37fe), the slow freeing (a70da5c6) and the leader's further threads. The next step is the full peak in turns with `2e0bedf7`, and without each of those.
+The carts' good runs came before the flushes' turns (96bb37fe), the slow freeing (a70da5c6) and the leader's further threads. The cause was [found later](../a-slow-spell.md).
