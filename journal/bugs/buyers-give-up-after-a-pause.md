@@ -17,7 +17,7 @@ The generator's threads then wanted a core nearly all the time, though about thr
 | Gave up | 30,776 | 11,094 |
 | `resumes` | Failed | Held |
 
-Three more runs with the greater weight passed, in which 1,826, 28,598 and 13,496 gave up. It stays open until run 33 has passed with that change. The second in which that run's own checkouts timed out may have had the same cause, since its recorder was held up for up to 728 ms.
+Three more runs with the greater weight passed, in which 1,826, 28,598 and 13,496 gave up. It stays open until run 33 passes without `CLAIM`. The second in which that run's own checkouts timed out may have had the same cause, since its recorder was held up for up to 728 ms.
 
 **Wrong guess.** We suspected flushes that a common restart had put in step, and that starved until their tables were overfull. In two surges, polled each second, no memtable passed 16 MiB of its 64.
 
