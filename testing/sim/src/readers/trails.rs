@@ -72,9 +72,13 @@ fn read_log(
     let end = sim.cluster.replica(node, group).context("a member is down")?.applied_index;
     sim.complete(async move {
         while after.index < end {
-            let Lent::Log(stretch) = world.borrow(node, group, Borrow::Log { after }).await? else {
-                return Ok(None);
-            };
+            let mut lent = world.borrow(node, group, Borrow::Log { after }).await?;
+            if !matches!(lent, Lent::Log(_)) {
+                // This very read may have found the file damaged, and it is fetched again only now.
+                world.sleep(ms(1_000)).await;
+                lent = world.borrow(node, group, Borrow::Log { after }).await?;
+            }
+            let Lent::Log(stretch) = lent else { return Ok(None) };
             after = cursor_after(&stretch, stretch.entries.len());
             log.extend(stretch.entries.iter().map(codec::encode));
         }

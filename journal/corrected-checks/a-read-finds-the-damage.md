@@ -1,0 +1,13 @@
+# The check's own read found the damage
+
+Seed 5683059410492 of `upheaval` failed on the nodes of `062a654b`: "0 lacks some of decision-2's log after 7, which 3 has".
+
+The check reads each member's trail, and repeats that for up to 120 s. With five members and a thousand tiny files, one pass took longer than that.
+Near its end node 0 refused one entry, and at once fetched that file from a peer, as it does when a read finds one damaged. That took 25 ms, but the check had no time left to look again.
+
+**The change.** A refused read is repeated once, a second later. The 120 s are unchanged, and so are the nodes.
+On that commit the seed then passes, and still fetches that file. Later nodes give it another run.
+
+**Is it as strict?** It accepts one case more: a member that lends the entry within a second of being asked for it. A shorter trail already had that second, by the next pass.
+
+**Review.** None yet.
