@@ -10,4 +10,11 @@ On that commit the seed then passes, and still fetches that file. Later nodes gi
 
 **Is it as strict?** It accepts one case more: a member that lends the entry within a second of being asked for it. A shorter trail already had that second, by the next pass.
 
+## Reads that never caught up
+
+Seed 12690735732540 of `split` has groups of twelve. The check read their trails in turns, from each member's beginning, while the logs grew. After 1,650 simulated seconds, one read took over its own 120 s.
+
+It now reads all members at once, and from each distinct beginning only once. Each is still read to its end, and no limit has changed.
+On the same nodes, those of `9906051f`, the seed fails without this, and passes after 91 s with it.
+
 **Review.** None yet.

@@ -1,6 +1,7 @@
 //! Once the faults are over, every member of a group must lend the same old log, however it came by its place.
 
 use anyhow::{Context, Result, ensure};
+use futures_util::future::try_join_all;
 use ledgerline_follow::Replicas;
 use ledgerline_model::{Group, GroupId, NodeId};
 use ledgerline_protocol::codec;
@@ -8,6 +9,7 @@ use ledgerline_protocol::lending::{Borrow, Lent, LogCursor, Stretch};
 use ledgerline_replica::lending::cursor_after;
 use ledgerline_storage::{directory::TRAIL, unseal};
 
+use super::World;
 use crate::{Sim, ms, recovery};
 
 /// Readers must want all of that group's log.
@@ -23,12 +25,18 @@ pub fn check_trails(sim: &mut Sim, group: GroupId) -> Result<()> {
 fn compare(sim: &mut Sim, group: &Group) -> Result<Result<()>> {
     let starts = group.members.into_iter().filter_map(|node| start_of_files(sim, node, group.id));
     let mut starts = Vec::from_iter(starts);
+    starts.sort_by_key(|it| it.index);
     starts.dedup();
     for start in starts {
-        let mut logs = Vec::new();
+        // The logs grow meanwhile, so in turns each read would be longer than the last.
+        let mut reads = Vec::new();
         for node in group.members {
-            logs.push((node, read_log(sim, node, group.id, start)?));
+            let end =
+                sim.cluster.replica(node, group.id).context("a member is down")?.applied_index;
+            reads.push(read_log(sim.tasks().world.clone(), (node, group.id), start, end));
         }
+        let logs = sim.complete(try_join_all(reads))??;
+        let logs = Vec::from_iter(group.members.into_iter().zip(logs));
         let Some((holder, longest)) = logs.iter().max_by_key(|(_, it)| it.as_ref().map(Vec::len))
         else {
             continue;
@@ -62,26 +70,23 @@ fn start_of_files(sim: &mut Sim, node: NodeId, group: GroupId) -> Option<LogCurs
 }
 
 /// Each entry from there to its end, encoded. `None` if it lends nothing, or has a gap.
-fn read_log(
-    sim: &mut Sim,
-    node: NodeId,
-    group: GroupId,
+async fn read_log(
+    world: World,
+    (node, group): (NodeId, GroupId),
     mut after: LogCursor,
+    end: u64,
 ) -> Result<Option<Vec<Vec<u8>>>> {
-    let (world, mut log) = (sim.tasks().world.clone(), Vec::new());
-    let end = sim.cluster.replica(node, group).context("a member is down")?.applied_index;
-    sim.complete(async move {
-        while after.index < end {
-            let mut lent = world.borrow(node, group, Borrow::Log { after }).await?;
-            if !matches!(lent, Lent::Log(_)) {
-                // This very read may have found the file damaged, and it is fetched again only now.
-                world.sleep(ms(1_000)).await;
-                lent = world.borrow(node, group, Borrow::Log { after }).await?;
-            }
-            let Lent::Log(stretch) = lent else { return Ok(None) };
-            after = cursor_after(&stretch, stretch.entries.len());
-            log.extend(stretch.entries.iter().map(codec::encode));
+    let mut log = Vec::new();
+    while after.index < end {
+        let mut lent = world.borrow(node, group, Borrow::Log { after }).await?;
+        if !matches!(lent, Lent::Log(_)) {
+            // This very read may have found the file damaged, and it is fetched again only now.
+            world.sleep(ms(1_000)).await;
+            lent = world.borrow(node, group, Borrow::Log { after }).await?;
         }
-        Ok(Some(log).filter(|it| !it.is_empty()))
-    })?
+        let Lent::Log(stretch) = lent else { return Ok(None) };
+        after = cursor_after(&stretch, stretch.entries.len());
+        log.extend(stretch.entries.iter().map(codec::encode));
+    }
+    Ok(Some(log).filter(|it| !it.is_empty()))
 }
