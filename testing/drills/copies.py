@@ -81,10 +81,11 @@ def drill(cluster: Cluster, binary: Path, rate: int) -> dict[str, Any]:
     }
     calm = [ms for it, ms in enumerate(p99) if all(it not in its for its in seconds.values())]
     usual = statistics.median(calm)
-    print(f"A calm second's p99 is {usual:.0f} ms, and at worst {max(calm):.0f}.")
+    cluster.note(f"A calm second's p99 is {usual:.0f} ms, and at worst {max(calm):.0f}.")
     for what, its in seconds.items():
-        print(f"With {what}: {', '.join(f'{p99[it]:.0f} ms at {it} s' for it in its)}")
-    print(f"Copies cost {max(p99[it] for it in seconds['copies']) / usual:.2f} times the usual.")
+        cluster.note(f"With {what}: {', '.join(f'{p99[it]:.0f} ms at {it} s' for it in its)}")
+    cost = max(p99[it] for it in seconds["copies"]) / usual
+    cluster.note(f"Copies cost {cost:.2f} times the usual.", cost <= 2)
     return report
 
 

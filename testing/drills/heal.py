@@ -22,6 +22,7 @@ from typing import Any
 ROOT = Path(__file__).resolve().parents[2]
 PHASE_S = 10
 WHOLE_WITHIN_S = 120
+MISSED = "MISSED: "
 
 
 class Cluster:
@@ -29,8 +30,13 @@ class Cluster:
         self.directory, self.binary = directory, binary
         self.children: dict[str, subprocess.Popen[bytes]] = {}
         self.options: list[str] = []
+        self.findings: list[str] = []
         os.environ["LEDGERLINE_CLUSTER"] = str(directory / "cluster.toml")
         os.environ["LEDGERLINE_RUNTIME_DIR"] = str(directory)
+
+    def note(self, finding: str, is_within_limit: bool = True) -> None:
+        self.findings.append(finding if is_within_limit else MISSED + finding)
+        print(self.findings[-1], flush=True)
 
     def run(self, *words: str) -> str:
         return subprocess.check_output([self.binary, *words], cwd=self.directory, text=True)

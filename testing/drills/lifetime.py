@@ -11,6 +11,7 @@ It takes four minutes, and wants a release build and six quiet cores.
 """
 
 import json
+import math
 import random
 import shutil
 import subprocess
@@ -26,13 +27,15 @@ from heal import PHASE_S, WHOLE_WITHIN_S, Cluster
 from split import main
 
 PHASES = 16
+SERVES_WITHIN_S = 5
 
 
 @contextmanager
-def timed(what: str, start: float) -> Iterator[None]:
+def timed(cluster: Cluster, what: str, start: float, limit_s: float = math.inf) -> Iterator[None]:
     began = time.monotonic()
     yield
-    print(f"{began - start:4.0f} s: {what} took {time.monotonic() - began:.1f} s", flush=True)
+    took = time.monotonic() - began
+    cluster.note(f"{began - start:4.0f} s: {what} took {took:.1f} s", took <= limit_s)
     # So that the seconds' waits can be told apart.
     time.sleep(4)
 
@@ -73,7 +76,13 @@ def form(cluster: Cluster, binary: Path, rate: int, hosts: list[str], others: li
     stores = ["--store=seats:kv:2", "--store=payments:ledger:2", "--store=orders:documents:2"]
     places = ["--hosts", ",".join(hosts), "--coordinator-hosts", ",".join(others)]
     sizes = [f"--coordinators={len(others)}", "--coordinator-replicas=5", "--decision-groups=3"]
-    cluster.run("init", *places, *sizes, *stores)
+    found(cluster, binary, rate, [*places, *sizes, *stores])
+    add_spares(cluster, hosts, 4)
+
+
+def found(cluster: Cluster, binary: Path, rate: int, layout: list[str]) -> None:
+    """Leaves it running on `binary`. If another build makes it, that one sells first."""
+    cluster.run("init", *layout)
     shutil.copy(cluster.directory / "cluster.toml", cluster.directory / "first.toml")
     cluster.start()
     time.sleep(2)
@@ -84,8 +93,11 @@ def form(cluster: Cluster, binary: Path, rate: int, hosts: list[str], others: li
         cluster.binary = binary
         cluster.start()
         time.sleep(3)
+
+
+def add_spares(cluster: Cluster, hosts: list[str], each: int) -> None:
     for host in hosts:
-        cluster.run("host", "add", host, "--spares=4")
+        cluster.run("host", "add", host, f"--spares={each}")
     cluster.start()
 
 
@@ -111,11 +123,11 @@ def grow(cluster: Cluster, new_host: str, old_host: str, start: float) -> None:
         return json.loads(cluster.run("read", "--file", "reads.json", "--json"))
 
     before, outcome, after = read() | {"stale": True}, sell(), read()
-    with timed("adding a host", start):
+    with timed(cluster, "adding a host", start):
         cluster.run("host", "add", new_host, "--spares=7")
         cluster.start(new_host)
     for change in (f"shard split {shard}", "store add gifts:kv:1", f"host remove {old_host}"):
-        with timed(change, start):
+        with timed(cluster, change, start):
             cluster.run(*change.split())
     again = [read(snapshot=it["snapshot"]) for it in (before, after)]
     if again != [before, after] or sell() != outcome:
@@ -131,16 +143,18 @@ def drill(cluster: Cluster, binary: Path, rate: int) -> dict[str, Any]:
         time.sleep(18)
         grow(cluster, hosts[6], hosts[0], start)
         for lost in (1, 2):
-            with timed("healing", start):
+            with timed(cluster, "healing", start):
                 cluster.destroy(f"(?:{hosts[lost]}|{others[lost]})")
-        with timed("rebooting every other host", start):
+        with timed(cluster, "rebooting every other host", start):
             for host in hosts[3:] + others[:1] + others[3:]:
                 reboot(cluster, cluster.nodes(host))
                 until(lambda: cluster.is_whole_without([]))
                 time.sleep(1)
         shard = busiest_shard(cluster)
         dead, rebooted = shard["leader"], max(set(shard["members"]) - {shard["leader"]})
-        with timed("serving with one replica dead and one rebooted", start):
+        with timed(
+            cluster, "serving with one replica dead and one rebooted", start, SERVES_WITHIN_S
+        ):
             cluster.kill([dead])
             reboot(cluster, [rebooted])
             until(lambda: serves(cluster, shard["name"]))

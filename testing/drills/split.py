@@ -12,11 +12,11 @@ import shutil
 import sys
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
-from heal import PHASE_S, Cluster
+from heal import MISSED, PHASE_S, Cluster
 
 CHANGES = ["split payments-0", "split seats-0", "split orders-0", "merge payments-1 payments-2"]
 
@@ -53,13 +53,15 @@ def drill(cluster: Cluster, binary: Path, rate: int) -> dict[str, Any]:
     return report
 
 
-def conclude(report: dict[str, Any]) -> None:
+def conclude(report: dict[str, Any], findings: Sequence[str] = ()) -> None:
     for number, phase in enumerate(report["phases"]):
         p99, longest = phase["p99_ms"]["bought"], max(filter(None, phase["max_ms"].values()))
         waits = f"p99 {p99:.1f} ms, longest {longest:.0f} ms"
         print(f"{number * PHASE_S:4} s: {waits}, {phase['gave_up']} gave up")
-    print(f"The audit {report['audit']}.")
-    sys.exit(report["audit"] != "passed" or any(phase["gave_up"] for phase in report["phases"]))
+    gave_up = sum(phase["gave_up"] for phase in report["phases"])
+    print(*findings, f"In all, {gave_up} gave up. The audit {report['audit']}.", sep="\n")
+    has_missed = any(it.startswith(MISSED) for it in findings)
+    sys.exit(report["audit"] != "passed" or gave_up > 0 or has_missed)
 
 
 def main(drill: Callable[[Cluster, Path, int], dict[str, Any]], about: str | None) -> None:
@@ -74,7 +76,7 @@ def main(drill: Callable[[Cluster, Path, int], dict[str, Any]], about: str | Non
             report = drill(cluster, options.binary.resolve(), options.rate)
         finally:
             cluster.kill(list(cluster.children))
-    conclude(report)
+    conclude(report, cluster.findings)
 
 
 if __name__ == "__main__":
