@@ -16,11 +16,13 @@ import subprocess
 import sys
 import tempfile
 import time
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 ROOT = Path(__file__).resolve().parents[2]
 PHASE_S = 10
+STARTS_WITHIN_S = 30
 WHOLE_WITHIN_S = 120
 MISSED = "MISSED: "
 
@@ -40,6 +42,16 @@ class Cluster:
 
     def run(self, *words: str) -> str:
         return subprocess.check_output([self.binary, *words], cwd=self.directory, text=True)
+
+    def insist(self, command: str) -> None:
+        """For a command that fails until every node has started."""
+        deadline = time.monotonic() + STARTS_WITHIN_S
+        while time.monotonic() < deadline:
+            time.sleep(2)
+            with suppress(subprocess.CalledProcessError):
+                self.run(command)
+                return
+        sys.exit("The nodes have not started.")
 
     def nodes(self, host: str = ".*") -> list[str]:
         return re.findall(
@@ -121,14 +133,13 @@ def drill(cluster: Cluster, binary: Path, rate: int) -> dict[str, Any]:
     # Applications keep the file that they were given.
     shutil.copy(cluster.directory / "cluster.toml", cluster.directory / "first.toml")
     cluster.start()
-    time.sleep(2)
-    cluster.run("bootstrap")
+    cluster.insist("bootstrap")
     if maker != binary:
         cluster.bench(maker, rate, 1, True).wait()
         cluster.kill(list(cluster.children))
         cluster.binary = binary
         cluster.start()
-        time.sleep(3)
+        cluster.insist("status")
         for number, host in enumerate(hosts[:7]):
             cluster.run("host", "add", host, "--spares=2", f"--coordinators={int(number >= 5)}")
         cluster.start()

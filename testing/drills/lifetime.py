@@ -85,14 +85,13 @@ def found(cluster: Cluster, binary: Path, rate: int, layout: list[str]) -> None:
     cluster.run("init", *layout)
     shutil.copy(cluster.directory / "cluster.toml", cluster.directory / "first.toml")
     cluster.start()
-    time.sleep(2)
-    cluster.run("bootstrap")
+    cluster.insist("bootstrap")
     if cluster.binary != binary:
         cluster.bench(cluster.binary, rate, 1, True).wait()
         cluster.kill(list(cluster.children))
         cluster.binary = binary
         cluster.start()
-        time.sleep(3)
+        cluster.insist("status")
 
 
 def add_spares(cluster: Cluster, hosts: list[str], each: int) -> None:

@@ -28,14 +28,13 @@ def drill(cluster: Cluster, binary: Path, rate: int) -> dict[str, Any]:
     cluster.run("init", "--hosts", ",".join(hosts), *stores)
     shutil.copy(cluster.directory / "cluster.toml", cluster.directory / "first.toml")
     cluster.start()
-    time.sleep(2)
-    cluster.run("bootstrap")
+    cluster.insist("bootstrap")
     if maker != binary:
         cluster.bench(maker, rate, 1, True).wait()
         cluster.kill(list(cluster.children))
         cluster.binary = binary
         cluster.start()
-        time.sleep(3)
+        cluster.insist("status")
     for host in hosts:
         cluster.run("host", "add", host, "--spares=4")
     cluster.start()
