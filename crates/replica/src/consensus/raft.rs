@@ -309,9 +309,9 @@ impl Raft {
         progress.next_idx = next_index;
     }
 
-    /// On a leader, repeats the probe that the peer has yet to answer, if there is one.
+    /// On a leader, asks the peer where its log ends, unless it has acknowledged everything.
     pub fn probe_again(&mut self, peer: Member) {
-        if self.role() == StateRole::Leader && self.progress(peer).state == ProgressState::Probe {
+        if self.role() == StateRole::Leader && self.matched(peer) < self.log().last_index() {
             self.progress_mut(peer).resume();
             self.0.raft.send_append(peer.raft_id());
         }

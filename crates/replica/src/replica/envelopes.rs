@@ -129,7 +129,10 @@ impl Replica {
         let life = self.links[from.0].their_incarnation();
         let is_news = !is_astray && self.hearsay.is_news(from, life, envelope.rejoins);
         if is_news && (self.may_go_unasked() || self.awaits_acknowledgments()) {
-            self.peers().filter(|&peer| peer != from).for_each(|peer| self.renew_link(peer));
+            for peer in self.peers().filter(|&peer| peer != from) {
+                self.renew_link(peer);
+                self.repeat_unanswered(peer);
+            }
         }
         let has_hearsay = self.may_go_unasked();
         let link = &mut self.links[from.0];

@@ -514,6 +514,15 @@ impl Replica {
         }
     }
 
+    /// What was on its way to or from the peer has been dropped. Without this, a leader's commits and
+    /// timestamps would wait for its next heartbeat.
+    pub(super) fn repeat_unanswered(&mut self, peer: Member) {
+        self.raft.probe_again(peer);
+        if self.is_leader() && self.leadership.sent > self.leadership.confirmed {
+            self.send(peer, Message::Confirm(self.leadership.sent));
+        }
+    }
+
     pub(super) fn answer_confirm(&mut self, to: Member, round: Round) {
         self.send(to, Message::Confirmed { round, term: self.raft.term() });
     }

@@ -36,9 +36,8 @@ impl Replica {
         let Some(message) = self.unwrap_envelope(from, envelope) else { return };
         match message {
             Message::Hello => {
-                // The peer has dropped a message. If that was the leader's probe, Raft would send nothing
-                // more until the next heartbeat.
-                self.raft.probe_again(from);
+                // The peer has dropped a message.
+                self.repeat_unanswered(from);
                 self.ask(from);
             }
             Message::Ask { nonce } => self.answer_rejoiner(from, nonce),
