@@ -12,3 +12,13 @@ A handover still counts as a failure if the leader's log is stalled, or if the l
 Only votes that reach a follower before they are given would cure that, at the price of another round trip in every commit.
 
 **Expected to fail:** `closing::a_shard_serves_though_its_leader_fails_together_with_a_decision_group`, in the simulator.
+
+## In the recorder
+
+This is why nothing commits for 7 or 8 s in `destroy-twice`. Before the destroyed nodes are replaced, that scene pauses every leader for up to 8 s. It means to leave each group a majority, but counts the destroyed nodes as up.
+
+We ran it alone on `a1c49abf`, and read the nodes' logs. Three decision groups and one shard had no majority. The five other shards had new leaders at once, and the catalog closed the three groups within 1.6 s more.
+But the old leaders were paused, and could park nothing. The gap in commits was 7.96 s, which is the pause.
+A second later the scene kills every store node for 3 s, so some buyers pass their 10 s. On eight cores, 18,109 gave up.
+
+With only the two losses that healing promises to survive, [nobody gives up](../runs/healing-and-growing.md).

@@ -44,6 +44,7 @@ The earlier drill timed its steps from before the load had begun, and we could n
 
 At 25,000 **the goal is missed**, though some calm seconds were worse still. We suspect the shared cores: a copy is not paced, and its jobs and its source's checkpoint do not stand back for other work.
 That is not shown. Pacing was not built, since it lengthens the time for which a group has one copy too few.
+[A later search](../what-a-copy-costs.md) found another cause.
 
 ## 54 machines, at the peak
 

@@ -58,7 +58,7 @@ Its pause came 6 s after every node had restarted. About 16 s after the pause, n
 
 - **Run 31** again had its pause straight after the power cut. The longest wait there was 2.5 s and 6,411 buyers gave up, against 23.3 s and 504,133.
 - **In run 21** `whole-old:decision` took 4.1 s, where it had once taken 5.05.
-- **In run 24** groups were whole again within 56 s, and the latest timer was 4.7 s late. As before, **nothing was committed for 6.8 and 8.1 s** in `destroy-twice`, and no check counts that time.
+- **In run 24** groups were whole again within 56 s, and the latest timer was 4.7 s late. As before, **nothing was committed for 6.8 and 8.1 s** in `destroy-twice`, and no check counts that time. That is [a known wait](../bugs/group-and-leader-fail-together.md#in-the-recorder).
 
 ## Fresh seeds
 
