@@ -15,6 +15,7 @@ mod placement;
 mod resumption;
 mod role;
 mod routing;
+mod surf;
 mod turns;
 
 use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
@@ -35,7 +36,7 @@ pub use self::hypervisor::{GenerationId, Hypervisor, HypervisorWatch};
 use self::layout_news::LayoutNews;
 pub use self::layout_news::NewTopology;
 pub use self::message::Message;
-use self::{placement::Placement, resumption::ClockWatch, role::Role, turns::TurnLog};
+use self::{placement::Placement, resumption::ClockWatch, role::Role, surf::Surf, turns::TurnLog};
 
 /// A coordinator that holds no replica still has calls to time out.
 const GATEWAY_TICK: Duration = Duration::from_millis(25);
@@ -73,6 +74,7 @@ pub struct Node {
     placement: Placement,
     layout_news: LayoutNews,
     turns: TurnLog,
+    surf: Surf,
     digests: Digests,
     clock_watch: ClockWatch,
     hypervisor: HypervisorWatch,
@@ -139,6 +141,7 @@ impl Node {
             placement,
             layout_news: LayoutNews::new(me, now),
             turns,
+            surf: Surf::default(),
             digests,
             clock_watch: ClockWatch::new(clock),
             hypervisor,
@@ -160,6 +163,7 @@ impl Node {
     pub fn set_clock(&mut self, clock: Clock) {
         self.now = clock.now;
         self.placement.set_clock(clock);
+        self.surf.set_clock(clock);
         match &mut self.role {
             Role::Coordinator(coordinator) => coordinator.set_clock(clock),
             Role::Store(shard) => shard.set_clock(clock),
@@ -310,7 +314,7 @@ impl Node {
 
     /// For so long after the start of this turn, nothing that arrives is worth another.
     pub fn turn_gap(&self) -> Duration {
-        if let Role::Coordinator(it) = &self.role { it.turn_gap() } else { Duration::ZERO }
+        if let Role::Coordinator(it) = &self.role { it.turn_gap() } else { self.surf.turn_gap() }
     }
 
     pub fn topology(&self) -> &Arc<Topology> {

@@ -55,6 +55,7 @@ impl Node {
         match (message, &mut self.role) {
             _ if self.topology.pool_of(from) == Pool::Removed => {}
             (Frame(frame), Role::Store(_)) if self.topology.is_coordinator(from) => {
+                self.surf.note_frame(from);
                 self.tell_shard(from, frame.parts())?;
             }
             (Replies(replies), Role::Coordinator(coordinator)) => {
