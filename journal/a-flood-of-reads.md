@@ -37,3 +37,29 @@ Variants took turns of 1.2 s within one run, with the data in memory, no audit, 
 | through two, whose ticks are 4 ms | 39, 83 | 1.27 | 3.50 | 18,000 |
 
 **Wrong guess.** We expected purchases to be quickest with every read kept away from their leaders. Where cores are short, the cheapest way is the best for both.
+
+## On 32 cores
+
+The workload as above, with `--time-scale 0.3 --accounts 3000000` and clean audits. Both rows are [one build with switches](fewer-wake-ups-switches.patch), and the second also had its two gaps of 2 ms on.
+There was time for one pair only. **The goal of 50 ms is still missed.** The generator ran 10 and 5 ms late.
+
+| | median | p99 bought | refused | reads | CPU, µs |
+|---|--:|--:|--:|--:|--:|
+| As `a1c49abf` | 306 | 1,698 | 2,506 | 7,660 | 167 |
+| With the three decisions | 50 | 120 | 143 | 122 | 148 |
+
+The run that was to time each decision by itself was lost: the host took 29% of the cores, and every variant collapsed.
+
+**A far larger flood still holds up purchases, and the new routing may make that worse.** These had 210,000 reads and 52,500 buyers a second, from the same clients, in turns of 1.2 s with no audit.
+Backlogs outlasted the turns, so each row also bears its neighbours'. Every p99 was above 1.9 s.
+
+| | buyers' medians, ms | API threads, cores |
+|---|---|--:|
+| As `a1c49abf` | 469, 527, 353 | 4.27 |
+| Pages written straight | 432, 335, 390 | 3.31 |
+| and the new routing | 4,307, 868, 1,585 | 4.02 |
+| or all reads with the waves | 4,565, 1,001, 1,648 | 3.83 |
+| or the new routing with one spare | 3,283, 2,084, 547 | 3.33 |
+
+Routing cannot protect purchases where the spares share the leaders' cores. A client's queued commits also count as out, so each makes room for two more reads.
+The next things to try are to count only commits that have been sent, and to have a client send fewer reads for as long as its commits wait.
