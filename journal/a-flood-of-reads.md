@@ -61,5 +61,5 @@ Backlogs outlasted the turns, so each row also bears its neighbours'. Every p99 
 | or all reads with the waves | 4,565, 1,001, 1,648 | 3.83 |
 | or the new routing with one spare | 3,283, 2,084, 547 | 3.33 |
 
-Routing cannot protect purchases where the spares share the leaders' cores. A client's queued commits also count as out, so each makes room for two more reads.
-The next things to try are to count only commits that have been sent, and to have a client send fewer reads for as long as its commits wait.
+Routing cannot protect purchases where the spares share the leaders' cores. A client's queued commits also counted as out, so each made room for two more reads.
+So while its commits wait for their window, the client now routes reads as the second row did. **That mixture was not timed.** The next thing to try is to have a client send fewer reads for as long as its commits wait.

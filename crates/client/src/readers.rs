@@ -7,6 +7,7 @@
 //! - Scans go with the waves.
 //! - No open leader gets more than a few reads for each commit. The rest of a flood goes to some spares, however
 //!   full they are, and so waits in their windows and not among the commits.
+//! - While commits wait for their window, their number says nothing of what a leader can take. Scans then go where keys do.
 //!
 //! `journal/a-flood-of-reads.md` has the measurements.
 
@@ -37,7 +38,14 @@ impl Readers {
     }
 
     /// `next` is the group for new ids, one of so many `open` ones. The `closed` are in the same order for all clients.
-    pub fn choose(next: GroupId, open: usize, closed: &[GroupId], out: &Outstanding) -> Self {
+    /// `is_full` says that further calls for `next` would have to wait for its window.
+    pub fn choose(
+        next: GroupId,
+        is_full: bool,
+        open: usize,
+        closed: &[GroupId],
+        out: &Outstanding,
+    ) -> Self {
         let others = |group: GroupId| out.all[group] - out.reads[group];
         // None is spare when the application makes its own ids.
         if 2 * closed.iter().filter(|&&it| others(it) > 0).count() >= closed.len() {
@@ -45,12 +53,15 @@ impl Readers {
         }
         // The last stay spare while more groups are opened.
         let spares = || closed.iter().copied().rev().take(open);
+        let of_keys = spares().next().filter(|&it| out.all[it] < out.all[next]);
+        if is_full {
+            return Self::only(of_keys.unwrap_or(next));
+        }
         let has_room = out.reads[next] < READS_PER_CALL * others(next) + FEW_READS;
         let of_scans = (has_room.then_some(next))
             .or_else(|| spares().find(|&it| out.all[it] < CALLS_PER_SPARE))
             .or_else(|| spares().min_by_key(|&it| out.all[it]))
             .expect("there is a spare");
-        let of_keys = spares().next().filter(|&it| out.all[it] < out.all[next]);
         Self { of_keys: of_keys.unwrap_or(of_scans), of_scans }
     }
 }
@@ -59,11 +70,14 @@ impl Readers {
 mod tests {
     use super::*;
 
+    const WINDOW: usize = 500;
+
     /// For keys and for scans. Groups 0 and 1 are open, and new ids go to the first.
     fn readers(commits: [usize; 6], reads: [usize; 6]) -> [u16; 2] {
         let all = Vec::from_iter((0..6).map(|it| commits[it] + reads[it])).into();
         let out = Outstanding { all, reads: reads.to_vec().into() };
-        let readers = Readers::choose(GroupId(0), 2, &[2, 3, 4, 5].map(GroupId), &out);
+        let readers =
+            Readers::choose(GroupId(0), commits[0] >= WINDOW, 2, &[2, 3, 4, 5].map(GroupId), &out);
         [readers.of_keys.0, readers.of_scans.0]
     }
 
@@ -81,6 +95,12 @@ mod tests {
         assert_eq!(readers(commits, [26, 0, 0, 0, 0, 63]), [5, 5]);
         assert_eq!(readers(commits, [26, 0, 0, 0, 0, 64]), [4, 4]);
         assert_eq!(readers(commits, [26, 0, 0, 0, 9_000, 8_000]), [5, 5]);
+    }
+
+    #[test]
+    fn commits_that_wait_for_their_window_make_no_room_for_scans() {
+        assert_eq!(readers([WINDOW - 1, WINDOW, 0, 0, 0, 0], [0; 6]), [5, 0]);
+        assert_eq!(readers([WINDOW, WINDOW, 0, 0, 0, 0], [0; 6]), [5, 5]);
     }
 
     #[test]

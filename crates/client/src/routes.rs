@@ -179,7 +179,8 @@ impl Routes {
         self.guide.send_modify(|guide| {
             let rank = |&group: &GroupId| (outstanding.all[group], group <= guide.next);
             guide.next = open.iter().copied().min_by_key(rank).expect("there is one");
-            guide.readers = Readers::choose(guide.next, open.len(), closed, outstanding);
+            let is_full = outstanding.all[guide.next] >= self.windows[self.targets[guide.next]];
+            guide.readers = Readers::choose(guide.next, is_full, open.len(), closed, outstanding);
         });
     }
 
