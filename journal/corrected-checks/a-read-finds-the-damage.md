@@ -17,4 +17,5 @@ Seed 12690735732540 of `split` has groups of twelve. The check read their trails
 It now reads all members at once, and from each distinct beginning only once. Each is still read to its end, and no limit has changed.
 On the same nodes, those of `9906051f`, the seed fails without this, and passes after 91 s with it.
 
-**Review.** None yet.
+**An independent check** read both changes. Reading at once is as strict. The repeat is a little looser than is said above: the check used to need one whole pass with no refusal, and now a member may refuse every first read.
+The consumer that reads the feed again still fails on any 410. That the simulator had damaged that file is inferred.

@@ -14,6 +14,6 @@ Our first edit for the restore kept the resolved commits in their order of arriv
 
 The second rule for the missed log still has no catcher of its own. We found no history in which the other two rules do not cover for it.
 
-**An independent check** read the changes and found them as strict. Every old script stays, with the same steps, and the two mistakes that have new catchers are unchanged.
+**An independent check** read the changes and found them as strict. Every old script stays, with the same steps, and the mistakes that have new catchers are unchanged.
 `restore-unsorted` is now another mistake than it was, so only the unit test answers for the sort itself.
-It did not see the new catcher of `unbounded-log`, nor the move of that other edit to its caller.
+It later read the new catcher of `unbounded-log`, and the move of that other edit to its caller, with the same verdict.
