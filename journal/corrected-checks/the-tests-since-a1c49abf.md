@@ -12,3 +12,5 @@ An independent check read these changes, which have no page of their own. It wro
 | `1d84259c` | Planted bugs have scaffolds, and four change a constant where it is used. | As strict. No scaffold changes behaviour, and each catcher must still pass with its mistake off. |
 | `084bd049` | The test of an archive that is ahead of its cluster hides the restore's mark while it forms the second history. | As strict. Its demands are unchanged, and `bootstrap` now rightly refuses the old way there. |
 | `4c6b7db3` | The client's tests of steering tell reads from commits. | As strict, with the same expectations. |
+| `959e6ba9` | The drills fail when they miss a limit that they used only to print. | Stricter. |
+| `db17a330` | The drills repeat `bootstrap`, and `status` after a full stop, for 30 s, in place of a fixed pause. | As strict for what they judge, which begins later. They would no longer notice a first `bootstrap` that fails for no reason. |
