@@ -25,6 +25,7 @@ Each page records runs as they went, failures included, with the commit and the 
 - [Every job through every interface, on `554a5edd`](every-interface.md)
 - [Restores, backups, exports and an archive at the full peak](archives-at-the-full-peak.md)
 - [The operator's commands in sequence, and a reading of the changes after `2e0bedf7`](commands-in-sequence.md)
+- [Three fresh seeds that wait](three-seeds-that-wait.md)
 - [The check of the promises, on `ab39d0c6` and `3af17e4b`](promises-after-the-jam.md)
 - [The peak on one machine, after the decision leader was lightened](one-machine-after-the-lighter-leader.md)
 
@@ -33,4 +34,3 @@ Three of their results have not been explained or cured:
 - After an outage that lasts for nearly as long as callers wait, [some give up](benchmarks.md#failures-at-the-peak).
 - With the load generator and every node on one overloaded machine, sales [twice did not resume](independent-check.md#the-runs) after a power cut. The generator ran 6 to 11 s late, which [can explain it](../bugs/late-generator-buys-nothing.md). Those runs have not been repeated.
 - At the peak on one machine with a busy host, buyers [can give up with no fault](benchmarks.md#its-peak-on-one-machine). The cause is not confirmed.
-- [Three fresh seeds that wait](three-seeds-that-wait.md)
