@@ -3,7 +3,7 @@
 ## The problem
 
 The p99 must stay within twice the usual while copies run. [The drill](../testing/drills/copies.py) gave [2.6 times](runs/healing-and-growing.md#what-a-copy-costs) at 25,000 checkouts a second, and we blamed unpaced copies.
-**That guess was wrong.** The copying costs little. But a decision group stood still for up to 50 ms as its new member joined, before any byte was copied.
+**No pace that we tried gained much.** But a decision group stood still for up to 50 ms as its new member joined, before any byte was copied.
 
 All runs on real processes had the drill's cluster, with TLS, and with the generator on the same eight cores. Other work shared the machine and its disk. Each is one run, with a clean audit. Waits are in ms.
 
@@ -27,7 +27,7 @@ Those with a copy had 20 at the median, but one had **59**. Its reads were quick
 In a group of five, the news of a rejoining has every replica [renew its links](../crates/replica/src/rollback/hearsay.rs), and what is under way on them is dropped. That is meant to cost a round trip or two.
 But the leader sent a dropped entry again only after the answer to its next heartbeat, and those are 50 ms apart. Any coordinator that came back from a reboot did the same.
 
-**Decision.** The leader asks again at once. It sends only what it would have sent a tick or two later, so no rule and no message has changed.
+**Decision** (`7a6c9f80`). The leader asks again at once. It sends only what it would have sent a tick or two later, so no rule and no message has changed.
 `five::no_sale_waits_for_a_heartbeat_because_a_replica_joins` sells one seat after another while a wiped member comes back. Every other seed has large entries.
 
 | in its first 24 seeds | runs with a wait over 10 | longest |
@@ -41,6 +41,19 @@ But the leader sent a dropped entry again only after the answer to its next hear
 
 The last matters when a second member is away, since the leader's own disk must then count. In the 16 seeds with that scene, 8 waited over 10 without it, and up to 43. With it the longest was 4.2.
 A probe for each stale message that the leader receives gained nothing, and was left out.
+
+## The drill afterwards
+
+These are all of its runs with that change, at 25,000 a second. Nobody gave up.
+
+| cores | calm: median, worst | with shards' copies | with a decision group's | the worst over the calm median |
+|---|--:|--:|--:|--:|
+| 8 | 45, 77 | 68, 83, 67, 48 | 44 | 1.84 |
+| 8 | 31, 60 | 49, 42, 35 | 45, 58 | 1.87 |
+| 16 | 23, 41 | 40, 21, 25 | 20, 21 | 1.78 |
+| 8, on a cluster that `f7c2f21` made | 32, 69 | 32, 33, 36 | 48, 41 | 1.50 |
+
+The goal is met with little margin, and the worst calm second is about as bad. The runs were not in turns with the earlier build, so they do not show what the change gains on real processes.
 
 ## Pacing, which was not kept
 

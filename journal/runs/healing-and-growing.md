@@ -46,6 +46,18 @@ At 25,000 **the goal is missed**, though some calm seconds were worse still. We 
 That is not shown. Pacing was not built, since it lengthens the time for which a group has one copy too few.
 [A later search](../what-a-copy-costs.md) found another cause.
 
+## The drill again
+
+On eight cores, with clean audits and nobody giving up:
+
+| | `a1c49abf`, on a cluster that `f7c2f21` made | with the change of `7a6c9f80` |
+|---|--:|--:|
+| Whole again, and again | 33.5, 34.0 s | 33.2, 33.8 s |
+| Rebooting the other hosts: longest wait | 341 ms | 293 ms |
+| A shard serves, with one replica dead and one rebooted | 1.9 s | 1.8 s |
+
+[The drill for the peak](../../testing/drills/peak.py) ran once, on a cluster that `f7c2f21` made, but at a tenth of the rate and with its data in memory. The longest wait was 239 ms.
+
 ## 54 machines, at the peak
 
 One run, with TLS and 81,293 bought a second. A host was added in 0.1 s, the busiest shard split in 14.4 s, a store added in 0.4 s and a host removed in 6.1 s.
