@@ -82,6 +82,8 @@ def form(cluster: Cluster, binary: Path, rate: int, hosts: list[str], others: li
 
 def found(cluster: Cluster, binary: Path, rate: int, layout: list[str]) -> None:
     """Leaves it running on `binary`. If another build makes it, that one sells first."""
+    options = cluster.options
+    cluster.options = options if cluster.binary == binary else []
     cluster.run("init", *layout)
     shutil.copy(cluster.directory / "cluster.toml", cluster.directory / "first.toml")
     cluster.start()
@@ -89,7 +91,7 @@ def found(cluster: Cluster, binary: Path, rate: int, layout: list[str]) -> None:
     if cluster.binary != binary:
         cluster.bench(cluster.binary, rate, 1, True).wait()
         cluster.kill(list(cluster.children))
-        cluster.binary = binary
+        cluster.binary, cluster.options = binary, options
         cluster.start()
         cluster.insist("status")
 
