@@ -99,3 +99,26 @@ What was untrue, and is mended:
 - "Every branch has replied", twice. A spared branch is never sent.
 - A finish frees keys "at once". A commit that is early in its feed waits.
 - The page had aborts begin only at a refusal or a timeout. The decision's last checks abort too.
+
+## A trial at 83f9cd2c
+
+An independent reader (a model) followed the README, `docs/` and the clients' READMEs, and read no source. `cargo install` and `pip install` worked, and so did the README's first transaction.
+The cluster ran a ready build of aedfa938, which is the same code. It was secure, on six loopback hosts in three zones, and started without systemd. One seller tried about ten purchases, carts and refunds a second, and recorded each answer. `demo`, the tests and S3 were not tried.
+
+| step | result |
+|---|---|
+| A cart of 2 s | Lapsed after 2.3 s, and its timer could no longer be cancelled. |
+| Add a host and a store, split a shard, remove a host | As documented. In the whole trial the seller got 3,481 commits, 3,513 `condition_failed`, and nothing else. |
+| `changes --follow`, throughout | 4,595 transactions, in order and each once, with all of the seller's commits. |
+| `backup`, restored `--into` three other hosts with other numbers of shards | Seats and orders matched the seller's record, and the takings matched the seats. |
+| Four commits deleted 623 seats, which stayed on sale for about 4 s more | The restores worked, but **the recipe was incomplete**. |
+
+No sentence proved untrue. But the recipe, followed as written, left two kinds of damage that it did not mention:
+
+- **Twelve seats had two paid orders**, having been sold again before their sale was stopped. Putting keys back refused those twelve, and the page did not say what that meant. Moving to the restored cluster aborted the second purchases, and the page spoke only of harmless aborts.
+- **Eight carts kept their seats and money**, because their timers had failed on the deleted keys. So did seven in the restored cluster. The reader found no command that lists failed timers, so the recipe now restores from early enough that `undone.jsonl` names them.
+
+Steps 5 and 6 are new. After them, both clusters had one seat for each live order, takings to match, and no stuck cart. No failed cart's seat had been sold again, so step 6's last clause was not tried.
+
+The reader also had to guess five things, which the pages now say: that step 2 waits only for the carts that were open, that the restored cluster must be started before step 4, that spares get no restored directory,
+how Python sets and cancels a timer, and that a move needs every sale stopped first. That last was inferred, since sales after the restore are not in `undone.jsonl`, and was not tried again.
