@@ -187,14 +187,23 @@ pub(crate) fn every_outcome_stands(sim: &mut Sim) -> Result<()> {
 }
 
 fn lacks_good_disks(cluster: &mut Cluster, group: &Group) -> bool {
-    let doubts = group.members.map(|node| cluster.doubt(node, group.id));
-    let is_suspect = |node| {
-        let standing = cluster.replica(node, group.id).map(|it| it.standing);
-        matches!(standing, Some(Standing::Suspect { .. }))
-    };
-    group.members.into_iter().any(is_suspect)
-        && doubts.iter().filter(|&&doubt| doubt >= Some(Doubt::New)).count()
-            > group.members.minority()
+    let mut bad = group.members.to_vec();
+    bad.retain(|&node| cluster.doubt(node, group.id) >= Some(Doubt::New));
+    let (mut floors, mut furthest) = (Vec::new(), 0);
+    for node in group.members {
+        let replica = cluster.replica(node, group.id);
+        furthest = furthest.max(replica.as_ref().map_or(u64::MAX, |it| it.last_index));
+        match replica.map(|it| it.standing) {
+            Some(Standing::Suspect { .. }) => return bad.len() > group.members.minority(),
+            Some(Standing::CatchingUp { floor_index }) if bad.contains(&node) => {
+                floors.push(floor_index);
+            }
+            _ => {}
+        }
+    }
+    // They have heard of an entry that was lost with a disk since. A shard must refound itself then.
+    group.store().is_none()
+        && floors.into_iter().filter(|&floor| floor > furthest).count() > group.members.minority()
 }
 
 /// With nobody acting, every group must be whole again after each. The lost then come back, and must clear up.

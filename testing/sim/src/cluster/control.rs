@@ -30,6 +30,7 @@ impl Cluster {
         }
         trace!(self.now, "{node} starts");
         host.life += 1;
+        host.started_at = self.now;
         let uptime_us = self.dice.pick(&[0, 1 << 40]);
         host.clocks.offset_us = uptime_us - self.now.as_micros() as i64;
         let topology = host.layout.clone().unwrap_or_else(|| self.layouts.first_of(node));

@@ -28,6 +28,8 @@ pub const TIMEOUT: Duration = ms(400);
 const ONE_ATTEMPT: Duration = ms(250);
 /// For an election without a wait, and a takeover, on the slowest of networks and disks.
 pub const HANDOVER: Duration = ms(300);
+/// Nobody bids to refound a shard for 1.5 s after a replica's start. A bid that can succeed ends in the rest.
+const BIDS_RESUME: Duration = ms(2_000);
 
 pub enum Verdict {
     Met,
@@ -55,6 +57,8 @@ pub struct Demand {
     stuck: BTreeSet<GroupId>,
     /// Those of them that lost their leader to damage, and when.
     beheaded: BTreeMap<GroupId, Time>,
+    /// Those of them that were between two bids at the deadline, and when each must prove to be stuck.
+    unproven: BTreeSet<(Time, GroupId)>,
     holdings: BTreeMap<GroupId, Holdings>,
     /// Shards that had recovered, and at the deadline were on their way back to their preferred leaders.
     returning: BTreeSet<GroupId>,
@@ -95,6 +99,7 @@ impl Demand {
             has_cleared: false,
             stuck: BTreeSet::new(),
             beheaded: BTreeMap::new(),
+            unproven: BTreeSet::new(),
             holdings: sim.setup.topology.shards().iter().map(|it| (it.id, unseen())).collect(),
             returning: BTreeSet::new(),
             reprieved: BTreeSet::new(),
@@ -117,6 +122,7 @@ impl Demand {
         if self.stuck.is_empty() {
             return Ok(Verdict::Met);
         }
+        self.await_proof_of_waits(sim)?;
         Ok(Verdict::MetElsewhere { rest_by: self.next_deadline(sim) })
     }
 
@@ -173,6 +179,7 @@ impl Demand {
         beheaded
             .retain(|&group, _| sim.cluster.leader(group).is_none() && self.stuck.insert(group));
         self.beheaded = beheaded;
+        self.note_shards_between_bids(sim);
         let canary = *self.canaries.last().expect("it is tried at once");
         let is_excused = self.is_undecidable(sim, canary) || self.cannot_commit(sim, canary);
         ensure!(self.has_served || is_excused, "no new transaction has committed");
@@ -224,6 +231,33 @@ impl Demand {
             let until = if is_held_up { since + BOUND } else { restarted + ONE_ATTEMPT };
             ensure!(is_excusable && until > sim.now(), "shard {shard} has {lock:?}");
             self.reprieved.insert((until, *shard, id));
+        }
+        Ok(())
+    }
+
+    /// A shard says that it awaits a decision group only while a replica bids to refound it, and a peer's
+    /// restart interrupts that. This asks no node anything, since a question would change the run.
+    fn note_shards_between_bids(&mut self, sim: &mut Sim) {
+        for (&shard, _) in self.holdings.iter().filter(|(_, seen)| seen.leader.is_none()) {
+            let (mut due, mut is_led) = (Time::ZERO, false);
+            for node in sim.setup.topology.group(shard).members {
+                let host = sim.cluster.host(node);
+                due = due.max(host.started_at + BIDS_RESUME);
+                is_led |= host.is_up() && host.led.contains(&shard);
+            }
+            if due > sim.now() && !is_led && self.stuck.insert(shard) {
+                self.unproven.insert((due, shard));
+            }
+        }
+    }
+
+    fn await_proof_of_waits(&mut self, sim: &mut Sim) -> Result<()> {
+        for (due, shard) in std::mem::take(&mut self.unproven) {
+            while sim.now() < due && self.run_until(sim, due)?.is_some() {}
+            ensure!(
+                stuck_groups(sim).contains(&shard),
+                "shard {shard} had no leader at the deadline, and waits for no operator"
+            );
         }
         Ok(())
     }
