@@ -36,6 +36,8 @@ use crate::decision::roll_call::{RollCall, Trust};
 const ANNOUNCE_PERIOD: Duration = Duration::from_millis(500);
 /// Shards hear so many announcements in a row, and then only one in so many. Each wakes every shard's leader.
 const SHARDS_HEAR: u64 = 10;
+/// How often a leader that serves looks for members that have restarted. See `restarts`.
+const WATCH_PERIOD: Duration = Duration::from_millis(25);
 
 pub struct DecisionReplica {
     pub replica: Replica,
@@ -50,6 +52,7 @@ pub struct DecisionReplica {
     /// As of when a leader was last heard to serve.
     lives: Vec<Life>,
     restarts: Restarts,
+    watching: Every,
     /// The highest timestamp that shards have named. Only a read may have had it.
     issued: Timestamp,
     /// The shards that have named a later term of this group while it was in use. Each is believed
@@ -76,6 +79,7 @@ impl DecisionReplica {
             trust: Trust::Unknown,
             lives: Vec::new(),
             restarts: Restarts::default(),
+            watching: Every::new(WATCH_PERIOD),
             issued: Timestamp::default(),
             believed: BTreeSet::new(),
             later_term: None,
@@ -156,6 +160,9 @@ impl DecisionReplica {
             }
         }
         self.answer_the_catalog(shared);
+        if self.watching.is_due(shared.clock.now) && self.is_serving(shared.clock.now) {
+            self.note_restarts(shared);
+        }
         if let Some(term) = self.replica.term().filter(|_| self.is_serving(shared.clock.now))
             && self.announcing.is_due(shared.clock.now)
         {

@@ -177,7 +177,7 @@ impl DecisionReplica {
     }
 
     /// The shards' leaders are asked to speak again, so that restarts do not add up over time.
-    fn note_restarts(&mut self, shared: &mut Shared) {
+    pub(super) fn note_restarts(&mut self, shared: &mut Shared) {
         if self.restarts.note(&self.lives(), shared.clock.now) {
             shared.topology.shards().iter().for_each(|shard| shared.directory.doubt(shard.id));
         }

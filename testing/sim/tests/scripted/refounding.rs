@@ -326,6 +326,23 @@ fn restarts_of_coordinators_that_the_shards_leader_has_outlasted_do_not_count() 
     script.finish()
 }
 
+/// The decision leader keeps its term, so the reboots are tried at every distance from its next announcement.
+#[test]
+fn nor_do_those_that_it_has_outlasted_by_a_fifth_of_a_second() -> Result<()> {
+    for delay in (0..500).step_by(70) {
+        let mut script = Script::new();
+        script.sell_seat("1")?;
+        script.run_for(ms(delay));
+        [C0, C1].into_iter().for_each(|node| script.power_cycle(node));
+        script.run_for(ms(200));
+        script.cluster.crash(B);
+        script.power_cycle(A);
+        script.sell_seat("2").with_context(|| format!("after {delay} ms"))?;
+        script.finish()?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_shard_that_is_restored_from_before_its_era_goes_on_once_the_loss_is_accepted() -> Result<()> {
     let mut script = Script::new();
