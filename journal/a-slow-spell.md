@@ -18,7 +18,7 @@ At full size, in this order. *Without* is `a1c49abf` with four things switched o
 | `a1c49abf` | 21 | 41 | 0 | 193 | 0% | none | |
 | Without | 95 | 139 | 0 | 162 | 0% | 23 to 50 | 1.6 to 2.7 |
 
-So size alone costs nothing, and every bad run had a spell. The four cost 30 µs together, and 3 GB that payments' replicas take while accounts are loaded.
+So size alone costs nothing, and each bad run here had a spell. The four cost 30 µs together, and 3 GB that payments' replicas take while accounts are loaded.
 The turns probably made the first fault below worse, since they lowered a patient flush's least speed from 2.5 to 0.8 MB/s (calculated).
 
 **Wrong guess.** We thought that touching new memory might be what the host charged us for. Two bad runs had no stolen time, and the collapse's host was already taking 12% from a
@@ -65,9 +65,24 @@ It gave what the real collapse had: syncs of 100 to 200 ms, urgent flushes, new 
 **Decision.** The two in bold. The flush is urgent only if at least half a checkpoint's worth has been logged, which at the peak is every one but a replica's first.
 [The last row](a-slow-spell-fewer-groups.patch) had nothing left to prevent, and more groups do help where they bring other machines' disks. The model and the instruments are [a patch on top of it](a-slow-spell-switches.patch).
 
+## Afterwards
+
+Single runs of `355869b5`. Nobody gave up, and there was no election.
+
+| | p99 bought | refused |
+|---|--:|--:|
+| The model, as above | 54 | 89 |
+| Its spell lasts 30 s, in a run of 42 | 234 | 390 |
+| That, and no more groups are asked for | 549 | 780 |
+| Or an urgent piece waits 150 ms for its turn, not 50 | 143 | 219 |
+| The full peak on the real disk, beside 30 MB/s of new data. The host took 6 to 17% | 496 | 559 |
+
+The long spells went bad after 24 to 27 s, once shards' flushes had turned urgent. The longer wait deserves more runs, and has not been tried on a disk that is nearly full.
+The last run had no spell: its syncs' p99s were under 20 ms. So **a busy host is a second cause of bad runs, and the remedies have not yet met a real spell together**.
+
 ## What is left
 
-- Shards' flushes absorb the shortfall by falling behind, and their logs grow by 20 to 70 MB/s of new files meanwhile. By calculation the orders' memtables last about 25 s.
+- Shards' flushes absorb the shortfall by falling behind, and their logs grow by 20 to 70 MB/s of new files meanwhile. The orders' memtables last about 25 s.
   Then those flushes turn urgent together, or their leaders stop taking work. Only fewer bytes would cure that, and **bytes, CPU and memory on a healthy disk were not cut**.
 - A flush that has begun cannot be hurried without beginning again. If it could, patient ones could stand back further.
 - A group's young trail is written even when the other groups have dropped theirs.
