@@ -19,3 +19,8 @@ On the same nodes, those of `9906051f`, the seed fails without this, and passes 
 
 **An independent check** read both changes. Reading at once is as strict. The repeat is a little looser than is said above: the check used to need one whole pass with no refusal, and now a member may refuse every first read.
 The consumer that reads the feed again still fails on any 410. That the simulator had damaged that file is inferred.
+
+## The repeat, tightened
+
+A member may now refuse one read for each file of its trail that the simulator has damaged, counted as the read begins. With no such file it may refuse none.
+On the nodes of `642e5a61` the first seed still passes, with refusals that its damaged files cover. This has had no review yet.

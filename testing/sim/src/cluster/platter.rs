@@ -84,6 +84,11 @@ impl Content {
         self.rot.insert(offset);
     }
 
+    /// Whether the simulator has damaged it, if only on the medium.
+    pub fn is_damaged(&self) -> bool {
+        !self.rot.is_empty() || self.hidden_rot.is_some()
+    }
+
     /// Changes a file with nothing unsynced in any way at all. It counts as rotten from then on.
     pub fn spoil(&mut self, change: impl FnOnce(&mut Vec<u8>)) {
         change(&mut self.bytes);

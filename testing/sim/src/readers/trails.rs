@@ -33,7 +33,8 @@ fn compare(sim: &mut Sim, group: &Group) -> Result<Result<()>> {
         for node in group.members {
             let end =
                 sim.cluster.replica(node, group.id).context("a member is down")?.applied_index;
-            reads.push(read_log(sim.tasks().world.clone(), (node, group.id), start, end));
+            let damaged = damaged_files(sim, node, group.id);
+            reads.push(read_log(sim.tasks().world.clone(), (node, group.id), start, end, damaged));
         }
         let logs = sim.complete(try_join_all(reads))??;
         let logs = Vec::from_iter(group.members.into_iter().zip(logs));
@@ -69,17 +70,26 @@ fn start_of_files(sim: &mut Sim, node: NodeId, group: GroupId) -> Option<LogCurs
     runs.next_back().map(|it| it[0].after)
 }
 
+fn damaged_files(sim: &mut Sim, node: NodeId, group: GroupId) -> usize {
+    let mut drive = sim.cluster.host(node).drive.state();
+    let files = drive.directory(group).files.iter();
+    files.filter(|(name, it)| name.starts_with(TRAIL) && it.content().is_damaged()).count()
+}
+
 /// Each entry from there to its end, encoded. `None` if it lends nothing, or has a gap.
+/// It may refuse one read for each file that is `damaged`.
 async fn read_log(
     world: World,
     (node, group): (NodeId, GroupId),
     mut after: LogCursor,
     end: u64,
+    mut damaged: usize,
 ) -> Result<Option<Vec<Vec<u8>>>> {
     let mut log = Vec::new();
     while after.index < end {
         let mut lent = world.borrow(node, group, Borrow::Log { after }).await?;
-        if !matches!(lent, Lent::Log(_)) {
+        if !matches!(lent, Lent::Log(_)) && damaged > 0 {
+            damaged -= 1;
             // This very read may have found the file damaged, and it is fetched again only now.
             world.sleep(ms(1_000)).await;
             lent = world.borrow(node, group, Borrow::Log { after }).await?;
