@@ -206,8 +206,10 @@ impl Cluster {
     /// simulator did not cause is a bug, such as a torn write taken for damage.
     pub(super) fn stop(&mut self, node: NodeId, fault: Option<Fault>) {
         trace!(self.now, "{node} stops: {fault:?}");
+        let mut is_excused = false;
         if matches!(&fault, Some(Fault::Damaged(why)) if why.contains("its group's history")) {
             self.excuse_if_overruled(node);
+            is_excused = self.excuse_as_former_holder(node);
         }
         let host = self.host(node);
         let (blown, has_failed) = {
@@ -228,6 +230,7 @@ impl Cluster {
                 let led = &self.hosts[usize::from(node.0)].led;
                 self.beheaded.extend(led.iter().map(|&group| (group, self.now)));
             }
+            Some(Fault::Damaged(_)) if is_excused => {}
             Some(Fault::GoneBack) => assert!(self.note_exposed(node), "{node} has not gone back"),
             Some(Fault::Resumed) => assert!(host.was_resumed(), "{node} was not resumed"),
             _ => panic!("node {node} stopped for no good reason: {fault:?}"),
