@@ -19,4 +19,13 @@ That leaves too few to elect anybody. A shard is not excused so, since it should
 
 **Is it as strict?** It accepts that one state more. It asks the nodes the same questions in the same order, so no other run changes. On the nodes of `aedfa938` the seed passes with it.
 
-It has had no review yet.
+## An entry that only a newcomer's log has
+
+In seed 158628435312 of `heal`, the leader of a group of three was wiped while a newcomer was still copying its table. The newcomer had logged up to 229, and the sound replica up to 213.
+A newcomer without a table may not stand, so the group waits. The guarantees say that [a replica that is still copying has no data](../../docs/guarantees.md#how-data-can-be-lost), which makes two of three.
+
+So the check now leaves out the log of a harmed or new replica that is catching up and hollow. On the nodes of `aedfa938` both seeds pass with that.
+
+**The nodes could do better here.** The sound replica's table and the newcomer's log seem to have every entry between them. We have not tried to join them, which would change the rules of rejoining.
+
+Neither change has had a review yet.

@@ -191,15 +191,22 @@ fn lacks_good_disks(cluster: &mut Cluster, group: &Group) -> bool {
     bad.retain(|&node| cluster.doubt(node, group.id) >= Some(Doubt::New));
     let (mut floors, mut furthest) = (Vec::new(), 0);
     for node in group.members {
-        let replica = cluster.replica(node, group.id);
-        furthest = furthest.max(replica.as_ref().map_or(u64::MAX, |it| it.last_index));
-        match replica.map(|it| it.standing) {
-            Some(Standing::Suspect { .. }) => return bad.len() > group.members.minority(),
-            Some(Standing::CatchingUp { floor_index }) if bad.contains(&node) => {
+        let Some(replica) = cluster.replica(node, group.id) else {
+            furthest = u64::MAX;
+            continue;
+        };
+        match replica.standing {
+            Standing::Suspect { .. } => return bad.len() > group.members.minority(),
+            Standing::CatchingUp { floor_index } if bad.contains(&node) => {
                 floors.push(floor_index);
+                // It may not stand without a table, so nobody can get what only its log has.
+                if replica.storage.is_hollow {
+                    continue;
+                }
             }
             _ => {}
         }
+        furthest = furthest.max(replica.last_index);
     }
     // They have heard of an entry that was lost with a disk since. A shard must refound itself then.
     group.store().is_none()
