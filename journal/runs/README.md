@@ -25,7 +25,7 @@ Each page records runs as they went, failures included, with the commit and the 
 - [Every job through every interface, on `554a5edd`](every-interface.md)
 - [Restores, backups, exports and an archive at the full peak](archives-at-the-full-peak.md)
 - [The operator's commands in sequence, and a reading of the changes after `2e0bedf7`](commands-in-sequence.md)
-- [Three fresh seeds that wait](three-seeds-that-wait.md)
+- [Three fresh seeds that waited, and those after them](three-seeds-that-wait.md)
 - [The check of the promises, on `ab39d0c6` and `3af17e4b`](promises-after-the-jam.md)
 - [The peak on one machine, after the decision leader was lightened](one-machine-after-the-lighter-leader.md)
 

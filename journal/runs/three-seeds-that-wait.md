@@ -1,16 +1,14 @@
-# Three fresh seeds that wait
+# Three fresh seeds that waited, and those after them
 
-On commits from `a1c49abf` to `bd1040b8`, 28332 runs of the routine stories and 12042 of the others had six failures. Three were faults of the simulator's readers, and are fixed.
-**These three are not fixed**, and their seeds are not in `regressions.txt`. None reported a wrong answer. The causes are from their traces on `72ddcd81`, where all three fail.
+On commits from `a1c49abf` to `bd1040b8`, 28332 runs of the routine stories and 12042 of the others had six failures. Three were faults of the simulator's readers. The others are the first three below.
+The rest are from `aedfa938`, where `upheaval`, `heal` and `split` had about 2700 runs each. All are fixed, and in `regressions.txt`. None gave a wrong answer.
 
-| seed | what happened | on `a1c49abf` | on `bd1040b8` |
+| seed | traced on | what happened | whose fault |
 |---|---|---|---|
-| `storm` 653759365263 | Two of three coordinators restarted. 0.3 s later a shard lost one replica, and its leader rebooted. One decision group [would not speak for it](../bugs/laggard-speaks-for-restored-groups.md), so it waited for the dead replica. | passes | passes |
-| `slog` 5153753466167 | A shard had two rebooted replicas and a harmed one, and no decision group spoke for it. That is a wait for a `vouch`. | fails | passes |
-| `upheaval` 5094632471402 | A decision group of five had two harmed disks and a newcomer. All three wait for two entries that were on one of the harmed disks. | fails | fails |
+| `storm` 653759365263 | `72ddcd81` | Two of three coordinators rebooted. 0.3 s later a shard needed refounding, and one decision group would not speak for it. | [the nodes'](../bugs/restarts-are-noticed-late.md) |
+| `slog` 5153753466167 | `72ddcd81` | A shard needed a `vouch`, and was between two bids at the deadline. | [the check's](../corrected-checks/a-shard-between-two-bids.md) |
+| `upheaval` 5094632471402 | `aedfa938` | Two harmed disks and a newcomer, of five, waited for entries that one of them had lost. | [the check's](../corrected-checks/a-majority-waits-for-a-lost-entry.md) |
+| `heal` 158628435312 | `aedfa938` | The leader of three was wiped while a newcomer was still copying. | [the same](../corrected-checks/a-majority-waits-for-a-lost-entry.md) |
+| `upheaval` 715672687212, `heal` 158628434138 | `aedfa938` | A replica set aside a log that a founder had overruled, just after it had been replaced. | [the check's](../corrected-checks/an-overruled-former-holder.md) |
 
-A pass here shows only that the run has changed.
-
-- **The first is the nodes' fault.** After a peer's restart a coordinator asks the shards' leaders to speak again, and 0.3 s did not do. We have not found why.
-- **The second seems to be the check's.** It excuses that wait only if some replica is bidding at the deadline. The harmed one had found damage and restarted, and the next bid began 50 ms after the deadline.
-- **So does the third.** The story accepts a wait when a majority's disks are bad or new, but `lacks_good_disks` looks for a suspect replica, and these were catching up.
+A pass on later nodes shows only that the run has changed. So each corrected check was tried on the nodes on which its seed failed, and the nodes' fault has a script.
