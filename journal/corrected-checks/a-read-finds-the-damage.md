@@ -23,4 +23,4 @@ The consumer that reads the feed again still fails on any 410. That the simulato
 ## The repeat, tightened
 
 A member may now refuse one read for each file of its trail that the simulator has damaged, counted as the read begins. With no such file it may refuse none.
-On the nodes of `642e5a61` the first seed still passes, with refusals that its damaged files cover. This has had no review yet.
+On the nodes of `642e5a61` the first seed still passes, with refusals that its damaged files cover. Of 331 kept runs, only `upheaval` 325476640248 ends differently, and it passes. This has had no review yet.

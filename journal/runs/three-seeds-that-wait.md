@@ -1,7 +1,7 @@
 # Three fresh seeds that waited, and those after them
 
 On commits from `a1c49abf` to `bd1040b8`, 28332 runs of the routine stories and 12042 of the others had six failures. Three were faults of the simulator's readers. The others are the first three below.
-The rest are from `aedfa938`, where `upheaval`, `heal` and `split` had about 2700 runs each. All are fixed, and in `regressions.txt`. None gave a wrong answer.
+The rest are from about 2700 runs each of `upheaval`, `heal` and `split` on `aedfa938`, and of `archive`, `carts` and `upgrade` on `fbbd0de3`. All are fixed, and in `regressions.txt`. None gave a wrong answer.
 
 | seed | traced on | what happened | whose fault |
 |---|---|---|---|
@@ -10,5 +10,6 @@ The rest are from `aedfa938`, where `upheaval`, `heal` and `split` had about 270
 | `upheaval` 5094632471402 | `aedfa938` | Two harmed disks and a newcomer, of five, waited for entries that one of them had lost. | [the check's](../corrected-checks/a-majority-waits-for-a-lost-entry.md) |
 | `heal` 158628435312 | `aedfa938` | The leader of three was wiped while a newcomer was still copying. | [the same](../corrected-checks/a-majority-waits-for-a-lost-entry.md) |
 | `upheaval` 715672687212, `heal` 158628434138 | `aedfa938` | A replica set aside a log that a founder had overruled, just after it had been replaced. | [the check's](../corrected-checks/an-overruled-former-holder.md) |
+| `upgrade` 521801534498 | `fbbd0de3` | The same. | [the same](../corrected-checks/an-overruled-former-holder.md) |
 
 A pass on later nodes shows only that the run has changed. So each corrected check was tried on the nodes on which its seed failed, and the nodes' fault has a script.
