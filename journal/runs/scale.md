@@ -238,3 +238,52 @@ So the goal of 500 ms is still missed.
 12. Twice the machines carried only 1.1 times the commits, but that run had the shards' jam, which is fixed. Do they now carry 1.7 times, and what is full then? One machine runs out of cores at a third of that rate.
     It needs a ladder on the 54, and one on 108 straight after it.
 13. Start-up, reads' routes and the growth of logs have changed. Questions 1 and 11 again, on the 54 that question 12 needs anyway.
+
+## Fifth runs
+
+One cluster of 54 ran these, in this order, and every audit was clean. It took 132 core-hours, and **stood idle for about half of that**, between runs.
+Its hosts were the most crowded yet: the worst coordinator lost over 2 of its 4 cores nearly throughout, and the worst store machine over 1 of its 2.
+
+| the peak for 27 s | p50 | p99 bought | p99 refused | changes of leader | most stolen from one coordinator | bare round trip, p50 and p99 |
+|---|--:|--:|--:|--:|--:|--:|
+| `aedfa938` | 42 | 105 | 164 | 10 | 2.1 | 3.9, 31 |
+| `f7c2f21` | 74 | 393 | 548 | 0 | 2.4 | 6.4, 67 |
+| `aedfa938` | 44 | 102 | 159 | 15 | 2.4 | 5.3, 30 |
+| `f7c2f21` | 70 | 205 | 306 | 0 | 1.5 | 7.7, 40 |
+| `aedfa938` | 49 | 112 | 174 | 8 | 2.2 | 4.4, 26 |
+| `f7c2f21` | 68 | 363 | 419 | 0 | 1.8 | 7.1, 39 |
+
+The medians' ratio is 0.29, which meets the goal of a third. But our own p99 is worse than in the fourth runs, whose ratio was 0.83. So this shows that `f7c2f21` suffers more from crowded hosts, and no gain.
+
+Then four runs of `ladder.toml`, the last two at 0.694 of its rates. Cells are commits a second in thousands, and how many gave up.
+
+| new buyers a second | `aedfa938` | `a1c49abf` | `fbbd0de3` | `fbbd0de3` without `a539935a` |
+|--:|--:|--:|--:|--:|
+| 120,000 | 121; 0 | 118; 0 | 119; 0 | 119; 0 |
+| 144,000 | 135; 6 | 142; 0 | 139; 0 | 141; 0 |
+| 173,000 | 146; 7,461 | 168; 0 | 171; 0 | 170; 0 |
+| 207,000 | 215; 30,179 | 204; 1 | 201; 2 | 197; 1,937 |
+| 249,000 | 168; 380,498 | 237; 191 | 242; 8,009 | 196; 72,629 |
+| 299,000 | 231; 332,996 | 228; 244,160 | 225; 34,725 † | 205; 60,732 † |
+| 358,000 | 236; 156,833 | 221; 542,567 | | |
+| 430,000 | 241; 5,572 † | 214; 622,098 † | | |
+| The generators' hosts took | 18% | 20% | 9% | 3% |
+
+† The last step.
+
+- The first ladder looked like a regression, so we made the other three, for a question that had not been written here first. We suspected [the gap between a shard's turns](../fewer-wake-ups.md), but the build without it did no better.
+  Two runs of nearly the same nodes differ by more than the builds do, so a loss since `a1c49abf` is neither shown nor ruled out.
+- **Under overload many buyers give up again**, with `a1c49abf` too, whose predecessor lost only 149 in the fourth runs. So the answer to question 9 held only on those hosts.
+- In the first two ladders the decision leaders' threads were again the fullest, at 0.85 to 0.90. The busiest payments leader reached 0.82 and 0.67.
+- **Question 12 was not tried.** With the same nodes' limit moving by a factor of 1.4 between runs, 108 machines could not have shown one of 1.7.
+
+**Question 13.** One run of `fbbd0de3` at the peak had all these faults. Its audit of 7.7 million ids was clean, and every group was whole afterwards with nobody acting.
+
+| fault | longest wait, ms |
+|---|--:|
+| None | 189 to 511 in each second |
+| The machine of the catalog's preferred leader is cut off for 4 s | 730 |
+| The second coordinator's machine and a store machine are cut off for 4 s | 688 |
+| Every machine loses power, and the nodes start 3 to 6 s after the first | **347 gave up** |
+| The third coordinator's machine is destroyed | 622 |
+| A store machine is destroyed, 7 s later | 338 |
