@@ -14,4 +14,7 @@ We did not have every replica look. A group that has been restored would then da
 
 **What remains.** The shard's leader must still answer after the restarts, and it is asked within 0.1 s. If it fails before that, the shard [waits](rebooted-replica-waits.md), as if all had gone down together.
 
+**An independent check** read the fix, and found no new way to lose a commit: the look has the same guard as the announcement.
+It has one older doubt, which it did not reproduce. A shard leader's word is dated when it arrives. So one that was delayed until after the restarts were noticed would clear them, also for a restored group. A shorter delay is now enough for that.
+
 **Test.** `refounding::nor_do_those_that_it_has_outlasted_by_a_fifth_of_a_second`, which fails without the fix.

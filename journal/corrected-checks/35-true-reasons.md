@@ -9,5 +9,5 @@
 | The planted `horizon-revives-ids` is caught by a new script, in which all the clocks jump back | One clock no longer reaches that code. | The old script stays. |
 | Four planted bugs follow renamed code | | They plant the same bugs. |
 
-An independent check read these, but not the planted bugs. It found the checkers stricter, and the replaced test stricter for a minority of clocks but **weaker where most clocks and all ids are wrong**. The script for that case was added in answer, and has had no review.
+An independent check read these, but not the planted bugs. It found the checkers stricter, and the replaced test stricter for a minority of clocks but **weaker where most clocks and all ids are wrong**. The script for that case was added in answer. A later independent check read it: it only adds demands, which are an outcome for each of 200 ids, and expiry on time afterwards. It restarts no coordinator.
 The old test has since been put back, and [the code mended](../outcomes-after-an-outage.md). It now also begins at every point of a period and after quiet spells, and lets nothing expire early. An independent check found it stricter.

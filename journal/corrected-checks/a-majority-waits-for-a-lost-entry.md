@@ -28,4 +28,11 @@ So the check now leaves out the log of a harmed or new replica that is catching 
 
 **The nodes could do better here.** The sound replica's table and the newcomer's log seem to have every entry between them. We have not tried to join them, which would change the rules of rejoining.
 
-Neither change has had a review yet.
+## Review
+
+**An independent check** read both changes, and replayed nothing. The old check was wrong: it demanded service of a group with most of its disks bad or new, which the guarantees say may wait.
+
+The new one is **looser by those two states**. The first wait is forced. The second is documented, but seems avoidable, so there the check excuses a shortfall of the nodes, which is not among the known issues.
+
+- It believes the replicas about the index that they await. A bug that made one up would pass, if most of the disks were bad.
+- Like the older excuse, it ends the run without the check of the whole history. Only outcomes that can still be had are compared, so not those of a decision group that waits.

@@ -23,4 +23,7 @@ The consumer that reads the feed again still fails on any 410. That the simulato
 ## The repeat, tightened
 
 A member may now refuse one read for each file of its trail that the simulator has damaged, counted as the read begins. With no such file it may refuse none.
-On the nodes of `642e5a61` the first seed still passes, with refusals that its damaged files cover. Of 331 kept runs, only `upheaval` 325476640248 ends differently, and it passes. This has had no review yet.
+On the nodes of `642e5a61` the first seed still passes, with refusals that its damaged files cover. Of 331 kept runs, only `upheaval` 325476640248 ends differently, and it passes.
+
+**An independent check** read it. It is stricter than the repeat that it replaces, and as strict as the first check for a member with no damage.
+For a member with damage it is still **a little looser** than the first: refusals are counted, and not matched to the damaged files.

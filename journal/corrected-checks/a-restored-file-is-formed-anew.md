@@ -5,4 +5,4 @@ which [is now refused](../bugs/bootstrap-forms-a-twin.md).
 
 **The change.** The nodes get the file without the restore's mark. The archiver still gets it with the mark, and the id, the timestamps and the demand are as they were.
 
-**Review.** None yet.
+**Review.** An independent check read the change and found it as strict, as had [an earlier one](the-tests-since-a1c49abf.md). Only the scene is set differently, and the refusal has a test of its own.

@@ -14,4 +14,6 @@ Once those 2 s are over, it must be waiting for an operator by the old rule. Oth
 **Is it as strict?** The rule is the same, and is applied later for such a shard. So it would also accept one that was merely late at the deadline, and came to need an operator just afterwards.
 Every run with such a shard used to fail, and no node is asked anything to find one, so no other run changes. On the nodes of `72ddcd81` the seed passes with it, and `storm` 653759365263 still fails.
 
-It has had no review yet.
+**An independent check** read the change, and replayed nothing. The old check was wrong, and the documents state that wait. No run can pass without the later proof.
+It is **a little looser**: such a shard is judged up to 2 s late, whatever made its node restart, and the new transaction is excused with it.
+The old rule takes any bid that awaits a group as proof, without asking why. So neither check tells a rightful refusal from a needless one, such as [that of the `storm` seed](../bugs/restarts-are-noticed-late.md). Only scripts do.

@@ -12,4 +12,4 @@ The planner gave the absent one's member to a spare. The absent one returned, he
 
 **Is it as strict?** No replica gains an excuse that it did not have before it was replaced. The nodes are asked nothing. On the nodes of `aedfa938` both seeds pass with it.
 
-It has had no review yet.
+**An independent check** read the change, and found the old check wrong and the new one as strict. The excuse must already have been noted for that node and shard, covers only that message, and works once. It excuses no wait.

@@ -119,4 +119,7 @@ The recorder never excused a 410, but no fault took all of a group's nodes, so i
 The new fault `replace-all:decision-0` has a run of its own, 25, so that run 24 draws the faults that it always did. After that fault, and at the end of every run with `CHANGE`, about forty old cursors must get their pages within a minute.
 On `a1c49abf` the oldest got 410 for the whole minute. On `e980f412` the run passed, and caught its 71 planted violations. Each was run once, on eight cores.
 
-This only adds demands. It was written by an independent check of the backfill, and nobody else has reviewed it.
+This only adds demands. It was written by an independent check of the backfill.
+
+**Another independent check** read it (`9b50019e`), and found it stricter. No limit changed, and run 24 skips only the new fault.
+The fault removes each host in good order, so it does not cover hosts that die faster than the feed is copied.
