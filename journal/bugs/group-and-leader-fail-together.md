@@ -21,4 +21,6 @@ We ran it alone on `a1c49abf`, and read the nodes' logs. Three decision groups a
 But the old leaders were paused, and could park nothing. The gap in commits was 7.96 s, which is the pause.
 A second later the scene kills every store node for 3 s, so some buyers pass their 10 s. On eight cores, 18,109 gave up.
 
+The scene's second loss can do the same, if the catalog's leader shares a decision group with the destroyed coordinator. That wait is counted, and [has failed run 24](../runs/promises-at-version-14.md#the-waits).
+
 With only the two losses that healing promises to survive, [nobody gives up](../runs/healing-and-growing.md).

@@ -29,6 +29,7 @@ Each page records runs as they went, failures included, with the commit and the 
 - [The check of the promises, on `ab39d0c6` and `3af17e4b`](promises-after-the-jam.md)
 - [The peak on one machine, after the decision leader was lightened](one-machine-after-the-lighter-leader.md)
 - [The peak and the drills on one machine, after the changes for slow spells](one-machine-after-the-slow-spell.md)
+- [The check of the promises, on `aedfa938` and `fbbd0de3`](promises-at-version-14.md)
 
 Three of their results have not been explained or cured:
 
