@@ -1,6 +1,6 @@
 # Buyers gave up long after a pause at the peak
 
-**This is open, though [the jam](#a-jam-at-half-the-peak) is fixed, and the rest may be the test's own doing.** It has given no wrong answer. With that fix, [run 31 passed, but run 33 failed in this way again](../runs/promises-after-the-jam.md).
+**This is open, though [the jam](#a-jam-at-half-the-peak) is fixed, and the rest may be the test's own doing.** It has given no wrong answer. With that fix, [run 31 passed, but run 33 failed in this way again](../runs/promises-after-the-jam.md). On `fbbd0de3` its pause [passed once](../runs/promises-at-version-14.md#what-passed).
 
 **How it shows.** In run 33 of [the check of the promises](../runs/fault-tests.md#the-check-of-the-promises-on-6f9ad01), every node was paused at the full peak, on one machine. About 4,700 of the background load's buyers gave up 17 to 24 s afterwards, which fails `resumes`.
 The pause came 5.5 s after a restart of every node, so there was a backlog already. At half the peak the same fault passed then, but [has since failed far worse](#a-jam-at-half-the-peak). The two may have different causes.

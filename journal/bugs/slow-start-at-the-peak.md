@@ -35,7 +35,7 @@ To tell a slower build from chance, the power cut was then run alone, after 17 s
 So the later build was slower in each pair, by 0.3 to 1.2 s. Run 33 had eight times as much data, and a storm of faults just before its cut.
 
 [A time line of the start](../a-start-after-a-power-cut.md) found the two builds equally slow on the same disk, and showed why more data took longer. That is fixed.
-What remains is the reading of the logs, and then [1.5 s of listening](slow-start-skips-the-listening.md). The fix has been run only at half the peak.
+What remains is the reading of the logs, and then [1.5 s of listening](slow-start-skips-the-listening.md). With that fix, [run 33 still failed](../runs/promises-at-version-14.md#the-waits): the nodes started in 2.3 s, but outcomes again took 6.0 s.
 
 **Expected to fail:** `test_recorder[slow-start-at-the-peak]`, in `tests/test_known_issues.py`.
 

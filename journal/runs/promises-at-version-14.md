@@ -46,7 +46,7 @@ That left decision groups 1 and 5 without a majority for 8.0 s. Nothing was comm
 The seed does not decide who leads the catalog, so this run can pass or fail on one build.
 
 **In run 33** the 162 nodes started in 2.3 s, against 3.8 in the last check, but the slowest outcome took 6.0 s in both. 5,824 outcomes were late, and 194,429 buyers gave up, against 525,634.
-The coordinators' groups had their leaders within 4 s of the restart. **So the start explains under half of this wait, and the last two seconds were not traced.**
+The coordinators' groups had their leaders within 4 s of the restart. **So the start explains under half of this wait, and the last two seconds were not traced.** The [1.5 s of listening](../bugs/slow-start-skips-the-listening.md) may be part of the rest.
 Two of the recorder's samples of the machine were late in that time, by 0.9 and 0.5 s. The host took about one core.
 
 ## What passed
