@@ -81,3 +81,34 @@ The rate is met. **The goal of 15 ms is missed in every run, and so is the workl
 
 Every run seems to have had a slow spell of the disk, though the disk itself was not watched. [On another guest](one-machine-after-pacing.md#the-full-peak), syncs took 6 ms in good runs, and `f7c2f21` had p99s of 99, 84 and 810.
 So the gap here is how the two builds bear a slow disk, and is far wider than on a good one. The newer build's p99 was about 2.5 times its syncs' in each run.
+
+## Own ids, and many reads
+
+Both have `--shape brambleway --accounts 3000000`. The builds took turns, and each turn ran the first workload and then the second.
+Nobody gave up, and every run passed both audits. The host took (0.1%) at most, and no turn waited over 3 s.
+
+`workloads/peak.toml --time-scale 0.25 --own-ids`, at 81,250 purchases a second:
+
+| build | median | p99, bought | refused | reads | syncs | CPU, µs | bytes |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `a1c49abf` | 47 | 968 | 1,004 | 480 | 13 | 223 | 10,315 |
+| `83f9cd2c` | 23 | 71 | 119 | 68 | 37 | 175 | 10,041 |
+| `a1c49abf` | 25 | 105 | 176 | 93 | 57 | 205 | 9,917 |
+| `83f9cd2c` | 22 | 46 | 94 | 48 | 18 | 182 | 10,217 |
+| `a1c49abf` | 23 | 72 | 118 | 66 | 45 | 197 | 9,992 |
+| `83f9cd2c` | 25 | 219 | 323 | 185 | 164 | 182 | 9,787 |
+
+By the medians, CPU time fell by 11%, and the ranges do not overlap. The p99s' ranges do, so no gain in latency is shown. **Every run misses 50 ms.**
+
+`workloads/doors-open.toml --time-scale 0.3 --read-scale 3 --set block_skew=0.6`, at 52,100 to 52,600 purchases a second:
+
+| build | median | p99, bought | refused | reads | syncs | CPU, µs | bytes | generator late |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `a1c49abf` | 66 | 282 | 317 | 363 | 14 | 151 | 4,515 | 5.4 |
+| `83f9cd2c` | 22 | 41 | 50.4 | 38 | 6 | 145 | 4,251 | 2.6 |
+| `a1c49abf` | 80 | 510 | 553 | 575 | 18 | 153 | 4,514 | 6.9 |
+| `83f9cd2c` | 23 | 48 | 55 | 42 | 8 | 147 | 4,261 | 2.7 |
+| `a1c49abf` | 117 | 1,002 | 1,130 | 2,406 | 21 | 159 | 5,256 | 8.2 |
+| `83f9cd2c` | 23 | 47 | 55 | 43 | 6 | 143 | 4,239 | 2.6 |
+
+The fifth row had an election. By the medians the p99 is an eleventh of what it was. Purchases and reads are within the workload's 50 ms, and **refusals just miss it** in all three runs.
