@@ -13,3 +13,16 @@ The rest are from about 2700 runs each of `upheaval`, `heal` and `split` on `aed
 | `upgrade` 521801534498 | `fbbd0de3` | The same. | [the same](../corrected-checks/an-overruled-former-holder.md) |
 
 A pass on later nodes shows only that the run has changed. So each corrected check was tried on the nodes on which its seed failed, and the nodes' fault has a script.
+
+## Three more, not yet traced
+
+The nodes of `fbbd0de3` ran 4,000 fresh seeds of each of `upheaval`, `heal`, `split`, `split-alone` and `reshape`, and 2,000 of each of `archive`, `carts` and `upgrade`.
+Apart from the `upgrade` seed 521801534498, which was the check's mistake, **these three failed, and are not fixed**. They are not in `regressions.txt`. Each run ended before its history was checked.
+
+| seed | message |
+|---|---|
+| `upheaval` 226765235150 | A node doubts its disk for the catalog, though it was merely restarted. |
+| `heal` 5903437051289 | A node thinks that it has lost data, and it has not. |
+| `heal` 903437050225 | A decision group's move had not ended after 60 s. |
+
+The 20,000 routine seeds were not run. All 340 planted bugs that share one build were caught.
