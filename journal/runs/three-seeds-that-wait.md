@@ -16,7 +16,7 @@ A pass on later nodes shows only that the run has changed. So each corrected che
 
 ## Three more, not yet traced
 
-The nodes of `fbbd0de3` ran 4,000 fresh seeds of each of `upheaval`, `heal`, `split`, `split-alone` and `reshape`, and 2,000 of each of `archive`, `carts` and `upgrade`.
+The nodes of `fbbd0de3` ran 4,000 fresh seeds of each of `upheaval`, `heal` and `split`, 6,000 of each of `split-alone` and `reshape`, and 2,000 of each of `archive`, `carts` and `upgrade`.
 Apart from the `upgrade` seed 521801534498, which was the check's mistake, **these three failed, and are not fixed**. They are not in `regressions.txt`. Each run ended before its history was checked.
 
 | seed | message |
