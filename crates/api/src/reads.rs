@@ -6,11 +6,12 @@
 use std::time::Duration;
 
 use ledgerline_model::{Answer, Date, ReadResponse, Timestamp};
-use ledgerline_protocol::{DateQuestion, Request, Response};
-use tokio::time::Instant;
+use ledgerline_protocol::{DateQuestion, Request, Response, Unavailable};
+use tokio::time::{Instant, timeout_at};
 
 use crate::Api;
 use crate::auth::denial::Denial;
+use crate::channel::GRACE;
 
 /// So many timestamps go into one question to the catalog.
 const STAMPS_AT_ONCE: usize = 4_096;
@@ -34,7 +35,17 @@ impl Api {
                 other => Err(other),
             }
         };
-        self.costly.encode(bytes, encode).await
+        self.encode_by(deadline, bytes, encode).await?
+    }
+
+    async fn encode_by<T: Send + 'static>(
+        &self,
+        deadline: Instant,
+        bytes: usize,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Response> {
+        let done = timeout_at(deadline + GRACE, self.costly.encode(bytes, work)).await;
+        done.map_err(|_| Response::Unavailable(Unavailable::TimedOut))
     }
 
     /// A response without entries is returned as it is.
@@ -43,7 +54,8 @@ impl Api {
             Response::Gathered(gathered) if gathered.has_entries() => gathered.bytes(),
             _ => return response,
         };
-        let mut response = self.costly.encode(bytes, move || response.decoded()).await;
+        let (Ok(mut response) | Err(mut response)) =
+            self.encode_by(deadline, bytes, move || response.decoded()).await;
         let Response::Read(ReadResponse { results, .. }) = &mut response else { return response };
         let pages = results
             .iter_mut()

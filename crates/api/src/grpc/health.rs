@@ -10,6 +10,7 @@ use tonic_health::pb::{HealthCheckRequest, HealthCheckResponse, health_server::H
 
 use super::Served;
 use crate::Api;
+use crate::limits::apart::apart;
 
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -26,7 +27,7 @@ impl Health for Api {
 
     async fn watch(&self, request: Request<HealthCheckRequest>) -> Served<Self::WatchStream> {
         let start = (self.clone(), request.into_inner().service, None);
-        let changes = stream::unfold(start, async |(api, service, told)| {
+        let next_change = |(api, service, told): (Self, String, _)| async move {
             loop {
                 let status = api.health_of(&service).await;
                 if told != Some(status) {
@@ -35,7 +36,8 @@ impl Health for Api {
                 }
                 tokio::time::sleep(WATCH_INTERVAL).await;
             }
-        });
+        };
+        let changes = stream::unfold(start, move |state| apart(next_change(state)));
         Ok(Response::new(changes.boxed()))
     }
 }

@@ -1,17 +1,20 @@
 //! The gRPC front: the service of `proto/`, with the standard health and reflection services.
 
+mod changes;
+mod framing;
 mod health;
 mod pages;
 mod places;
+mod reflection;
 pub(crate) mod stream;
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use axum::routing::{post, post_service};
 use axum::{middleware::map_response, response};
-use futures_util::stream::{BoxStream, Empty, try_unfold};
+use futures_util::stream::{Empty, empty};
 use ledgerline_model::{Date, Invalid, Rejection, Timestamp, Topology, TxnId};
-use ledgerline_proto::change::{self, ChangePage};
+use ledgerline_proto::change::ChangePage;
 use ledgerline_proto::pb::ledgerline_server::{self, Ledgerline, LedgerlineServer};
 use ledgerline_proto::{DESCRIPTORS, MESSAGE_BYTES, pb};
 use ledgerline_protocol::{Request, Response, Unavailable};
@@ -19,6 +22,7 @@ use prost::Message;
 use tonic::{Code, Status, Streaming};
 use tonic_health::pb::{FILE_DESCRIPTOR_SET as HEALTH_DESCRIPTORS, health_server::HealthServer};
 
+use self::reflection::Library;
 use crate::auth::caller::{self, Caller, Need};
 use crate::auth::denial::Denial;
 use crate::changes::Subscription;
@@ -29,8 +33,6 @@ use crate::{Api, UNDECIDED, ids};
 
 type Served<T> = Result<tonic::Response<T>, Status>;
 
-/// A stream of changes sends a page this often, so that its reader knows that it is alive.
-const HEARTBEAT: Duration = Duration::from_secs(1);
 /// A question about the service's description names one file or symbol.
 const REFLECTION_BYTES: usize = 1_024;
 
@@ -38,10 +40,8 @@ pub fn routes(api: &Api) -> Vec<Route> {
     use Need::{Data, Member, Resolve};
     let service = LedgerlineServer::new(api.clone()).max_decoding_message_size(MESSAGE_BYTES);
     let path = |method: &str| format!("/{}/{method}", ledgerline_server::SERVICE_NAME);
-    let rpc = |need, method| {
-        let methods = post_service(service.clone()).layer(map_response(reject_unreadable));
-        Route::new(need, path(method), methods).framed(Framing::Call)
-    };
+    let library = || post_service(service.clone()).layer(map_response(reject_unreadable));
+    let rpc = |need, method| Route::new(need, path(method), library()).framed(Framing::Call);
     let reflection = || {
         tonic_reflection::server::Builder::configure()
             .register_encoded_file_descriptor_set(DESCRIPTORS)
@@ -60,9 +60,12 @@ pub fn routes(api: &Api) -> Vec<Route> {
         Route::new(Member, path("Stream"), post(stream::open))
             .framed(Framing::Stream(MESSAGE_BYTES)),
         rpc(Member, "Describe"),
-        rpc(Need::Read, "Changes"),
-        Route::new(Member, reflect("v1"), post_service(current)).framed(questions),
-        Route::new(Member, reflect("v1alpha"), post_service(older)).framed(questions),
+        Route::new(Need::Read, path("Changes"), library().layer(map_response(changes::add_pages)))
+            .framed(Framing::Call),
+        Route::new(Member, reflect("v1"), reflection::serve(Library::new(current)))
+            .framed(questions),
+        Route::new(Member, reflect("v1alpha"), reflection::serve(Library::new(older)))
+            .framed(questions),
         Route::open(
             "/grpc.health.v1.Health/{method}",
             post_service(HealthServer::new(api.clone())),
@@ -74,7 +77,7 @@ pub fn routes(api: &Api) -> Vec<Route> {
 #[tonic::async_trait]
 impl Ledgerline for Api {
     type StreamStream = Empty<Result<pb::Replies, Status>>;
-    type ChangesStream = BoxStream<'static, Result<ChangePage, Status>>;
+    type ChangesStream = Empty<Result<ChangePage, Status>>;
 
     async fn commit(&self, request: tonic::Request<pb::CommitRequest>) -> Served<pb::Outcome> {
         let id = id_of(&request, &request.get_ref().id).map_err(rejected)?;
@@ -125,18 +128,11 @@ impl Ledgerline for Api {
     ) -> Served<Self::ChangesStream> {
         let (api, caller, pb::ChangesRequest { after, stores, limit }) = self.admit(request)?;
         let stores = stores.into_iter().map(String::from).collect();
-        let wanted = Arc::new(Subscription { caller, stores, limit: (limit > 0).then_some(limit) });
+        let wanted = Subscription { caller, stores, limit: (limit > 0).then_some(limit) };
         wanted.check(&self.topology()).map_err(failure)?;
-        let pages = try_unfold((Timestamp(after), Duration::ZERO), move |(after, wait)| {
-            let (api, wanted) = (api.clone(), wanted.clone());
-            async move {
-                let next = api.next_changes(&wanted, Some(after), wait, change::encode).await;
-                let page = next.map_err(failure)?;
-                let next = (page.through, HEARTBEAT);
-                Ok(Some((page.into(), next)))
-            }
-        });
-        Ok(tonic::Response::new(Box::pin(pages)))
+        let mut response = tonic::Response::new(empty());
+        response.extensions_mut().insert(changes::Pages::new(api, wanted, Timestamp(after)));
+        Ok(response)
     }
 
     async fn describe(&self, _: tonic::Request<pb::Empty>) -> Served<pb::Cluster> {

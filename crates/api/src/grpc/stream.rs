@@ -15,7 +15,7 @@ use std::task::{Context, Poll};
 use std::{convert::Infallible, pin::Pin};
 
 use axum::body::{Body, HttpBody};
-use axum::http::{HeaderMap, header::CONTENT_TYPE};
+use axum::http::header::CONTENT_TYPE;
 use axum::{Extension, response, response::IntoResponse};
 use bytes::Bytes;
 use hyper::body::Frame;
@@ -28,6 +28,7 @@ use prost::Message;
 use tokio::task::JoinSet;
 use tonic::Status;
 
+use super::framing::{framed, trailers};
 use super::timeout;
 use crate::auth::caller::Caller;
 use crate::auth::denial::Denial;
@@ -205,7 +206,8 @@ impl HttpBody for Session {
             let replies = this.next_replies(context);
             if !replies.is_empty() {
                 let window = this.intake.answered(replies.len()) as u32;
-                return Poll::Ready(Some(Ok(framed(&pb::Replies { replies, window }))));
+                let replies = framed(&pb::Replies { replies, window });
+                return Poll::Ready(Some(Ok(Frame::data(replies))));
             } else if this.calls.is_none() && this.intake.unanswered() == 0 {
                 return Poll::Ready(this.ending.take().map(|status| Ok(trailers(&status))));
             } else if !more_to_read {
@@ -213,21 +215,6 @@ impl HttpBody for Session {
             }
         }
     }
-}
-
-fn framed(replies: &pb::Replies) -> Frame<Bytes> {
-    let length = replies.encoded_len();
-    let mut bytes = Vec::with_capacity(PREFIX_BYTES + length);
-    bytes.push(0);
-    bytes.extend((length as u32).to_be_bytes());
-    replies.encode_raw(&mut bytes);
-    Frame::data(bytes.into())
-}
-
-fn trailers(status: &Status) -> Frame<Bytes> {
-    let mut trailers = HeaderMap::new();
-    status.add_header(&mut trailers).expect("any message can be escaped");
-    Frame::trailers(trailers)
 }
 
 pub(crate) fn plan(topology: &Topology, caller: &Caller, call: Call) -> Result<Letter, Denial> {

@@ -6,7 +6,11 @@
 
 use std::sync::Arc;
 
-use tokio::sync::Semaphore;
+use ledgerline_model::limits::TIMEOUT_DEFAULT;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
+
+use super::apart::result_of;
 
 /// Work on less than this is done in place. An estimate of what takes a millisecond as JSON.
 const COSTLY_BYTES: usize = 64 << 10;
@@ -37,7 +41,7 @@ impl Default for Costly {
 }
 
 impl Costly {
-    /// Does `work` on a request of this size.
+    /// Does `work` on a request of this size. Its own timeout is not known yet, so it waits for the usual one.
     pub async fn decode<T: Send + 'static>(
         &self,
         bytes: usize,
@@ -47,7 +51,8 @@ impl Costly {
             return Ok(work());
         }
         let _room = self.waiting_bytes.try_acquire_many(bytes as u32).map_err(|_| NoRoom)?;
-        Ok(self.encode(bytes, work).await)
+        let thread = timeout(TIMEOUT_DEFAULT, self.thread()).await.map_err(|_| NoRoom)?;
+        Ok(run_on(thread, work).await)
     }
 
     /// Does `work` on an answer of this size.
@@ -59,16 +64,20 @@ impl Costly {
         if !is_costly(bytes) {
             return work();
         }
-        let thread = self.threads.clone().acquire_owned().await.expect("it is never closed");
-        // The work keeps its place even if its client leaves, since it cannot be interrupted.
-        let task = tokio::task::spawn_blocking(move || (work(), thread).0);
-        match task.await {
-            Ok(done) => done,
-            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-            // The runtime is shutting down, and is about to drop this future too.
-            Err(_) => std::future::pending().await,
-        }
+        run_on(self.thread().await, work).await
     }
+
+    async fn thread(&self) -> OwnedSemaphorePermit {
+        self.threads.clone().acquire_owned().await.expect("it is never closed")
+    }
+}
+
+/// The work keeps its place even if its client leaves, since it cannot be interrupted.
+async fn run_on<T: Send + 'static>(
+    thread: OwnedSemaphorePermit,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    result_of(tokio::task::spawn_blocking(move || (work(), thread).0).await).await
 }
 
 #[cfg(test)]
@@ -78,6 +87,14 @@ mod tests {
     use futures_util::{FutureExt, future::join_all};
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_that_gets_no_thread_is_refused_in_time() {
+        let costly = Costly::default();
+        let _taken = costly.threads.acquire_many(THREADS as u32).await;
+        let decoded = timeout(2 * TIMEOUT_DEFAULT, costly.decode(COSTLY_BYTES, || ())).await;
+        assert_eq!(decoded, Ok(Err(NoRoom)));
+    }
 
     #[tokio::test]
     async fn while_large_requests_wait_small_ones_do_not_and_further_large_ones_are_refused() {

@@ -2,6 +2,7 @@
 
 pub mod accept;
 pub mod answers;
+pub mod apart;
 pub mod batched;
 pub mod costly;
 pub mod crowd;

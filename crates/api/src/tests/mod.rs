@@ -9,6 +9,7 @@ mod holding;
 mod inputs;
 mod revocation;
 mod trust;
+mod unread;
 
 use std::sync::{Arc, LazyLock};
 
