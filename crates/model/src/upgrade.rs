@@ -30,7 +30,7 @@ impl ClusterVersion {
     pub const BACKFILL: Self = Self(14);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
-    pub const NEWEST: Self = Self::BACKFILL;
+    pub const NEWEST: Self = Self(15);
 
     pub(crate) fn is_first(&self) -> bool {
         *self == Self::FIRST
