@@ -41,6 +41,7 @@ pub struct ReplicaReport {
     /// The elected one, which may not serve yet.
     pub leader: Option<NodeId>,
     /// The members that it has heard from in the last second. Followers seldom hear from each other.
+    /// A leader leaves out those that have not acknowledged what was replicated a second ago.
     pub hears: Vec<NodeId>,
 }
 

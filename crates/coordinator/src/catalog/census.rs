@@ -114,12 +114,13 @@ impl Census {
             let Some(group) = group.filter(|it| is_of_its_tenure(replica, it, from)) else {
                 return false;
             };
-            let hears = mem::take(&mut replica.hears);
+            replica.hears =
+                group.members.into_iter().filter(|it| replica.hears.contains(it)).collect();
             // A newcomer that cannot reach the others would otherwise keep its place for ever.
             let has_joined = replica.condition > Condition::Suspect
                 || group.tenure_of(from).is_some_and(|it| !it.is_new);
             for (holder, sighting) in group.members.iter().zip(&mut self.sightings[group.id]) {
-                if *holder == from && has_joined || hears.contains(holder) {
+                if *holder == from && has_joined || replica.hears.contains(holder) {
                     sighting.1 = sighting.1.max(round.number);
                 }
             }
@@ -173,7 +174,16 @@ impl Census {
         self.report(node).map_or(Duration::ZERO, |_| self.since(self.nodes[node].first_round))
     }
 
-    pub fn has_just_answered(&self, node: NodeId) -> bool {
+    /// Whether the node leads the group, or else follows and keeps up, by its own word and its leader's, both of just now.
+    pub fn is_in_step(&self, group: &Group, node: NodeId) -> bool {
+        self.leader(group).zip(self.replica(group, node)).is_some_and(|(leaders, own)| {
+            (own.term, own.leader) == (leaders.term, leaders.leader)
+                && (own.leader == Some(node) || leaders.hears.contains(&node))
+                && own.leader.into_iter().chain([node]).all(|it| self.has_just_answered(it))
+        })
+    }
+
+    fn has_just_answered(&self, node: NodeId) -> bool {
         self.round.number - self.nodes[node].round <= LAST_ROUNDS
     }
 

@@ -31,6 +31,8 @@ const SLOW_SYNC: Duration = Duration::from_millis(100);
 /// One replica's slow sync can take several times as long as another's. So once an election has failed, each
 /// gives the candidate, and then the other voters, this many of its own syncs more.
 const PATIENT_SYNCS: u64 = 4;
+/// Half a second. A follower lags if it lacks what was replicated between one and two of these ago.
+const LAG_TICKS: u64 = 20;
 
 pub struct Leadership {
     timer: ElectionTimer,
@@ -57,6 +59,8 @@ pub struct Leadership {
     ceded_term: u64,
     /// This replica's latest request for a vote.
     vote_request: Option<eraftpb::Message>,
+    /// How far the log was replicated at the last two multiples of [`LAG_TICKS`], the earlier first.
+    replicated_lately: [Option<u64>; 2],
     /// The latest round that the owner waits for, that was sent, and that a majority confirmed.
     wanted: Round,
     sent: Round,
@@ -81,6 +85,7 @@ impl Leadership {
             stood: 0,
             ceded_term: 0,
             vote_request: None,
+            replicated_lately: [None; 2],
             wanted,
             sent,
             confirmed,
@@ -181,6 +186,12 @@ impl Replica {
         heirs.sort_by_key(|&peer| self.raft.matched(peer));
         heirs.reverse();
         Some(heirs.iter().map(|it| (self.group.members[it.0], self.links[it.0].fitness)).collect())
+    }
+
+    /// Only a leader can tell: a follower does not know what it has missed.
+    pub(super) fn lags(&self, peer: Member) -> bool {
+        let due = self.leadership.replicated_lately[0].unwrap_or(u64::MAX);
+        self.is_leader() && self.raft.matched(peer) < due.min(self.raft.log().committed())
     }
 
     /// Has one of the [`heirs`](Self::heirs) stand for election.
@@ -411,6 +422,10 @@ impl Replica {
         self.leadership.overfull.tick(self.is_table_overfull(), self.stats.checkpoints);
         self.leadership.flushing.tick(self.is_flushing(), self.stats.checkpoints);
         self.leadership.merging.tick(self.table.is_merging(), self.stats.merges);
+        if self.ticks.is_multiple_of(LAG_TICKS) {
+            let replicated = self.is_leader().then(|| self.raft.log().committed());
+            self.leadership.replicated_lately = [self.leadership.replicated_lately[1], replicated];
+        }
         if self.is_leader() {
             self.tick_as_leader(is_late);
         } else if !self.is_aloof() {

@@ -72,7 +72,9 @@ impl From<&Replica> for ReplicaReport {
     fn from(replica: &Replica) -> Self {
         let heard = replica.peers().filter(|peer| {
             let link = &replica.links[peer.0];
-            link.their_incarnation() != 0 && link.silent_ticks <= HEARD_TICKS
+            link.their_incarnation() != 0
+                && link.silent_ticks <= HEARD_TICKS
+                && !replica.lags(*peer)
         });
         Self {
             group: replica.group(),

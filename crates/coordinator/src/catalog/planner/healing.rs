@@ -167,7 +167,8 @@ fn reason(view: View, group: &Group, member: usize) -> Option<Reason> {
     };
     let leader = census.leader(group)?;
     let sound = others.clone().filter(|&other| is_sound(view, group, other));
-    let sound = sound.filter(|&other| census.has_just_answered(group.members[other])).count();
+    // A disk is sound however far behind it is, and the holder may have the second copy of all that it lacks.
+    let sound = sound.filter(|&other| census.is_in_step(group, group.members[other])).count();
     let is_ready = match reason {
         Reason::Silent => {
             sound >= group.members.majority() && !{ others }.any(|it| group.tenure(it).is_new)
