@@ -12,7 +12,6 @@ from harness import BINARY, ROOT
 from known_issues import StillBroken, known_issue
 
 pytestmark = pytest.mark.script
-TIMED_OUT = 124
 
 OPEN = [
     "retries-outlast-the-surge",
@@ -48,7 +47,7 @@ RECORDED = {
 @pytest.mark.parametrize(
     "name", [pytest.param(name, marks=known_issue(name, always=False)) for name in RECORDED]
 )
-def test_recorder(name, tmp_path, capsys):
+def test_recorder(name, tmp_path):
     if len(os.sched_getaffinity(0)) < 32 or shutil.disk_usage(tmp_path).free < 25 << 30:
         pytest.skip("with under 32 cores or 25 GB of disk, the load alone would fail these checks")
     settings, checks = RECORDED[name]
@@ -56,11 +55,7 @@ def test_recorder(name, tmp_path, capsys):
     command += [ROOT / "testing/promises/run.sh", BINARY, "120"]
     verdict = verdict_of(command, "promises: (PASS|FAIL)")
     broken = re.search(r"\[(.*?)\]", verdict)[1].split() if "FAIL" in verdict else []
-    # If the cluster is not back in time, the data cannot be read either.
-    printed = capsys.readouterr().out
-    print(printed)
-    is_unread = "so the data could not be read at the end" in printed
-    waits = ["resumes", "goes-on", "catch-up", *(["durable", "digests"] if is_unread else [])]
+    waits = ["resumes", "goes-on"]
     assert all(it.endswith("-5s") or it in waits for it in broken), verdict
     if any(re.fullmatch(checks, it) for it in broken):
         raise StillBroken(verdict)
@@ -79,14 +74,11 @@ def test_search():
 
 
 def verdict_of(command, start):
-    """The last line that starts so. A run that could not begin, or did not end, shows nothing."""
+    """The last line that starts so."""
     env = os.environ | {"LEDGERLINE": str(BINARY)}
     limited = ["timeout", "--signal=INT", "--kill-after=60", "420", *command]
     ran = subprocess.run(limited, cwd=ROOT, env=env, capture_output=True, text=True)
     print(ran.stdout, ran.stderr)
     verdicts = [line for line in ran.stdout.splitlines() if re.match(start, line)]
-    if not verdicts:
-        is_refused = "unshare:" in ran.stderr or command[0] != sys.executable
-        assert ran.returncode == TIMED_OUT or is_refused, "the script crashed"
-        pytest.skip(f"no verdict, as without Go or root. {ran.stderr[-300:]}")
+    assert verdicts, f"it crashed, or ran out of time: {ran.stderr[-300:]}"
     return verdicts[-1]
