@@ -25,4 +25,6 @@ Apart from the `upgrade` seed 521801534498, which was the check's mistake, **the
 | `heal` 5903437051289 | A node thinks that it has lost data, and it has not. |
 | `heal` 903437050225 | A decision group's move had not ended after 60 s. |
 
+They have [since been traced](../corrected-checks/five-seeds-that-failed-on-372662da.md).
+
 The 20,000 routine seeds were not run. All 340 planted bugs that share one build were caught.

@@ -210,6 +210,7 @@ impl Cluster {
         if matches!(&fault, Some(Fault::Damaged(why)) if why.contains("its group's history")) {
             self.excuse_if_overruled(node);
             is_excused = self.excuse_as_former_holder(node);
+            self.eras.note_files_set_aside(node);
         }
         let host = self.host(node);
         let (blown, has_failed) = {

@@ -2,7 +2,7 @@
 //!
 //! A founder has the furthest log of a majority, so it lacks a replicated entry only if some disk was harmed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_model::status::{ReplicaStatus, Standing};
 use ledgerline_model::{Group, GroupId, NodeId, Term};
@@ -13,12 +13,15 @@ pub(super) struct Eras {
     /// The replicas that may have more than the founder of that era had. Each with what it had applied when it was
     /// first seen to follow a leader in it.
     at_risk: BTreeMap<(NodeId, GroupId), (Term, Option<u64>)>,
+    /// Those of them that have begun to give way. One that crashes then keeps its files, and begins again.
+    giving_way: BTreeSet<(NodeId, GroupId)>,
 }
 
 impl Eras {
     /// A replica of a shard with a harmed disk has set out to found this era.
     pub fn note_risk(&mut self, shard: &Group, era: Term) {
         self.at_risk.extend(shard.members.iter().map(|&member| ((member, shard.id), (era, None))));
+        self.giving_way.retain(|it| it.1 != shard.id);
     }
 
     pub fn review(&mut self, node: NodeId, replica: &ReplicaStatus) {
@@ -30,7 +33,7 @@ impl Eras {
             && era >= *risky
             && *applied.get_or_insert(replica.applied_index) < replica.applied_index
         {
-            self.at_risk.remove(&(node, group));
+            self.take_excuse(node, group);
         }
     }
 
@@ -38,8 +41,22 @@ impl Eras {
         self.latest.get(&group).copied().unwrap_or_default()
     }
 
+    /// Returns whether it has that reason.
+    pub fn begin_to_give_way(&mut self, node: NodeId, group: GroupId) -> bool {
+        let has_reason = self.at_risk.contains_key(&(node, group));
+        self.giving_way.extend(has_reason.then_some((node, group)));
+        has_reason
+    }
+
+    pub fn note_files_set_aside(&mut self, node: NodeId) {
+        for replica in self.giving_way.extract_if(.., |it| it.0 == node) {
+            self.at_risk.remove(&replica);
+        }
+    }
+
     /// It has that reason only once.
     pub fn take_excuse(&mut self, node: NodeId, group: GroupId) -> bool {
+        self.giving_way.remove(&(node, group));
         self.at_risk.remove(&(node, group)).is_some()
     }
 }

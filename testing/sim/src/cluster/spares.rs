@@ -97,7 +97,8 @@ impl Cluster {
                 && self.doubt(node, group).is_none()
                 && self.can_spare(node, group)
         });
-        if !is_ready {
+        let gained = self.gained_since(&original);
+        if !is_ready || !gained.into_iter().all(|group| self.can_spare(node, group)) {
             return Some(original);
         }
         self.switch_back(original, unnoticed);
@@ -109,7 +110,12 @@ impl Cluster {
         let node = original.node;
         trace!(self.now, "FAULT: the machine that {node} has replaced comes back");
         self.crash(node);
+        let gained = self.gained_since(&original);
         self.exchange(node, original.host);
+        for group in gained {
+            self.harmed_groups.insert(group);
+            self.host(node).doubt(group, Doubt::Harmed);
+        }
         for (group, generation) in original.generations {
             self.harmed_groups.insert(group);
             self.host(node).doubt(group, Doubt::Harmed);
@@ -117,6 +123,12 @@ impl Cluster {
         }
         self.reconnect(node);
         self.resume_unaware(node, unnoticed);
+    }
+
+    /// The groups that only the successor has files of. For those, the original's return is a wiped disk.
+    fn gained_since(&self, original: &Original) -> Vec<GroupId> {
+        let groups = self.topology.groups_of(original.node).map(|it| it.id);
+        groups.filter(|group| !original.generations.contains_key(group)).collect()
     }
 
     /// Whether every other member with a good disk has logged that the node went beyond this index.

@@ -329,7 +329,10 @@ impl Demand {
     /// Damage that is found is a new fault, with five seconds of its own.
     fn await_new_leaders(&mut self, sim: &mut Sim) -> Result<()> {
         for (group, since) in self.beheaded.clone() {
-            while sim.cluster.leader(group).is_none() && !stuck_groups(sim).contains(&group) {
+            while sim.cluster.leader(group).is_none()
+                && !stuck_groups(sim).contains(&group)
+                && !has_heirs(&sim.cluster.topology, group)
+            {
                 ensure!(
                     sim.now() < since + BOUND,
                     "group {group} has had no leader since {since:?}"
@@ -467,6 +470,12 @@ fn stuck_groups(sim: &mut Sim) -> BTreeSet<GroupId> {
     let in_doubt = BTreeSet::from_iter(in_doubt.map(|group| group.id));
     leaderless.retain(|it| awaits_only(sim, it.id, &in_doubt));
     leaderless.iter().map(|group| group.id).chain(in_doubt).collect()
+}
+
+/// Its slots have gone to other shards, and with them all that it owed.
+fn has_heirs(topology: &Topology, group: GroupId) -> bool {
+    topology.coordinator_groups().iter().all(|it| it.id != group)
+        && topology.stores().iter().all(|store| !store.shards.contains(&group))
 }
 
 fn awaits_only(sim: &mut Sim, group: GroupId, groups: &BTreeSet<GroupId>) -> bool {
