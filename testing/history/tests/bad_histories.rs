@@ -1,7 +1,7 @@
 //! For each promise, a history that breaks it and the checker that must say so.
 
 use ledgerline_client::{Kv, Ledger};
-use ledgerline_history::{Ask, Script, Terms, Time, check};
+use ledgerline_history::{Ask, History, Script, Terms, Time, check};
 use ledgerline_model::{
     Answer, Basis, Invalid, Op, Outcome, Page, Read, ReadRequest, ReadResponse, Reason, Rejection,
     Timestamp, Transaction, TxnId, Versioned, kv, limits,
@@ -33,8 +33,7 @@ fn takings(amount: i64) -> (Read, Answer) {
 }
 
 /// The story begins once a buyer with 25 has bought seat 1, at timestamp 2, under the id given.
-/// Returns the promise that it breaks.
-fn broken_by(story: impl FnOnce(&mut Script, TxnId)) -> Option<String> {
+fn told(story: impl FnOnce(&mut Script, TxnId)) -> History {
     let (mut script, payments) = (Script::default(), Ledger::new("payments"));
     let opening: Vec<Op> = vec![
         payments.open("mint").overdraft().into(),
@@ -47,7 +46,22 @@ fn broken_by(story: impl FnOnce(&mut Script, TxnId)) -> Option<String> {
     let id = sale.id;
     script.send(sale, committed(2));
     story(&mut script, id);
-    check::history(&Terms::default(), &script.history).err().map(|error| error.to_string())
+    script.history
+}
+
+/// The promise that the story breaks.
+fn broken_by(story: impl FnOnce(&mut Script, TxnId)) -> Option<String> {
+    check::history(&Terms::default(), &told(story)).err().map(|error| error.to_string())
+}
+
+/// The same of a run that was cut short.
+fn broken_by_unfinished(story: impl FnOnce(&mut Script, TxnId)) -> Option<String> {
+    check::unfinished(&Terms::default(), &told(story)).err().map(|error| error.to_string())
+}
+
+fn leave_open(script: &mut Script, seat: &str) {
+    let ask = script.history.add(checkout(seat));
+    script.call(ask, Response::Unavailable(Unavailable::TimedOut));
 }
 
 #[track_caller]
@@ -283,4 +297,42 @@ fn a_commit_of_a_name_that_is_too_long() {
     assert_breaks("serializable commits", |script, _| {
         script.send(checkout(&"x".repeat(limits::NAME_BYTES + 1)), committed(3));
     });
+}
+
+#[test]
+fn an_unfinished_run_may_show_a_commit_that_nobody_heard_of() {
+    let broken = broken_by_unfinished(|script, _| {
+        leave_open(script, "2");
+        script.read(3, [value("count", 2, 3), takings(20)]);
+    });
+    assert_eq!(broken, None);
+}
+
+#[test]
+fn an_unfinished_run_whose_last_two_answers_agree_on_the_wrong_outcome() {
+    let broken = broken_by_unfinished(|script, sale| {
+        leave_open(script, "2");
+        let cancelled = Outcome::Aborted { reason: Reason::Cancelled, op: None };
+        script.call(Ask::Resolve(sale), Response::Decided(cancelled));
+        script.call(Ask::Resolve(sale), Response::Decided(cancelled));
+    });
+    assert_eq!(broken.as_deref(), Some("one outcome for each id"));
+}
+
+#[test]
+fn an_unfinished_run_that_sold_a_seat_twice() {
+    let broken = broken_by_unfinished(|script, _| {
+        script.send(checkout("1"), committed(3));
+        leave_open(script, "2");
+    });
+    assert_eq!(broken.as_deref(), Some("serializable commits"));
+}
+
+#[test]
+fn an_unfinished_run_that_lost_a_payment() {
+    let broken = broken_by_unfinished(|script, _| {
+        leave_open(script, "2");
+        script.read(2, [takings(0)]);
+    });
+    assert_eq!(broken.as_deref(), Some("exact reads"));
 }

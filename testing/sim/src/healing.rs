@@ -4,14 +4,13 @@
 //! come back. An operator also keeps emptying nodes that are well. A newcomer does not count as a harmed disk, so
 //! a group may be left with too few good ones. It must then wait, and must have told nobody anything false.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use ledgerline_history::Ask;
 use ledgerline_model::cluster::{ClusterFile, NodeEntry};
 use ledgerline_model::layout::{Change, OldHost};
 use ledgerline_model::{Group, GroupId, NodeId, Timestamp, Topology, status::Standing};
-use ledgerline_protocol::{Admin, Request, Response, probe};
+use ledgerline_protocol::{Admin, Request, probe};
 
 use crate::clients::{Clients, Everyday};
 use crate::cluster::network::both_ways;
@@ -110,7 +109,7 @@ pub(crate) fn tell(story: Story, seed: u64) -> Result<Sim> {
     let told = settle(&mut sim, &mut dice).context("ending the moves");
     if told.as_ref().is_ok_and(|has_ended| !has_ended) {
         probe!("a move leaves a group waiting with too few good disks");
-        return every_outcome_stands(&mut sim).map(|()| sim);
+        return recovery::tells_the_truth_while_waiting(&mut sim).map(|()| sim);
     }
     let told = told.and_then(|_| outlast_two_losses(&mut sim, &mut clients, &mut dice));
     both(told, sim.finish())?;
@@ -163,27 +162,6 @@ pub(crate) fn settle(sim: &mut Sim, dice: &mut Dice) -> Result<bool> {
         ensure!(leaving.is_empty(), "{leaving:?} are still leaving");
         is_whole_without(&topology, &[]).map(|()| true)
     })
-}
-
-/// The whole history can be checked only once every id has settled, which a group that waits prevents.
-pub(crate) fn every_outcome_stands(sim: &mut Sim) -> Result<()> {
-    let told = BTreeMap::from_iter(sim.history.calls.iter().filter_map(|call| match call.answer {
-        Some((_, Response::Decided(outcome))) => Some((call.ask.id()?, outcome)),
-        _ => None,
-    }));
-    let via = sim.cluster.topology.coordinators()[0];
-    let mut calls = Vec::new();
-    for (id, outcome) in told {
-        calls.push((sim.send(via, Ask::Resolve(id), ms(1_000)), id, outcome));
-        sim.run_for(ms(2));
-    }
-    sim.run_for(ms(1_000));
-    for (call, id, before) in calls {
-        if let Some(Response::Decided(now)) = sim.response(call) {
-            ensure!(*now == before, "{id} was {before:?}, and now is {now:?}");
-        }
-    }
-    Ok(())
 }
 
 fn lacks_good_disks(cluster: &mut Cluster, group: &Group) -> bool {

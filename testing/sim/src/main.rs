@@ -43,7 +43,8 @@ fn main() -> Result<()> {
     let Some(seed) = args.seed else { return run_many(&args) };
     TRACING.set(args.trace);
     for &story in &args.story {
-        let sim = story.tell(seed).with_context(|| format!("seed {seed}, story {story}"))?;
+        let sim = runner::caught(|| story.tell(seed))
+            .with_context(|| format!("seed {seed}, story {story}"))?;
         let (requests, fingerprint) = (sim.history.calls.len(), sim.cluster.fingerprint());
         println!(
             "seed {seed}, story {story}, passed: {requests} requests in {:.1?}, fingerprint {fingerprint:x}",
@@ -72,6 +73,11 @@ fn run_many(args: &Args) -> Result<()> {
     }
     for name in &unreached {
         println!("   NOT REACHED: {name}");
+    }
+    for (story, (runs, wholly)) in &report.checked {
+        println!(
+            "{story}: the whole history was checked in {wholly} of the {runs} runs that passed"
+        );
     }
     for ((seed, story), failure) in &report.failures {
         println!("\nseed {seed} --story {story} FAILED: {failure}");

@@ -11,7 +11,8 @@ use anyhow::{Result, anyhow, ensure};
 use ledgerline_model::Outcome;
 use ledgerline_protocol::{Response, probe};
 
-use crate::{Sim, Story, Time};
+use crate::sim::check_wreck;
+use crate::{Sim, Story, Time, both};
 
 /// One seed in this many is run twice, to show that nothing but the seed decides a run.
 const REPLAYED: u64 = 50;
@@ -19,6 +20,8 @@ const REPLAYED: u64 = 50;
 #[derive(Default)]
 pub struct Report {
     pub passed: u64,
+    /// For each story: how many runs passed, and how many of those had their whole history checked.
+    pub checked: BTreeMap<Story, (u64, u64)>,
     pub failures: BTreeMap<(u64, Story), String>,
     /// In how many runs each probe was reached.
     pub probes: BTreeMap<&'static str, u64>,
@@ -61,6 +64,8 @@ impl Report {
         let answers = sim.history.calls.iter().filter_map(|call| call.answer.as_ref());
         let commits = answers.filter(|it| matches!(it.1, Response::Decided(Outcome::Committed(_))));
         self.passed += 1;
+        let (runs, wholly) = self.checked.entry(run.1).or_default();
+        (*runs, *wholly) = (*runs + 1, *wholly + u64::from(sim.is_wholly_checked));
         self.simulated += sim.now();
         self.requests += sim.history.calls.len() as u64;
         self.commits += commits.count() as u64;
@@ -73,6 +78,18 @@ thread_local! {
 }
 
 fn run_caught(seed: u64, story: Story) -> Result<Sim> {
+    caught(|| {
+        let sim = story.tell(seed)?;
+        if seed.is_multiple_of(REPLAYED) {
+            let again = story.tell(seed)?.cluster.fingerprint();
+            ensure!(again == sim.cluster.fingerprint(), "a second run went differently");
+        }
+        Ok(sim)
+    })
+}
+
+/// Turns a panic into a failure, which also says whether a client had been told anything false by then.
+pub fn caught<T>(run: impl FnOnce() -> Result<T> + panic::UnwindSafe) -> Result<T> {
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {
         let usual = panic::take_hook();
@@ -85,14 +102,7 @@ fn run_caught(seed: u64, story: Story) -> Result<Sim> {
         }));
     });
     PANIC.set(Some(String::new()));
-    let result = panic::catch_unwind(|| {
-        let sim = story.tell(seed)?;
-        if seed.is_multiple_of(REPLAYED) {
-            let again = story.tell(seed)?.cluster.fingerprint();
-            ensure!(again == sim.cluster.fingerprint(), "a second run went differently");
-        }
-        Ok(sim)
-    });
+    let result = panic::catch_unwind(run);
     let message = PANIC.take().unwrap_or_default();
-    result.unwrap_or_else(|_| Err(anyhow!(message)))
+    result.unwrap_or_else(|_| both(Err(anyhow!(message)), check_wreck()))
 }

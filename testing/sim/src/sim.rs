@@ -1,5 +1,6 @@
 //! A cluster, and the record of all that clients say to it.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -27,8 +28,32 @@ pub struct Sim {
     pub history: History,
     /// Ids that were sent to commit, and whose end nobody has heard.
     pub unsettled: BTreeSet<TxnId>,
+    /// Whether everything was read at the end, so that no part of the history went unjudged.
+    pub is_wholly_checked: bool,
     pub(crate) tasks: Option<Tasks>,
     dice: Dice,
+}
+
+thread_local! {
+    /// What the clients had been told in this thread's last run that panicked.
+    static WRECK: Cell<Option<(Terms, History)>> = const { Cell::new(None) };
+}
+
+impl Drop for Sim {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            WRECK.set(Some((self.terms(), std::mem::take(&mut self.history))));
+        }
+    }
+}
+
+/// For whoever has caught a run's panic.
+pub(crate) fn check_wreck() -> Result<()> {
+    WRECK.take().map_or(Ok(()), |(terms, history)| check_answers(&terms, &history))
+}
+
+fn check_answers(terms: &Terms, history: &History) -> Result<()> {
+    check::unfinished(terms, history).context("A WRONG ANSWER")
 }
 
 impl Sim {
@@ -40,6 +65,7 @@ impl Sim {
             cluster,
             history: History::default(),
             unsettled: BTreeSet::new(),
+            is_wholly_checked: false,
             tasks: None,
             dice,
         }
@@ -185,8 +211,16 @@ impl Sim {
     }
 
     fn check_history(&mut self) -> Result<()> {
-        self.read_everything().context("reading everything")?;
+        if let Err(error) = self.read_everything().context("reading everything") {
+            return both(Err(error), self.check_unfinished());
+        }
+        self.is_wholly_checked = true;
         check::history(&self.terms(), &self.history)
+    }
+
+    /// Checks all that can be checked while ids are open, or data is out of reach.
+    pub(crate) fn check_unfinished(&self) -> Result<()> {
+        check_answers(&self.terms(), &self.history)
     }
 
     pub fn terms(&self) -> Terms {
@@ -237,7 +271,7 @@ impl Sim {
     }
 
     /// A read of every partition that any transaction named, if it is a name that the API takes.
-    fn everything(&self) -> Vec<Read> {
+    pub(crate) fn everything(&self) -> Vec<Read> {
         let ops = self.history.contents.values().flatten().flat_map(|it| &it.ops);
         let ops = ops.flat_map(|op| op.action.later().iter().chain([op]));
         let places = ops.flat_map(|op| op.action.partitions().map(|name| (&op.store, name)));

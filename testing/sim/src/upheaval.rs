@@ -10,11 +10,11 @@ use ledgerline_model::{GroupId, Topology};
 use ledgerline_protocol::probe;
 
 use crate::clients::{Clients, Everyday};
-use crate::healing::{self, every_outcome_stands, settle};
+use crate::healing::{self, settle};
 use crate::nemesis::{Nemesis, Upset};
 use crate::plots::spread_out;
 use crate::splitting::{Operator, await_the_end};
-use crate::{Agenda, Dice, Setup, Sim, Story, both, group_size, ms, us};
+use crate::{Agenda, Dice, Setup, Sim, Story, both, group_size, ms, recovery, us};
 
 enum Step {
     Move(healing::Step),
@@ -51,7 +51,7 @@ pub(crate) fn go_through(
     let told = settle(sim, dice).context("ending the moves");
     if told.as_ref().is_ok_and(|has_ended| !has_ended) {
         probe!("a move leaves a group waiting with too few good disks");
-        return every_outcome_stands(sim).map(|()| false);
+        return recovery::tells_the_truth_while_waiting(sim).map(|()| false);
     }
     let told = told.and_then(|_| await_the_end(sim).context("ending the changes"));
     both(told.and_then(|()| demand(sim)), sim.finish()).map(|()| true)

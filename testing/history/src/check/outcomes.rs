@@ -1,6 +1,6 @@
 //! An id has one outcome: everyone hears the same, and once anyone has, nobody hears "undecided".
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use ledgerline_model::{Answer, Outcome, Reason, Timestamp, TxnId, kv};
@@ -13,6 +13,8 @@ pub struct Fate {
     pub outcome: Option<Outcome>,
     /// Which of the id's contents committed, if one did.
     pub content: usize,
+    /// Unless everything has been read, it is not known whether it committed, or as what.
+    pub is_open: bool,
     pub first_sent: Stamp,
     pub first_heard: Option<Stamp>,
 }
@@ -30,9 +32,23 @@ pub fn check(history: &History) -> Result<Fates> {
 }
 
 fn fate(id: TxnId, calls: &[&Call], receipt: Option<&(Timestamp, usize)>) -> Result<Fate> {
+    let acknowledged = calls.iter().find_map(|call| match (&call.ask, &call.answer) {
+        (Ask::Commit { content, .. }, Some((_, Response::Decided(Outcome::Committed(_))))) => {
+            Some(*content)
+        }
+        _ => None,
+    });
+    // The contents that were sent, and not rejected.
+    let candidates = BTreeSet::from_iter(calls.iter().filter_map(|call| match call.ask {
+        _ if matches!(call.answer, Some((_, Response::Rejected(_)))) => None,
+        Ask::Commit { content, .. } => Some(content),
+        _ => None,
+    }));
+    let shown = receipt.map(|(_, content)| *content).or(acknowledged);
     let mut fate = Fate {
         outcome: receipt.map(|(version, _)| Outcome::Committed(*version)),
-        content: receipt.map_or(0, |(_, content)| *content),
+        content: shown.or(candidates.first().copied()).unwrap_or(0),
+        is_open: false,
         first_sent: calls[0].sent,
         first_heard: None,
     };
@@ -52,17 +68,15 @@ fn fate(id: TxnId, calls: &[&Call], receipt: Option<&(Timestamp, usize)>) -> Res
     }
     match fate.outcome {
         Some(Outcome::Committed(_)) => {
-            let could_commit = |call: &&Call| {
-                matches!(call.ask, Ask::Commit { content, .. } if content == fate.content)
-                    && !matches!(call.answer, Some((_, Response::Rejected(_))))
-            };
-            ensure!(calls.iter().any(could_commit), "{id} committed though it was rejected");
+            ensure!(candidates.contains(&fate.content), "{id} committed though it was rejected");
+            fate.is_open = shown.is_none() && candidates.len() > 1;
         }
         Some(Outcome::Aborted { reason: Reason::Cancelled, .. }) => {
             let was_resolved = calls.iter().any(|call| matches!(call.ask, Ask::Resolve(_)));
             ensure!(was_resolved, "{id} was cancelled though nobody resolved it");
         }
-        _ => {}
+        Some(Outcome::Aborted { .. }) => {}
+        None => fate.is_open = !candidates.is_empty(),
     }
     Ok(fate)
 }

@@ -13,7 +13,8 @@ use super::order::Order;
 use super::{form, sizes};
 use crate::History;
 
-pub fn check(history: &History, order: &Order, model: &Model) -> Result<()> {
+/// The model has every commit up to `known`, and nothing is judged by a later state.
+pub fn check(history: &History, order: &Order, model: &Model, known: Timestamp) -> Result<()> {
     for call in &history.calls {
         let Some((request, heard, response)) = call.as_read() else { continue };
         let (reads, snapshot) = (&request.reads, response.snapshot);
@@ -21,6 +22,9 @@ pub fn check(history: &History, order: &Order, model: &Model) -> Result<()> {
         ensure!(reads.len() == response.results.len(), "answers are missing: {call:?}");
         let form = form::of_reads(&model.limits, reads);
         ensure!(form.is_ok(), "answered in spite of {form:?}: {call:?}");
+        if snapshot > known {
+            continue;
+        }
 
         let expected = Vec::from_iter(reads.iter().map(|read| model.read(&read.query, snapshot)));
         for ((read, answer), expected) in reads.iter().zip(&response.results).zip(&expected) {
@@ -39,6 +43,9 @@ pub fn check(history: &History, order: &Order, model: &Model) -> Result<()> {
         let is_too_large = sizes::must_examine_too_much(model, reads, &expected)
             || sizes::must_return_too_much(model, reads, &expected);
         ensure!(!is_too_large, "answered, though it is over a limit: {call:?}");
+        if known < Timestamp::MAX {
+            continue;
+        }
 
         let mut states = order.states_between(call.sent, heard).map(|state| state.max(snapshot));
         let differs = |state| any_differs(model, reads, &expected, snapshot, state);

@@ -2,6 +2,7 @@
 
 mod demand;
 mod under_load;
+mod waiting;
 
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use ledgerline_storage::Lane;
 pub use self::demand::{BOUND, write_everywhere};
 use self::demand::{Demand, Verdict};
 pub use self::under_load::{keys_keep_clearing, within_five_seconds_under_load};
+pub use self::waiting::tells_the_truth_while_waiting;
 use crate::clients::Clients;
 use crate::cluster::network::both_ways;
 use crate::cluster::platter::Directory;
