@@ -1,4 +1,4 @@
-"""Expected failures. Each is named as in docs/known-issues.md."""
+"""Expected failures. Each is named as in the README's known issues."""
 
 import pytest
 

@@ -7,24 +7,28 @@ import subprocess
 import sys
 
 import pytest
+import tomllib
 
 from harness import BINARY, ROOT
 from known_issues import StillBroken, known_issue
 
 pytestmark = pytest.mark.script
 
-OPEN = [
-    "retries-outlast-the-surge",
-]
+OPEN = tomllib.loads((ROOT / "testing/defects/open.toml").read_text())
+# These measure what a cluster can carry. The other scripts run side by side.
+NEED_THE_MACHINE = ["retries-outlast-the-surge"]
 
 
-# Real processes never repeat their timing, so any of these can pass by luck.
-@pytest.mark.parametrize(
-    "name", [pytest.param(name, marks=known_issue(name, always=False)) for name in OPEN]
-)
+def marks_of(name):
+    # Real processes never repeat their timing, so any script can pass by luck.
+    sharing = [] if name in NEED_THE_MACHINE else [pytest.mark.side_by_side]
+    return [known_issue(name, always=False), *sharing]
+
+
+@pytest.mark.parametrize("name", [pytest.param(name, marks=marks_of(name)) for name in OPEN])
 def test_script(name):
     verdict = verdict_of([sys.executable, ROOT / f"testing/defects/{name}.py"], f"[A-Z]+ {name}:")
-    if verdict.startswith(f"FAIL {name}:"):
+    if re.match(f"FAIL {name}: (?:{OPEN[name]})", verdict):
         raise StillBroken(verdict)
     if verdict.startswith(f"ERROR {name}:"):
         pytest.skip(f"no verdict, as on a busy machine or without root. {verdict}")

@@ -5,24 +5,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 [healthy majorities that did not serve](majorities-that-did-not-serve.md). See also [the rule for old disks](../old-disks.md), [the clients under faults](../clients-under-faults.md), [when the simulator calls an operator](../operators-in-the-simulator.md), and
 [where the documents promised less than was required](weaker-promises.md).
 
-**Open**, worst first, as in [the known issues](../../docs/known-issues.md)
-
-- [unseen-snapshot](unseen-snapshot.md): A snapshot that nobody present saw go further
-- [unnoticed-old-majority](unnoticed-old-majority.md): A majority of old disks that nothing contradicts
-- [erased-last-frame](erased-last-frame.md): A last frame that is erased without a trace, and then vouched for
-- [coordinator-majority-is-not-enough](coordinator-majority-is-not-enough.md): A majority of the coordinators is not enough
-- [group-and-leader-fail-together](group-and-leader-fail-together.md): A shard waits for a decision group that failed together with its leader
-- [lying-store-halts-decisions](lying-store-halts-decisions.md): A store that lies can halt every decision group
-- [silent-store-holds-up-rebooted-groups](silent-store-holds-up-rebooted-groups.md): A store that is taken over can hold up a decision group that has rebooted
-- [rebooted-replica-waits](rebooted-replica-waits.md): A group cannot trust a rebooted replica while another is away
-- [four-of-five-stuck](four-of-five-stuck.md): Four of five wait after a power cut
-- [resumed-leader-leaves-no-leader](resumed-leader-leaves-no-leader.md): A resumed leader can leave its group without a leader
-- [slow-start-at-the-peak](slow-start-at-the-peak.md): Nodes start slowly at the peak
-- [buyers-give-up-after-a-pause](buyers-give-up-after-a-pause.md): Buyers gave up long after a pause at the peak
-- [writes-wait-for-copies-and-merges](writes-wait-for-copies-and-merges.md): Writes wait for a long copy, or for merges that are far behind
-- [short-of-cpu-is-deposed](short-of-cpu-is-deposed.md): A leader that is short of CPU can be deposed
-- [retries-outlast-the-surge](retries-outlast-the-surge.md): Overload outlasted a surge of clients that retry
-- [bursts-clear-slowly](bursts-clear-slowly.md): A burst can take over five seconds to clear
+**Open** bugs are listed once, in [the known issues](../../README.md#known-issues).
 
 **Fixed: lost commits**
 

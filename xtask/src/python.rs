@@ -1,13 +1,14 @@
 //! The tests and lints that need Python. They install their packages when first run. If that
 //! fails they are skipped, and say why.
 
-use std::{env, fs, path::Path, path::PathBuf, process::Command};
+use std::{env, fs, path::Path, path::PathBuf, process::Command, thread};
 
 use anyhow::{Context, Result, ensure};
 
 use crate::root;
 
 const REQUIREMENTS: &str = "tests/requirements.txt";
+const CORES_PER_SCRIPT: usize = 3;
 
 pub fn set_up() -> Result<()> {
     run(&mut Command::new("python3"), "-m venv .venv")?;
@@ -33,9 +34,18 @@ pub fn run_scripts(arguments: &[String]) -> Result<()> {
     if !set_up_for("scripts of the known issues")? {
         return Ok(());
     }
-    let mut pytest = Command::new(python());
-    pytest.env("LEDGERLINE_BINARY", release_binary()?);
-    run(pytest.args(["-m", "pytest", "-m", "script", "-v"]).args(arguments), "")
+    let pytest = |options: &[&str]| {
+        let mut pytest = Command::new(python());
+        pytest.env("LEDGERLINE_BINARY", release_binary()?);
+        run(pytest.args(["-m", "pytest", "-v"]).args(options).args(arguments), "")
+    };
+    // Arguments pick out some of them.
+    if !arguments.is_empty() {
+        return pytest(&["-m", "script"]);
+    }
+    let workers = thread::available_parallelism()?.get().div_ceil(CORES_PER_SCRIPT).to_string();
+    let shared = pytest(&["-m", "side_by_side", "--dist", "worksteal", "-n", &workers]);
+    shared.and(pytest(&["-m", "script and not side_by_side"]))
 }
 
 /// Runs every bug's script, whether the bug is open or fixed. Their packages conflict with the tests'.

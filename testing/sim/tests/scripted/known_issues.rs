@@ -1,5 +1,5 @@
 //! Where the five seconds are still missed. Each test demands the promise, and those that name an issue are expected to fail.
-//! `docs/known-issues.md` describes them.
+//! The README describes them.
 
 use std::time::Duration;
 
