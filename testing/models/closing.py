@@ -4,6 +4,8 @@ The catalog closes and reopens group 0 at any moment, though that may be running
 open. Meanwhile a shard with one seat changes leader, and its deposed leaders run on. News of a
 closing or a reopening may come at any later time. Each log takes an entry in one step, and feeds
 drop nothing. A leader may also bid farewell, which is what a parent's seal is to its heirs.
+A takeover has many steps: each commit is replayed and may be logged, and then the parked intents
+are adopted. Any message may come between them.
 
     python3 testing/models/closing.py
 """
@@ -33,6 +35,8 @@ class Leader(NamedTuple):
     # During its takeover: the closing that the catalog named, and where each feed ends.
     told: int | None = None
     ends: tuple[int | None, ...] = (None, None)
+    adopts: bool = False
+    has_adopted: bool = False
     serves: bool = False
     held: frozenset[int] = frozenset()
     parked_for: int = 0
@@ -92,7 +96,15 @@ class Model(NamedTuple):
         truth = self.run("", list(world.commits))
         readers = (it for it in world.leaders if it.serves and it.term >= world.fence)
         misreads = any(not it.held and it.log.buyer != truth for it in readers)
-        return world.has_erred or truth is None or misreads
+        misholds = any(self.misholds(world, it) for it in world.leaders if it.serves)
+        return world.has_erred or truth is None or misreads or misholds
+
+    def misholds(self, world: World, me: Leader) -> bool:
+        """Whether it holds a commit that it has applied, or has ended an intent that is parked."""
+        applied = self.feed(world, 0)[: me.log.places[0]]
+        return (
+            not me.held.isdisjoint(applied) or me.log.closing > 0 and not me.log.intents <= me.held
+        )
 
     def steps(self, world: World) -> Steps:
         yield from self.catalog(world)
@@ -106,7 +118,8 @@ class Model(NamedTuple):
             leaders = (*world.leaders, Leader(len(world.leaders) + 1, log))
             yield name, world._replace(leaders=leaders, replicated=log)
         for me in world.leaders:
-            for name, after in self.serve(world, me) if me.serves else self.take_over(world, me):
+            phase = self.serve if me.serves else self.adopt if me.adopts else self.take_over
+            for name, after in phase(world, me):
                 yield f"{me.term} {name}", after
 
     def catalog(self, world: World) -> Steps:
@@ -138,6 +151,7 @@ class Model(NamedTuple):
                 yield f"sale {sale} {'stamped' if way.phase == attempt.phase else way.phase}", after
 
     def take_over(self, world: World, me: Leader) -> Steps:
+        found = me.log
         is_next = me.term == me.log.farewell + 1 or self.mistake == "any-farewell-will-do"
         inherits = me.log.farewell > 0 and is_next
         if me.term >= world.fence and (me.told is None or inherits and not me.told):
@@ -159,10 +173,31 @@ class Model(NamedTuple):
             return
         ends = (first, second)
         missed = [it for g in (0, 1) for it in self.feed(world, g)[me.log.places[g] : ends[g]]]
-        buyer = self.run(me.log.buyer, sorted(missed, key=world.commits.index))
+        missed.sort(key=world.commits.index)
+        for count in range(1, len(missed) + 1) if me.term == len(world.leaders) else []:
+            done = [self.sales[it][0] for it in missed[:count]]
+            places = tuple(it + done.count(group) for group, it in enumerate(found.places))
+            part = found._replace(buyer=self.run(found.buyer, missed[:count]) or "", places=places)
+            yield f"logs {count} replayed", world._replace(replicated=part)
+        buyer = self.run(me.log.buyer, missed)
         log = (me.log if skips else Log())._replace(buyer=buyer or "", places=ends, farewell=0)
-        serving = Leader(me.term, log, serves=True, held=log.intents, parked_for=log.closing)
-        yield "serves", with_leader(world, serving)._replace(has_erred=buyer is None)
+        adopting = Leader(me.term, log, adopts=True, parked_for=log.closing)
+        if not log.intents:
+            adopting = adopting._replace(adopts=False, serves=True)
+        yield "has replayed", with_leader(world, adopting)._replace(has_erred=buyer is None)
+
+    def adopt(self, world: World, me: Leader) -> Steps:
+        if not me.has_adopted:
+            adopted = me._replace(held=me.log.intents, has_adopted=True)
+            yield "adopts", with_leader(world, adopted)
+            return
+        yield (
+            "serves",
+            with_leader(world, me._replace(adopts=False, has_adopted=False, serves=True)),
+        )
+        for sale in me.held:
+            if not me.parked_for or self.mistake == f"{world.attempts[sale].phase}-while-adopting":
+                yield from self.finish(world, me, sale)
 
     def serve(self, world: World, me: Leader) -> Steps:
         if me.term == len(world.leaders):
@@ -211,13 +246,17 @@ class Model(NamedTuple):
                 is_false = self.run("", [*world.commits, sale]) is not None
                 yield f"refuses {sale}", world._replace(has_erred=is_false)
         if sale in me.held and may("finishes"):
-            free, place = me._replace(held=frozenset()), me.log.places[group]
-            if attempt.phase == "aborted":
-                yield f"undoes {sale}", with_leader(world, free)
-            if self.feed(world, group)[place:][:1] == [sale]:
-                places = put(me.log.places, group, place + 1)
-                log = me.log._replace(buyer=self.sales[sale][1], places=places)
-                yield f"finishes {sale}", with_leader(world, free._replace(log=log))
+            yield from self.finish(world, me, sale)
+
+    def finish(self, world: World, me: Leader, sale: int) -> Steps:
+        group = self.sales[sale][0]
+        free, place = me._replace(held=frozenset()), me.log.places[group]
+        if world.attempts[sale].phase == "aborted":
+            yield f"undoes {sale}", with_leader(world, free)
+        if self.feed(world, group)[place:][:1] == [sale]:
+            places = put(me.log.places, group, place + 1)
+            log = me.log._replace(buyer=self.sales[sale][1], places=places)
+            yield f"finishes {sale}", with_leader(world, free._replace(log=log))
 
 
 def with_leader(world: World, leader: Leader) -> World:
@@ -232,6 +271,8 @@ MISTAKES = {
         "votes-while-parked",
         "refuses-while-parked",
         "finishes-while-parked",
+        "committed-while-adopting",
+        "aborted-while-adopting",
         "any-reopening-unparks",
         "fenced-leader-unparks",
         "reopened-without-fences",

@@ -3,7 +3,8 @@
 //! 1. The catalog logs a *closing* of a group that has no leader. It is named by a timestamp, so none is ever repeated.
 //! 2. A shard's leader that hears of it *parks* the group: it logs the group's intents, and neither votes for it nor
 //!    acts on its decisions any more.
-//! 3. A successor does without the group exactly when its log has parked it for the closing that is in force.
+//! 3. A successor does without the group exactly when its log has parked it for the closing that is in force. It
+//!    parks the group before it *adopts* the first of those intents.
 //! 4. Timestamps come with each group's latest closing. A decision leader uses none of them until the catalog has
 //!    *reopened* the group for it, and given it every shard's fence.
 //! 5. A shard's leader takes the group back only on that leader's word that its own fence is in force.

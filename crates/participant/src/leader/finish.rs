@@ -15,9 +15,6 @@ impl Leader {
         let Finish { attempt, floor, decision, timed, .. } = finish;
         work::charge(FINISH_WORK);
         cx.stats.messages += 1;
-        if self.parked.contains(attempt.group) {
-            return;
-        }
         // Its prepare request may still come, late or repeated, and must not then be taken for new.
         self.track(attempt, floor);
         self.sessions.close(attempt);
@@ -59,6 +56,11 @@ impl Leader {
         self.inquirer.note_end(attempt.group, cx.now);
         cx.stats.held.record(cx.now - holder.since);
         match decision {
+            Decision::Commit { at, place } if self.has_inherited(attempt.group, place, at) => {
+                let transaction = holder.intent.txn;
+                tracing::warn!(%transaction, "dropping an intent whose commit the table has already");
+                holder.intent.release(&mut self.keys.locks);
+            }
             Decision::Commit { at, place } => {
                 // The same place, unless the decision group has lost the end of its log.
                 let place = self.allow_for_lost_commits(attempt, place, cx);

@@ -5,6 +5,7 @@
 //!
 //! Nothing else is needed to follow one:
 //!
+//! - `phase` says which messages are heard at all.
 //! - A branch that cannot be voted on at once is `waiting` among the `branches`, and comes back to `prepare`.
 //! - `turn`, `schedule`, `fairness`, `long_branches` and `replay_limit` share out the thread and memory under load.
 //! - `recovery`, `takeover`, `adoption`, `inquiry`, `parking` and `session` are for failures, and for late messages.
@@ -22,6 +23,7 @@ mod long_branches;
 mod observe;
 mod offers;
 mod parking;
+mod phase;
 mod prepare;
 mod reads;
 mod recovery;
@@ -42,6 +44,7 @@ use ledgerline_replica::{Fetches, Replica};
 use ledgerline_storage::Fault;
 
 use self::fairness::Memory;
+use self::phase::Phase;
 use self::schedule::Schedule;
 use self::session::AttemptState;
 use self::takeover::Takeover;
@@ -65,8 +68,6 @@ pub struct Leader {
     term: Term,
     nonce: Nonce,
     phase: Phase,
-    /// Once the takeover has replayed the feeds.
-    adoption: Option<adoption::Adoption>,
     /// The decision groups that have long had no leader. The shard does without them, and takes nothing from them.
     parked: parking::ParkedGroups,
     keys: Keys,
@@ -90,14 +91,6 @@ pub struct Leader {
     /// It has bid farewell, and must not act again.
     pub has_left: bool,
     heat: observe::Heat,
-}
-
-enum Phase {
-    /// Requests are kept, but none is evaluated.
-    TakingOver(Box<Takeover>),
-    Serving {
-        since: Moment,
-    },
 }
 
 /// What the leader knows about keys, beyond what the table says.
@@ -127,7 +120,6 @@ impl Leader {
         Self {
             term: nonce.term,
             nonce,
-            adoption: None,
             parked: <_>::default(),
             phase: Phase::TakingOver(Box::new(Takeover::new(nonce, state, setup, now))),
             keys: Keys::default(),
@@ -159,10 +151,6 @@ impl Leader {
         std::mem::take(&mut self.keys.counters)
     }
 
-    pub fn is_serving(&self) -> bool {
-        matches!(self.phase, Phase::Serving { .. })
-    }
-
     /// Whether the log has every commit that the shard's votes so far can lead to.
     pub fn is_drained(&self, state: &State) -> bool {
         self.is_serving()
@@ -191,6 +179,9 @@ impl Leader {
         message: ToShard,
         cx: &mut Context,
     ) -> Result<(), Fault> {
+        if !self.admits(&message) {
+            return Ok(());
+        }
         match message {
             ToShard::Prepare(prepare) => self.handle_prepare(from, prepare, cx)?,
             ToShard::Finish(finish) => self.handle_finish(from, finish, cx),
@@ -199,14 +190,8 @@ impl Leader {
             ToShard::Extent(extent) => self.handle_extent(extent, cx),
             ToShard::Closed(closed) => self.handle_closed(closed, cx),
             ToShard::DateReached(date) => self.batches.offers.handle_date(from, date),
-            ToShard::Probe(_) if !self.is_serving() => {}
             ToShard::Probe(attempt) => reply(cx.out, from, attempt, Reply::Probed),
-            // The shard itself deals with these.
-            ToShard::Inquire(_)
-            | ToShard::Fence(_)
-            | ToShard::Survey(_)
-            | ToShard::RollCall(..)
-            | ToShard::Superseded(_) => {}
+            _ => unreachable!("no phase admits it"),
         }
         Ok(())
     }

@@ -12,7 +12,6 @@ use crate::locks::Owner;
 use crate::mvcc::view::BYTE_WORK;
 
 impl Leader {
-    /// Nothing is taken from a decision group that is *parked*, for having long had no leader.
     pub(super) fn handle_prepare(
         &mut self,
         from: NodeId,
@@ -21,7 +20,7 @@ impl Leader {
     ) -> Result<(), Fault> {
         work::charge(BRANCH_WORK);
         cx.stats.messages += 1;
-        if self.parked.contains(prepare.attempt.group) || !self.is_new(from, &prepare, cx) {
+        if !self.is_new(from, &prepare, cx) {
             return Ok(());
         }
         work::charge(BYTE_WORK * prepare.body.len() as Work);

@@ -1,47 +1,62 @@
 //! What the leader does about failures: its predecessor's, a lost finish, and a decision group's that has gone back to
 //! old disks. `takeover`, `adoption`, `inquiry` and `session` keep the state.
 
-use ledgerline_model::{GroupId, NodeId};
+use std::collections::BTreeMap;
+
+use ledgerline_model::{GroupId, NodeId, Timestamp};
 use ledgerline_protocol::closing::Closed;
 use ledgerline_protocol::{
     AttemptId, FeedOffset, Inquiry, LayoutMark, Moment, Page, ShardMemory, ToShard,
 };
 use ledgerline_storage::Fault;
 
-use super::{Context, Leader, Phase, adoption, branches::Branch, inquiry, session::Trust};
+use super::{
+    Context, Leader, Phase, adoption::Adoption, branches::Branch, inquiry, session::Trust,
+};
 
 impl Leader {
     /// Gives the takeover a slice, if it is not over. Returns whether it could use another.
     pub(super) fn take_over(&mut self, cx: &mut Context) -> Result<bool, Fault> {
-        let Phase::TakingOver(takeover) = &mut self.phase else { return Ok(false) };
-        let has_more = takeover.resume(&mut self.keys, &mut self.batches, &mut self.fetches, cx)?;
-        if takeover.is_done() {
-            let adoption = self.adoption.get_or_insert_with(|| {
-                let mut adoption = adoption::Adoption::default();
-                let parkings = takeover.skipped().keys().filter_map(|it| cx.state.parkings.get(it));
-                for parked in parkings.flat_map(|it| &it.intents) {
-                    self.next_ticket += 1;
-                    adoption.push(parked.attempt, parked.revive(self.next_ticket));
-                }
-                adoption
-            });
+        let Self { phase, keys, batches, fetches, .. } = self;
+        if let Phase::TakingOver(takeover) = phase {
+            let has_more = takeover.resume(keys, batches, fetches, cx)?;
+            if !takeover.is_done() {
+                return Ok(has_more);
+            }
+            let skipped = takeover.skipped().clone();
+            self.begin_to_adopt(skipped, cx);
+        }
+        if let Phase::Adopting(adoption) = &mut self.phase {
             let has_more =
                 adoption.resume(&mut self.keys, &mut self.holders, &mut self.fetches, cx)?;
             if !adoption.is_done() {
                 return Ok(has_more);
             }
-            for (group, closing) in takeover.skipped().clone() {
-                self.shut_out(group, closing, cx.now);
-            }
-            self.log_parkings(cx);
-            self.phase = Phase::Serving { since: cx.now };
-            // A branch that depends on one of the predecessors' commits must commit above it.
-            self.issued = self.issued.max(self.batches.progress.newest);
-            for (flow, ticket) in self.branches.flows().chain(self.reads.flows()) {
-                self.run_queue.push(flow, ticket);
+            self.begin_to_serve(cx);
+        }
+        Ok(false)
+    }
+
+    /// The groups are shut out before the first of their intents is held, or a finish could end it.
+    fn begin_to_adopt(&mut self, skipped: BTreeMap<GroupId, Timestamp>, cx: &Context) {
+        let mut adoption = Box::<Adoption>::default();
+        for (group, closing) in skipped {
+            self.shut_out(group, closing, cx.now);
+            for parked in cx.state.parkings.get(&group).into_iter().flat_map(|it| &it.intents) {
+                adoption.push(parked.attempt, parked.revive(self.take_ticket()));
             }
         }
-        Ok(has_more)
+        self.phase = Phase::Adopting(adoption);
+    }
+
+    fn begin_to_serve(&mut self, cx: &Context) {
+        self.log_parkings(cx);
+        self.phase = Phase::Serving { since: cx.now, inherited: self.batches.progress.clone() };
+        // A branch that depends on one of the predecessors' commits must commit above it.
+        self.issued = self.issued.max(self.batches.progress.newest);
+        for (flow, ticket) in self.branches.flows().chain(self.reads.flows()) {
+            self.run_queue.push(flow, ticket);
+        }
     }
 
     pub(super) fn handle_page(&mut self, from: NodeId, page: Page, cx: &mut Context) {
@@ -57,6 +72,7 @@ impl Leader {
     pub(super) fn handle_closed(&mut self, closed: Closed, cx: &mut Context) {
         match &mut self.phase {
             Phase::TakingOver(it) => it.handle_closed(&closed, &self.batches.progress),
+            Phase::Adopting(_) => unreachable!("it is not admitted"),
             Phase::Serving { .. } => self.park_closed_groups(closed, cx),
         }
     }
@@ -97,7 +113,7 @@ impl Leader {
     pub fn reached(&self, group: GroupId) -> FeedOffset {
         let read = match &self.phase {
             Phase::TakingOver(takeover) => takeover.last_read(group),
-            Phase::Serving { .. } => None,
+            Phase::Adopting(_) | Phase::Serving { .. } => None,
         };
         let waiting = [read, self.holders.last_early(group)].into_iter().flatten();
         waiting.fold(self.batches.progress.place(group), FeedOffset::max)
@@ -126,6 +142,15 @@ impl Leader {
             Trust::Suspect | Trust::Stale => {}
         }
         false
+    }
+
+    /// Whether the table had this commit before this leader served. A stored parking may still list its intent. A commit
+    /// of this leader's own votes has a later timestamp, even if its group is giving out places again.
+    pub(super) fn has_inherited(&self, group: GroupId, place: FeedOffset, at: Timestamp) -> bool {
+        let Phase::Serving { inherited, .. } = &self.phase else {
+            unreachable!("no intent ends during a takeover")
+        };
+        at <= inherited.newest && place <= inherited.place(group)
     }
 
     /// Where a commit goes in its feed. That is the `place` that its finish names, unless the group has forgotten

@@ -32,7 +32,9 @@ impl Leader {
             }
         }
         self.fetches.advance(cx.replica);
-        self.ask_for_parked_groups(cx);
+        if self.is_serving() {
+            self.ask_for_parked_groups(cx);
+        }
         self.batches.propose(cx);
         self.has_more |= self.batches.can_propose_more(cx);
         Ok(())
@@ -128,8 +130,8 @@ impl Leader {
     /// How long a request has waited, not counting the takeover.
     pub(super) fn time_served(&self, arrived: Moment, now: Moment) -> Duration {
         match self.phase {
-            Phase::TakingOver(_) => Duration::ZERO,
-            Phase::Serving { since } => now - arrived.max(since),
+            Phase::TakingOver(_) | Phase::Adopting(_) => Duration::ZERO,
+            Phase::Serving { since, .. } => now - arrived.max(since),
         }
     }
 }

@@ -15,7 +15,7 @@ pub const CLOSED: GroupId = GroupId(1);
 pub const SHARD: GroupId = GroupId(3);
 
 /// The group may run, but not on the catalog's leader, and cannot ask that to reopen it.
-fn keeps_it_closed(link: Link, message: &Sent) -> bool {
+pub fn keeps_it_closed(link: Link, message: &Sent) -> bool {
     message.is_reopen() || message.is_within(CLOSED) && (link.0 == C0 || link.1 == C0)
 }
 
@@ -45,7 +45,7 @@ impl Script {
         self.run_for(ms(3_000));
     }
 
-    fn revive_the_group(&mut self) -> Result<()> {
+    pub fn revive_the_group(&mut self) -> Result<()> {
         self.cluster.silenced.clear();
         self.await_leader(CLOSED)?;
         self.run_for(ms(300));
