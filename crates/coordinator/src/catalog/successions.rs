@@ -75,14 +75,12 @@ impl Successions {
         let patience = if *tries <= SHORT_TRIES { SEALING } else { LONG_SEALING };
         let heirs = || heirs.iter().map(|&heir| topology.group(heir));
         let serves = |group: &Group| census.leader(group).is_some_and(|it| it.serves);
-        // Its record would go with the files.
-        let has_loss = |&it| census.leader(topology.group(it)).is_some_and(|it| it.has_loss);
         let next = match *stage {
             // An heir has held its log against no feed of a group that is down.
             Stage::Committed(since)
                 if heirs().all(|it| has_taken_over(it, since, view))
                     && topology.decision_groups().iter().all(serves)
-                    && !parents.iter().any(has_loss) =>
+                    && parents.iter().all(|&it| has_no_loss(topology.group(it), since, view)) =>
             {
                 Stage::Done
             }
@@ -126,6 +124,17 @@ pub fn retirements(layout: &Layout) -> ByGroup<Term> {
 fn sound_members(group: &Group, view: View) -> usize {
     let reports = group.members.iter().filter_map(|&node| view.census.replica(group, node));
     reports.filter(|it| it.condition >= Condition::Sound).count()
+}
+
+/// A loss's record would go with the parent's files, so silence will not do. A majority has heard of any loss that
+/// the group has gone on from, unless they have lost their disks since.
+fn has_no_loss(parent: &Group, since: Timestamp, view: View) -> bool {
+    let is_recent = |node: &_| view.census.report(*node).is_some_and(|it| it.layout >= since);
+    let recent = parent.members.into_iter().filter(is_recent);
+    let reports = Vec::from_iter(recent.filter_map(|node| view.census.replica(parent, node)));
+    let sound = reports.iter().filter(|it| it.condition >= Condition::Sound).count();
+    (sound >= parent.members.majority() || reports.len() == parent.members.len())
+        && reports.iter().all(|it| !it.has_loss)
 }
 
 /// Whether the heir has held its log against the feeds, and has lacked nothing.
