@@ -81,6 +81,7 @@ impl ParkedIntent {
 
 /// Which commits a table has.
 #[derive(Clone, Serialize, Deserialize)]
+#[cfg_attr(test, derive(Default))]
 pub struct Progress {
     /// Each decision group's feed is there up to this place.
     places: ByGroup<FeedOffset>,

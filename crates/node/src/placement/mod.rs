@@ -297,6 +297,7 @@ impl Placement {
                 // A decision leader with gaps is about to hand over, to a disk that nobody has tried.
                 let may_inherit = thorough
                     && matches!(group.kind, GroupKind::Decision)
+                    && replica.has_table()
                     && replica.table().runs().next().is_some();
                 if (with_reads || may_inherit) && !replica.is_leader() {
                     replica.try_read();

@@ -1,11 +1,11 @@
 //! What one replica of a parent keeps for the heirs, and how it answers them.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::mpsc::{self, Receiver};
 use std::{mem, ops::Range};
 
 use bytes::Bytes;
-use ledgerline_model::{GroupId, NodeId};
+use ledgerline_model::{GroupId, NodeId, Timestamp};
 use ledgerline_protocol::{
     AboutSuccession, CopyCursor, Message, Outbox, Parcel, Scanned, Seal, Supply, codec, work,
 };
@@ -19,7 +19,7 @@ use crate::Setup;
 use crate::mvcc::key::slot_of;
 use crate::state::{Progress, State};
 
-/// A replica with more entries than this to apply supplies nothing. Its peers' trails may not reach back to it.
+/// A replica that is more entries than this behind its leader supplies nothing. Its peers' trails may not reach back to it.
 const LAG: u64 = 64;
 /// The trail must hold all that the parent writes while an heir takes a stretch. It has room for so many stretches at least.
 const TRAIL_STRETCHES: usize = 3;
@@ -40,14 +40,17 @@ struct Want {
     asker: NodeId,
     cursor: CopyCursor,
     is_new: bool,
+    /// Where the leader's log ended when this was first looked at.
+    leaders_index: Option<u64>,
 }
 
 struct Stretch {
     from: Scanned,
     /// The point of the log at which it was read.
     progress: Bytes,
-    /// Empty while the job runs.
-    chunks: Arc<OnceLock<Vec<Chunk>>>,
+    /// The job may end at any instant, so its result is taken from here once, and only `chunks` is looked at.
+    scan: Receiver<Vec<Chunk>>,
+    chunks: Option<Vec<Chunk>>,
 }
 
 impl Estate {
@@ -62,7 +65,8 @@ impl Estate {
     }
 
     pub fn handle_want(&mut self, heir: GroupId, asker: NodeId, cursor: CopyCursor) {
-        self.claims.entry(heir).or_default().want = Some(Want { asker, cursor, is_new: true });
+        self.claims.entry(heir).or_default().want =
+            Some(Want { asker, cursor, is_new: true, leaders_index: None });
     }
 
     /// With a `seal`, the applied log has all of the parent's commits.
@@ -73,12 +77,22 @@ impl Estate {
         (state, setup): (&State, &Setup),
         out: &mut Outbox,
     ) {
-        let is_current = replica.last_index() <= replica.applied_index() + LAG;
-        let Some(leader) = replica.leader().filter(|_| is_current) else { return };
+        let Some(leader) = replica.leader() else { return };
+        let end = replica.leaders_last_index();
+        if !replica.has_whole_table() || replica.applied_index() + LAG < end {
+            return;
+        }
         for (&heir, Claim { want: kept, stretch }) in &mut self.claims {
             let Some(want) = kept else { continue };
+            // Only the leader can finish a copy, and its trail has no point from before the change began.
+            let is_behind = replica.applied_index() < *want.leaders_index.get_or_insert(end);
+            if is_behind && want.cursor.scanned == Scanned::Nothing {
+                continue;
+            }
             let slots = &setup.topology.group(heir).slots;
-            let source = Source { trail: &self.trail, slots, seal, state, setup };
+            let (progress, horizon, chunk_bytes) =
+                (&state.progress, state.horizon, setup.tuning.chunk_bytes);
+            let source = Source { trail: &self.trail, slots, seal, progress, horizon, chunk_bytes };
             let supply = source.supply(&want.cursor, stretch, replica);
             let is_final = !matches!(supply, None | Some(Supply::NothingYet));
             if let Some(supply) = supply.filter(|_| mem::take(&mut want.is_new) || is_final) {
@@ -95,8 +109,9 @@ struct Source<'a> {
     trail: &'a Trail,
     slots: &'a Range<u16>,
     seal: Option<Seal>,
-    state: &'a State,
-    setup: &'a Setup,
+    progress: &'a Progress,
+    horizon: Timestamp,
+    chunk_bytes: usize,
 }
 
 impl Source<'_> {
@@ -110,13 +125,14 @@ impl Source<'_> {
         let at = self.trail.find(&cursor.progress);
         if at.is_none() && cursor.scanned != Scanned::Nothing {
             let theirs = codec::decode::<Progress>(&cursor.progress).ok()?;
-            return (theirs.commits() <= self.state.progress.commits() || replica.is_serving())
+            return (theirs.commits() <= self.progress.commits() || replica.is_serving())
                 .then_some(Supply::Gone);
         }
-        // The heir takes a stretch only at the point at which it was read.
-        let read_at = |it: &Stretch| self.trail.find(&it.progress).filter(|&it| Some(it) >= at);
+        if let Some(stretch) = stretch.as_mut().filter(|it| it.chunks.is_none()) {
+            stretch.chunks = stretch.scan.try_recv().ok();
+        }
         let is_spent = |it: &mut Stretch| {
-            it.chunks.get().is_some() && read_at(it).and(it.after(&cursor.scanned)).is_none()
+            it.chunks.is_some() && self.point_of(it, at).and(it.after(&cursor.scanned)).is_none()
         };
         if let Some(spent) = stretch.take_if(is_spent) {
             replica.table_mut().drop_later(spent);
@@ -124,9 +140,24 @@ impl Source<'_> {
         if stretch.is_none() && cursor.scanned != Scanned::All {
             *stretch = Some(self.begin_scan(cursor.scanned.clone(), replica));
         }
-        let until = stretch.as_ref().and_then(read_at).unwrap_or(self.trail.end());
-        let chunk = stretch.as_ref().and_then(|it| it.after(&cursor.scanned));
-        Some(match (at.filter(|&at| at < until), chunk) {
+        Some(self.next_after(cursor, at, stretch.as_ref()))
+    }
+
+    /// The heir takes a stretch only at the point of the trail at which it was read. `None` if it is `at` a later one.
+    fn point_of(&self, stretch: &Stretch, at: Option<usize>) -> Option<usize> {
+        self.trail.find(&stretch.progress).filter(|&it| Some(it) >= at)
+    }
+
+    fn next_after(
+        &self,
+        cursor: &CopyCursor,
+        at: Option<usize>,
+        stretch: Option<&Stretch>,
+    ) -> Supply {
+        let usable =
+            stretch.and_then(|it| Some((self.point_of(it, at)?, it.after(&cursor.scanned))));
+        let (until, chunk) = usable.unwrap_or((self.trail.end(), None));
+        match (at.filter(|&at| at < until), chunk) {
             (Some(at), _) => self.follow_trail(&cursor.scanned, at, until),
             (None, Some(chunk)) => self.parcel(chunk.rows.clone(), chunk.to.clone(), until),
             _ if cursor.scanned == Scanned::All
@@ -135,16 +166,16 @@ impl Source<'_> {
                 self.parcel(Bytes::new(), Scanned::All, until)
             }
             _ => Supply::NothingYet,
-        })
+        }
     }
 
     fn begin_scan(&self, from: Scanned, replica: &mut Replica) -> Stretch {
-        let progress = self.trail.progress(self.trail.end());
-        let stretch = Stretch { from: from.clone(), progress, chunks: Arc::default() };
-        let scan = Scan::new(self.slots.clone(), self.state.horizon, self.setup.tuning.chunk_bytes);
-        let (table, chunks) = (replica.table().still(), stretch.chunks.clone());
+        let (progress, (result, scan)) = (self.trail.progress(self.trail.end()), mpsc::channel());
+        let stretch = Stretch { from: from.clone(), progress, scan, chunks: None };
+        let scan = Scan::new(self.slots.clone(), self.horizon, self.chunk_bytes);
+        let table = replica.table().still();
         let mut job =
-            Job::new(Lane::Digest, move || scan.run(table, &from).map(|it| drop(chunks.set(it))));
+            Job::new(Lane::Digest, move || scan.run(table, &from).map(|it| drop(result.send(it))));
         // The trail grows meanwhile.
         job.is_urgent = true;
         replica.run(job);
@@ -159,7 +190,7 @@ impl Source<'_> {
         };
         let (mut rows, mut read_bytes) = (Vec::new(), 0);
         // An heir must gain on a parent that writes as fast as it can.
-        while at < until && read_bytes < 4 * self.setup.tuning.chunk_bytes {
+        while at < until && read_bytes < 4 * self.chunk_bytes {
             at += 1;
             read_bytes += self.trail.rows(at).len();
             for (key, value) in rows_in(self.trail.rows(at)).filter(|(key, _)| is_owed(key)) {
@@ -173,15 +204,51 @@ impl Source<'_> {
     fn parcel(&self, rows: Bytes, scanned: Scanned, at: usize) -> Supply {
         let is_latest = scanned == Scanned::All && at == self.trail.end();
         let (progress, seal) = (self.trail.progress(at), self.seal.filter(|_| is_latest));
-        let (to, horizon) = (CopyCursor { scanned, progress, seal }, self.state.horizon);
+        let (to, horizon) = (CopyCursor { scanned, progress, seal }, self.horizon);
         Supply::Parcel(Parcel { rows, to, horizon, is_latest })
     }
 }
 
 impl Stretch {
     fn after(&self, scanned: &Scanned) -> Option<&Chunk> {
-        let chunks = self.chunks.get()?;
+        let chunks = self.chunks.as_ref()?;
         let mut starts = [&self.from].into_iter().chain(chunks.iter().map(|it| &it.to));
         chunks.get(starts.position(|it| it == scanned)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The heir has been led past the scan's point while the job ran.
+    #[test]
+    fn rows_are_never_given_under_a_later_point_than_they_were_read_at() {
+        let mut progress = Progress::default();
+        let mut trail = Trail::new(&progress, usize::MAX);
+        progress.work += 1;
+        trail.push(&progress, Bytes::new());
+        let stretch = Stretch {
+            from: Scanned::Into(Bytes::from_static(b"key"), Default::default()),
+            progress: trail.progress(0),
+            scan: mpsc::channel().1,
+            chunks: Some(vec![Chunk { rows: Bytes::from_static(b"old"), to: Scanned::All }]),
+        };
+        let (seal, horizon) = Default::default();
+        let source = Source {
+            trail: &trail,
+            slots: &(0..1),
+            seal,
+            progress: &progress,
+            horizon,
+            chunk_bytes: 1,
+        };
+        let given_at = |at| {
+            let cursor =
+                CopyCursor { scanned: stretch.from.clone(), progress: trail.progress(at), seal };
+            source.next_after(&cursor, Some(at), Some(&stretch))
+        };
+        assert!(matches!(given_at(0), Supply::Parcel(it) if it.to.progress == stretch.progress));
+        assert!(matches!(given_at(1), Supply::NothingYet));
     }
 }

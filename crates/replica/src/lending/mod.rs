@@ -58,6 +58,8 @@ pub(crate) struct Context<'a> {
     pub now: Moment,
     /// Its table follows from the group's own history, as far as it can tell.
     pub is_trusted: bool,
+    /// Otherwise its table ends before its log begins, or is gone. What its trail has is still true.
+    pub is_whole: bool,
     pub is_flushing: bool,
     pub latest: &'a Checkpoint,
     /// A checkpoint is due until there is one at or after this index.
@@ -144,6 +146,7 @@ impl Lender {
         let (end, chunk_bytes) = (self.trail.end(), self.chunk_bytes);
         match borrow {
             _ if !cx.is_trusted || self.reads.len() >= MOST_READS => Err(Lent::NotYet),
+            Borrow::End | Borrow::Checkpoint { .. } if !cx.is_whole => Err(Lent::NotYet),
             Borrow::End => Err(Lent::End(end)),
             // A shorter log with a later mark is of another history.
             Borrow::Log { after } if after.index >= end.index => {

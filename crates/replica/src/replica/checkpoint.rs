@@ -349,6 +349,7 @@ impl Replica {
         let is_replaced = |old: &&Arc<Run>| !runs.iter().any(|run| Arc::ptr_eq(run, old));
         let old_bytes: u64 = self.table.runs().filter(is_replaced).map(|it| it.info.bytes).sum();
         self.replace_table(runs, &manifest.layers);
+        self.has_given_up_table = false;
         let keep = (old_bytes > 0 && !self.set_aside.is_settled()).then(|| {
             self.set_aside.note_more(old_bytes);
             self.table.set_obsolete_aside()
@@ -369,6 +370,7 @@ impl Replica {
         assert!(self.is_copying());
         self.table.drop_later(self.uploads.end_all());
         self.replace_table(Vec::new(), &[]);
+        self.has_given_up_table = true;
         self.record_checkpoint(Position::default(), Bytes::new());
     }
 

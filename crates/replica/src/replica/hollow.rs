@@ -45,6 +45,18 @@ impl Replica {
             && self.checkpoints.whole_from_frame <= self.log.synced_frame()
     }
 
+    /// Whether its table is known to hold all of the group's history up to the applied entry. Only then may it be
+    /// given to anybody as the group's data.
+    pub fn has_whole_table(&self) -> bool {
+        self.is_trusted_to_lend() && self.is_whole()
+    }
+
+    /// How far the leader's log is known to go. A follower whose disk is full hears of more than it logs.
+    pub fn leaders_last_index(&self) -> u64 {
+        let heard = self.raft.leader().and_then(|leader| self.links[leader.0].last);
+        self.last_index().max(heard.map_or(0, |it| it.position.index))
+    }
+
     pub(super) fn holding(&self) -> Holding {
         let applied_index = if self.is_whole() { self.applied.index } else { 0 };
         Holding {

@@ -97,6 +97,8 @@ pub struct Replica {
     disk: Arc<dyn Disk>,
     log: Log,
     table: Table,
+    /// It has been emptied to make room for a copy, and no longer goes with `applied` or with the owner's state.
+    has_given_up_table: bool,
     /// The last entry handed to the owner.
     applied: Position,
     /// See [`Self::allowance`].
@@ -200,7 +202,13 @@ impl Replica {
         Refounder(self)
     }
 
+    pub fn has_table(&self) -> bool {
+        !self.has_given_up_table
+    }
+
+    /// A replica that serves has one. Of any other, ask first: no rows would pass for an answer.
     pub fn table(&self) -> &Table {
+        assert!(self.has_table(), "a table that was given up is never read");
         &self.table
     }
 

@@ -98,6 +98,7 @@ impl Replica {
             checkpoints: Checkpoints::new(found.checkpoint, &found.table, &mut rng),
             gap: Gap::after(&found.table).filter(|_| may_fetch_log),
             table: found.table,
+            has_given_up_table: false,
             archiving,
             download: Download::new(disk.clone(), source, found.copied),
             uploads: Uploads::default(),

@@ -68,16 +68,16 @@ impl Script {
         Self::ready_to_split(Setup::steady(Shape::default()))
     }
 
-    fn ask_to_replace(&mut self, parents: &[GroupId], cancel: bool) {
+    pub fn ask_to_replace(&mut self, parents: &[GroupId], cancel: bool) {
         let request = replacement(&self.cluster.topology, parents, cancel);
         self.cluster.ask(C0, request);
     }
 
-    fn stage(&self) -> Option<Stage> {
+    pub fn stage(&self) -> Option<Stage> {
         self.cluster.topology.layout().successions.last().map(|it| it.stage)
     }
 
-    fn await_stage(&mut self, what: &str, is_it: impl Fn(Stage) -> bool) -> Result<()> {
+    pub fn await_stage(&mut self, what: &str, is_it: impl Fn(Stage) -> bool) -> Result<()> {
         self.until(self.now() + ms(15_000), what, |script| script.stage().is_some_and(&is_it))
     }
 
