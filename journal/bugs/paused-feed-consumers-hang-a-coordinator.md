@@ -9,7 +9,7 @@ every commit and read of over 64 KiB without any answer.
 With the window full nobody polled it again, so it kept both, and its timeout could not fire. Waiting for such a thread had no deadline.
 
 **Fix.** `grpc/framing.rs` begins a message only when the connection asks for one, and makes it in a task of its own. Either would do with today's hyper. The task does not depend on when it polls.
-A large read now waits for a thread only until its timeout. A large request waits 5 s to be decoded, and then gets 503: its own timeout is inside it.
+A large read now waits for a thread only until its timeout. A large request waits 5 s to be decoded, and then gets 429: its own timeout is inside it.
 
 | other stream | what it awaits that others share |
 |---|---|

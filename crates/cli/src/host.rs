@@ -165,6 +165,9 @@ impl Add {
             security
                 .passes
                 .extend(stores.map(|it| (it.name.clone(), root.pass_for(&it.name).hash())));
+            for authority in unused_authorities(topology, &keys)? {
+                security.authority = security.authority.replace(&authority, "");
+            }
             for (_, host) in &mut parts {
                 let authorities = authorities_of(&host.spares, &keys)?;
                 for authority in &authorities {
@@ -238,6 +241,15 @@ fn without_spares(file: &ClusterFile, is_dropped: impl Fn(&NodeEntry) -> bool) -
     file.spares.retain(|it| !is_dropped(it));
     file.spare_coordinators.retain(|name| file.spares.iter().any(|it| it.name == *name));
     file
+}
+
+/// Those that were made for removed nodes, and that the cluster has forgotten.
+fn unused_authorities(topology: &Topology, keys: &Keys) -> Result<Vec<String>> {
+    let layout = topology.layout();
+    let removed = layout.nodes.iter().filter(|it| it.pool == Pool::Removed);
+    let mut unused = authorities_of(&Vec::from_iter(removed.map(NodeRecord::entry)), keys)?;
+    unused.retain(|it| layout.authorities.iter().all(|kept| !kept.certificate.contains(it)));
+    Ok(unused)
 }
 
 /// Those that were made for any of these nodes.

@@ -28,6 +28,10 @@ impl ClusterVersion {
     pub const REGISTRARS: Self = Self(13);
     /// A coordinator's replica fetches the old log that it lacks, for the change feed and for archivers.
     pub const BACKFILL: Self = Self(14);
+    /// The offsets at which heirs' feeds begin [wrap around](crate::layout::Succession::wraps).
+    pub const WRAPPING: Self = Self(15);
+    /// An added host's [authority](crate::layout::Authority) names its nodes, and ends with them.
+    pub const AUTHORITIES_END: Self = Self(15);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
     pub const NEWEST: Self = Self(15);

@@ -68,8 +68,9 @@ impl<V: ClientCertVerifier + ?Sized> ClientCertVerifier for Short<V> {
         self.0.verify_client_cert(leaf, intermediates, now)
     }
 
+    /// A node has only one certificate to choose from, and a name for each added host would outgrow the handshake.
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
-        self.0.root_hint_subjects()
+        &[]
     }
 
     leave_signatures_to_inner!();

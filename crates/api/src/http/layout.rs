@@ -67,7 +67,7 @@ async fn answering_spares(api: &Api) -> Vec<NodeId> {
     responses((status = 200, description = "The layout has them.", body = Done)),
 )]
 pub async fn add_host(api: Api, body: Body) -> Result<Json<Done>, Problem> {
-    reshape(&api, Change::AddHost(new_host(body)?)).await
+    reshape(&api, Change::AddHost(new_host(&api, body)?)).await
 }
 
 /// Add a host's coordinators
@@ -79,7 +79,7 @@ pub async fn add_host(api: Api, body: Body) -> Result<Json<Done>, Problem> {
     responses((status = 200, description = "The layout has them.", body = Done)),
 )]
 pub async fn add_coordinators(api: Api, body: Body) -> Result<Json<Done>, Problem> {
-    reshape(&api, Change::AddCoordinators(new_host(body)?)).await
+    reshape(&api, Change::AddCoordinators(new_host(&api, body)?)).await
 }
 
 /// Remove a host or a node
@@ -96,7 +96,7 @@ pub async fn remove_host(api: Api, body: Body) -> Result<Json<Done>, Problem> {
     reshape(&api, Change::RemoveHost(host)).await
 }
 
-fn new_host(body: Body) -> Result<NewHost, Problem> {
+fn new_host(api: &Api, body: Body) -> Result<NewHost, Problem> {
     let host: NewHost = decode::object(&body.0)?;
     if let Some(authority) = &host.authority
         && (authority.len() > AUTHORITY_BYTES || tls::check_authority(authority).is_err())
@@ -105,7 +105,10 @@ fn new_host(body: Body) -> Result<NewHost, Problem> {
             Invalid::new("authority", "must be a certificate in PEM, without its key").into()
         );
     }
-    Ok(host)
+    Ok(match &api.topology().file().security {
+        Some(security) => host.allowed_by(&security.root_token),
+        None => host,
+    })
 }
 
 pub(super) async fn reshape(api: &Api, change: Change) -> Result<Json<Done>, Problem> {

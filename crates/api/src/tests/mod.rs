@@ -6,6 +6,7 @@ mod content;
 mod crowds;
 mod feed;
 mod holding;
+mod hosts;
 mod inputs;
 mod revocation;
 mod trust;

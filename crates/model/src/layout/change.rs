@@ -4,9 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{
-    Authority, Layout, NodeRecord, OldShards, Pool, SLOTS, StoreRecord, Versions, spares::Spares,
-};
+use super::{Layout, NodeRecord, OldShards, Pool, SLOTS, StoreRecord, Versions, spares::Spares};
 use crate::cluster::{NodeEntry, check_addresses};
 use crate::{GroupId, Invalid, NodeId, StoreKind, Topology};
 
@@ -135,15 +133,7 @@ impl NewHost {
             }
         }
         check_addresses(&Vec::from_iter(layout.nodes.iter().map(NodeRecord::entry)))?;
-        let Some(certificate) = self.authority.clone() else { return Ok(()) };
-        let Some(security) = &topology.file().security else {
-            return Err(Invalid::new("authority", "means nothing to a cluster without TLS"));
-        };
-        let authority = Authority { certificate, root_token: security.root_token.clone() };
-        if !layout.authorities.contains(&authority) {
-            layout.authorities.push(authority);
-        }
-        Ok(())
+        self.add_authority(layout, topology)
     }
 }
 

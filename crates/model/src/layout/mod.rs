@@ -5,6 +5,7 @@
 //!
 //! A layout is stored and sent as JSON, whose readers skip the fields that they do not know.
 
+mod authority;
 mod change;
 mod check;
 mod homes;
@@ -18,6 +19,7 @@ use std::ops::{Not, Range};
 
 use serde::{Deserialize, Serialize};
 
+pub use self::authority::Authority;
 pub use self::change::{Change, NODES_PER_HOST, NewHost, NewStore, OldHost};
 pub use self::homes::{Homes, Zones};
 pub use self::lineage::{Lineage, Stage, Succession};
@@ -51,15 +53,6 @@ pub struct Layout {
     pub retired: Vec<Group>,
     #[serde(default, skip_serializing_if = "Versions::are_first")]
     pub versions: Versions,
-}
-
-/// Whoever issued the certificates of a host that was added.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Authority {
-    /// In PEM.
-    pub certificate: String,
-    /// The hash of the root token that added it. New keys for the cluster end the trust in both.
-    pub root_token: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -61,7 +61,9 @@ fn certified_through(intermediates: usize) -> Result<NodeTls> {
     NodeTls::load(&root, "test", "c0", &keys)
 }
 
-fn shake_hands(dialler: &NodeTls, listener: &NodeTls) -> Result<()> {
+/// Returns how many bytes that took.
+fn shake_hands(dialler: &NodeTls, listener: &NodeTls) -> Result<usize> {
+    let mut bytes = 0;
     let name = tls::identity("test", "c0").try_into()?;
     let mut ends: [Connection; 2] = [
         ClientConnection::new(dialler.dial.clone(), name)?.into(),
@@ -77,9 +79,21 @@ fn shake_hands(dialler: &NodeTls, listener: &NodeTls) -> Result<()> {
             ends[1].read_tls(&mut rest)?;
             ends[1].process_new_packets()?;
         }
+        bytes += flight.len();
         ends.reverse();
     }
-    Ok(())
+    Ok(bytes)
+}
+
+#[test]
+fn a_handshake_does_not_grow_with_the_authorities_that_are_trusted() {
+    let dir = tempfile::tempdir().unwrap();
+    let (keys, file) = (Keys(dir.path().join("keys")), topology().file().clone());
+    let topology = Topology::new(ClusterFile { id: "test".into(), ..file }).unwrap();
+    let mut authorities = issue(&topology, &keys, None).unwrap().authority;
+    authorities.extend((0..1_000).map(|it| new_authority(&format!("host {it}")).unwrap().pem()));
+    let node = NodeTls::load(&authorities, "test", "c0", &keys).unwrap();
+    assert!(shake_hands(&node, &node).unwrap() < 4 << 10);
 }
 
 #[test]
