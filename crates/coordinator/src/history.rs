@@ -53,7 +53,7 @@ impl Decision {
 impl SavedFeed {
     /// The shard's log has the feed at least up to here.
     pub fn dropped(&self) -> FeedOffset {
-        FeedOffset(self.end.0 - self.commits.len() as u64)
+        FeedOffset(self.end.0 - self.commits.len() as u128)
     }
 }
 

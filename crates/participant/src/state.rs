@@ -136,7 +136,7 @@ impl Progress {
         self.newest = self.newest.max(at);
     }
 
-    pub fn commits(&self) -> u64 {
+    pub fn commits(&self) -> u128 {
         self.places.values().map(|place| place.0).sum()
     }
 }

@@ -5,6 +5,8 @@
 //! leader of the shard *fences* its predecessors in every decision group, and reads the feeds.
 //! It fences them in the catalog too, whose feed is always empty, so that they answer no more reads.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp, TxnId, layout::Lineage};
 use serde::{Deserialize, Serialize};
@@ -12,8 +14,14 @@ use serde::{Deserialize, Serialize};
 use crate::{Leader, Nonce};
 
 /// A commit's number in one feed. The first is 1.
+///
+/// A feed may have begun at `u64::MAX`: see [`Self::after`]. Below that, it is encoded just like a `u64`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct FeedOffset(pub u64);
+#[repr(Rust, packed(8))]
+pub struct FeedOffset(pub u128);
+
+/// A prime, so that doubling never draws the beginnings of feeds towards the point where they wrap.
+const BEGINNINGS: u128 = 1_000_000_000_000_000_003;
 
 impl FeedOffset {
     /// Where a restored cluster's feeds begin. So a group that has been formed without its data halts.
@@ -24,18 +32,41 @@ impl FeedOffset {
     }
 
     /// Where an heir's feed begins, if its parents' end here. Even for empty parents, that is beyond an empty log.
-    pub fn after(ends: impl Iterator<Item = Self>) -> Self {
-        Self(ends.fold(1, |sum, end| sum.saturating_add(end.0)))
+    ///
+    /// It is their sum, so that it shows any commit that is missing from one. A split and a merge double that, so it
+    /// [wraps](ledgerline_model::layout::Succession::wraps), or else stops at `u64::MAX`.
+    pub fn after(ends: impl Iterator<Item = Self>, wraps: bool) -> Self {
+        let sum = ends.fold(0_u128, |sum, end| sum.saturating_add(end.0));
+        Self(if wraps { sum % BEGINNINGS } else { sum.min(u128::from(u64::MAX) - 1) }).next()
     }
 
     /// Where the shard's feed ends, or will once its log has the succession that the shard comes from.
     pub fn end_of(shard: GroupId, lineage: &Lineage, logged: &impl Fn(GroupId) -> Self) -> Self {
-        match (logged(shard), lineage.origin_of(shard)) {
-            (Self(0), Some(it)) => {
-                Self::after(it.parents.iter().map(|&it| Self::end_of(it, lineage, logged)))
-            }
-            (end, _) => end,
+        let unlogged_origin = |it| (logged(it) == Self(0)).then(|| lineage.origin_of(it)).flatten();
+        if unlogged_origin(shard).is_none() {
+            return logged(shard);
         }
+        // Each merge doubles the paths to an ancestor, so none may be visited twice.
+        let (mut origins, mut unvisited) = (BTreeMap::new(), vec![shard]);
+        while let Some(heir) = unvisited.pop() {
+            if let Some(origin) = unlogged_origin(heir)
+                && origins.insert(heir, origin).is_none()
+            {
+                unvisited.extend(&origin.parents);
+            }
+        }
+        // Parents have lower numbers than their heirs.
+        let mut ends = BTreeMap::new();
+        for (heir, origin) in origins {
+            let end_of = |it: &GroupId| ends.get(it).copied().unwrap_or_else(|| logged(*it));
+            ends.insert(heir, Self::after(origin.parents.iter().map(end_of), origin.wraps));
+        }
+        ends[&shard]
+    }
+
+    /// How many commits it is beyond the other, if any.
+    pub fn beyond(self, other: Self) -> u64 {
+        self.0.saturating_sub(other.0).try_into().unwrap_or(u64::MAX)
     }
 
     pub fn previous(self) -> Self {
@@ -127,4 +158,43 @@ pub struct Extent {
     pub has_known_a_leader: bool,
     /// Zero unless it answers [`PageSize::Reopened`].
     pub reopened: Timestamp,
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_model::layout::{Layout, Stage, Succession};
+
+    use super::*;
+    use crate::codec;
+
+    #[test]
+    fn offsets_that_were_stored_in_64_bits_keep_their_bytes_and_their_sums() {
+        for stored in (0..64).map(|shift| u64::MAX >> shift) {
+            let offset = FeedOffset(stored.into());
+            assert_eq!(codec::encode(&offset), codec::encode(&stored));
+            let sum = stored.saturating_mul(2).saturating_add(1);
+            assert_eq!(FeedOffset::after([offset; 2].into_iter(), false), FeedOffset(sum.into()));
+        }
+    }
+
+    #[test]
+    fn a_log_that_lacks_many_successions_is_asked_a_few_times_about_each_shard() {
+        let succession = |parents: &[u16], heirs: &[u16]| {
+            let [parents, heirs] =
+                [parents, heirs].map(|it| it.iter().copied().map(GroupId).collect());
+            Succession { parents, heirs, stage: Stage::Done, tries: 1, wraps: true }
+        };
+        let round = |it: u16| {
+            [succession(&[it], &[it + 1, it + 2]), succession(&[it + 1, it + 2], &[it + 3])]
+        };
+        let successions = (0..60_000).step_by(3).flat_map(round).collect();
+        let (lineage, asked) =
+            (Lineage::of(&Layout { successions, ..Layout::default() }), std::cell::Cell::new(0));
+        let logged = |_| {
+            assert!(asked.replace(asked.get() + 1) < 200_000);
+            FeedOffset(0)
+        };
+        let expected = (0..20_000).fold(0, |end, _| 2 * (end + 1) % BEGINNINGS + 1);
+        assert_eq!(FeedOffset::end_of(GroupId(60_000), &lineage, &logged), FeedOffset(expected));
+    }
 }

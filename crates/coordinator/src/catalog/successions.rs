@@ -67,7 +67,7 @@ impl Successions {
 
     fn step(&self, succession: &Succession, view: View, now: Moment) -> Option<Step> {
         let View { topology, census, fences, version, .. } = view;
-        let Succession { parents, heirs, stage, tries } = succession;
+        let Succession { parents, heirs, stage, tries, .. } = succession;
         let reports = || heirs.iter().map(|heir| self.reports.get(heir).map(|it| &it.0));
         let all_say = |report| reports().all(|it| it == Some(&report));
         let seals = |layout| parents.iter().map(|&it| Seal { layout, term: fences[it] }).collect();

@@ -157,8 +157,8 @@ impl Feeds {
     }
 
     /// Retires the parents, and has the heirs' feeds go on from theirs.
-    pub fn succeed(&mut self, parents: &[GroupId], heirs: &[GroupId]) {
-        let start = FeedOffset::after(parents.iter().map(|&parent| self.0[parent].end));
+    pub fn succeed(&mut self, parents: &[GroupId], heirs: &[GroupId], wraps: bool) {
+        let start = FeedOffset::after(parents.iter().map(|&parent| self.0[parent].end), wraps);
         parents.iter().for_each(|&parent| self.0[parent].fence = Term::RETIRED);
         heirs.iter().for_each(|&heir| self.0[heir].end = self.0[heir].end.max(start));
     }
@@ -354,7 +354,7 @@ mod tests {
         for entry in ["ann,bob", "eve", "joe,,sue"].map(Bytes::from) {
             for body in entry.split(|&byte| byte == b',') {
                 feed.append(
-                    (Term(1), feed.end.0),
+                    (Term(1), feed.end.0 as u64),
                     txn,
                     Timestamp(1),
                     (&entry, body),
@@ -363,7 +363,7 @@ mod tests {
             }
         }
         for (logged, entries) in [3, 3, 2, 1, 1, 1, 0].into_iter().enumerate() {
-            feed.drop_through(FeedOffset(logged as u64));
+            feed.drop_through(FeedOffset(logged as u128));
             assert_eq!(feed.entries.len(), entries);
             let restored: Feed = codec::decode(&codec::encode(&feed)).unwrap();
             for copy in [&feed, &restored] {
@@ -395,7 +395,7 @@ mod tests {
         let mut restored: Feeds = codec::decode(&codec::encode(&feeds)).unwrap();
         restored.rebuild_indexes();
         for feed in feeds.0.values_mut().chain(restored.0.values_mut()) {
-            for logged in 0..=attempts.len() as u64 {
+            for logged in 0..=attempts.len() as u128 {
                 feed.drop_through(FeedOffset(logged));
                 for (place, (term, sequence)) in (1..).zip(attempts) {
                     let found = feed.find(Term(term), sequence).map(|it| it.place.0);
@@ -414,10 +414,10 @@ mod tests {
             let (txn, at) = (TxnId::from_bytes(&ID).unwrap(), Timestamp(1));
             feed.push(Term(1), sequence, txn, at, Bytes::new(), WritesHash([0; 8]));
             if sequence % 10_000 == 0 {
-                feed.drop_through(FeedOffset(sequence / 2));
+                feed.drop_through(FeedOffset(u128::from(sequence / 2)));
                 let before = work::spent();
                 let asked = [sequence / 2, sequence / 2 + 1, sequence];
-                let found = asked.map(|it| feed.find(Term(1), it).map(|it| it.place.0));
+                let found = asked.map(|it| feed.find(Term(1), it).map(|it| it.place.0 as u64));
                 assert_eq!(found, [None, Some(asked[1]), Some(sequence)]);
                 assert!(work::spent() - before <= (UNINDEXED as u64 + 3) * cost::VISIT);
             }

@@ -57,6 +57,11 @@ pub enum Record<'a> {
         parents: Vec<GroupId>,
         heirs: Vec<GroupId>,
     },
+    /// The same, for a succession that [wraps](FeedOffset::after).
+    SucceedWrapping {
+        parents: Vec<GroupId>,
+        heirs: Vec<GroupId>,
+    },
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -210,7 +215,11 @@ impl State {
                 return Applied::Recalled;
             }
             Record::Succeed { parents, heirs } => {
-                self.feeds.succeed(&parents, &heirs);
+                self.feeds.succeed(&parents, &heirs, false);
+                return Applied::Recalled;
+            }
+            Record::SucceedWrapping { parents, heirs } => {
+                self.feeds.succeed(&parents, &heirs, true);
                 return Applied::Recalled;
             }
             Record::Logged(shard, place) => {

@@ -324,7 +324,7 @@ impl RollCall {
             Some(Finding::Suspicion { shard, logged, round, index })
                 if replica.confirmed() >= round && replica.applied_index() >= index =>
             {
-                let commits = logged.0.saturating_sub(feeds.end_of(shard, &shared.topology).0);
+                let commits = logged.beyond(feeds.end_of(shard, &shared.topology));
                 let loss = Finding::Loss(Halt::Forgotten { shard, commits });
                 self.finding = (commits > 0).then_some(loss);
                 self.asking = Every::new(ASK_AGAIN_AFTER);

@@ -1,5 +1,7 @@
 //! Which shards replace which, and how far each [succession](super::succession) has come.
 
+use std::ops::Not;
+
 use serde::{Deserialize, Serialize};
 
 use super::Layout;
@@ -13,6 +15,9 @@ pub struct Succession {
     pub stage: Stage,
     /// How often the parents have been sealed.
     pub tries: u32,
+    /// Whether the offset at which the heirs' feeds begin wraps around, as from [`WRAPPING`](super::ClusterVersion::WRAPPING) on.
+    #[serde(default, skip_serializing_if = "<&bool>::not")]
+    pub wraps: bool,
 }
 
 /// Each timestamp is the version of the layout that began the stage.

@@ -7,7 +7,9 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Group, GroupKind, Layout, Pool, Stage, Succession, shard_name, spares::Spares};
+use super::{
+    ClusterVersion, Group, GroupKind, Layout, Pool, Stage, Succession, shard_name, spares::Spares,
+};
 use crate::{ByGroup, GroupId, Invalid, NodeId, Topology};
 
 /// An operator's request to split one shard, or to merge two.
@@ -132,7 +134,14 @@ impl Layout {
             holders.into_iter().for_each(|node| self.node_mut(node).pool = Pool::Store(store));
         }
         let parents = parents.iter().map(|it| it.id).collect();
-        self.successions.push(Succession { parents, heirs, stage: Stage::Forming, tries: 0 });
+        let wraps = self.versions.active >= ClusterVersion::WRAPPING;
+        self.successions.push(Succession {
+            parents,
+            heirs,
+            stage: Stage::Forming,
+            tries: 0,
+            wraps,
+        });
         Ok(())
     }
 

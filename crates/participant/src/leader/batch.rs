@@ -100,8 +100,11 @@ impl Batches {
         if from != to {
             let group_name = &cx.setup.topology.group(group).name;
             tracing::error!(group_name, ?from, ?to, "this shard's log and its feed do not meet");
-            cx.stats.lost += to.0.abs_diff(from.0);
-            cx.replica.note_loss(why.unwrap_or(Cause::Gap { group, logged: from.0, fed: to.0 }));
+            // A loss has 64 bits for each, and reports only their difference.
+            let excess = FeedOffset(from.max(to).0.saturating_sub(u64::MAX.into()));
+            let (logged, fed) = (from.beyond(excess), to.beyond(excess));
+            cx.stats.lost = cx.stats.lost.saturating_add(logged.abs_diff(fed));
+            cx.replica.note_loss(why.unwrap_or(Cause::Gap { group, logged, fed }));
             self.advance(group, to, Timestamp::default(), cx.now);
         }
     }

@@ -143,7 +143,7 @@ impl Leader {
         let first = AttemptId { group, term: Term::default(), sequence: 0 };
         let held =
             self.holders.iter_mut_from(first).take_while(|(it, _)| it.group == group).count();
-        if !is_askers || place < dropped || end.0 > place.0 + held as u64 {
+        if !is_askers || place < dropped || end.beyond(place) > held as u64 {
             // Only old disks can cause this. The next takeover will read the feed, or halt.
             tracing::error!(%group, ?place, ?end, "a parked group has commits that were not parked");
             return cx.replica.hear_of_term(Term(self.term.0 + 1));

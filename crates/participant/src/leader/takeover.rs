@@ -135,7 +135,7 @@ impl Feed {
 
     /// The place before its commits.
     fn start(&self) -> FeedOffset {
-        FeedOffset(self.after.0.saturating_sub(self.commits.len() as u64))
+        FeedOffset(self.after.0.saturating_sub(self.commits.len() as u128))
     }
 
     fn fence(&self, group: GroupId, nonce: Nonce, size: PageSize, cx: &Context) -> Fence {
@@ -354,8 +354,8 @@ impl Takeover {
     /// The first feed that does not go on from where the log ends.
     fn gap(&self, log: &Progress) -> Option<Halt> {
         self.feeds.iter().find_map(|(&group, feed)| {
-            let (logged, start) = (log.place(group).0, feed.start().0);
-            let commits = logged.abs_diff(start);
+            let (logged, start) = (log.place(group), feed.start());
+            let commits = logged.beyond(start).max(start.beyond(logged));
             match logged.cmp(&start) {
                 Ordering::Less => Some(Halt::LogBehind { group, commits }),
                 Ordering::Equal => None,

@@ -36,6 +36,8 @@ pub struct Heir {
     /// With the entries that are on their way to the log, like `progress`.
     inheritance: Inheritance,
     progress: Progress,
+    /// As in its [`Succession`].
+    wraps: bool,
     /// By parent.
     pulls: Vec<Pull>,
     /// When a parcel last showed new commits, and when the next may be asked for while a table is scanned.
@@ -95,6 +97,7 @@ impl Heir {
         Some(Self {
             inheritance: state.inheritance.clone().unwrap_or(nothing),
             progress: state.progress.clone(),
+            wraps: succession.wraps,
             pulls: succession.parents.iter().map(pull).collect(),
             last_sale: now,
             paced_until: now,
@@ -244,7 +247,7 @@ impl Heir {
         let (parents, is_whole) = (Vec::from_iter(parents), self.inheritance.seals().is_some());
         let newest = parents.iter().map(|it| it.newest).max().unwrap_or_default();
         for group in topology.decision_groups() {
-            let end = FeedOffset::after(parents.iter().map(|it| it.place(group.id)));
+            let end = FeedOffset::after(parents.iter().map(|it| it.place(group.id)), self.wraps);
             self.progress.advance(group.id, if is_whole { end } else { FeedOffset(0) }, newest);
         }
         // No two points of a log may be alike, since this shard may have heirs in its turn.

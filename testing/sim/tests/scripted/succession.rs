@@ -106,7 +106,7 @@ impl Script {
         }
     }
 
-    fn halt_of(&mut self, group: GroupId) -> Option<Halt> {
+    pub fn halt_of(&mut self, group: GroupId) -> Option<Halt> {
         let members = self.cluster.topology.group(group).members;
         members.into_iter().find_map(|it| self.cluster.replica(it, group)?.halt())
     }

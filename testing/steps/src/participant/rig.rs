@@ -127,7 +127,7 @@ impl Rig {
             floor: self.floor as u64,
             txn: TxnKey { id: txn(branch), app: AppId::default() },
             shard_term: self.leader.1,
-            feed_end: FeedOffset(self.feed.len() as u64),
+            feed_end: FeedOffset(self.feed.len() as u128),
             holds_failure: false,
             may_wait: true,
             body,
@@ -144,7 +144,7 @@ impl Rig {
         let (body, Some(Reply::Voted(Vote { writes, .. }))) = self.branches[branch].clone() else {
             panic!("branch {branch} got {:?}", self.reply_to(branch))
         };
-        let place = FeedOffset(self.feed.len() as u64 + 1);
+        let place = FeedOffset(self.feed.len() as u128 + 1);
         self.feed.push(Commit { place, txn: txn(branch), at, body, writes });
         self.floor += usize::from(self.floor == branch);
         let (floor, decision) = (self.floor as u64, Decision::Commit { at, place });
@@ -240,7 +240,7 @@ impl Rig {
     fn send_page(&mut self, Fence { group, nonce, after, size, .. }: Fence) {
         let feed = if group == DECISIONS { &self.feed[..] } else { &[] };
         let commits = feed[after.0 as usize..].iter().take(COMMITS_PER_PAGE).cloned().collect();
-        let end = FeedOffset(feed.len() as u64);
+        let end = FeedOffset(feed.len() as u128);
         self.send(ToShard::Page(Page {
             group,
             nonce,

@@ -87,10 +87,10 @@ impl DecisionLeader {
         probe!("a shard has logged part of its feed");
         let proposed = &mut self.collector.proposed[shard];
         *proposed = start.previous().max(*proposed);
-        while let count @ 1.. = logged.min(feed.end).0.saturating_sub(proposed.0) {
+        while let count @ 1.. = logged.min(feed.end).beyond(*proposed) {
             // A long feed is dropped over several entries, so that no turn is long.
             let count = count.min(cx.shared.tuning.turn_work.div_ceil(cost::VISIT));
-            proposed.0 += count;
+            proposed.0 += u128::from(count);
             self.proposals.push(&Record::Logged(shard, *proposed), count * cost::VISIT);
         }
     }

@@ -75,7 +75,11 @@ impl DecisionLeader {
         for it in topology.layout().successions.iter().filter(|it| it.stage.is_committed()) {
             if feeds.of(it.heirs[0]).end == FeedOffset::default() {
                 let (parents, heirs) = (it.parents.clone(), it.heirs.clone());
-                self.proposals.push(&Record::Succeed { parents, heirs }, cost::VISIT);
+                let record = match it.wraps {
+                    true => Record::SucceedWrapping { parents, heirs },
+                    false => Record::Succeed { parents, heirs },
+                };
+                self.proposals.push(&record, cost::VISIT);
             }
             it.parents.iter().for_each(|&parent| self.fences[parent] = Term::RETIRED);
             it.parents.iter().for_each(|&parent| self.load.handle_retired(parent));
