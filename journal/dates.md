@@ -9,3 +9,27 @@ so a statement would not be a range. The price of marks is that reading entries 
 **What it uncovered.** The catalog's log used to stand still in a quiet cluster. Now a machine that returns on an old disk has always forgotten some
 of it, and in `gone_back` that forked the log. The first fix marked such a machine's other replicas as lost, and failed `slog` seed 5309332326017.
 Now a leaderless replica of the catalog only stands back while a decision replica beside it is exposed.
+
+## A date is true or absent
+
+A mark used to date every later timestamp until the next mark, however long that took. So [four](bugs/entries-are-misdated.md) ordinary faults backdated sales.
+
+**Ends.** A leader that has not known the date for 0.75 s logs its last second again. What follows such an *end* has no date.
+
+**Current marks.** An end can be lost with its leader. So timestamps are issued only while each mark that could be the term's last (the applied one, the last of
+the entry under way, and the newest) is an end, or is under 3 s old by the latest date that the clocks allow.
+
+| option | why not |
+|---|---|
+| A new kind of record for an end | It needs a cluster version, so dates would be wrong until an upgrade is finished. 372662da reads a repeated second as it read a missing one. |
+| Leave the last second of every term undated | Its dates have been told by then, and an answer must never change. |
+| Stop selling while the date is unknown | One slow clock and one crash would stop the cluster. |
+| Date by the leader's own clocks while they agree with each other | If both leap, the calendar is ahead for good. |
+| Date a spell afterwards, from elapsed time | Its entries have been read as null meanwhile. |
+
+**What failed.** Counting half of the clocks for everything failed `lasting::coordinators_that_restart_while_half_are_away_can_date_an_id`, so ids still go by a majority.
+Dropping each reading that fell behind its sender's last delayed the horizon's return, and failed a test in `clocks`. Now only the upper bound for dates is held up, for 0.2 s.
+The first version also stopped commits for 0.75 s when every clock was put back, which made outcomes expire late. The end is now logged before the last mark runs out.
+
+**Cost.** If the catalog's log takes nothing for 3 s, reads stop too, where they used to go on. Losing the date can hold up timestamps once for 0.75 s.
+With an even number of coordinators, of which exactly half are up and all of those wrong alike, dates and timers follow them.

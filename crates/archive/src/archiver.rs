@@ -58,7 +58,7 @@ struct Draft {
 
 impl Draft {
     fn after(tail: &Summary, read_from: ByGroup<Timestamp>, began: Duration) -> Self {
-        let dates = tail.dates.last().copied().into_iter().collect();
+        let dates = dates::carried_over(&tail.dates);
         let summary = Summary { number: tail.number + 1, dates, ..tail.clone() };
         Self { segment: Segment { summary, logs: Vec::new() }, is_urgent: false, began, read_from }
     }

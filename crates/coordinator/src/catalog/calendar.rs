@@ -4,6 +4,9 @@
 //! commit order. The latest marks are in memory and in each checkpoint. Older ones are in the table, a *sheet*
 //! to a row, once under its last second and once under its last timestamp. A second in which nothing was
 //! issued takes no room.
+//!
+//! A mark that repeats the second of the one before it is an *end*: the leader no longer knew the date, or could
+//! not log it. The timestamps from there to the next mark have no date, and the seconds have no timestamp.
 
 use ledgerline_model::Timestamp;
 use ledgerline_protocol::codec;
@@ -24,6 +27,25 @@ pub struct DateMark {
     pub after: Timestamp,
 }
 
+/// Where a second began.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Beginning {
+    At(Timestamp),
+    /// No later than the first mark of all.
+    BeforeAll(DateMark),
+    /// Somewhere between an end and the next mark.
+    Between(DateMark, DateMark),
+}
+
+impl Beginning {
+    pub fn at_the_latest(self) -> Timestamp {
+        match self {
+            Self::At(timestamp) => timestamp,
+            Self::BeforeAll(next) | Self::Between(_, next) => next.after,
+        }
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Calendar {
     recent: Vec<DateMark>,
@@ -32,6 +54,11 @@ pub struct Calendar {
 impl Calendar {
     pub fn latest(&self) -> Option<DateMark> {
         self.recent.last().copied()
+    }
+
+    /// Whether the latest mark is an end.
+    pub fn has_ended(&self) -> bool {
+        ends(&self.recent)
     }
 
     pub fn apply(&mut self, mark: DateMark, table: &mut Table) {
@@ -47,9 +74,17 @@ impl Calendar {
     }
 
     /// `None` until the log has reached that second.
-    pub fn timestamp_at(&self, unix_s: u64, table: &Table) -> Result<Option<Timestamp>, Fault> {
+    pub fn beginning_of(&self, unix_s: u64, table: &Table) -> Result<Option<Beginning>, Fault> {
         let sheet = self.sheet_reaching(BY_SECOND, unix_s, |it| it.unix_s, table)?;
-        Ok(sheet.iter().find(|it| it.unix_s >= unix_s).map(|it| it.after))
+        let (before, rest) = sheet.split_at(sheet.partition_point(|it| it.unix_s < unix_s));
+        let Some(&next) = rest.first() else { return Ok(None) };
+        Ok(Some(match before.last() {
+            None => Beginning::BeforeAll(next),
+            Some(&last) if next.after.0 - last.after.0 > 1 && self.ends(before, table)? => {
+                Beginning::Between(last, next)
+            }
+            Some(_) => Beginning::At(next.after),
+        }))
     }
 
     /// The dates of the first of these timestamps, which are in order, and of the others on its sheet.
@@ -57,8 +92,21 @@ impl Calendar {
         let sheet = self.sheet_reaching(BY_TIMESTAMP, stamps[0].0, |it| it.after.0, table)?;
         let last = sheet.last().copied().filter(|it| Some(*it) != self.latest());
         let covered = stamps.iter().take_while(|it| last.is_none_or(|last| **it <= last.after));
-        let date = |at: &Timestamp| sheet.iter().rfind(|it| it.after < *at).map(|it| it.unix_s);
-        Ok(covered.map(date).collect())
+        let marks_before = |at: &Timestamp| sheet.partition_point(|it| it.after < *at);
+        let mut dates = Vec::new();
+        for alike in stamps[..covered.count()].chunk_by(|a, b| marks_before(a) == marks_before(b)) {
+            let before = &sheet[..marks_before(&alike[0])];
+            let mark = if self.ends(before, table)? { None } else { before.last() };
+            dates.extend(alike.iter().map(|_| mark.map(|it| it.unix_s)));
+        }
+        Ok(dates)
+    }
+
+    /// Whether the last of these marks, with which a sheet begins, is an end.
+    fn ends(&self, marks: &[DateMark], table: &Table) -> Result<bool, Fault> {
+        let [only] = marks else { return Ok(ends(marks)) };
+        let sheet = self.sheet_reaching(BY_TIMESTAMP, only.after.0, |it| it.after.0, table)?;
+        Ok(ends(&sheet[..sheet.partition_point(|it| it.after <= only.after)]))
     }
 
     /// The first sheet whose last mark has at least that `field`, or else the recent marks.
@@ -78,6 +126,10 @@ impl Calendar {
         }
         Ok(self.recent.clone())
     }
+}
+
+fn ends(marks: &[DateMark]) -> bool {
+    matches!(marks, [.., before, last] if before.unix_s == last.unix_s)
 }
 
 fn key(family: u64, last: u64) -> Vec<u8> {

@@ -91,7 +91,9 @@ impl Catalog {
         }
         roll_call::raise(&mut self.state.fences, &recalled);
         self.reign.iter_mut().for_each(|reign| reign.is_plan_due = true);
-        self.reign.iter_mut().for_each(|reign| reign.dating.note_applied());
+        if let Some(reign) = self.reign.as_mut().filter(|it| it.proposed.is_some()) {
+            reign.dating.note_applied(shared.clock.now);
+        }
         self.reign.iter_mut().for_each(|reign| reign.pinning.note_applied(shared));
         if let Some(callers) = self.reign.as_mut().and_then(|reign| reign.proposed.take()) {
             callers.into_iter().zip(responses).for_each(|(caller, it)| shared.respond(caller, it));

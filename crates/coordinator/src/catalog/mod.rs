@@ -35,7 +35,7 @@ use ledgerline_replica::{Replica, Round};
 use ledgerline_storage::Fault;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::calendar::Calendar;
+use crate::catalog::calendar::{Beginning, Calendar};
 use crate::catalog::census::Census;
 use crate::catalog::closing::{Closer, Closings};
 use crate::catalog::dating::Dating;
@@ -134,6 +134,9 @@ impl Catalog {
         let stamps = reign.and_then(|reign| {
             if reign.issued + u64::from(count) >= Timestamp::PER_TERM {
                 self.replica.hand_over();
+                return None;
+            }
+            if !reign.dating.admit_stamps(&self.calendar, shared) {
                 return None;
             }
             let first = Timestamp::new(term, reign.issued);
@@ -326,7 +329,9 @@ impl Catalog {
             let fences = mem::take(&mut reign.new_fences).into_values().collect();
             let recalled = mem::take(&mut reign.recalled);
             reign.proposed = Some(callers);
-            let dates = reign.dating.propose().into_iter().map(Tail::Date);
+            let (counter, now) = ((reign.term, &mut reign.issued), shared.clock.now);
+            let dates = reign.dating.propose(counter, &self.calendar, now);
+            let dates = dates.into_iter().map(Tail::Date);
             let tail = layout.map(Tail::Layout).into_iter().chain(dates);
             let tail = tail.chain(reign.closer.propose().map(Tail::Closings));
             let tail = tail.chain(pins.map(Tail::Pins));
@@ -347,9 +352,9 @@ impl Catalog {
         {
             let unix_s = self.calendar.latest().unwrap_or_default().unix_s.max(unix_ms / 1_000);
             let safe_s = unix_s.saturating_sub(shared.topology.file().retention.versions_s / 2);
-            let oldest_safe = match self.calendar.timestamp_at(safe_s, self.replica.table()) {
+            let oldest_safe = match self.calendar.beginning_of(safe_s, self.replica.table()) {
                 Err(Fault::Miss(_)) => fresh,
-                found => found?.unwrap_or(fresh),
+                found => found?.map_or(fresh, Beginning::at_the_latest),
             };
             return Ok(Some(
                 reign.pinning.propose(&self.pins, Present { unix_s, fresh, oldest_safe }),
@@ -358,13 +363,11 @@ impl Catalog {
         Ok(None)
     }
 
-    /// On full disks the date stands still, so that entries can still be read with theirs.
     fn mark_date(&mut self, shared: &Shared) {
         if let Some(Reign { term, issued, dating, .. }) = &mut self.reign
             && self.replica.is_in_use()
-            && self.replica.refusal().is_none()
         {
-            dating.mark(*term, issued, &self.calendar, shared);
+            dating.mark((*term, issued), &self.calendar, self.replica.refusal().is_some(), shared);
         }
     }
 

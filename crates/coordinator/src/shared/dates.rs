@@ -4,6 +4,9 @@
 //! some date, a right clock has, and likewise if a majority have not passed it. So whatever a
 //! minority say, the true date lies between those two. The age of ids, timers and the
 //! dates of commits depend on this, and the order of commits does not.
+//!
+//! Exactly half of the clocks are no minority either. While no more can be heard, they will do for timers and
+//! the dates of commits, which cannot wait for a zone to come back. The expiry of ids can.
 
 use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
@@ -14,6 +17,9 @@ use ledgerline_protocol::{Clock, Moment, Response};
 const FORGET_AFTER: Duration = Duration::from_secs(2);
 /// This node's two clocks have not moved apart by so much unless one has jumped or stood still.
 const JUMP_MS: i64 = 1_000;
+
+/// Reminders that were held up arrive together, within this time.
+const BACKLOG: Duration = Duration::from_millis(200);
 
 /// Even a majority's jump ahead is doubted for this many periods of retention, and at least this long.
 const DOUBTED_PERIODS: u32 = 3;
@@ -34,8 +40,11 @@ pub struct Dates {
     heard: BTreeMap<NodeId, (Offset, Moment)>,
     /// Those offsets, in order.
     sorted: Vec<Offset>,
-    /// The latest date that a majority have said, word for word.
+    /// The latest date that a [quorum](Self::quorum) have said, word for word.
     reached_ms: Option<u64>,
+    /// The date that a quorum have not passed, and since when they have been well behind it. Readings that have
+    /// waited out a pause look like clocks that were put back, but only at first.
+    ceiling: Option<(Offset, Option<Moment>)>,
     /// `None` until the bounds have been narrow, here or at a coordinator that has been heard. It is
     /// then kept within them and moves no further, so it stays right while they are wide.
     believed: Option<Offset>,
@@ -62,6 +71,7 @@ impl Dates {
             heard,
             sorted,
             reached_ms: None,
+            ceiling: None,
             believed,
             logged,
             settled,
@@ -77,11 +87,13 @@ impl Dates {
     pub fn set_clock(&mut self, clock: Clock) {
         self.now = clock.now;
         let own = self.offset_of(clock.unix_ms);
-        if own - std::mem::replace(&mut self.own, own) > JUMP_MS {
+        let jump_ms = own - std::mem::replace(&mut self.own, own);
+        if jump_ms > JUMP_MS {
             // If the machine was suspended, all that it has heard is older than it seems. But a
             // clock that keeps jumping is simply wrong, and must not keep this node from hearing.
             if self.last_jump.replace(self.now).is_none_or(|last| self.now - last > FORGET_AFTER) {
                 self.heard.clear();
+                self.ceiling = self.ceiling.map(|(it, _)| (it + jump_ms, None));
                 self.sort();
             }
         }
@@ -126,7 +138,12 @@ impl Dates {
     /// The same, run on by no more than the time between two readings.
     pub fn present_ms(&self) -> Option<u64> {
         let most_ms = self.reached_ms()? + crate::gossip::REMINDER_PERIOD.as_millis() as u64;
-        Some(most_ms.min(*self.bounds_ms()?.start()))
+        Some(most_ms.min(self.date_of(self.bounds_by(self.quorum())?.0)))
+    }
+
+    /// The true date is no later than this.
+    pub fn latest_ms(&self) -> Option<u64> {
+        self.reached_ms.and(self.ceiling).map(|(it, _)| self.date_of(it))
     }
 
     /// It is not good enough for refusing an id.
@@ -149,7 +166,15 @@ impl Dates {
         let said = |(offset, at): &(Offset, Moment)| (at.0 / 1_000).saturating_add_signed(*offset);
         let mut readings = Vec::from_iter(self.heard.values().map(said));
         readings.sort_unstable();
-        self.reached_ms = readings.into_iter().nth_back(self.voters.len() / 2);
+        self.reached_ms = readings.into_iter().nth_back(self.quorum() - 1);
+        if let Some((_, latest)) = self.bounds_by(self.quorum()) {
+            let (ceiling, behind_since) = self.ceiling.get_or_insert((latest, None));
+            if latest >= *ceiling - JUMP_MS
+                || self.now - *behind_since.get_or_insert(self.now) >= BACKLOG
+            {
+                self.ceiling = Some((latest, None));
+            }
+        }
         if let Some((earliest, latest)) = self.bounds() {
             let first = (latest.abs_diff(earliest) <= self.narrow_ms).then_some(self.own);
             self.believed = self.believed.or(first).map(|it| it.clamp(earliest, latest));
@@ -164,10 +189,18 @@ impl Dates {
         }
     }
 
+    /// A majority of the voters, or half of them if no more are heard.
+    fn quorum(&self) -> usize {
+        self.sorted.len().clamp(self.voters.len().div_ceil(2), self.voters.len() / 2 + 1)
+    }
+
     fn bounds(&self) -> Option<(Offset, Offset)> {
-        let majority = self.voters.len() / 2 + 1;
-        let latest = *self.sorted.get(majority - 1)?;
-        Some((self.sorted[self.sorted.len() - majority], latest))
+        self.bounds_by(self.voters.len() / 2 + 1)
+    }
+
+    fn bounds_by(&self, clocks: usize) -> Option<(Offset, Offset)> {
+        let latest = *self.sorted.get(clocks - 1)?;
+        Some((self.sorted[self.sorted.len() - clocks], latest))
     }
 
     fn offset_of(&self, unix_ms: u64) -> Offset {

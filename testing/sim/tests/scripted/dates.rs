@@ -10,20 +10,20 @@ use crate::{C0, C1, C2, Script};
 const YEAR_MS: i64 = 365 * 24 * 3_600_000;
 
 /// The history knows only commits and reads, so this goes past it.
-fn ask(script: &mut Script, question: DateQuestion) -> Option<Response> {
+pub fn ask(script: &mut Script, question: DateQuestion) -> Option<Response> {
     let (id, until) = (RequestId(1 << 40), script.now() + ms(6_000));
     script.cluster.submit(C1, id, Request::Date(question), ms(5_000), ms(0));
     script.cluster.run_until(until)?.1
 }
 
-fn timestamp_at(script: &mut Script, unix_s: u64) -> Result<Timestamp> {
+pub fn timestamp_at(script: &mut Script, unix_s: u64) -> Result<Timestamp> {
     match ask(script, DateQuestion::TimestampAt(unix_s)) {
         Some(Response::Read(response)) => Ok(response.snapshot),
         other => bail!("{other:?}"),
     }
 }
 
-fn dates_of(script: &mut Script, stamps: Vec<Timestamp>) -> Result<Vec<Option<u64>>> {
+pub fn dates_of(script: &mut Script, stamps: Vec<Timestamp>) -> Result<Vec<Option<u64>>> {
     match ask(script, DateQuestion::DatesOf(stamps)) {
         Some(Response::Dates(dates)) => Ok(dates),
         other => bail!("{other:?}"),
@@ -31,7 +31,7 @@ fn dates_of(script: &mut Script, stamps: Vec<Timestamp>) -> Result<Vec<Option<u6
 }
 
 /// Commits in the middle of the next second, and returns that second.
-fn commit(script: &mut Script) -> Result<(u64, Timestamp)> {
+pub fn commit(script: &mut Script) -> Result<(u64, Timestamp)> {
     let wait = ms(1_400 - unix_ms(script.now()) % 1_000);
     script.run_for(wait);
     let ask = script.transaction(vec![ops::put("block", "seat", "")]);
@@ -41,7 +41,7 @@ fn commit(script: &mut Script) -> Result<(u64, Timestamp)> {
     }
 }
 
-fn check(script: &mut Script, commits: &[(u64, Timestamp)]) -> Result<()> {
+pub fn check(script: &mut Script, commits: &[(u64, Timestamp)]) -> Result<()> {
     let dates = dates_of(script, commits.iter().map(|it| it.1).collect())?;
     ensure!(
         dates.iter().copied().eq(commits.iter().map(|it| Some(it.0))),
