@@ -18,7 +18,7 @@ It had since learnt to refuse on news of a later layout, but went ahead without 
 | `bootstrap` marks the cluster file | A stale copy has no mark, a chart's file is read-only, and scripts that wipe a test cluster form it again. |
 | A cluster keeps calling its removed nodes, to tell them so | It does nothing while the cluster is down, and those addresses may be somebody else's by then. Not built. |
 
-**Where it ends.** If all the first nodes are on empty disks, and they and the operator all have a file from before any host was added, every byte within reach is as on the first day. `bootstrap` then forms a new cluster.
+**Where it ended** until [the last two were built too](first-hosts-form-a-twin.md). If all the first nodes are on empty disks, and they and the operator all have a file from before any host was added, every byte within reach is as on the first day. `bootstrap` then forms a new cluster.
 In a secure one, no application's token works there.
 
 **Tests.** `testing/defects/bootstrap-forms-a-twin.py`, and `mishaps::bootstrap_forms_nothing_while_the_data_may_be_elsewhere`.

@@ -9,13 +9,16 @@
 //!
 //! The first nodes' disks are not the only evidence. Every replica may since have moved to other nodes,
 //! so nothing is formed while any node is silent, or is missing from the operator's cluster file.
+//! All of those files may be from before the other nodes were added. So a mark is left beside the operator's,
+//! and a node refuses if some node that its own lacks has called it.
 
+use std::fs;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use ledgerline_client::Client;
-use ledgerline_local::say;
+use ledgerline_local::{note, say};
 use ledgerline_model::status::{NodeStatus, ReplicaStatus, Standing};
 use ledgerline_model::{Group, Membership, NodeId, Term, Topology};
 
@@ -23,6 +26,8 @@ use crate::cluster::{ClusterArg, survey};
 
 /// For the next group to elect its first leader, which takes a fraction of a second on an idle machine.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(15);
+/// A cluster that runs calls its first coordinator at least once a second.
+const CALLS_COME_WITHIN: Duration = Duration::from_millis(1_500);
 
 /// Form a new cluster's groups. Every node must be running, spares too. Safe to repeat if it was cut short
 #[derive(clap::Args)]
@@ -32,6 +37,9 @@ pub struct Args {
     /// Succeed, doing nothing, if the cluster has been formed already
     #[arg(long)]
     if_new: bool,
+    /// For `dev`, which has just made the file: no earlier cluster can call
+    #[arg(long, hide = true)]
+    file_is_new: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,6 +61,13 @@ type Answer = (NodeId, Result<NodeStatus>);
 
 pub fn run(args: Args) -> Result<()> {
     let topology = args.cluster.load()?;
+    let (mark, id) = (args.cluster.path().with_extension("formed"), &topology.file().id);
+    let is_marked = fs::read_to_string(&mark).is_ok_and(|it| it.trim() == id);
+    let leave_mark = || {
+        if !is_marked && let Err(error) = fs::write(&mark, format!("{id}\n")) {
+            note!("Could not note in {mark:?} that this cluster has been formed: {error}.");
+        }
+    };
     let formed = |advice: &str| {
         ensure!(args.if_new, "this cluster has already been formed{advice}");
         Ok(())
@@ -60,15 +75,19 @@ pub fn run(args: Args) -> Result<()> {
     if topology.file().restore.is_some() {
         return formed(", by a restore. Start each node on the directory that the restore wrote");
     }
+    let found_formed = || {
+        leave_mark();
+        formed("")
+    };
     // This needs only one coordinator, so it spares the wait for nodes that are gone.
     if args.cluster.load_current()?.version() > topology.version() {
-        return formed("");
+        return found_formed();
     }
     crate::block_on(async {
         let client = args.cluster.client()?.with_timeout(Duration::from_secs(30));
         let (groups, statuses) = (topology.groups(), survey(&client).await);
         if statuses.iter().flatten().any(|it| it.layout > topology.version()) {
-            return formed("");
+            return found_formed();
         }
         let (idle, holders): (Vec<_>, Vec<_>) =
             topology.nodes().zip(statuses).partition(|&(node, _)| topology.is_idle(node));
@@ -79,7 +98,7 @@ pub fn run(args: Args) -> Result<()> {
             Plan::Form(indexes) => indexes.into_iter().map(|index| &groups[index]).collect(),
             // An earlier run told everybody, but did not see them elect their leaders.
             Plan::Formed if !unused.is_empty() => Vec::new(),
-            Plan::Formed => return formed(""),
+            Plan::Formed => return found_formed(),
             Plan::Lost(index) => bail!(
                 "this cluster has already been formed, and {} has lost its disks. Restore one of \
                  them; `ledgerline status` says more",
@@ -87,11 +106,21 @@ pub fn run(args: Args) -> Result<()> {
             ),
         };
         rule_out_successors(&client, idle).await?;
+        ensure!(
+            !is_marked,
+            "this cluster has already been formed, as {mark:?} says, and these nodes have none of its \
+             data. That may be on hosts that were added: use the latest cluster file. Only if all of \
+             it is gone for good, remove that mark to begin again with nothing"
+        );
+        if !args.file_is_new {
+            tokio::time::sleep(CALLS_COME_WITHIN).await;
+        }
         for seat in 0..Membership::MOST {
             let large_enough = untold.iter().filter(|group| seat < group.members.len());
             try_join_all(large_enough.map(|group| tell(&client, group, seat))).await?;
         }
         await_leaders(&client, &unused).await?;
+        leave_mark();
         say!("Formed {} groups.", unused.len());
         Ok(())
     })

@@ -60,7 +60,7 @@ impl LocalCluster {
         let unformed = self.dir.join("unformed");
         if unformed.exists() {
             self.wait_for("/healthz")?;
-            self.run(&["bootstrap", "--if-new"])?;
+            self.run(&["bootstrap", "--if-new", "--file-is-new"])?;
             fs::remove_file(unformed)?;
         }
         self.wait_ready()?;

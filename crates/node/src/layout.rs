@@ -1,13 +1,16 @@
 //! Taking up a later layout, and opening and closing the replicas that it gives to this node or takes away.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use ledgerline_model::{GroupId, NodeId, Topology};
+use ledgerline_model::{GroupId, NodeId, Timestamp, Topology};
 use ledgerline_protocol::LayoutMark;
 use ledgerline_replica::Replica;
 use ledgerline_storage::Fault;
 
 use crate::{Chore, NewTopology, Node, Output, Role};
+
+/// Nodes call again within a second.
+const STRANGERS_COUNT_FOR: Duration = Duration::from_secs(10);
 
 impl Node {
     /// To be called after each turn's output has been carried out.
@@ -34,10 +37,24 @@ impl Node {
 
     /// A node of this cluster has called, which this node's layout lacks.
     pub fn handle_forgotten_node(&mut self, its_layout: LayoutMark) {
+        if its_layout.version > self.topology.version() {
+            self.handle_stranger();
+        }
         if let Role::Coordinator(coordinator) = &mut self.role {
             self.layout_news.note_forgotten(its_layout);
             coordinator.handle_forgotten_node(its_layout);
         }
+    }
+
+    /// Somebody has called who may be such a node, but cannot prove it.
+    pub fn handle_stranger(&mut self) {
+        self.stranger_called = Some(self.now);
+    }
+
+    /// Whether its cluster seems to run elsewhere, on hosts that this node has never heard of.
+    pub(crate) fn may_have_successors(&self) -> bool {
+        self.topology.version() == Timestamp::default()
+            && self.stranger_called.is_some_and(|at| self.now - at < STRANGERS_COUNT_FOR)
     }
 
     /// Takes up any later layout that a coordinator has sent, or that the catalog has applied here.

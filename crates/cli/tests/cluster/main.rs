@@ -36,5 +36,6 @@ mod stuck;
 mod taken_over;
 mod told;
 mod twelve;
+mod twins;
 mod upgrades;
 mod wire;

@@ -68,6 +68,14 @@ impl Closed {
         !matches!(self, Self::Io(error) if error.kind() != io::ErrorKind::InvalidData)
     }
 
+    /// Whether the other end accepted this node's certificate, and then showed one of an authority that is not known here.
+    pub fn means_unknown_authority(&self) -> bool {
+        use rustls::CertificateError::{BadSignature, UnknownIssuer};
+        let Self::Io(error) = self else { return false };
+        let cause = error.get_ref().and_then(|it| it.downcast_ref());
+        matches!(cause, Some(rustls::Error::InvalidCertificate(UnknownIssuer | BadSignature)))
+    }
+
     /// Whether nothing listened where a dial went.
     pub fn means_absent(&self) -> bool {
         matches!(self, Self::Io(error) if error.kind() == io::ErrorKind::ConnectionRefused)

@@ -142,7 +142,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
         for key in late {
             self.close(key, &io::Error::from(io::ErrorKind::TimedOut).into());
         }
-        for node in self.topology.nodes() {
+        for node in forgotten::called(&self.topology) {
             self.dial_if_due(node);
         }
     }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_model::layout::ClusterVersion;
+use ledgerline_model::layout::{ClusterVersion, Pool};
 use ledgerline_model::{NodeId, Topology};
 use ledgerline_protocol::LayoutMark;
 use ledgerline_security::Ticket;
@@ -16,6 +16,15 @@ use super::{hello::Hello, identity, receipts::Note, stream::Stream};
 
 /// By the names of the coordinators that gave them.
 pub type Tickets = BTreeMap<String, Ticket>;
+
+/// The nodes that may be dialled, in order. The catalog's first holder stays among them when it has been removed. It may be
+/// installed afresh with the first cluster file, and only a call can tell it then that its cluster is not new.
+pub fn called(topology: &Topology) -> impl Iterator<Item = NodeId> + use<> {
+    let first = topology.file().catalog.first();
+    let nodes = topology.layout().nodes.iter();
+    let called = nodes.filter(|it| it.pool != Pool::Removed || Some(&it.name) == first);
+    Vec::from_iter(called.map(|it| it.id)).into_iter()
+}
 
 /// What `me` gives a peer that has just said hello.
 pub fn ticket_for(node: NodeId, me: NodeId, tls: &NodeTls, topology: &Topology) -> Option<Note> {

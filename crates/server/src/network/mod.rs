@@ -72,6 +72,8 @@ pub enum Arrival<M> {
     GoneBack,
     /// A node that the layout lacks has called, and has this one.
     Forgotten(LayoutMark),
+    /// A caller has a certificate of an unknown authority, as a host that was added has.
+    Stranger,
     /// They have changed, and are to be kept for the next start.
     Tickets(Tickets),
 }
@@ -122,7 +124,9 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
         let mut listener = TcpListener::from_std(listener);
         registry.register(&mut listener, LISTENER, Interest::READABLE)?;
         Ok(Self {
-            peers: topology.nodes().map(|node| (node, new_peer(&topology, me, node))).collect(),
+            peers: forgotten::called(&topology)
+                .map(|node| (node, new_peer(&topology, me, node)))
+                .collect(),
             fingerprint: topology.fingerprint(),
             topology,
             me,
@@ -445,7 +449,11 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
         if why.is_refusal() {
             self.warn(format_args!("refused the peer at {remote}: {why}"));
         }
-        let Some(node) = peer else { return };
+        let Some(node) = peer else {
+            return self
+                .arrivals
+                .extend(why.means_unknown_authority().then_some(Arrival::Stranger));
+        };
         let peer = &mut self.peers[node];
         if peer.dialled.take_if(|dialled| *dialled == key).is_some() && state != State::Greeted {
             let ticket = self.tickets.get(&self.topology.node(node).name).copied();
@@ -482,7 +490,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
 }
 
 fn new_peer(topology: &Topology, me: NodeId, node: NodeId) -> Peer {
-    let is_trusted = outsider::is_trusted(topology, me, node);
+    let is_trusted = topology.has_node(node) && outsider::is_trusted(topology, me, node);
     let is_neighbour = node != me && (topology.is_coordinator(me) || is_trusted);
     Peer::new(topology.node(node).peer.clone(), is_neighbour, !is_trusted)
 }

@@ -1,0 +1,58 @@
+//! The first hosts are installed afresh, with the first cluster file.
+
+use std::{fs, process::Command};
+
+use ledgerline_model::Topology;
+use ledgerline_model::cluster::ClusterFile;
+
+use crate::growing::{Added, new_host};
+use crate::harness::*;
+
+async fn forms_no_twin(cluster: Cluster) {
+    let first_file = cluster.dir().join("first.toml");
+    fs::copy(cluster.cluster_file(), &first_file).unwrap();
+    let run = |words: &[&str]| {
+        let output = Command::new(BINARY).args(words).arg("--cluster").arg(&first_file).output();
+        let output = output.unwrap();
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    };
+    let install_afresh = async || {
+        cluster.kill_all();
+        for node in cluster.topology().nodes() {
+            let _ = fs::remove_dir_all(cluster.data_dir(node));
+            cluster.start_node_with(node, &first_file, &[]).unwrap();
+        }
+        until("the nodes to start", async || run(&["status"]).contains("12 of 12")).await;
+    };
+
+    cluster.run(&["host", "add", &new_host(), "--coordinators", "1"]).unwrap();
+    let file = ClusterFile::parse(&fs::read_to_string(cluster.cluster_file()).unwrap()).unwrap();
+    let added = Added::start(&cluster, &[&file.spares[0].name]);
+    let removed = cluster.name(cluster.topology().group(Topology::CATALOG).members[0]);
+    until("its removal", async || cluster.run(&["host", "remove", removed]).is_ok()).await;
+
+    install_afresh().await;
+    let node = cluster.topology().node_named(removed).unwrap();
+    let is_refusal = |it: ledgerline_client::Error| it.to_string().contains("is being called");
+    let tell = async || cluster.client.node(node).bootstrap(Topology::CATALOG).await;
+    until("the removed node to be called", async || tell().await.is_err_and(is_refusal)).await;
+    let said = run(&["bootstrap", "--if-new"]);
+    assert!(said.contains("seems to run on hosts that were added"), "{said}");
+
+    drop(added);
+    install_afresh().await;
+    let mark = cluster.cluster_file().with_extension("formed");
+    fs::copy(mark, first_file.with_extension("formed")).unwrap();
+    let said = run(&["bootstrap", "--if-new"]);
+    assert!(said.contains("these nodes have none of its data"), "{said}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn bootstrap_forms_no_twin_of_a_cluster_that_calls_or_has_left_its_mark() {
+    forms_no_twin(Cluster::small().await).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_of_a_secure_one() {
+    forms_no_twin(Cluster::secure().await).await;
+}

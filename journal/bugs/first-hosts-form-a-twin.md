@@ -1,0 +1,26 @@
+# A rerun of the install script formed a second cluster
+
+**Found by** an independent check of suspected losses, on 372662da.
+
+**How it showed.** The first three hosts were installed afresh with the first cluster file, while their successors ran. `bootstrap --if-new` formed an empty cluster with the same id and keys, which sold a paid seat again.
+It did so even while one of those hosts was still a member, and was being called.
+
+**Cause.** The command asked only the nodes of its own file. They refused the real cluster's calls, whose authorities they did not know, and only logged that.
+
+**Fix.** There are two defences, since each has a gap.
+
+| defence | covers | misses |
+|---|---|---|
+| `bootstrap` writes `cluster.formed` beside the file, also on finding a formed cluster, and forms nothing while that names this cluster. | A real cluster that is down | Files that were copied before the first `bootstrap`, or are read-only |
+| A node with the first layout refuses to be told that it is new within 10 s of a call from an unknown node or authority. Coordinators keep calling the catalog's first holder after its removal, and the command waits 1.5 s for that. | Any copy of the files | A real cluster that is down, or cannot reach that address |
+
+One called node is enough: all must run, and the first member of each group is told before any second.
+
+**Not chosen.** A secret that `init` makes and `bootstrap` uses up. An install script would keep its own copy, and an operator who follows the released manual would lack it.
+
+**Cost.** `bootstrap` takes 1.5 s longer. A script that wipes a test cluster must remove the mark too. A removed host's address gets a connection a second from each coordinator for good.
+Whoever can reach a new node's peer port can put its first `bootstrap` off, though not touch a formed cluster.
+
+**Where it ends.** If both gaps meet, every byte within reach is as on the first day, when the command must succeed.
+
+**Tests.** `twins` among the cluster tests has each defence alone, with and without TLS. In the script the stale copy has the mark, so the first defence answers.
