@@ -205,7 +205,7 @@ impl View<'_> {
     }
 
     fn members(&self, group: &Group) -> Members<'_> {
-        Members(group.members.map(|node| (node, self.replica(group, node))))
+        Members::by(group, |node| self.replica(group, node))
     }
 
     fn replica(&self, group: &Group, node: NodeId) -> Option<&ReplicaStatus> {

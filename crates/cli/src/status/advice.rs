@@ -1,11 +1,13 @@
 //! Why a group has no leader, and what an operator can do about it.
 
+use std::cmp::Reverse;
+
 use ledgerline_model::overview::GroupStatus;
 use ledgerline_model::status::{Halt, ReplicaStatus, Standing, Work};
 use ledgerline_model::{Group, NodeId, Topology};
 
 use super::View;
-use crate::vouch::flag_for;
+use crate::vouch::{flags_for, rebooted::table_reach, waits};
 
 impl View<'_> {
     pub(super) fn why_waiting(&self, group: &Group, status: &GroupStatus) -> Option<String> {
@@ -14,7 +16,7 @@ impl View<'_> {
         }
         let halt = |node| Some((node, self.replica(group, node)?.halt()?));
         if let Some((node, halt)) = group.members.into_iter().find_map(halt) {
-            return Some(self.why_halted(node, halt));
+            return Some(self.why_halted(group, node, halt));
         }
         if self.is_hidden(group) {
             return None;
@@ -33,9 +35,12 @@ impl View<'_> {
         }
         if let Some((leader, silent)) = self.members(group).roll_call() {
             if silent.contains(&Topology::CATALOG) {
-                let why = "a node that is in none of its groups has a later layout, so its disks may be \
-                           old. Copy that node's `layout` file to a coordinator, and restart that one.";
-                return Some(why.into());
+                return Some(format!(
+                    "a node that is in none of its groups has a later layout, so its disks may be \
+                     old. Copy that node's `layout` file to a coordinator, and restart that one. Or \
+                     give up the stores and commits that came since with `{}`.",
+                    self.vouch(group, self.name(leader))
+                ));
             }
             let silent = Vec::from_iter(silent.iter().map(|&it| &*self.topology.group(it).name));
             let (silent, leader) = (silent.join(" and "), self.name(leader));
@@ -55,14 +60,16 @@ impl View<'_> {
                 ));
             } else if self.members(group).any(ReplicaStatus::is_contradicted).is_some() {
                 return Some(format!(
-                    "it has forgotten outcomes: a replica of {silent} has commits that it knows nothing \
-                     of. Put back newer disks, or accept the loss with \
-                     `ledgerline vouch --name {leader} --accept-loss`."
+                    "it has forgotten outcomes: a replica of {silent} knows of commits, a layout or a \
+                     vouch that its disks lack. Start its other nodes or put back newer disks, or \
+                     accept the loss with `{}`.",
+                    self.vouch(group, leader)
                 ));
             }
             return Some(format!(
                 "its roll call needs {silent}, to confirm that its disks are not old. Bring back \
-                 {silent}, or risk wrong outcomes with `ledgerline vouch --name {leader} --yes`."
+                 {silent}, or risk wrong outcomes with `{}`.",
+                self.vouch(group, leader)
             ));
         }
         Some(self.why_no_election(group))
@@ -77,6 +84,13 @@ impl View<'_> {
         let lost = those(|standing| matches!(standing, Some(Standing::Suspect { lost: true, .. })));
         let suspect = those(|standing| matches!(standing, Some(Standing::Suspect { .. })));
         let behind = those(|standing| matches!(standing, Some(Standing::CatchingUp { .. })));
+        let merit = |&node: &NodeId| {
+            self.replica(group, node).map(|it| (!it.storage.has_lost_data, table_reach(it)))
+        };
+        let best_of = |names: &[&str]| {
+            let named = group.members.into_iter().filter(|&it| names.contains(&self.name(it)));
+            self.name(named.min_by_key(|it| Reverse(merit(it))).expect("there is one"))
+        };
         let is_new = self.status.groups.iter().all(|group| group.term.0 == 0);
         let cure = self.members(group).cure();
         match (&down[..], &lost[..], &suspect[..]) {
@@ -87,21 +101,25 @@ impl View<'_> {
                 format!("it has no majority. Start or reconnect {}.", down.join(" or "))
             }
             _ if self.members(group).any(|it| it.storage.is_forked).is_some() => {
-                "it has two histories, since old disks have served clients. Either choice loses some \
-                 commits. Choose a node that has the one to keep, and run `ledgerline vouch --name NAME --accept-loss`."
-                    .into()
+                format!(
+                    "it has two histories, since old disks have served clients. Either choice loses \
+                     some commits. Choose a node that has the one to keep, and run \
+                     `ledgerline vouch --name NAME --accept-loss --group {}`.",
+                    group.name
+                )
             }
             _ if let Some((node, replica)) = self.members(group).last_hollow() => {
                 let name = self.name(node);
-                let or_else = match replica.storage.table_runs {
+                let copying = those(|standing| standing == Some(&Standing::Copying))[0];
+                let or_else = match table_reach(replica) {
                     0 => "No vouch can help".into(),
                     _ => format!(
-                        "Or go on from its old table, without any commit since, with `{}`",
+                        "Or go on from the old table of {name}, without any commit since, with `{}`",
                         self.vouch(group, name)
                     ),
                 };
                 format!(
-                    "no replica has a whole table, since {name} was copying one when the others lost \
+                    "no replica has a whole table, since {copying} was copying one when the others lost \
                      their data. Restore one of their disks. {or_else}."
                 )
             }
@@ -116,12 +134,12 @@ impl View<'_> {
                     _ => "every replica has lost its disk. Restore one of them.".into(),
                 }
             }
-            (_, [first, ..], _) if lost.len() > group.members.minority() => format!(
+            _ if lost.len() > group.members.minority() => format!(
                 "{} have {} lost data, perhaps the only copies of some commits. Restore a disk, or \
                  accept that risk with `{}`.",
                 lost.join(" and "),
                 if lost.len() == 2 { "both" } else { "all" },
-                self.vouch(group, first)
+                self.vouch(group, best_of(&lost))
             ),
             ([down, ..], _, [suspect, ..]) if let Some(cure) = cure => format!(
                 "{suspect} cannot tell whether its disk is current until {down} answers. Start \
@@ -133,7 +151,8 @@ impl View<'_> {
             ),
             ([down, ..], _, [suspect, ..]) => format!(
                 "{suspect} cannot tell whether its disk is current until {down} answers. Start \
-                 {down}, or risk losing commits with `{}`.", self.vouch(group, suspect)
+                 {down}, or risk losing commits with `{}`.",
+                self.vouch(group, suspect)
             ),
             ([], [], [suspect, ..]) if !behind.is_empty() => format!(
                 "{suspect} cannot tell whether its disk is current, and {} has lost data. If this \
@@ -149,9 +168,10 @@ impl View<'_> {
                 if !behind.is_empty() && behind.len() + down.len() > group.members.minority() =>
             {
                 format!(
-                    "{} have heard of a log entry that nobody has. If this lasts, release the one that \
-                 only rebooted with `ledgerline vouch --even-if-behind --name NAME`.",
-                    behind.join(" and ")
+                    "{} have heard of a log entry that nobody has. If this lasts, go on without it \
+                     with `{}`.",
+                    behind.join(" and "),
+                    self.vouch(group, best_of(&behind))
                 )
             }
             _ if let Some(node) = self.members(group).any(has_only_rebooted) => {
@@ -172,22 +192,30 @@ impl View<'_> {
             {
                 format!(
                     "it waits for a log entry that only a lost disk had. If this lasts, accept that with \
-                 `ledgerline vouch --even-if-behind --name {}`.",
-                    self.name(node)
+                     `{}`.",
+                    self.vouch(group, self.name(node))
                 )
             }
             _ => "its replicas are electing a leader, or cannot reach each other.".into(),
         }
     }
 
-    /// The command for that member.
+    /// The command for that member. It speaks for the node's other replicas too, unless they run other risks.
     fn vouch(&self, group: &Group, name: &str) -> String {
-        let replica = self.topology.node_named(name).and_then(|node| self.replica(group, node));
-        let flag = replica.map_or("", |it| flag_for(it, &self.members(group)));
-        format!("ledgerline vouch --name {name}{flag}")
+        let node = self.topology.node_named(name).expect("it is a member");
+        let flags_in = |group: &Group| {
+            let (replica, members) = (self.replica(group, node)?, self.members(group));
+            waits(node, replica, &members).then(|| flags_for(node, replica, &members))
+        };
+        let flags = flags_in(group).unwrap_or_default();
+        let others = self.topology.groups_of(node).filter(|it| it.id != group.id);
+        match others.filter_map(flags_in).all(|it| it == flags) {
+            true => format!("ledgerline vouch --name {name}{flags}"),
+            false => format!("ledgerline vouch --name {name}{flags} --group {}", group.name),
+        }
     }
 
-    fn why_halted(&self, node: NodeId, halt: Halt) -> String {
+    fn why_halted(&self, group: &Group, node: NodeId, halt: Halt) -> String {
         let name = |group| &self.topology.group(group).name;
         let why = match halt {
             Halt::LogBehind { group, commits } => format!(
@@ -214,11 +242,8 @@ impl View<'_> {
                  group has lost data, that is a bug. Go back to the build that committed it"
             ),
         };
-        let name = self.name(node);
-        format!(
-            "it has HALTED, because {why}, or accept the loss with \
-             `ledgerline vouch --name {name} --accept-loss`."
-        )
+        let vouch = self.vouch(group, self.name(node));
+        format!("it has HALTED, because {why}, or accept the loss with `{vouch}`.")
     }
 }
 
@@ -238,26 +263,37 @@ mod tests {
 
     use super::*;
 
-    /// What is said of a shard whose members stand so, each with so many files in its table.
+    /// What is said of a shard whose members stand so, each with so many entries and files in its table.
     fn advice(members: [(Standing, u64); 3]) -> String {
+        advice_in(members, |_| {})
+    }
+
+    fn advice_in(members: [(Standing, u64); 3], change: fn(&mut Group)) -> String {
         let hosts = ["a", "b", "c"].map(|it| Host { name: it.into(), zone: None });
         let mut ports = 7_000..;
         let address = |host: &Host| format!("{}:{}", host.name, ports.next().unwrap());
         let file = Shape::Small.layout().cluster_file("test".into(), &hosts, &[], address);
         let topology = Topology::new(file.unwrap()).unwrap();
-        let group = &topology.shards()[0];
+        let group = &mut topology.shards()[0].clone();
+        change(group);
         let mut nodes = Vec::from_iter(topology.nodes().map(|_| None));
         for (node, (standing, table_runs)) in group.members.into_iter().zip(members) {
             let has_lost_data = matches!(standing, Standing::Suspect { lost: true, .. });
+            let is_hollow = standing == Standing::Copying;
             let replicas = vec![ReplicaStatus {
                 group: group.id,
                 standing,
                 term: Term(1),
                 leader: None,
                 serving: false,
-                last_index: 0,
-                applied_index: 0,
-                storage: StorageStats { table_runs, has_lost_data, ..Default::default() },
+                last_index: table_runs,
+                applied_index: table_runs,
+                storage: StorageStats {
+                    table_runs,
+                    has_lost_data,
+                    is_hollow,
+                    ..Default::default()
+                },
                 work: Work::Shard(Box::default()),
             }];
             let (reads, turns) = Default::default();
@@ -289,5 +325,27 @@ mod tests {
         assert!(said.ends_with("No vouch can help."), "{said}");
         let said = advice([lost(), hollow, (Standing::Sound, 1)]);
         assert!(!said.contains("whole table"), "{said}");
+    }
+
+    fn lost(entries: u64) -> (Standing, u64) {
+        (Standing::Suspect { lost: true, silent: Vec::new() }, entries)
+    }
+
+    #[test]
+    fn an_old_disk_with_a_newer_table_is_preferred() {
+        let said = advice([lost(0), (Standing::Copying, 1), lost(2)]);
+        assert!(said.ends_with("`ledgerline vouch --name seats-0c --accept-loss`."), "{said}");
+    }
+
+    #[test]
+    fn a_vouch_beside_a_newcomer_that_has_not_joined_is_printed_with_its_flag() {
+        let members = || [lost(0), lost(0), (Standing::Sound, 1)];
+        let said = advice(members());
+        assert!(said.ends_with("`ledgerline vouch --name seats-0a`."), "{said}");
+        let said = advice_in(members(), |group| {
+            group.tenures.resize(3, Default::default());
+            group.tenures[1].is_new = true;
+        });
+        assert!(said.ends_with("`ledgerline vouch --name seats-0a --accept-loss`."), "{said}");
     }
 }

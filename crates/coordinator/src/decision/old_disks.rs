@@ -32,6 +32,9 @@ impl DecisionReplica {
                 }
                 _ => Cause::Contradicted,
             });
+            if roll_call.lacks_a_layout() {
+                self.replica.excuse();
+            }
             roll_call.accept_loss();
             self.trust = Trust::Vouched;
         }
@@ -40,9 +43,6 @@ impl DecisionReplica {
     pub fn excuse_silent_shards(&mut self) -> bool {
         let was_waiting = self.roll_call.as_mut().is_some_and(RollCall::excuse_the_silent);
         if was_waiting {
-            if self.roll_call.as_ref().is_some_and(RollCall::lacks_a_shard) {
-                self.replica.excuse();
-            }
             self.replica.keep_set_aside();
             self.replica.note_in_use();
         }
@@ -98,8 +98,10 @@ impl DecisionReplica {
         self.issued =
             self.issued.max(memory.issued.max(memory.layout.version).min(Timestamp(furthest)));
         let term = memory.group_term.min(Term(nonce.term.0 + BELIEVED_TERMS));
+        let has_leapt = term >= nonce.term.after_a_leap();
+        self.roll_call.iter_mut().filter(|_| has_leapt).for_each(|it| it.note_missed_vouch(shard));
         // Until then a shard could hold the group up anyway, by its silence.
-        if !self.replica.is_in_use() && term > nonce.term {
+        if !self.replica.is_in_use() && term > nonce.term && !has_leapt {
             self.replica.hear_of_term(term);
         } else if self.replica.term().is_some_and(|it| it < term) && self.believed.insert(shard) {
             self.later_term = self.later_term.max(Some(term));

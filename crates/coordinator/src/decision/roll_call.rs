@@ -23,7 +23,11 @@
 //! shard's layout too, and the leader waits for one with more shards as it would for an answer. A store that is forming has no commits.
 //! The other shards may be as old, so it asks the spares too, and heeds the nodes that its layout lacks, which call by themselves.
 //! Those may be down or may not exist, so after a reboot it waits for them only a moment. But whenever one does name a shard
-//! that it lacks, it stops until it has that layout, or an operator has excused it.
+//! that it lacks, it stops until it has that layout, or an operator has accepted the loss.
+//!
+//! A replica that is vouched for takes its seat unknown to some members, which would later accept its former machine
+//! and disk. It leaps to a far later term, which the shards' leaders hear of. A leader that is a leap behind is contradicted,
+//! unless every member follows it: one of them would know better.
 //!
 //! After a vouch it holds nothing up, but goes on asking. Once no shard is ahead, the vouch has lapsed,
 //! and cannot excuse a later loss.
@@ -83,6 +87,8 @@ pub struct RollCall {
     named_by_others: LayoutMark,
     /// That layout has a shard which this node's lacks.
     lacks_a_shard: bool,
+    /// A shard that has heard of a term from after a vouch, of which this leader knows nothing.
+    missed_a_vouch: Option<GroupId>,
     is_vouched: bool,
 }
 
@@ -136,6 +142,7 @@ impl RollCall {
             spares: BTreeMap::new(),
             named_by_others: shared.forgotten,
             lacks_a_shard: false,
+            missed_a_vouch: None,
             by_replica: BTreeMap::new(),
             finding,
             unfenced: BTreeMap::new(),
@@ -191,8 +198,17 @@ impl RollCall {
         }
     }
 
-    pub fn lacks_a_shard(&self) -> bool {
+    fn lacks_a_shard(&self) -> bool {
         self.lacks_a_shard && !self.is_excused && !self.is_vouched
+    }
+
+    /// Whether it would wait without end for a layout that some node has named.
+    pub fn lacks_a_layout(&self) -> bool {
+        self.lacks_a_shard() || !self.later_layouts.is_empty() && !self.is_in_use
+    }
+
+    pub fn note_missed_vouch(&mut self, shard: GroupId) {
+        self.missed_a_vouch = Some(shard);
     }
 
     fn silent_spares(&self) -> impl Iterator<Item = NodeId> {
@@ -204,7 +220,7 @@ impl RollCall {
         self.finding.is_some()
             || !self.is_in_use && !self.is_vouched && self.is_listening
             || !self.is_in_use && now < self.waits_until && self.silent_spares().next().is_some()
-            || self.lacks_a_shard()
+            || self.is_contradicted()
             || self.silent.values().any(|&tally| self.waits_on(tally, now))
             || !self.later_layouts.is_empty() && self.waits_on(Tally::TooFew, now)
             || !self.unfenced.is_empty() && self.waits_on(Tally::TooFew, now)
@@ -233,6 +249,7 @@ impl RollCall {
             .silent
             .iter()
             .chain(ahead.map(|shard| (shard, &Tally::TooFew)))
+            .chain(self.missed_a_vouch.iter().map(|shard| (shard, &Tally::OneIsAhead)))
             .filter(|&(&group, &tally)| {
                 self.waits_on(tally, now) || group == Topology::CATALOG && self.lacks_a_shard()
             })
@@ -240,9 +257,10 @@ impl RollCall {
         awaited.map(|(&shard, _)| shard).collect()
     }
 
-    /// Whether a shard's replica has more than there is.
+    /// Whether some node knows of commits, a layout or a vouch that the group's disks lack.
     pub fn is_contradicted(&self) -> bool {
-        !self.is_vouched && self.silent.values().any(|&tally| tally == Tally::OneIsAhead)
+        let is_one_ahead = self.silent.values().any(|&tally| tally == Tally::OneIsAhead);
+        !self.is_vouched && (is_one_ahead || self.lacks_a_layout() || self.missed_a_vouch.is_some())
     }
 
     pub fn has_found_nothing(&self) -> bool {
@@ -258,9 +276,8 @@ impl RollCall {
     pub fn excuse_the_silent(&mut self) -> bool {
         self.has_found_nothing()
             && !self.is_vouched
-            && (self.silent.values().any(|&tally| tally == Tally::TooFew)
-                || !self.later_layouts.is_empty())
-            && (!std::mem::replace(&mut self.is_in_use, true) || self.lacks_a_shard())
+            && self.silent.values().any(|&tally| tally == Tally::TooFew)
+            && !std::mem::replace(&mut self.is_in_use, true)
     }
 
     pub fn halt(&self) -> Option<Halt> {
@@ -292,6 +309,7 @@ impl RollCall {
     pub fn turn(&mut self, feeds: &Feeds, replica: &Replica, shared: &mut Shared) {
         self.is_in_use |= replica.is_in_use();
         self.is_excused = replica.is_excused();
+        self.missed_a_vouch.take_if(|_| replica.is_followed_by_all());
         self.is_listening = shared.listening.has_just_begun();
         self.heed(shared.forgotten, &shared.topology);
         self.unfenced.retain(|&shard, term| *term > feeds.of(shard).fence);

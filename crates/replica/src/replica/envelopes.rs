@@ -1,7 +1,7 @@
 //! What every message says beside its content, and which messages are believed. The rules are in `link` and `tenures`.
 
 use super::Replica;
-use crate::basics::Member;
+use crate::basics::{Fitness, Member};
 use crate::link::Link;
 use crate::message::{Envelope, Message};
 use crate::rollback::tenures::Tenures;
@@ -150,7 +150,7 @@ impl Replica {
         }
         (link.silent_ticks, link.answers.echo) = (0, envelope.echo);
         link.lateness = if envelope.is_busy { 0 } else { self.ticks.saturating_sub(envelope.echo) };
-        link.fitness = envelope.fitness;
+        (link.fitness, link.is_hollow) = (envelope.fitness, envelope.fitness == Fitness::Hollow);
         self.note_holding(from, envelope.holding);
         self.is_excused |= envelope.is_excused;
         if envelope.is_in_use {

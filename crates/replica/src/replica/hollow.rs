@@ -131,13 +131,18 @@ impl Replica {
         self.continue_download();
     }
 
-    /// Whether it has a table, and every other member has said that it has none which reaches the log.
+    /// Whether it has a table, and every other member has said that it is hollow too, or has no more.
+    /// One that has just started has yet to apply its log, so that counts as well as its table.
     pub(super) fn has_the_last_table(&self) -> bool {
-        let base = self.raft.store().base().index;
-        let is_of_no_use =
-            |peer: Member| self.links[peer.0].applied_index.is_some_and(|it| it < base);
+        let is_of_no_use = |peer: Member| {
+            let link = &self.links[peer.0];
+            let logged = link.last.map_or(0, |it| it.position.index);
+            link.applied_index
+                .is_some_and(|it| link.is_hollow || it.max(logged) <= self.applied.index)
+        };
+        let is_checkpointed = self.checkpoints.latest.manifest.position.index > 0;
         self.is_copying()
-            && self.checkpoints.latest.manifest.position.index > 0
+            && (is_checkpointed || self.table.unflushed_bytes() > 0)
             && self.peers().all(is_of_no_use)
     }
 

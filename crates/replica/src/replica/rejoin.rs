@@ -2,7 +2,7 @@
 
 use std::io;
 
-use ledgerline_model::{Term, loss::Cause};
+use ledgerline_model::{GroupKind, Term, loss::Cause};
 use ledgerline_protocol::probe;
 use ledgerline_storage::{Job, Lane, directory};
 use raft::StateRole;
@@ -32,6 +32,9 @@ impl Replica {
         if self.detector.is_forked() || self.standing.is_lost() || self.standing.is_sound() {
             return false;
         } else if self.standing.is_suspect() {
+            if self.group.kind == GroupKind::Decision {
+                self.standing.leap_beyond(self.raft.term());
+            }
             self.end_inquiry(true);
         } else if !self.may_go_unasked() {
             return false;
@@ -102,10 +105,11 @@ impl Replica {
             self.void_marks();
         }
         if self.standing.is_suspect() {
-            self.end_inquiry(true);
+            return self.end_inquiry(true);
         } else if !self.standing.is_sound() {
             self.become_sound();
-        } else if self.has_the_last_table() {
+        }
+        if self.has_the_last_table() {
             self.go_on_from_the_table();
         }
     }
@@ -113,12 +117,12 @@ impl Replica {
     fn cost_of_a_vouch(&self) -> Option<Cause> {
         if self.detector.is_forked() {
             Some(Cause::OtherHistory)
+        } else if !self.standing.is_suspect() && self.has_the_last_table() {
+            Some(Cause::OldTable)
         } else if self.standing.is_suspect() || self.standing.is_lost() {
             Some(Cause::EmptyOrOldDisk)
         } else if !self.standing.is_sound() {
             Some(Cause::MissingEntries)
-        } else if self.has_the_last_table() {
-            Some(Cause::OldTable)
         } else {
             self.lacks_a_marked_entry().then_some(Cause::MissingEntries)
         }

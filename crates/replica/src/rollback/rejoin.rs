@@ -28,7 +28,7 @@
 
 use std::mem;
 
-use ledgerline_model::Membership;
+use ledgerline_model::{Membership, Term};
 use ledgerline_protocol::probe;
 use ledgerline_storage::Provenance;
 use raft::eraftpb::{self, MessageType};
@@ -272,6 +272,13 @@ impl Standing {
     pub fn hear_of_term(&mut self, term: u64) {
         if let Phase::Suspect { rejoin_round, .. } = &mut self.phase {
             rejoin_round.hear_of_term(term);
+        }
+    }
+
+    /// A suspect will adopt a term that shows other groups that it was vouched for.
+    pub fn leap_beyond(&mut self, term: u64) {
+        if let Phase::Suspect { rejoin_round, .. } = &mut self.phase {
+            rejoin_round.term = Term(rejoin_round.term.max(term)).after_a_leap().after_a_leap().0;
         }
     }
 

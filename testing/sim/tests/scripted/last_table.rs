@@ -6,7 +6,8 @@ use ledgerline_model::status::Standing;
 use ledgerline_model::{GroupId, NodeId};
 use ledgerline_protocol::Admin;
 use ledgerline_sim::cluster::platter::Directory;
-use ledgerline_sim::{clients::ops, ms};
+use ledgerline_sim::{clients::ops, ms, us};
+use ledgerline_storage::Lane;
 
 use crate::{C0, LOST_TRACK, Script};
 
@@ -143,4 +144,55 @@ fn a_vouch_gives_up_no_log_while_another_member_may_have_a_table() -> Result<()>
     script.cluster.heal();
     script.replicas_agree(SHARD)?;
     script.finds_sold(&["1", "2", "3", "4", "5"])
+}
+
+#[test]
+fn nor_while_another_has_yet_to_apply_its_log() -> Result<()> {
+    let mut script = Script::forgetful(3_600);
+    let [emptied, rebooted, hollow] = script.setup.topology.group(SHARD).members.three();
+    script.sell_seat("0")?;
+    script.run_for(ms(500));
+    script.cluster.stall(rebooted, &[Lane::Checkpoint]);
+    script.make_hollow(hollow, SHARD)?;
+    [emptied, rebooted].into_iter().for_each(|node| script.cluster.cut_power(node));
+    script.cluster.swap_files(emptied, SHARD, Directory::default());
+    script.cluster.start(emptied);
+    script.run_for(ms(1_000));
+
+    script.cluster.tuning.turn_work = 1;
+    script.cluster.start(rebooted);
+    for _ in 0..500 {
+        script.cluster.admin(hollow, Admin::Vouch(SHARD));
+        script.run_for(us(10));
+    }
+    let losses = script.cluster.replica(hollow, SHARD).context(LOST_TRACK)?.storage.losses;
+    ensure!(losses.is_empty(), "it has accepted {losses:?}");
+    Ok(())
+}
+
+#[test]
+fn an_old_disk_with_a_newer_table_is_the_one_to_go_on_from() -> Result<()> {
+    let mut script = Script::forgetful(3_600);
+    let [emptied, old, hollow] = script.setup.topology.group(SHARD).members.three();
+    script.sell_seat("early")?;
+    script.run_for(ms(500));
+    script.cluster.crash(hollow);
+    script.sell_seat("middle")?;
+    script.run_for(ms(500));
+    let [_, backup, _] = script.back_up(SHARD);
+    script.make_hollow(hollow, SHARD)?;
+    script.cluster.has_lost_data = true;
+    [emptied, old].into_iter().for_each(|node| script.cluster.cut_power(node));
+    script.lose_held();
+    script.reboot_on(emptied, Directory::default());
+    script.reboot_on(old, backup);
+    script.expect_exposure(&[hollow], SHARD);
+    for node in [hollow, old, old] {
+        script.run_for(ms(2_000));
+        script.cluster.admin(node, Admin::Vouch(SHARD));
+    }
+    script.run_for(ms(2_000));
+    script.accept_each_loss(SHARD)?;
+    script.finds_sold(&["early", "middle"])?;
+    script.replicas_agree(SHARD)
 }

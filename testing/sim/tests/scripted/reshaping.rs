@@ -149,7 +149,7 @@ fn an_added_store_exposes_old_disks_though_all_the_other_groups_are_as_old() -> 
 }
 
 /// Every first node goes back to before a store that has had a commit. Its nodes are the first spares, or else are added.
-fn restored_to_before_payments(spares: usize) -> Result<(Script, TxnId)> {
+pub fn restored_to_before_payments(spares: usize) -> Result<(Script, TxnId)> {
     let mut script = Script::with(Setup::steady(Shape::default()).with_room_to_grow(spares));
     let backups = [Topology::CATALOG, DECISION, FIRST_SHARD].map(|it| (it, script.back_up(it)));
     let hosts = NewHost { spares: (0..SPARES.len()).map(spare).collect(), authority: None };

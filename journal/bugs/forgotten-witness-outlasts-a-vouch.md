@@ -1,0 +1,32 @@
+# A replaced machine passed for current after a vouch
+
+**Found by** an independent check of suspected losses, on 372662da. **Fixed in part.**
+
+**How it showed.** W was away while M's volume was copied to another machine, so M needed `vouch --rebooted`, which was true. M and A sold a seat. Then A died, and M started on its first machine, whose witness had never been cleared.
+M and W called the sale aborted, and the seat was sold again.
+
+**Cause.** Only M's later generation speaks against its first machine. A vouch lets it take that with only A knowing.
+
+**Fix.** Others are told. A decision group's replica that is vouched for leaps 1,000 terms ahead, and every shard's leader hears of each term that serves. A new leader's roll call already asks them for it.
+One that is 500 or more behind is now contradicted, and serves nobody until every member follows it or an operator accepts the loss. No message or file has changed.
+A shard needs nothing of the kind: its new leader holds its log against the feeds, and halts.
+
+| option | verdict |
+|---|---|
+| A witness expires some seconds after its process | The script's node is away for about three. Any limit turns long restarts into reboots, which stop a group while another member is away. |
+| `vouch` refuses a disk that has moved | It is the only way on for that operator, who would add the flag. |
+| Any later term contradicts a leader | M and W reach the very term that M and A had. |
+| A leap contradicts a leader, whoever follows it | Built first. A store that named false terms then stopped a healthy group, as `a_store_that_keeps_naming_later_terms_deposes_each_coordinator_only_once` showed. |
+
+**Cost.** Such a store can hold a new leader up while a member is away. It [could halt it before](lying-store-halts-decisions.md).
+
+## What remains
+
+- No shard's leader that has heard of the term answers within the roll call's second, because all have restarted or are cut off, and no shard that answers has logged a later commit.
+- The catalog has no roll call while it is in use. M and W may then [serve from an old one](../a-whole-group-on-old-disks.md).
+
+**No rule within the group can close it.** Take a second history, in which M and W are merely killed and started again, and A dies. Their disks, witnesses and messages are the same in both, and in the second they are promised to go on.
+So only a node outside the group can tell the two apart. If the leader waited for such nodes without end, one dead shard would stop every outcome after a plain restart.
+To have the shards log the term would cover their restarts, though not their absence. That is not built.
+
+**Tests.** `contradicted::a_machine_that_was_replaced_under_a_vouch_denies_no_sale`, and the expected failure `nor_if_every_store_has_restarted_too`. In the script the old disk still starts as sound, and its group now answers nobody.
