@@ -1,12 +1,13 @@
 """Timers, currencies, dates and ranges, in every client."""
 
+import subprocess
 import time
 import uuid
 
 import pytest
 
 from drivers import driving
-from harness import eventually
+from harness import eventually, tool
 from steps import add, balance, on_key, open_account, set_timer, transfer
 from test_data import aborted, committed
 from test_security import ledgerline
@@ -137,3 +138,29 @@ def test_a_token_charges_a_buyer_and_no_other_account(language, secure_cluster, 
         eventually("the timer to fire", lambda: driver.read(balance(venue)) == ["2"])
         entries = {"op": "ledger.entries", "account": venue, "limit": 9, "dated": True}
         assert [app for *_, app in driver.call("scan", reads=[entries])["results"]] == ["box"] * 2
+
+
+# Go reads the clock past the C library, so `id_test.go` has its case. Java's ids keep no state.
+@pytest.mark.parametrize("language", ["python", "rust", "typescript"], indirect=True)
+def test_new_ids_follow_a_clock_that_is_put_right(language, cluster, tmp_path, monkeypatch):
+    clock = tmp_path / "clock"
+    clock.write_text("+9h")
+    library = subprocess.check_output(
+        [tool("faketime"), "-m", "now", "printenv", "LD_PRELOAD"], text=True
+    )
+    faked = {"LD_PRELOAD": library.strip(), "FAKETIME_TIMESTAMP_FILE": str(clock)}
+    faked |= {
+        "FAKETIME_NO_CACHE": "1",
+        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+        "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+    }
+    monkeypatch.setattr(cluster, "env", cluster.env | faked)
+
+    def hours_ahead(id):
+        return round((int(id.replace("-", "")[:12], 16) / 1000 - time.time()) / 3600)
+
+    with driving(language, cluster) as driver:
+        assert hours_ahead(driver.new_id()) == 9
+        (tmp_path / "right").write_text("+0")
+        (tmp_path / "right").replace(clock)
+        assert hours_ahead(driver.new_id()) == 0

@@ -101,7 +101,7 @@ func (r *routes) linkFor(c *call) *link {
 
 func (r *routes) newID() uuid.UUID {
 	for {
-		id := uuid.Must(uuid.NewV7())
+		id := generateID()
 		if to := r.of(id[:]); to.nearness == r.best && !to.isSpare {
 			return id
 		}

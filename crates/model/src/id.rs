@@ -1,11 +1,11 @@
 //! Names for things. Each is its own type, so that one cannot be passed for another.
 
-use std::{fmt, str::FromStr};
+use std::{fmt, str::FromStr, time::SystemTime};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use uuid::Uuid;
 
-use crate::Invalid;
+use crate::{Date, Invalid};
 
 macro_rules! number {
     ($(#[$doc:meta])* $name:ident($int:ty)) => {
@@ -164,12 +164,13 @@ text_or_bytes!(TxnId(u128));
 impl TxnId {
     /// A new id, from the system's clock and randomness.
     pub fn generate() -> Self {
-        Self(Uuid::now_v7().as_u128())
+        // The library's own date never goes back, even after a clock is put right.
+        Self::generate_at(Date::from(SystemTime::now()).0)
     }
 
     /// A new id for a date other than this machine's.
     pub fn generate_at(unix_ms: u64) -> Self {
-        let random = Self::generate().0 & ((1 << 80) - 1);
+        let random = Uuid::now_v7().as_u128() & ((1 << 80) - 1);
         Self(u128::from(unix_ms.min(Self::LAST_UNIX_MS)) << 80 | random)
     }
 

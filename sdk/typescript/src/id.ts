@@ -7,7 +7,8 @@ export class Id {
   private constructor(readonly bytes: Buffer) {}
 
   static generate(): Id {
-    return new Id(v7(undefined, Buffer.allocUnsafe(16)));
+    // Left to itself, the library never lets its date go back, even after a clock is put right.
+    return new Id(v7({ msecs: Date.now() }, Buffer.allocUnsafe(16)));
   }
 
   static of(bytes: Uint8Array): Id {

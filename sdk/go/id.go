@@ -1,0 +1,15 @@
+package ledgerline
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/google/uuid"
+)
+
+// generateID has the clock's date. The library's own never goes back, even after a clock is put right.
+func generateID() uuid.UUID {
+	id := uuid.Must(uuid.NewV7())
+	binary.BigEndian.PutUint64(id[:], uint64(time.Now().UnixMilli())<<16|uint64(binary.BigEndian.Uint16(id[6:])))
+	return id
+}
