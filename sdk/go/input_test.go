@@ -12,7 +12,10 @@ import (
 	"ledgerline"
 )
 
-const seats = ledgerline.KV("seats")
+const (
+	seats  = ledgerline.KV("seats")
+	orders = ledgerline.Documents("orders")
+)
 
 // unanswered returns a client whose coordinator never says anything.
 func unanswered(t *testing.T) *ledgerline.Client {
@@ -36,6 +39,9 @@ func TestABadOpIsRejectedBeforeItIsSent(t *testing.T) {
 		"two conditions":            put.If(ledgerline.Present).If(ledgerline.Equals("v")),
 		"a condition on a transfer": ledgerline.Ledger("payments").Transfer("a", "b", 1).If(ledgerline.Absent),
 		"a document with a NaN":     ledgerline.Documents("orders").Put("p", "k", math.NaN()).If(ledgerline.Absent),
+		"a document in Latin-1":     orders.Put("p", "k", &struct{ Names []any }{[]any{"Jos\xe9"}}),
+		"a patch with a cut name":   orders.Patch("p", "k", map[string]int{"Jos\xc3": 1}),
+		"a condition in Latin-1":    orders.Check("p", "k", ledgerline.EqualsDocument("Jos\xe8")),
 	} {
 		_, err := client.Commit(t.Context(), op)
 		if _, ok := errors.AsType[*ledgerline.RejectedError](err); !ok {

@@ -1,7 +1,6 @@
 package ledgerline
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 
@@ -50,8 +49,8 @@ func EqualsCounter(value int64) Condition {
 
 // EqualsDocument holds if the document is equal to body.
 func EqualsDocument(body any) Condition {
-	text, err := json.Marshal(body)
-	return Condition{Equals(string(text)).message, err}
+	text, err := documentText(body)
+	return Condition{Equals(text).message, err}
 }
 
 func equals(value *pb.Value) Condition {

@@ -177,7 +177,8 @@ func entryOf(message *pb.Entry) Entry {
 }
 
 // Documents names a document store: JSON bodies, ordered by key within a partition. A body is
-// anything that [json.Marshal] takes. A [json.RawMessage] or a [json.Number] keeps every digit.
+// anything that [json.Marshal] takes, if its text is UTF-8. A [json.RawMessage] or a [json.Number]
+// keeps every digit.
 type Documents string
 
 // A Document is a key with its body.
@@ -198,14 +199,14 @@ func (d Document) Decode(into any) error {
 
 // Put stores a document.
 func (s Documents) Put(partition, key string, body any) Op {
-	text, err := json.Marshal(body)
-	return s.op(&pb.DocOp{Partition: partition, Key: key, Change: &pb.DocOp_Put{Put: string(text)}}, err)
+	text, err := documentText(body)
+	return s.op(&pb.DocOp{Partition: partition, Key: key, Change: &pb.DocOp_Put{Put: text}}, err)
 }
 
 // Patch applies an RFC 7396 merge patch. Patching a missing document creates it.
 func (s Documents) Patch(partition, key string, patch any) Op {
-	text, err := json.Marshal(patch)
-	change := &pb.DocOp_Patch{Patch: string(text)}
+	text, err := documentText(patch)
+	change := &pb.DocOp_Patch{Patch: text}
 	return s.op(&pb.DocOp{Partition: partition, Key: key, Change: change}, err)
 }
 
@@ -235,8 +236,8 @@ func (s Documents) Scan(partition string) Scan[Document] { return s.scan(partiti
 
 // ScanWhere asks for the documents in which each top-level field of where is equal.
 func (s Documents) ScanWhere(partition string, where any) Scan[Document] {
-	text, err := json.Marshal(where)
-	return s.scan(partition, new(string(text)), err)
+	text, err := documentText(where)
+	return s.scan(partition, &text, err)
 }
 
 func (s Documents) scan(partition string, where *string, err error) Scan[Document] {

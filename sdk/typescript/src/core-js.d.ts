@@ -7,7 +7,7 @@ declare module "core-js-pure/actual/json/index.js" {
     ): unknown;
     stringify(
       value: unknown,
-      replacer: (key: string, value: unknown) => unknown,
+      replacer: (this: Record<string, unknown>, key: string, value: unknown) => unknown,
     ): string | undefined;
     rawJSON(text: string): unknown;
   };

@@ -34,15 +34,28 @@ export function parseJson(text: string): Json {
   }) as Json;
 }
 
-/** Takes what `JSON.stringify` does, and also a `bigint` and an `ExactNumber`, but not a NaN. */
+/**
+ * Takes what `JSON.stringify` does, and also a `bigint` and an `ExactNumber`. It refuses what that
+ * would turn into `null` or `{}`: a NaN, an invalid date, a `Map`, a `Set` or a promise.
+ */
 export function stringifyJson(document: unknown): string {
-  const text = json.stringify(document, (_, value) => {
+  const text = json.stringify(document, function (key, value) {
+    // `value` has been through `toJSON`, which many applications give to `BigInt`.
+    const exact = [this[key], value].find(isExact);
+    if (exact !== undefined) return json.rawJSON(String(exact));
     if (typeof value === "number" && !Number.isFinite(value)) {
       throw new RangeError(`JSON has no number ${value}`);
     }
-    const isExact = typeof value === "bigint" || value instanceof ExactNumber;
-    return isExact ? json.rawJSON(String(value)) : value;
+    if (value === null && this[key] instanceof Date) throw new TypeError("a date is invalid");
+    if (value instanceof Map || value instanceof Set || value instanceof Promise) {
+      throw new TypeError(`a document cannot have a ${value.constructor.name}`);
+    }
+    return value;
   });
   if (text === undefined) throw new TypeError(`a document cannot be of type ${typeof document}`);
   return text;
+}
+
+function isExact(value: unknown): boolean {
+  return typeof value === "bigint" || value instanceof ExactNumber;
 }

@@ -4,7 +4,16 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { type AddressInfo, createServer } from "node:net";
 import { test } from "node:test";
-import { Client, Documents, ExactNumber, Kv, Ledger, parseJson } from "../src/index.js";
+import { Id } from "../src/id.js";
+import {
+  Client,
+  Documents,
+  ExactNumber,
+  Kv,
+  Ledger,
+  parseJson,
+  stringifyJson,
+} from "../src/index.js";
 
 const [seats, payments, orders] = [
   new Kv("seats"),
@@ -63,4 +72,31 @@ test("a body that returns before its reads are answered commits nothing", async 
     transaction.write(payments.transfer("a", "b", 1));
   });
   await assert.rejects(checkout, /is an await missing/);
+});
+
+test("a bigint keeps its digits, whatever the application's toJSON makes of it", (context) => {
+  context.after(() => Reflect.deleteProperty(BigInt.prototype, "toJSON"));
+  const text = '{"barcodes":[9007199254740993],"total":9007199254740995}';
+  for (const respell of [String, Number]) {
+    Reflect.set(BigInt.prototype, "toJSON", function (this: bigint) {
+      return respell(this);
+    });
+    assert.equal(stringifyJson(parseJson(text)), text);
+    assert.equal(stringifyJson(2n ** 60n), "1152921504606846976");
+  }
+});
+
+test("what JSON would write as empty or as null is refused", () => {
+  for (const value of [new Map([["a", 1]]), new Set([1]), Promise.resolve(1), new Date("soon")]) {
+    assert.throws(() => stringifyJson({ value }), TypeError);
+  }
+  assert.equal(stringifyJson([new Date(0)]), '["1970-01-01T00:00:00.000Z"]');
+});
+
+test("an id's date follows a clock that is put back", (context) => {
+  const now = Date.now();
+  for (const date of [now + 9 * 3_600_000, now]) {
+    context.mock.method(Date, "now", () => date);
+    assert.equal(Id.generate().bytes.readUIntBE(0, 6), date);
+  }
 });

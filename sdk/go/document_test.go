@@ -1,0 +1,21 @@
+package ledgerline
+
+import (
+	"encoding/json"
+	"testing"
+)
+
+func TestADocumentIsSentNoLongerThanItWasRead(t *testing.T) {
+	for want, body := range map[string]any{
+		`"<td>&</td>"`:     "<td>&</td>",
+		`["<td>"]`:         json.RawMessage(`["<td>"]`),
+		"\"\u2028\ufffd\"": "\u2028\ufffd",
+		`"\\u2028\\ufffd"`: `\u2028\ufffd`,
+		`["\ufffd"]`:       []json.RawMessage{[]byte(`"\ufffd"`)},
+	} {
+		op := Documents("orders").Put("p", "k", body)
+		if got := op.message.GetDoc().GetPut(); got != want || op.err != nil {
+			t.Errorf("got %s and %v, not %s", got, op.err, want)
+		}
+	}
+}
