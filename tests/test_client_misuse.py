@@ -1,9 +1,11 @@
 """What the Python client cannot honour, it refuses."""
 
+import asyncio
+
 import pytest
 
 from harness import seats
-from ledgerline import Aborted, Client, Equals
+from ledgerline import Aborted, AsyncClient, Client, Equals
 
 
 def test_an_empty_list_of_coordinators_does_not_mean_the_environments_cluster(monkeypatch):
@@ -30,3 +32,32 @@ def test_a_write_that_would_never_be_sent_is_an_error(client):
 def test_a_token_is_never_sent_in_the_clear():
     with pytest.raises(ValueError, match="https"):
         Client(["https://127.0.0.1:1", "http://127.0.0.1:2"], token="secret")
+
+
+async def sell_async(txn):
+    txn.write(seats.put("p", "late", "v"))
+
+
+def sell_lazily(txn):
+    yield txn.write(seats.put("p", "late", "v"))
+
+
+@pytest.mark.parametrize("rest", [sell_async, sell_lazily])
+def test_a_body_that_returns_its_work_undone_commits_nothing(cluster, client, rest):
+    def body(txn):
+        txn.write(seats.put("p", "early", "v"))
+        return rest(txn)
+
+    async def forgets_to_await(txn):
+        return body(txn)
+
+    async def through_asyncio():
+        async with AsyncClient(cluster.urls) as it:
+            await it.transact(forgets_to_await)
+
+    with pytest.raises(TypeError, match="has not run"):
+        client.transact(body, id=client.new_id())
+    with pytest.raises(TypeError, match="has not run"):
+        asyncio.run(through_asyncio())
+    assert client.read(seats.scan("p")).items == []
+    assert list(client.transact(lambda txn: (n for n in range(2)))) == [0, 1]

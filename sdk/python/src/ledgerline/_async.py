@@ -116,7 +116,8 @@ class AsyncClient:
         while True:
             transaction = AsyncTransaction(self)
             try:
-                return await body(transaction), await self._run(transaction._commit(id), "commit")
+                value = transaction._check_done(await body(transaction))
+                return value, await self._run(transaction._commit(id), "commit")
             except Aborted as abort:
                 await asyncio.sleep(retries.pause_after(abort))
 
@@ -124,14 +125,20 @@ class AsyncClient:
         return await self._run(question, "question")
 
     async def _run(self, call: Call[T], sort: Sort = "read") -> T:
-        connections, result, is_answered = self._connections.get(), None, False
+        connections, is_answered = self._connections.get(), False
         window, ticket = connections.windows[sort], connections.loop.create_future()
         try:
             # A call's time starts with its first step, so none is lost in this queue.
             window.enter(ticket)
             await ticket
+            step = next(call)
             while True:
-                result = await connections.take(call.send(result))
+                try:
+                    result = await connections.take(step)
+                except Exception as mishap:
+                    step = call.throw(mishap)
+                else:
+                    step = call.send(result)
         except StopIteration as end:
             is_answered = True
             return cast(T, end.value)

@@ -3,6 +3,7 @@
 A call is a generator. It yields each `Step` that it wants taken, and is given what came of that.
 """
 
+import inspect
 import math
 import os
 import random
@@ -99,6 +100,10 @@ class Favourite:
         is_slow = index == self.index and seconds > 2 * self.quickest + SLOW_MARGIN
         self.index, self._slow_answers = index, self._slow_answers + 1 if is_slow else 0
         if self._slow_answers == SLOW_ANSWERS:
+            self.leave(index)
+
+    def leave(self, index: int) -> None:
+        if index == self.index:
             self.index, self._slow_answers = (index + 1) % self._count, 0
 
 
@@ -119,6 +124,7 @@ class Exchange:
     body: Json = None
     # A send that had no answer may have arrived all the same.
     unanswered: bool = False
+    has_begun: bool = False
     failure: str = "no answer came before the timeout"
 
     def send_to(self, coordinator: str, wait: float, kind: Kind) -> Send:
@@ -128,6 +134,7 @@ class Exchange:
             path, content = path if "?" in path else f"{path}?timeout_ms={timeout_ms}", None
         else:
             content = f'{self.request[:-1]},"timeout_ms":{timeout_ms}}}'.encode()
+        self.has_begun = True
         return Send(self.method, coordinator, path, content, min(wait, left), self.accepts, kind)
 
     def accepts(self, status: int, body: Json) -> bool:
@@ -396,7 +403,14 @@ class Cluster:
                 exchange.failure = f"{self._urls[index]}: {reply.why}"
                 silences += reply.timed_out and patient is None
                 yield back_off(tries)
+        except Exception as mishap:
+            if id is None or not exchange.has_begun:
+                raise
+            raise OutcomeUnknown(id, f"the client failed with {mishap!r}") from mishap
         finally:
+            # A call with little time, or one that is cancelled, may have asked no other.
+            if exchange.status is None:
+                self._favourite.leave(first)
             if patient:
                 exchange.unanswered = True
                 patient.cancel()
@@ -461,6 +475,19 @@ class Interactive:
         self._snapshot = results.snapshot
         self._reads += reads
         return results
+
+    def _check_done(self, value: T) -> T:
+        """Refuses a body's value that is itself more of the body, which nobody would run."""
+        frame = getattr(value, "gi_frame", None) or getattr(value, "ag_frame", None)
+        has_this = inspect.isframe(frame) and any(it is self for it in frame.f_locals.values())
+        if not has_this and not inspect.iscoroutine(value):
+            return value
+        if inspect.iscoroutine(value):
+            value.close()
+        self._has_ended = True
+        raise TypeError(
+            "the body returned a coroutine or generator that has not run, so nothing was written"
+        )
 
     def _commit(self, id: str | None) -> Call[bool]:
         """Returns whether there was anything to commit."""

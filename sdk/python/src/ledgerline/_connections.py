@@ -118,6 +118,14 @@ def _in_thread(delay: float, work: Callable[[], object]) -> None:
     thread.start()
 
 
+def _beside(work: Callable[[], object]) -> None:
+    """A process at its limit of threads, or one that is exiting, does the work in this thread."""
+    try:
+        _in_thread(0, work)
+    except RuntimeError:
+        work()
+
+
 class Connections:
     """For the threads of one process. They bound the number of connections."""
 
@@ -152,7 +160,7 @@ class Connections:
 
         pending: concurrent.futures.Future[Reply] = concurrent.futures.Future()
         pending.set_running_or_notify_cancel()
-        _in_thread(0, run)
+        _beside(run)
         return pending
 
     def _send(self, send: Send) -> Reply:
@@ -187,7 +195,7 @@ class Connections:
         if is_lone := len(batch.members) == 1:
             carry()
         else:
-            _in_thread(0, carry)
+            _beside(carry)
 
     def _send_alone(self, send: Send) -> Reply:
         connection, reply = self._connect(send.coordinator), None

@@ -133,8 +133,9 @@ class _Store:
 
 @lru_cache
 def _date(text: str) -> datetime:
-    fraction = ".%f" if "." in text else ""
-    return datetime.strptime(text, f"%Y-%m-%dT%H:%M:%S{fraction}%z")
+    """`strptime` takes a lock, which a forked child may inherit locked."""
+    whole, _, fraction = text.removesuffix("Z").partition(".")
+    return datetime.fromisoformat(f"{whole}.{fraction:0<6.6}+00:00")
 
 
 def _timer(it: Json) -> Timer | None:

@@ -144,7 +144,8 @@ class Client:
         while True:
             transaction = Transaction(self)
             try:
-                return body(transaction), self._run_in_turn(transaction._commit(id))
+                value = transaction._check_done(body(transaction))
+                return value, self._run_in_turn(transaction._commit(id))
             except Aborted as abort:
                 time.sleep(retries.pause_after(abort))
 
@@ -163,14 +164,18 @@ class Client:
             window.leave(ticket, is_answered)
 
     def _run(self, call: Call[T]) -> T:
-        result = None
         with closing(call):
-            while True:
-                try:
-                    step = call.send(result)
-                except StopIteration as end:
-                    return cast(T, end.value)
-                result = self._connections.get().take(step)
+            try:
+                step = next(call)
+                while True:
+                    try:
+                        result = self._connections.get().take(step)
+                    except Exception as mishap:
+                        step = call.throw(mishap)
+                    else:
+                        step = call.send(result)
+            except StopIteration as end:
+                return cast(T, end.value)
 
 
 class Transaction(Interactive):

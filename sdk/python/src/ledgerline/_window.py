@@ -14,6 +14,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable
+from contextlib import suppress
 from itertools import takewhile
 from typing import TypeAlias
 
@@ -62,8 +63,11 @@ class Window:
                 self._counted[ticket] = time.monotonic()
                 ticket.set_result(None)
         if self._waiting and self._watching_since is None:
-            self._watching_since = time.monotonic()
-            self._later(self._stuck, self._review)
+            # If no thread can start, the next call tries again. This one may have committed.
+            with suppress(RuntimeError):
+                now = time.monotonic()
+                self._later(self._stuck, self._review)
+                self._watching_since = now
 
     def _review(self) -> None:
         with self._lock:
