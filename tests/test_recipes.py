@@ -3,11 +3,12 @@
 import re
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from itertools import islice
 
 import pytest
 
 from harness import PATIENCE, ROOT, dev, orders, payments, seats
-from ledgerline import Client, new_id
+from ledgerline import Aborted, Client, new_id
 
 WRITERS = 64
 ITEMS = 1_500
@@ -107,3 +108,38 @@ def test_an_interactive_transaction_under_a_saved_id_takes_effect_once(guide):
     before = client.read(payments.balance("bob"))
     assert at_once(lambda _: client.transact(guide.tip, id=id), 16).count("tipped") == 1
     assert client.read(payments.balance("bob")) == before - before // 100
+
+
+QUEUES = pytest.mark.parametrize(("add", "worker"), [("enqueue", "take"), ("append", "follow")])
+
+
+def work_off(worker, work):
+    """How many items the worker says that it has done, by the time that it finds no more."""
+    counts = list(islice(iter(lambda: worker(work), 0), 100))
+    assert len(counts) < 100, "the queue stands still"
+    return sum(counts)
+
+
+@QUEUES
+def test_a_queue_raises_at_a_bad_item_and_goes_on_once_that_is_mended(guide, add, worker):
+    client, add, worker = guide.client, getattr(guide, add), getattr(guide, worker)
+    sellers = [f"{worker.__name__}-{n:02}" for n in range(40)]
+    client.commit(*(payments.open(it) for it in sellers if it != sellers[25]), *map(add, sellers))
+
+    def pay(seller):
+        return payments.transfer("queues", seller, 1)
+
+    with pytest.raises(Aborted, match="unknown_account"):
+        work_off(worker, pay)
+    client.commit(payments.open(sellers[25]))
+    assert work_off(worker, pay) == 15
+    assert client.read_all(*map(payments.balance, sellers)) == [1] * 40
+
+
+@QUEUES
+def test_a_queue_passes_a_page_that_is_too_large_for_one_commit(guide, add, worker):
+    client, names = guide.client, [f"large-{worker}-{n}" for n in range(50)]
+    for name in names:
+        client.commit(orders.put("bob", name, {"text": "x" * 200_000}), getattr(guide, add)(name))
+    assert work_off(getattr(guide, worker), guide.mark_printed) == len(names)
+    assert all(client.read(orders.get("bob", name)).value["printed"] for name in names)
