@@ -2,6 +2,7 @@
 
 import subprocess
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 
@@ -137,3 +138,14 @@ def test_a_token_is_never_sent_in_the_clear(language, cluster, wires, token):
     # Rust's does connect, and leaves the token out.
     assert token.encode() not in wires.heard
     assert answer == {"outcome": "exited"} or language == "rust"
+
+
+def test_an_authority_that_was_saved_with_a_byte_order_mark_is_trusted(
+    language, secure_cluster, token, name, tmp_path
+):
+    saved = tmp_path / "ca.crt"
+    saved.write_text(
+        Path(secure_cluster.env["LEDGERLINE_CA"]).read_text(), "utf-8-sig", newline="\r\n"
+    )
+    with driving(language, secure_cluster, TOKEN=token, CA=str(saved)) as driver:
+        assert driver.commit(add(name, "n", 1))["outcome"] == "committed"

@@ -1,6 +1,7 @@
 package ledgerline
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -108,7 +109,8 @@ func trusting(caFile string) (credentials.TransportCredentials, error) {
 			return nil, err
 		}
 		config.RootCAs = x509.NewCertPool()
-		if !config.RootCAs.AppendCertsFromPEM(pem) {
+		// A byte-order mark would hide the certificate that follows it.
+		if !config.RootCAs.AppendCertsFromPEM(bytes.ReplaceAll(pem, []byte("\ufeff"), nil)) {
 			return nil, fmt.Errorf("there is no certificate in %s", caFile)
 		}
 	}

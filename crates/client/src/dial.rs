@@ -61,7 +61,8 @@ impl Dialler {
     /// `address` is `host:port` or a URL. The certificate must be for that host, and not a store node's.
     pub fn seed(address: &str, Credentials { token, authority, app }: &Credentials) -> Self {
         let tls = authority
-            .clone()
+            .as_deref()
+            .map(without_marks)
             .map(|authority| (Expected::AnyCoordinator { authority }, token.clone()));
         Self { address: address.into(), tls, app: app.clone() }
     }
@@ -70,7 +71,10 @@ impl Dialler {
     pub fn node(topology: &Topology, node: NodeId, credentials: &Credentials) -> Self {
         let (file, entry) = (topology.file(), topology.node(node));
         let tls = topology.authority().map(|authority| {
-            let given = credentials.authority.clone().map(|it| topology.with_added_authorities(it));
+            let given = credentials
+                .authority
+                .as_deref()
+                .map(|it| topology.with_added_authorities(without_marks(it)));
             let config = trusting(&given.unwrap_or(authority));
             let shown = |token: &Token| match topology.is_coordinator(node) {
                 true => token.clone(),
@@ -140,6 +144,11 @@ pub fn error_of(status: Status) -> Error {
         }
         _ => Error::unavailable(status),
     }
+}
+
+/// A byte-order mark would hide the certificate that follows it.
+fn without_marks(pem: &str) -> String {
+    pem.replace('\u{feff}', "")
 }
 
 fn trusting(authority: &str) -> ClientTlsConfig {

@@ -1,5 +1,8 @@
 package dev.ledgerline;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
@@ -45,7 +48,9 @@ final class CoordinatorTrust extends X509ExtendedTrustManager {
   private static KeyStore authoritiesIn(Path file) throws IOException, GeneralSecurityException {
     KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
     authorities.load(null, null);
-    try (InputStream pem = Files.newInputStream(file)) {
+    // Latin-1 keeps every byte as it is. These three are UTF-8's byte-order mark.
+    String bytes = Files.readString(file, ISO_8859_1).replace("\357\273\277", "");
+    try (InputStream pem = new ByteArrayInputStream(bytes.getBytes(ISO_8859_1))) {
       for (Certificate certificate :
           CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
         authorities.setCertificateEntry("authority-" + authorities.size(), certificate);
