@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::bail;
 use futures_util::FutureExt;
-use futures_util::future::{join_all, try_join};
+use futures_util::future::try_join;
 use ledgerline_follow::{Backlog, FeedReader, NotKept, Replicas};
 use ledgerline_model::{
     Changes, Committed, GroupId, Invalid, NodeId, Rejection, Timestamp, Topology, limits,
@@ -171,13 +171,15 @@ impl Api {
             None => *awaited.insert(fresh().await?),
         };
         let (after, topology) = (after.unwrap_or(latest), self.topology());
-        if after > latest {
+        if topology.is_of_another_restore(after, latest) {
+            return Err(Response::Rejected(Rejection::CursorExpired));
+        } else if after > latest {
             return Err(Response::Rejected(
                 Invalid::new("after", "has not been issued yet").into(),
             ));
         }
-        let groups = Vec::from_iter(topology.decision_groups().iter().map(|it| it.id));
-        join_all(groups.into_iter().map(|group| self.follow(group, latest, Hold::Feed))).await;
+        let holds = topology.decision_groups().iter().map(|it| (it.id, Hold::Feed)).collect();
+        self.follow(holds, latest).await?;
         let backlog = match kept {
             Some((rest, _)) => rest.extended_to(latest),
             None => Backlog::new(&topology, after, latest),

@@ -14,8 +14,8 @@ use ledgerline_protocol::lending::{Borrow, Hold, Lent, LogCursor, Stretch};
 use ledgerline_replica::lending::cursor_after;
 
 use crate::base::BaseTaker;
-use crate::files::{Archive, Base, Head, Segment, Summary, base_name, segment_name};
-use crate::{Place, Progress, Report, Source, dates};
+use crate::files::{Archive, Base, Head, Segment, Summary, segment_name};
+use crate::{Place, Progress, Report, Source, dates, losses::Losses};
 
 /// Between two segments. About this much is lost with the cluster.
 const PERIOD: Duration = Duration::from_millis(400);
@@ -30,6 +30,10 @@ const LEAST_TRIES: usize = 3;
 const PATIENCE: Duration = Duration::from_millis(150);
 /// A segment takes no more of a group's log once it has so much.
 const GROUP_BYTES: usize = 4 << 20;
+/// Between two looks for a loss.
+const WATCH_PERIOD: Duration = Duration::from_secs(2);
+/// A hold that stands still lapses after a day.
+const LONGEST_STANDSTILL: Duration = Duration::from_secs(12 * 3_600);
 const OUTRUN: &str = "another base was quicker";
 
 pub struct Archiver<'a, S, P> {
@@ -45,6 +49,8 @@ pub struct Archiver<'a, S, P> {
     /// The archive should be resolved up to here without delay.
     owed: Cell<Timestamp>,
     stored_layout: RefCell<Option<Arc<Layout>>>,
+    /// When it failed to take a base that it lacks, and the tail then. Its holds stay there, which raises the alert.
+    standstill: RefCell<Option<(Duration, Summary)>>,
 }
 
 /// What has been read, and is not in the archive yet.
@@ -96,6 +102,18 @@ fn coordinator_groups(layout: &Layout) -> impl Iterator<Item = &Group> {
     layout.groups.iter().filter(|group| group.store().is_none())
 }
 
+/// A backup must not release the hold of a continuous archive in the same place.
+fn reader(archive: u64, is_continuous: bool) -> u64 {
+    archive ^ u64::from(is_continuous)
+}
+
+/// As [`Archiver::release`], for the archive with this [id](crate::Identity::id), whose files may be gone.
+pub async fn release(source: &impl Source, archive: u64, is_continuous: bool) -> Result<()> {
+    let ((_, layout), reader) = (source.follow(Vec::new()).await?, reader(archive, is_continuous));
+    let groups = layout.groups.iter().filter(|it| it.kind == GroupKind::Decision);
+    source.follow(groups.map(|it| (it.id, Hold::Release { reader })).collect()).await.map(drop)
+}
+
 impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
     /// The cluster raises an alert if one that `is_continuous` stops without [`release`](Self::release).
     pub async fn new(
@@ -121,6 +139,7 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
             bases_at_tail,
             owed,
             stored_layout,
+            standstill: None.into(),
         })
     }
 
@@ -155,38 +174,63 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
                 return Err(error);
             }
             (self.report)(Progress::Setback(&error));
+            if self.is_continuous && self.lacks_a_base().await {
+                let since =
+                    self.standstill.take().filter(|it| now.abs_diff(it.0) < LONGEST_STANDSTILL);
+                self.standstill.replace(since.or_else(|| Some((now, self.tail.borrow().clone()?))));
+            }
             self.source.sleep(pause).await;
             pause = LONGEST_PAUSE.min(2 * pause);
         }
     }
 
-    /// Whether the log that is being copied follows on from no base.
+    /// Whether what is being copied could not be restored from the newest base.
     pub async fn lacks_a_base(&self) -> bool {
         let base = self.persist(async || self.newest_base().await).await;
-        base.zip(self.tail.borrow().as_ref()).is_none_or(|(base, tail)| base.chain != tail.chain)
+        let Some(base) = base.filter(|it| self.is_of_the_chain(it)) else { return true };
+        self.is_overtaken(&base).await
     }
 
-    /// Waits until the newest base is so old, or is of an earlier chain.
+    /// Waits until the newest base is so old, or is of no use for what is being copied.
     pub async fn until_a_base_is_due(&self, age: Duration) {
         let Some(base) = self.persist(async || self.newest_base().await).await else { return };
-        while self.tail.borrow().as_ref().is_some_and(|tail| tail.chain == base.chain)
-            && self.source.now().abs_diff(Duration::from_millis(base.unix_ms)) < age
-        {
-            self.source.sleep(PERIOD).await;
-        }
+        let ageing = async {
+            while self.is_of_the_chain(&base)
+                && self.source.now().abs_diff(Duration::from_millis(base.unix_ms)) < age
+            {
+                self.source.sleep(PERIOD).await;
+            }
+        };
+        let watching = async {
+            while !self.is_overtaken(&base).await {
+                self.source.sleep(WATCH_PERIOD).await;
+            }
+        };
+        select(pin!(ageing), pin!(watching)).await;
     }
 
     /// Tells the cluster to keep no more log for this archive, and not to miss it.
     pub async fn release(&self) -> Result<()> {
-        let (_, layout) = self.source.follow(Vec::new()).await?;
-        let groups = layout.groups.iter().filter(|it| it.kind == GroupKind::Decision);
-        let holds = groups.map(|it| (it.id, Hold::Release { reader: self.reader() }));
-        self.source.follow(holds.collect()).await.map(drop)
+        release(self.source, self.archive.identity.id, self.is_continuous).await
     }
 
-    /// A backup must not release the hold of a continuous archive in the same place.
     fn reader(&self) -> u64 {
-        self.archive.identity.id ^ u64::from(self.is_continuous)
+        reader(self.archive.identity.id, self.is_continuous)
+    }
+
+    fn is_of_the_chain(&self, base: &Base) -> bool {
+        self.tail.borrow().as_ref().is_some_and(|tail| tail.chain == base.chain)
+    }
+
+    /// Whether the cluster is known to have gone on from a loss since, or the base has gone.
+    async fn is_overtaken(&self, base: &Base) -> bool {
+        let layout = self.stored_layout.borrow().clone();
+        if let Some(layout) = layout
+            && !Losses::of(self.source, &layout).await.are_among(&base.losses)
+        {
+            return true;
+        }
+        self.archive.newest_base_number().await.is_ok_and(|it| it < Some(base.number))
     }
 
     async fn persist<T>(&self, attempt: impl AsyncFn() -> Result<T>) -> T {
@@ -230,6 +274,8 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
     }
 
     async fn try_base(&self, checked: &RefCell<BTreeSet<String>>) -> Result<Timestamp> {
+        let (_, layout) = self.persist(async || self.follow(Vec::new()).await).await;
+        let losses = Losses::of(self.source, &layout).await;
         let (start, earlier) = (self.caught_up().await, self.newest_base().await?);
         // Pruning keeps the log only from the newest base on.
         ensure!(earlier.as_ref().is_none_or(|it| it.segment <= start.number), OUTRUN);
@@ -242,13 +288,17 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
         // The log then reaches every checkpoint, and shows that it is of the same history.
         let end = self.caught_up().await;
         ensure!(end.chain == start.chain, "the log has a gap, so the base must be taken again");
+        ensure!(base.losses.are_among(&losses), "a group went on from a loss during the base");
+        report(Progress::Step("Checking the log", end.number + 1 - start.number));
+        archive.demand(&base, end.resolved, end.number + 1, |_| report(Progress::Done(1))).await?;
         base.unix_ms = source.now().as_millis() as u64;
         // Its number may have been taken and pruned again, together with its files, even while it is written.
         let is_next = archive.newest_base_number().await? < Some(number);
-        let is_own = is_next && archive.create(&base_name(number), &base).await?;
+        let is_own = is_next && archive.create_base(&base).await?;
         ensure!(is_own && archive.base_numbers().await?.contains(&number), OUTRUN);
         self.bases.set(number + 1);
         archive.put_head(Head { segments: end.number + 1, bases: number + 1 }).await?;
+        self.standstill.take();
         report(Progress::Based(base.earliest));
         Ok(end.resolved)
     }
@@ -278,7 +328,9 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
         let Some(tail) = self.tail.borrow().clone() else {
             return self.begin_chain(None).await.map(|()| true);
         };
-        let holds = tail.cursors.iter().map(|(group, cursor)| (*group, cursor.index));
+        let held = self.standstill.borrow().as_ref().map_or(&tail, |it| &it.1).cursors.clone();
+        let holds = tail.cursors.iter().zip(held);
+        let holds = holds.map(|((group, it), (_, held))| (*group, it.index.min(held.index)));
         let (fresh, layout) = self.hold(holds).await?;
         let new_draft = || Draft::after(&tail, ByGroup::default(), self.source.now());
         let mut draft = slot.take().unwrap_or_else(new_draft);
@@ -308,26 +360,37 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
             }
             match end {
                 Ok(Ok(is_full)) => has_more |= is_full,
-                Ok(Err(NotKept)) => lost = Some(&group.name),
+                Ok(Err(NotKept)) => lost = Some(group),
                 Err(error) => setback = Some(error),
             }
         }
 
+        // A new chain gives up the commits that are yet to be copied.
+        lost.take_if(|it| it.id == Topology::CATALOG && draft.segment.summary.resolved < fresh);
+        let mut gap = lost.map(|it| format!("{} no longer has the log that is next", it.name));
         let is_owed = tail.resolved < self.owed.get().min(draft.segment.summary.resolved);
         let is_stale = self.source.now().abs_diff(draft.began) >= IDLE_PERIOD;
         if draft.is_urgent || is_owed || has_more || is_stale && !draft.segment.logs.is_empty() {
+            // What was logged after `fresh` may be for a shard that is newer still.
+            if draft.is_urgent
+                && draft.segment.summary.cursors.iter().any(|(_, it)| it.mark > fresh)
+                && let Ok((_, layout)) = self.hold(std::iter::empty()).await
+            {
+                draft.segment.summary.layout = layout.version.max(tail.layout);
+            }
+            let has_the_tail = self.archive.place.has(&segment_name(tail.number)).await?;
             let is_own = self.append(&draft.segment).await?;
+            gap =
+                gap.or((!has_the_tail).then(|| format!("{} has gone", segment_name(tail.number))));
             // The other archiver may have what this one found lost.
-            lost = lost.filter(|_| is_own);
+            gap = gap.filter(|_| is_own);
             let summary = &draft.segment.summary;
             *slot = is_own.then(|| Draft::after(summary, draft.read_from, self.source.now()));
         } else {
             *slot = Some(draft);
         }
-        if let Some(group) = lost {
-            let gap =
-                anyhow!("{group} no longer has the log that is next, so a new base is needed");
-            (self.report)(Progress::Setback(&gap));
+        if let Some(gap) = gap {
+            (self.report)(Progress::Setback(&anyhow!("{gap}, so a new base is needed")));
             let tail = self.tail.borrow().clone();
             *slot = None;
             self.begin_chain(tail).await?;
@@ -413,6 +476,7 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
     /// That segment is as good as this one.
     async fn append(&self, segment: &Segment) -> Result<bool> {
         let number = segment.summary.number;
+        self.archive.check_place().await?;
         let mut is_own = self.archive.create(&segment_name(number), segment).await?;
         let mut tail = segment.summary.clone();
         // While this archiver was paused, another may have used the number, and pruned it.

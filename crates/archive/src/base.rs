@@ -18,7 +18,7 @@ use ledgerline_replica::lending::image::Image;
 use ledgerline_storage::table::FileHash;
 
 use crate::files::{Archive, Base, PIECE_BYTES, Part, StoredRun, Summary, base_of_piece};
-use crate::{Place, Progress, Report, Source};
+use crate::{Place, Progress, Report, Source, losses::Losses};
 
 const GROUPS_AT_ONCE: usize = 4;
 /// For one replica to take a checkpoint.
@@ -120,9 +120,11 @@ impl<'a, S: Source, P: Place> BaseTaker<'a, S, P> {
             parts.push(part);
         }
         self.archive.put_layout(&layout).await?;
+        let losses = Losses::of(self.source, &layout).await;
         let (earliest, layout): (Timestamp, _) = (earliest.max(layout.version), layout.version);
         let Summary { number: segment, chain, .. } = *start;
-        Ok(Base { number: self.number, unix_ms: 0, chain, segment, earliest, layout, parts })
+        let number = self.number;
+        Ok(Base { number, unix_ms: 0, chain, segment, earliest, layout, parts, losses })
     }
 
     /// Copies a fresh checkpoint that is at `least` at this index, and passes the check.

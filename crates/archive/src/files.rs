@@ -30,7 +30,7 @@ use ledgerline_storage::table::RunInfo;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
-use crate::Place;
+use crate::{Place, losses::Losses};
 
 const FORMAT: u32 = 1;
 const IDENTITY: &str = "identity";
@@ -97,6 +97,15 @@ pub struct Base {
     pub earliest: Timestamp,
     pub layout: Timestamp,
     pub parts: Vec<Part>,
+    /// Those that it follows.
+    #[serde(skip)]
+    pub losses: Losses,
+}
+
+/// Any number of these follow a [`Base`].
+#[derive(Serialize, Deserialize)]
+enum Tail {
+    Losses(Losses),
 }
 
 /// One group's checkpoint.
@@ -154,11 +163,14 @@ pub fn base_of_piece(name: &str) -> Option<u64> {
 
 /// Whether an archive could have a file of exactly this name.
 pub fn is_own_name(name: &str) -> bool {
-    let version = name.strip_prefix("layouts/").and_then(|it| it.parse().ok());
-    version.is_some_and(|it| layout_name(it) == name)
+    layout_version(name).is_some()
         || [HEAD, IDENTITY, IDENTITY_COPY].contains(&name)
         || floor_number(name).is_some()
         || segment_number(name).or(base_number(name)).or(base_of_piece(name)).is_some()
+}
+
+fn layout_version(name: &str) -> Option<Timestamp> {
+    name.strip_prefix("layouts/")?.parse().ok().filter(|&it| layout_name(it) == name)
 }
 
 fn layout_name(version: Timestamp) -> String {
@@ -187,6 +199,15 @@ impl Identity {
 }
 
 impl Base {
+    fn decode(content: &[u8]) -> Result<Self, codec::Malformed> {
+        let (mut base, tail) = codec::decode_first::<Self>(content)?;
+        for part in codec::decode_each(tail) {
+            let Tail::Losses(losses) = part?;
+            base.losses = losses;
+        }
+        Ok(base)
+    }
+
     pub fn pieces(&self) -> impl Iterator<Item = String> {
         self.parts.iter().flat_map(Part::runs).flat_map(StoredRun::pieces)
     }
@@ -261,6 +282,22 @@ impl<P: Place> Archive<P> {
         Ok(())
     }
 
+    /// Nothing that is written to a place without the identity can be read again.
+    pub(crate) async fn check_place(&self) -> Result<()> {
+        for name in IDENTITIES {
+            if let Some(content) = intact_identity(&self.place, name).await?
+                && Identity::decode(&content)?.id == self.identity.id
+            {
+                return Ok(());
+            }
+        }
+        bail!(
+            "the archive is no longer in its place, so nothing is archived. Put it back, or start the archiver \
+             again for a new one, and end this one's alert with `ledgerline archive release --id {}`",
+            self.identity.id
+        )
+    }
+
     pub(crate) async fn check_identity_copy(&self) -> Result<()> {
         let copy = self.place.get(IDENTITY_COPY).await?;
         copy.map_or(Ok(()), |it| unseal(0, IDENTITY_COPY, it).map(drop))
@@ -332,7 +369,12 @@ impl<P: Place> Archive<P> {
     }
 
     pub(crate) async fn base(&self, number: u64) -> Result<Base> {
-        self.read(&base_name(number)).await
+        let name = base_name(number);
+        Base::decode(&self.content(&name).await?).with_context(|| by_a_later_build(&name))
+    }
+
+    pub(crate) async fn create_base(&self, base: &Base) -> Result<bool> {
+        self.create(&base_name(base.number), &(base, Tail::Losses(base.losses.clone()))).await
     }
 
     pub(crate) async fn base_if_intact(&self, number: u64) -> Result<Option<Base>> {
@@ -346,12 +388,23 @@ impl<P: Place> Archive<P> {
         self.read(&segment_name(number)).await
     }
 
+    pub(crate) async fn segment(&self, number: u64) -> Result<Segment> {
+        self.read(&segment_name(number)).await
+    }
+
     pub(crate) fn segments(
         &self,
-        numbers: std::ops::Range<u64>,
+        numbers: impl IntoIterator<Item = u64>,
     ) -> impl Stream<Item = Result<Segment>> {
-        let read = move |number| async move { self.read(&segment_name(number)).await };
-        stream::iter(numbers).map(read).buffered(READ_AHEAD)
+        stream::iter(numbers).map(|it| self.segment(it)).buffered(READ_AHEAD)
+    }
+
+    /// `None` if it is damaged or missing.
+    pub(crate) async fn segment_if_intact(&self, number: u64) -> Result<Option<Segment>> {
+        match self.find(&segment_name(number)).await {
+            Err(error) if error.is::<Damaged>() => Ok(None),
+            segment => segment,
+        }
     }
 
     /// Reads the files, and gives the name of each that is intact.
@@ -381,8 +434,15 @@ impl<P: Place> Archive<P> {
         check_version(&layout).map(|()| layout)
     }
 
+    /// Their versions, in order.
+    pub(crate) async fn layouts_after(&self, version: Timestamp) -> Result<Vec<Timestamp>> {
+        let all = self.numbers_in("layouts", |it| Some(layout_version(it)?.0)).await?;
+        Ok(all.into_iter().map(Timestamp).filter(|&it| it > version).collect())
+    }
+
     pub(crate) async fn put_layout(&self, layout: &Layout) -> Result<()> {
         check_version(layout)?;
+        self.check_place().await?;
         self.put(&layout_name(layout.version), layout.to_json().into()).await
     }
 
@@ -411,8 +471,12 @@ impl<P: Place> Archive<P> {
 
     async fn find<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
         let decoded = self.content_if_there(name).await?.map(|it| codec::decode(&it)).transpose();
-        decoded.with_context(|| format!("{name} was written by a later build"))
+        decoded.with_context(|| by_a_later_build(name))
     }
+}
+
+fn by_a_later_build(name: &str) -> String {
+    format!("{name} was written by a later build")
 }
 
 async fn intact_identity(place: &impl Place, name: &str) -> Result<Option<Bytes>> {

@@ -6,18 +6,21 @@
 //!
 //! **Every commit up to a segment's *resolved* timestamp is in that segment or an earlier one.** That is the lowest
 //! of the logs' marks. If the cluster has given up some log before it was copied, a new *chain* of segments begins,
-//! which needs a base of its own.
+//! which needs a base of its own. So does what follows an accepted loss: see `audit`.
 //!
 //! Nothing here opens a socket or reads a clock, so the simulator runs it too.
 
 #![allow(async_fn_in_trait, reason = "its futures stay on one thread")]
 
 mod archiver;
+mod audit;
 mod base;
 mod dates;
 mod files;
+mod losses;
+mod prune;
 pub mod restore;
-mod upkeep;
+mod verify;
 
 use std::{sync::Arc, time::Duration};
 
@@ -27,13 +30,17 @@ use ledgerline_follow::Replicas;
 use ledgerline_model::{GroupId, Timestamp, layout::Layout};
 use ledgerline_protocol::lending::Hold;
 
-pub use self::archiver::Archiver;
+pub use self::archiver::{Archiver, release};
+pub use self::audit::Limit;
 pub use self::files::{Archive, Identity, check_version};
-pub use self::upkeep::Reach;
+pub use self::verify::Reach;
 
 /// Where an archive's files are. Each write is durable when it returns, and is all or nothing.
 pub trait Place {
     async fn get(&self, name: &str) -> Result<Option<Bytes>>;
+    async fn has(&self, name: &str) -> Result<bool> {
+        Ok(self.get(name).await?.is_some())
+    }
     async fn put(&self, name: &str, content: Bytes) -> Result<()>;
     /// Returns false, and changes nothing, if there is such a file.
     async fn create(&self, name: &str, content: Bytes) -> Result<bool>;

@@ -3,17 +3,18 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use ledgerline_model::{GroupId, Outcome, Timestamp, Topology, TxnId};
+use ledgerline_model::{GroupId, Outcome, Term, Timestamp, Topology, TxnId};
 use ledgerline_protocol::changes::LoggedCommit;
 use ledgerline_protocol::codec::{self, Malformed};
 use ledgerline_protocol::lending::{AppliedEntry, ChangePage};
-use ledgerline_protocol::{Commit, FeedOffset, TxnKey, WritesHash};
+use ledgerline_protocol::{Commit, FeedOffset, Fence, PageSize, TxnKey, WritesHash};
 use ledgerline_replica::lending::content_of;
 use ledgerline_storage::Table;
 use ledgerline_storage::table::{Retention, Verdict};
 use smallvec::SmallVec;
 
 pub use crate::catalog::restored::{RestoredCatalog, dates_in};
+use crate::decision::breaks::Break;
 use crate::decision::outcomes::{self, Decided, Record, State};
 
 /// An id and its outcome.
@@ -26,9 +27,27 @@ pub struct Decision {
 /// Each shard of a commit, its branch's body, and the hash that it voted with.
 pub type Branches = SmallVec<[(GroupId, Bytes, WritesHash); 4]>;
 
+/// What a record of the log tells its readers.
+pub enum Fact {
+    Decided(Decision, Branches),
+    /// The shard has a leader in this term, which may have said how much of the feed its log has.
+    Fenced {
+        shard: GroupId,
+        term: Term,
+        has: Option<FeedOffset>,
+    },
+    /// The shard's log has the feed up to here.
+    Logged(GroupId, FeedOffset),
+    /// These shards have handed their rows to others.
+    Succeeded(Vec<GroupId>),
+    /// The group has gone on from a loss.
+    Broken,
+}
+
 /// What a checkpoint has of one shard's feed.
 pub struct SavedFeed {
     pub shard: GroupId,
+    pub fence: Term,
     pub end: FeedOffset,
     /// The last ones, which the shard may not have logged.
     pub commits: Vec<Commit>,
@@ -59,16 +78,36 @@ impl SavedFeed {
 
 /// Those that took effect.
 pub fn decisions_in(entry: &AppliedEntry) -> Result<Vec<(Decision, Branches)>, Malformed> {
-    let (content, mut decisions) = (Bytes::from(content_of(entry).unwrap_or_default()), Vec::new());
+    let decided =
+        |it| if let Fact::Decided(it, branches) = it { Some((it, branches)) } else { None };
+    Ok(facts_in(entry)?.into_iter().filter_map(decided).collect())
+}
+
+pub fn facts_in(entry: &AppliedEntry) -> Result<Vec<Fact>, Malformed> {
+    let (content, mut facts) = (Bytes::from(content_of(entry).unwrap_or_default()), Vec::new());
     for (number, record) in (0..).zip(codec::decode_each(&content)) {
-        if let Record::Decide { txn, decided, branches, .. } = record?
-            && entry.void.binary_search(&number).is_err()
-        {
-            let branches = branches.iter().map(|&(to, it, hash)| (to, content.slice_ref(it), hash));
-            decisions.push((Decision { txn, decided }, branches.collect()));
-        }
+        facts.push(match record? {
+            Record::Decide { .. } if entry.void.binary_search(&number).is_ok() => continue,
+            Record::Decide { txn, decided, branches, .. } => {
+                let branch = |&(to, it, hash): &(_, &serde_bytes::Bytes, _)| {
+                    (to, content.slice_ref(it), hash)
+                };
+                Fact::Decided(Decision { txn, decided }, branches.iter().map(branch).collect())
+            }
+            Record::Fence(Fence { shard, leader, after, size, .. }) => {
+                let is_a_takeover = matches!(size, PageSize::Small | PageSize::Full);
+                Fact::Fenced { shard, term: leader.term, has: is_a_takeover.then_some(after) }
+            }
+            Record::Recall(shard, term) => Fact::Fenced { shard, term, has: None },
+            Record::Logged(shard, place) => Fact::Logged(shard, place),
+            Record::Succeed { parents, .. } | Record::SucceedWrapping { parents, .. } => {
+                Fact::Succeeded(parents)
+            }
+            Record::Break(Break::Begins(_)) => Fact::Broken,
+            _ => continue,
+        });
     }
-    Ok(decisions)
+    Ok(facts)
 }
 
 /// As [`Extract`](ledgerline_replica::lending::Extract) says.
@@ -98,7 +137,7 @@ pub fn saved_feeds(state: &[u8]) -> Result<(Timestamp, Vec<SavedFeed>), Malforme
     let state = State::decode(state)?;
     let feeds = state.feeds.iter().map(|(shard, feed)| {
         let commits = feed.commits().map(|kept| kept.commit.clone()).collect();
-        SavedFeed { shard, end: feed.end, commits }
+        SavedFeed { shard, fence: feed.fence, end: feed.end, commits }
     });
     Ok((state.newest, feeds.collect()))
 }

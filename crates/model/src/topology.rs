@@ -165,6 +165,11 @@ impl Topology {
         &self.origin.file
     }
 
+    /// Whether a cursor or a snapshot that is above a `fresh` timestamp is of another restore, which drew later terms.
+    pub fn is_of_another_restore(&self, given: Timestamp, fresh: Timestamp) -> bool {
+        self.file().restore.is_some() && given.term() > fresh.term()
+    }
+
     pub fn layout(&self) -> &Layout {
         &self.layout
     }

@@ -32,6 +32,8 @@ impl ClusterVersion {
     pub const WRAPPING: Self = Self(15);
     /// An added host's [authority](crate::layout::Authority) names its nodes, and ends with them.
     pub const AUTHORITIES_END: Self = Self(15);
+    /// A decision group's log shows where it went on from a loss, and replicas tell archivers of their losses.
+    pub const BREAKS: Self = Self(15);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
     pub const NEWEST: Self = Self(15);

@@ -4,10 +4,10 @@
 //! entry commits at or below it. A group that is idle moves its mark only when a reader [asks](Follow).
 
 use bytes::Bytes;
-use ledgerline_model::{GroupId, Timestamp};
+use ledgerline_model::{GroupId, Timestamp, loss::Loss};
 use serde::{Deserialize, Serialize};
 
-/// Has a decision group's leader move its mark and note a hold. The reader asks again if neither shows in the log.
+/// Has a decision group's leader move its mark and note a hold. It answers once the hold is in the log.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Follow {
     pub group: GroupId,
@@ -32,6 +32,15 @@ pub enum Hold {
     },
 }
 
+impl Hold {
+    pub fn reader(self) -> Option<u64> {
+        match self {
+            Self::Feed => None,
+            Self::Log { reader, .. } | Self::Release { reader } => Some(reader),
+        }
+    }
+}
+
 /// Each may be answered with [`Lent::NotYet`] or [`Lent::NotKept`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Borrow {
@@ -47,6 +56,8 @@ pub enum Borrow {
     Piece { reader: u64, run: u64, offset: u64 },
     /// The reader is done with its checkpoint.
     Return { reader: u64 },
+    /// Answered with [`Lent::Losses`], from cluster version 15 on.
+    Losses,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -62,6 +73,14 @@ pub enum Lent {
     NotYet,
     /// This replica will never have it.
     NotKept,
+    Losses(Vec<AcceptedLoss>),
+}
+
+/// A loss that a group has gone on from. Archives hold these, so the encoding is frozen.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AcceptedLoss {
+    pub loss: Loss,
+    pub is_cleared: bool,
 }
 
 /// The place after an entry.

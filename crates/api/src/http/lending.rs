@@ -6,7 +6,7 @@ use axum::Json;
 use futures_util::future::join_all;
 use ledgerline_model::{GroupId, Invalid, Timestamp, limits};
 use ledgerline_protocol::lending::{Addressed, Borrow, Follow, Followed, Hold};
-use ledgerline_protocol::{Admin, ReadPlan, Request, Response, codec};
+use ledgerline_protocol::{Admin, ReadPlan, Request, Response, Unavailable, codec};
 use serde::de::DeserializeOwned;
 
 use super::decode::{self, Body, Segment};
@@ -15,13 +15,15 @@ use crate::problem::Problem;
 
 /// A group that has not heard a reader by then is asked again later, and holds up no other.
 const FOLLOW_TIMEOUT: Duration = Duration::from_millis(250);
+/// For a hold that the answer depends on.
+const LOGGING_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub async fn hold(api: Api, body: Body) -> Result<Json<Followed>, Problem> {
     let (holds, topology) = (api.addressed::<Vec<(GroupId, Hold)>>(body)?, api.topology());
     let hold_of = |group| holds.iter().find(|it| it.0 == group).copied();
     let holds = Vec::from_iter(topology.decision_groups().iter().filter_map(|it| hold_of(it.id)));
     let through = api.fresh_timestamp(limits::TIMEOUT_DEFAULT).await?;
-    join_all(holds.into_iter().map(|(group, hold)| api.follow(group, through, hold))).await;
+    api.follow(holds, through).await?;
     Ok(Json(Followed { through, layout: api.topology().version() }))
 }
 
@@ -41,8 +43,20 @@ impl Api {
         self.answer_read(Ok(nothing), timeout, |response| response.snapshot).await
     }
 
-    pub(crate) async fn follow(&self, group: GroupId, through: Timestamp, hold: Hold) {
-        self.node.call(Request::Follow(Follow { group, through, hold }), FOLLOW_TIMEOUT).await;
+    /// Fails unless each hold is logged. An archiver repeats its [`Hold::Log`] all the time, and needs no such promise.
+    pub(crate) async fn follow(
+        &self,
+        holds: Vec<(GroupId, Hold)>,
+        through: Timestamp,
+    ) -> Result<(), Response> {
+        let calls = holds.into_iter().map(|(group, hold)| async move {
+            let is_repeated = matches!(hold, Hold::Log { .. });
+            let timeout = if is_repeated { FOLLOW_TIMEOUT } else { LOGGING_TIMEOUT };
+            let request = Request::Follow(Follow { group, through, hold });
+            matches!(self.node.call(request, timeout).await, Response::Done) || is_repeated
+        });
+        let is_done = join_all(calls).await.into_iter().all(|it| it);
+        is_done.then_some(()).ok_or(Response::Unavailable(Unavailable::TimedOut))
     }
 
     fn addressed<T: DeserializeOwned>(&self, body: Body) -> Result<T, Invalid> {

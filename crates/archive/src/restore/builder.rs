@@ -6,9 +6,10 @@ use std::thread::{self, JoinHandle};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use ledgerline_coordinator::history::{self, Decision, RestoredCatalog};
-use ledgerline_model::{Group, GroupKind, Term, Timestamp, Topology};
+use ledgerline_model::{Group, GroupKind, Term, Timestamp, Topology, loss::Loss};
 use ledgerline_participant::restore::{self, RestoredShard};
 use ledgerline_protocol::{Commit, lending::AppliedEntry};
+use ledgerline_replica::lending::inherit_loss;
 use ledgerline_storage::{Disk, Table};
 
 use super::workshop::{Site, Stock, Workshop};
@@ -23,6 +24,8 @@ pub enum Item {
     Undone(Commit),
     Outcome(Decision),
     CatalogEntry(AppliedEntry),
+    /// One from beyond a gap. Only its revocations count.
+    StrayCatalogEntry(AppliedEntry),
     /// Nothing is missing.
     End,
 }
@@ -33,7 +36,7 @@ impl Item {
     fn detach(&mut self) -> usize {
         let content = match self {
             Self::Commit(commit) | Self::Undone(commit) => &mut commit.body,
-            Self::CatalogEntry(entry) => &mut entry.data,
+            Self::CatalogEntry(entry) | Self::StrayCatalogEntry(entry) => &mut entry.data,
             Self::Outcome(_) | Self::End => return size_of::<Self>(),
         };
         *content = Bytes::copy_from_slice(content);
@@ -53,6 +56,7 @@ pub struct Order {
     pub floor: Timestamp,
     /// The old cluster's clocks had not passed this date.
     pub unix_ms: u64,
+    pub losses: Vec<Loss>,
     /// For each member, with a random salt.
     pub disks: Vec<(Arc<dyn Disk>, u64)>,
 }
@@ -113,6 +117,7 @@ impl Owner {
     fn apply(&mut self, item: Item, through: Timestamp, table: &mut Table) -> Result<()> {
         match (self, item) {
             (Self::Catalog(catalog), Item::CatalogEntry(entry)) => catalog.apply(&entry, table)?,
+            (Self::Catalog(it), Item::StrayCatalogEntry(entry)) => it.apply_removals(&entry)?,
             (Self::Decisions, Item::Outcome(decision)) => decision.restore(through, table),
             (Self::Shard(shard), Item::Commit(commit)) => ensure!(
                 shard.replay(&commit, table)?,
@@ -129,7 +134,8 @@ impl Owner {
 }
 
 fn build(order: Order, mut items: impl Iterator<Item = Item>) -> Result<()> {
-    let Order { topology, group, site, stock, state, through, floor, unix_ms, disks } = order;
+    let Order { topology, group, site, stock, state, through, floor, unix_ms, losses, disks } =
+        order;
     let mut workshop = Workshop::open(site, stock)?;
     let mut owner = match group.kind {
         GroupKind::Catalog => Owner::Catalog(RestoredCatalog::new(&state)?),
@@ -157,6 +163,7 @@ fn build(order: Order, mut items: impl Iterator<Item = Item>) -> Result<()> {
     for (node, (disk, salt)) in group.members.into_iter().zip(disks) {
         let owner = topology.describe_replica(&group, node);
         image.install(&disk, (&owner, salt), term, || workshop.copy_runs_to(&*disk))?;
+        losses.iter().try_for_each(|&loss| inherit_loss(&*disk, loss))?;
     }
     Ok(())
 }

@@ -4,8 +4,8 @@
 //! outcomes by their ids, and branches by their slots. So the new cluster needs only the same stores, and a
 //! restore follows the old one's changes of layout without knowing what they were.
 
-mod branches;
 mod builder;
+mod losses;
 mod point;
 mod replay;
 mod workshop;
@@ -33,6 +33,8 @@ use crate::{Place, Progress, Report};
 
 /// The old cluster may have gone on after its archive ended, but hardly through so many leaders of its catalog.
 const SKIPPED_TERMS: u64 = 4_096;
+/// A restore skips up to this share of the terms that are left, too.
+const TERMS_DIVISOR: u64 = 32;
 
 /// Where a restore writes.
 pub trait Destination {
@@ -61,8 +63,15 @@ fn overlap(one: &Range<u16>, other: &Range<u16>) -> bool {
     one.start < other.end && other.start < one.end
 }
 
+/// Each restore draws terms of its own, so that none takes the cursors and snapshots of another for its own.
+fn floor_above(newest: Timestamp, rng: &mut fastrand::Rng) -> Timestamp {
+    let least = newest.term().0 + SKIPPED_TERMS;
+    let left = Timestamp::MAX.term().0.saturating_sub(least);
+    Timestamp::new(Term(least + rng.u64(..=left / TERMS_DIVISOR)), 0)
+}
+
 impl<P: Place> Restore<'_, P> {
-    /// `seed` must be random.
+    /// `seed` must be random. It fails with a [`Limit`](crate::Limit) if the base does not give the instant.
     pub async fn run(&self, destination: &mut impl Destination, seed: u64) -> Result<()> {
         let Self { archive, point, topology, report, .. } = self;
         ensure!(
@@ -82,8 +91,8 @@ impl<P: Place> Restore<'_, P> {
         for store in point.layout.stores.iter().chain(&layout.stores) {
             self.shards_of(store)?;
         }
-        let floor = Timestamp::new(Term(point.newest.term().0 + SKIPPED_TERMS), 0);
         let (mut builders, mut rng) = (Builders::new(), fastrand::Rng::with_seed(seed));
+        let floor = floor_above(point.newest, &mut rng);
         report(Progress::Step("Fetching each group's files", topology.groups().len() as u64));
         for group in topology.groups() {
             let site = self.site(group, destination.workshop(group)?, seed);
@@ -98,8 +107,19 @@ impl<P: Place> Restore<'_, P> {
             let state = parts.first().map(|it| it.image.state.clone()).unwrap_or_default();
             let (topology, group, through) = (topology.clone(), group.clone(), point.through);
             let (id, unix_ms) = (group.id, self.unix_ms.max(point.newest_unix_ms));
-            let order =
-                Order { topology, group, site, stock, state, through, floor, unix_ms, disks };
+            let losses = losses::inherited_by(&group, &point.base, &layout, &topology);
+            let order = Order {
+                topology,
+                group,
+                site,
+                stock,
+                state,
+                through,
+                floor,
+                unix_ms,
+                losses,
+                disks,
+            };
             builders.insert(id, Builder::start(order));
             report(Progress::Done(1));
         }

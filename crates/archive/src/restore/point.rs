@@ -5,13 +5,18 @@ use std::ops::Range;
 use anyhow::{Result, bail, ensure};
 use ledgerline_model::{Timestamp, layout::Layout};
 
-use crate::files::{Archive, Base, HEAD, IDENTITIES, Summary, base_number, segment_number};
+use crate::audit::{Layouts, merged};
+use crate::files::{
+    Archive, Base, HEAD, IDENTITIES, Segment, Summary, base_number, segment_name, segment_number,
+};
 use crate::{Place, dates};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub enum Instant {
     #[default]
     Latest,
+    /// The last one that is not after this.
+    LatestUpTo(Timestamp),
     At(Timestamp),
     /// When this second of Unix time began.
     Second(u64),
@@ -27,6 +32,8 @@ pub struct Point {
     pub(super) newest_base: Base,
     /// Those beyond `through` are read for their outcomes.
     pub(super) segments: Range<u64>,
+    /// Segments after one that it does without. They are read for their revocations, if they are intact.
+    pub(super) strays: Vec<u64>,
     /// The archive has no later timestamp.
     pub(super) newest: Timestamp,
     /// Nor a later date.
@@ -54,7 +61,8 @@ impl Point {
             }
         }
         // From the newest back, so that no damage to older files can stand in the way.
-        let (mut reaches, mut newest_base, mut chain_end) = (Vec::new(), None, None);
+        let (mut reaches, mut chain_end) = (Vec::new(), None);
+        let newest_base = numbers.last().copied().unwrap_or_default();
         while let Some(number) = numbers.pop() {
             let base = archive.base(number).await?;
             let Base { chain, segment, earliest, .. } = base;
@@ -72,14 +80,17 @@ impl Point {
             if latest < earliest {
                 continue;
             }
-            let newest_base = *newest_base.get_or_insert(number);
             let through = match instant {
                 Instant::Latest => Some(latest),
+                Instant::LatestUpTo(bound) => Some(latest.min(bound)),
                 Instant::At(timestamp) => Some(timestamp),
                 Instant::Second(second) => timestamp_at(archive, second, segment..end).await?,
             };
             if let Some(through) = through.filter(|it| (earliest..=latest).contains(it)) {
-                return Self::at(archive, through, base, newest_base, end).await;
+                let mut point = Self::at(archive, through, base, newest_base, end).await?;
+                point.strays.extend(end.max(point.newest_base.segment)..head.segments);
+                point.strays.retain(|&it| !without.contains(&segment_name(it)));
+                return Ok(point);
             }
             reaches.pop_if(|(_, known)| *known == latest);
             reaches.push((earliest, latest));
@@ -96,6 +107,11 @@ impl Point {
         bail!("the archive does not reach {through}. It can be restored from {reaches}")
     }
 
+    /// How many accepted losses its data follows, which no operator had cleared.
+    pub fn losses(&self) -> usize {
+        self.base.losses.standing().count()
+    }
+
     async fn at(
         archive: &Archive<impl Place>,
         through: Timestamp,
@@ -106,13 +122,21 @@ impl Point {
         let segment = base.segment;
         let last = archive.search(segment..end, |it| it.resolved >= through).await?;
         let Summary { cursors, dates, .. } = archive.summary(end - 1).await?;
+        let Segment { summary, logs } = archive.segment(last).await?;
+        let mut layouts = Layouts::new(archive, archive.layout(summary.layout).await?);
+        for logged in merged(logs).iter().filter(|it| it.above < through) {
+            layouts.cover(&logged.facts(&summary)?).await?;
+        }
+        let newest_base = archive.base(newest_base).await?;
+        let newest = through.max(newest_base.earliest);
         Ok(Self {
             through,
-            layout: archive.layout(archive.summary(last).await?.layout).await?,
+            layout: layouts.current,
             base,
-            newest_base: archive.base(newest_base).await?,
+            newest_base,
+            strays: Vec::new(),
             segments: segment..end,
-            newest: cursors.iter().map(|(_, it)| it.mark).fold(through, Timestamp::max),
+            newest: cursors.iter().map(|(_, it)| it.mark).fold(newest, Timestamp::max),
             newest_unix_ms: dates.last().map_or(0, |(second, _)| second * 1_000),
         })
     }

@@ -1,19 +1,18 @@
 //! Hands the archived log to the builders.
 //!
-//! A segment may unpack to a thousand times its size. So its logs are merged by their marks while they are still
-//! packed, and each commit goes on as soon as no earlier one can follow.
+//! Each commit goes on as soon as no earlier one can follow, so that little of a segment is unpacked at a time.
 
 use std::pin::pin;
 
 use anyhow::{Context, Result};
-use futures_util::TryStreamExt;
-use ledgerline_coordinator::history::{self, Branches};
-use ledgerline_model::{ByGroup, GroupId, Timestamp, Topology, TxnId, layout::Layout};
-use ledgerline_protocol::lending::{AppliedEntry, Stretch};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use ledgerline_coordinator::history::{Branches, Fact};
+use ledgerline_model::{GroupId, Timestamp, Topology, TxnId, layout::Layout};
 use ledgerline_protocol::{Commit, changes::LoggedCommit};
 
-use super::{Builders, Destination, Point, Restore, branches::MissingBranches, builder::Item};
-use crate::files::{Segment, segment_name};
+use super::{Builders, Destination, Point, Restore, builder::Item};
+use crate::audit::{Audit, Layouts, Logged, merged};
+use crate::files::{READ_AHEAD, Segment, Summary, segment_name};
 use crate::{Place, Progress};
 
 /// Raise it if the builders get their items in another order, so that no unfinished restore is resumed by its count.
@@ -21,35 +20,13 @@ pub const ORDER: u32 = 2;
 
 pub struct Replay<'a, P, D> {
     restore: &'a Restore<'a, P>,
-    layout: Layout,
+    layouts: Layouts<'a, P>,
     builders: &'a mut Builders,
     destination: &'a mut D,
     /// The last entry that the catalog's checkpoint has.
     catalog_index: u64,
-    missing: MissingBranches,
+    audit: Audit<'a>,
     undone: Vec<(Timestamp, TxnId, Branches)>,
-}
-
-struct Logged {
-    /// The group's mark before the entry.
-    above: Timestamp,
-    group: GroupId,
-    index: u64,
-    entry: AppliedEntry,
-}
-
-fn merged(logs: Vec<(GroupId, Stretch)>) -> Vec<Logged> {
-    let (mut marks, mut all) = (ByGroup::<Timestamp>::default(), Vec::new());
-    for (group, Stretch { after, entries }) in logs {
-        marks[group] = marks[group].max(after.mark);
-        for (index, entry) in (after.index + 1..).zip(entries) {
-            let above = marks[group];
-            marks[group] = above.max(entry.mark);
-            all.push(Logged { above, group, index, entry });
-        }
-    }
-    all.sort_by_key(|it| it.above);
-    all
 }
 
 fn give(builders: &mut Builders, group: GroupId, item: Item) -> Result<()> {
@@ -64,20 +41,23 @@ impl<'a, P: Place, D: Destination> Replay<'a, P, D> {
         builders: &'a mut Builders,
         destination: &'a mut D,
     ) -> Result<Self> {
-        let missing = MissingBranches::new(&restore.point.base, &layout)?;
+        let audit = Audit::new(&restore.point.base, &layout, restore.point.through)?;
         let (catalog, _) = restore.parts_for(restore.topology.group(Topology::CATALOG), &layout);
         let (catalog_index, undone) = (catalog[0].image.index, Vec::new());
-        Ok(Self { restore, layout, builders, destination, catalog_index, missing, undone })
+        let layouts = Layouts::new(restore.archive, layout);
+        Ok(Self { restore, layouts, builders, destination, catalog_index, audit, undone })
     }
 
     pub async fn run(mut self) -> Result<()> {
-        let Restore { archive, point: Point { segments: numbers, .. }, report, .. } = self.restore;
-        report(Progress::Step("Replaying the log", numbers.end - numbers.start));
+        let Restore { archive, point: Point { segments: numbers, strays, .. }, report, .. } =
+            self.restore;
+        report(Progress::Step(
+            "Replaying the log",
+            numbers.end - numbers.start + strays.len() as u64,
+        ));
         let mut segments = pin!(archive.segments(numbers.clone()));
         while let Some(Segment { summary, logs }) = segments.try_next().await? {
-            if summary.layout > self.layout.version {
-                self.layout = archive.layout(summary.layout).await?;
-            }
+            self.layouts.advance_to(summary.layout).await?;
             let (name, mut passed) = (segment_name(summary.number), Timestamp::default());
             for logged in merged(logs) {
                 if passed < logged.above.min(summary.resolved) {
@@ -85,49 +65,73 @@ impl<'a, P: Place, D: Destination> Replay<'a, P, D> {
                     self.hand_out_commits(passed, &name)?;
                     self.hand_out_undone(passed)?;
                 }
-                self.take_in(logged, summary.chain, &name)?;
+                match logged.group {
+                    Topology::CATALOG => self.take_in_catalog(logged, &summary)?,
+                    _ => self.take_in(logged, &summary).await?,
+                }
             }
             self.hand_out_commits(summary.resolved, &name)?;
             self.hand_out_undone(summary.resolved)?;
             report(Progress::Done(1));
         }
-        self.hand_out_undone(Timestamp::MAX)
+        self.hand_out_undone(Timestamp::MAX)?;
+        let strays = stream::iter(strays).map(|&it| archive.segment_if_intact(it));
+        let mut strays = pin!(strays.buffered(READ_AHEAD));
+        while let Some(segment) = strays.try_next().await? {
+            if let Some(Segment { summary, logs }) = segment {
+                let mut entries =
+                    merged(logs).into_iter().filter(|it| it.group == Topology::CATALOG);
+                entries.try_for_each(|it| self.take_in_catalog(it, &summary))?;
+            }
+            report(Progress::Done(1));
+        }
+        Ok(())
     }
 
-    fn take_in(&mut self, logged: Logged, chain: u64, file: &str) -> Result<()> {
-        let Logged { group, index, entry, .. } = logged;
-        let Restore { topology, point: Point { through, base, newest_base, .. }, .. } =
-            self.restore;
-        // A later chain may be of another history, if the cluster has accepted a loss.
-        let is_own = chain == base.chain;
-        if group == Topology::CATALOG {
-            if chain == newest_base.chain && index > self.catalog_index {
-                give(self.builders, group, Item::CatalogEntry(entry))?;
-            }
-            return Ok(());
-        } else if is_own && self.missing.is_in_the_base(group, index) {
+    fn take_in_catalog(&mut self, logged: Logged, summary: &Summary) -> Result<()> {
+        let Point { newest_base, segments, .. } = self.restore.point;
+        if (summary.chain, logged.index) <= (newest_base.chain, self.catalog_index) {
             return Ok(());
         }
-        for (decision, branches) in
-            history::decisions_in(&entry).with_context(|| file.to_owned())?
-        {
+        let follows_on = summary.chain == newest_base.chain && segments.contains(&summary.number);
+        let item = if follows_on { Item::CatalogEntry } else { Item::StrayCatalogEntry };
+        give(self.builders, logged.group, item(logged.entry))
+    }
+
+    async fn take_in(&mut self, logged: Logged, summary: &Summary) -> Result<()> {
+        let Restore { topology, point: Point { through, base, .. }, .. } = self.restore;
+        let is_of_the_chain = summary.chain == base.chain;
+        if is_of_the_chain && self.audit.missing.is_in_the_base(logged.group, logged.index) {
+            return Ok(());
+        }
+        let facts = logged.facts(summary)?;
+        self.layouts.cover(&facts).await?;
+        if is_of_the_chain {
+            self.audit.take_in(&logged, &facts, &self.layouts.current);
+        }
+        // A group that has gone on from a loss may have given an id a second outcome.
+        let is_own = is_of_the_chain && !self.audit.has_broken(logged.group);
+        for fact in facts {
+            let Fact::Decided(decision, branches) = fact else { continue };
             let id = decision.txn.id;
             if is_own {
                 give(self.builders, topology.decision_group_of(id), Item::Outcome(decision))?;
             }
-            match decision.committed_at() {
-                Some(at) if at <= *through && is_own => self.missing.add(group, id, at, branches),
-                Some(at) => self.undone.push((at, id, branches)),
-                None => {}
+            if let Some(at) = decision.committed_at().filter(|at| at > through || !is_own) {
+                self.undone.push((at, id, branches));
             }
         }
         Ok(())
     }
 
     fn hand_out_commits(&mut self, resolved: Timestamp, file: &str) -> Result<()> {
-        for (shard, commit) in self.missing.take_through(resolved) {
+        let (layout, through) = (&self.layouts.current, self.restore.point.through);
+        if let Some(limit) = self.audit.limit(resolved, layout).filter(|it| it.latest < through) {
+            return Err(limit.clone().into());
+        }
+        for (shard, commit) in self.audit.missing.take_through(resolved) {
             let unknown = || format!("{file} has a shard that its layout lacks");
-            for heir in self.restore.heirs_of(self.layout.slots_of(shard).with_context(unknown)?)? {
+            for heir in self.restore.heirs_of(layout.slots_of(shard).with_context(unknown)?)? {
                 give(self.builders, heir, Item::Commit(commit.clone()))?;
             }
         }
@@ -135,7 +139,14 @@ impl<'a, P: Place, D: Destination> Replay<'a, P, D> {
     }
 
     fn hand_out_undone(&mut self, resolved: Timestamp) -> Result<()> {
-        let Self { restore, layout, builders, destination, undone, .. } = self;
+        let Self {
+            restore,
+            layouts: Layouts { current: layout, .. },
+            builders,
+            destination,
+            undone,
+            ..
+        } = self;
         undone.sort_by_key(|it| it.0);
         for (at, txn, branches) in undone.drain(..undone.partition_point(|it| it.0 <= resolved)) {
             let bodies = branches.iter().map(|it| (it.0, it.1[..].into())).collect();

@@ -5,15 +5,17 @@ pub mod narrator;
 pub mod place;
 mod source;
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use ledgerline_archive::{Archive, Archiver, Identity, Progress, Reach, Source, check_version};
+use ledgerline_archive::{
+    Archive, Archiver, Identity, Progress, Reach, Source, check_version, release,
+};
 use ledgerline_client::Client;
 use ledgerline_local::{note, say};
 use ledgerline_model::{Date, cluster::ClusterFile};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::time::timeout;
+use tokio::{sync::Notify, time::timeout};
 
 use self::narrator::Narrator;
 use self::place::{Address, Objects};
@@ -24,6 +26,7 @@ use crate::cluster::ClusterArg;
 const PATIENCE: Duration = Duration::from_secs(60);
 /// For the last commits, when an archiver is told to stop.
 const FAREWELL: Duration = Duration::from_secs(3);
+const PRUNE_PERIOD: Duration = Duration::from_secs(600);
 const HOUR: Duration = Duration::from_secs(3_600);
 
 /// Copy a running cluster, with every commit that has been acknowledged
@@ -58,8 +61,8 @@ pub struct Schedule {
     /// Copy every group's files again after this many hours. A restore replays the log from the last copy
     #[arg(long, value_name = "HOURS", default_value = "6", value_parser = hours)]
     base_every: Duration,
-    /// After each copy, prune what only a restore to more than this many hours ago could need [default:
-    /// keep everything]
+    /// Prune what only a restore to more than this many hours before the archive's end could need
+    /// [default: keep everything]
     #[arg(long, value_name = "HOURS", value_parser = hours)]
     keep: Option<Duration>,
 }
@@ -82,7 +85,16 @@ enum Upkeep {
         before: Date,
     },
     /// Tell the cluster that an archiver has stopped for good, which ends its alert
-    Release(BackupArgs),
+    Release {
+        #[command(flatten)]
+        cluster: ClusterArg,
+        /// The archive's place
+        #[arg(long, value_name = "PLACE", required_unless_present = "id")]
+        to: Option<Address>,
+        /// For an archive whose files are gone: the number that its archiver printed
+        #[arg(long, conflicts_with = "to")]
+        id: Option<u64>,
+    },
 }
 
 fn hours(text: &str) -> Result<Duration> {
@@ -114,12 +126,16 @@ pub fn run(Args { upkeep, to, cluster, schedule }: Args) -> Result<()> {
                 let pruned = place.open(&[]).await?.prune(before.unix_s() * 1_000).await;
                 pruned.map(|files| say!("Removed {files} files")).with_context(|| place.to_string())
             }
-            Some(Upkeep::Release(BackupArgs { cluster, to })) => {
-                let (client, archive) = (cluster.client()?, to.open(&[]).await?);
-                archive
-                    .check_cluster(&name_of(client.topology().file()))
-                    .context(to.to_string())?;
-                Archiver::new(&Nodes::new(client), &archive, true, &|_| ()).await?.release().await
+            Some(Upkeep::Release { cluster, to, mut id }) => {
+                let client = cluster.client()?;
+                if let Some(to) = to {
+                    let archive = to.open(&[]).await?;
+                    archive
+                        .check_cluster(&name_of(client.topology().file()))
+                        .context(to.to_string())?;
+                    id = Some(archive.identity.id);
+                }
+                release(&Nodes::new(client), id.expect("the parser demands one"), true).await
             }
             None => {
                 let (cluster, to) = cluster.zip(to).expect("the parser demands them");
@@ -142,6 +158,7 @@ pub async fn keep_archive(
     let report = |progress: Progress| narrator.tell(progress);
     let archiver = Archiver::new(&nodes, &archive, true, &report).await;
     let archiver = archiver.with_context(|| to.to_string())?;
+    let is_prune_due = Notify::new();
     let take_bases = async {
         archiver.catch_up().await;
         if archiver.lacks_a_base().await {
@@ -149,22 +166,37 @@ pub async fn keep_archive(
         }
         ready();
         loop {
-            if let Some(before) = keep.and_then(|it| SystemTime::now().checked_sub(it))
-                && let Err(error) = archive.prune(Date::from(before).unix_s() * 1_000).await
-            {
-                report(Progress::Setback(&error.context("pruning")));
-            }
+            is_prune_due.notify_one();
             archiver.until_a_base_is_due(base_every).await;
             archiver.take_base().await;
         }
     };
+    // It waits for no write, since the place may be full.
+    let prune = async {
+        while let Some(keep) = keep {
+            if let Err(error) = prune_to(&archive, keep).await {
+                report(Progress::Setback(&error.context("pruning")));
+            }
+            _ = timeout(PRUNE_PERIOD.min(base_every), is_prune_due.notified()).await;
+        }
+        std::future::pending().await
+    };
     let until_stopped = async {
-        tokio::select! { () = stop => {}, () = take_bases => {} }
+        tokio::select! { () = stop => {}, () = take_bases => {}, () = prune => {} }
         timeout(FAREWELL, archiver.catch_up()).await
     };
     match archiver.copy_logs_during(until_stopped).await {
         Ok(through) => note!("The archive's log has every commit up to {through}"),
         Err(_) => note!("warning: the archive may lack the last commits"),
+    }
+    Ok(())
+}
+
+/// It counts back from the last date that the cluster has logged. This machine's clock may be wrong.
+async fn prune_to(archive: &Archive<Objects>, keep: Duration) -> Result<()> {
+    if archive.has_a_base().await? {
+        let end = Duration::from_millis(archive.latest_unix_ms().await?);
+        archive.prune(end.saturating_sub(keep).as_millis() as u64).await?;
     }
     Ok(())
 }
@@ -203,10 +235,16 @@ async fn verify(place: &Address) -> Result<()> {
         archive.verify(&|it| narrator.tell(it)).await.with_context(|| place.to_string())?;
     drop(narrator);
     say!("The archive of cluster {} is intact. It can be restored", archive.identity.cluster);
-    for Reach { earliest, latest, seconds } in reaches {
+    for Reach { earliest, latest, seconds, limit, unreached } in reaches {
         let dates = seconds
             .map(|(first, last)| format!(", or {} to {}", Date(first * 1_000), Date(last * 1_000)));
         say!("  from {earliest} to {latest}{}", dates.unwrap_or_default());
+        if let Some(limit) = limit {
+            say!("    {limit}");
+        }
+        if let Some(end) = unreached {
+            note!("warning: the log goes on until {end}, but that part needs a new base");
+        }
     }
     Ok(())
 }

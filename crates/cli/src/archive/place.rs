@@ -112,6 +112,13 @@ impl Place for Objects {
         }
     }
 
+    async fn has(&self, name: &str) -> Result<bool> {
+        match self.0.get_range(&name.into(), 0..1).await {
+            Err(Error::NotFound { .. }) => Ok(false),
+            found => Ok(found.map(|_| true)?),
+        }
+    }
+
     async fn put(&self, name: &str, content: Bytes) -> Result<()> {
         self.write(name, content, PutMode::Overwrite).await.map(drop)
     }

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use std::{fs, sync::Arc, time::SystemTime};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use ledgerline_archive::Archive;
 use ledgerline_archive::restore::{Instant, Point, Restore};
+use ledgerline_archive::{Archive, Limit};
 use ledgerline_local::{Layout, LocalCluster, Shape, StoreLayout, note, say};
 use ledgerline_model::layout::{self, Pool};
 use ledgerline_model::{Date, Topology, cluster::ClusterFile};
@@ -71,7 +71,7 @@ pub fn run(Args { from, at, dir, into, without }: Args) -> Result<()> {
     };
     crate::block_on(async {
         let (archive, point) = find(&origin, &dir).await?;
-        build(&archive, &point, &file, &dir).await.with_context(|| origin.from.to_string())
+        build(&archive, &origin, point, &file, &dir).await.with_context(|| origin.from.to_string())
     })?;
     let data = dir.join(DATA).join("NAME");
     say!("Changed {}. Copy it to every host.", file.display());
@@ -99,7 +99,7 @@ pub fn restore_locally(origin: &Origin, dir: &Path, shape: Option<&Shape>) -> Re
         let (path, retention) = (local.cluster_file(), archive.identity.retention);
         cluster::save(&ClusterFile { retention, ..local.topology().file().clone() }, &path)?;
         local.skip_bootstrap()?;
-        build(&archive, &point, &path, dir).await.with_context(|| origin.from.to_string())
+        build(&archive, origin, point, &path, dir).await.with_context(|| origin.from.to_string())
     })
 }
 
@@ -138,7 +138,40 @@ fn marked(file: &Path, dir: &Path) -> Result<Arc<Topology>> {
     Ok(Arc::new(Topology::new(ClusterFile { restore, ..given })?))
 }
 
-async fn build(archive: &Archive<Objects>, point: &Point, file: &Path, dir: &Path) -> Result<()> {
+/// Only the log shows where a base's history ends. So the last instant that can be restored may take a second try.
+async fn build(
+    archive: &Archive<Objects>,
+    origin: &Origin,
+    mut point: Point,
+    file: &Path,
+    dir: &Path,
+) -> Result<()> {
+    while let Err(error) = build_at(archive, &point, file, dir).await {
+        let limit = error.downcast::<Limit>()?;
+        ensure!(origin.at.is_none(), limit);
+        note!("warning: {limit}");
+        let earlier = Point::find(archive, Instant::LatestUpTo(limit.latest), &origin.without);
+        point = earlier.await.context(limit)?;
+    }
+    if point.losses() > 0 {
+        note!(
+            "warning: the cluster had gone on from a loss by then. `ledgerline losses` will list it"
+        );
+    }
+    if archive.identity.is_secure && origin.without.iter().any(|it| it.starts_with("log/")) {
+        note!(
+            "warning: a token works again if only a lost file had its revocation. Check the tokens"
+        );
+    }
+    Ok(())
+}
+
+async fn build_at(
+    archive: &Archive<Objects>,
+    point: &Point,
+    file: &Path,
+    dir: &Path,
+) -> Result<()> {
     let (topology, began) = (marked(file, dir)?, SystemTime::now());
     note!("Restoring cluster {} --at {}", archive.identity.cluster, point.through);
     let (mut directories, narrator) = (Directories::begin(dir, topology.clone())?, Narrator::new());

@@ -179,6 +179,32 @@ async fn a_date_is_restored_and_a_damaged_cut_or_foreign_file_is_refused_by_its_
     assert!(backup.to_string().contains("this archive is of cluster"), "{backup}");
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_token_stays_revoked_though_a_restore_does_without_earlier_log() {
+    let (cluster, dir) = (Cluster::secure().await, tempfile::tempdir().unwrap());
+    let [place, restored] = ["archive", "restored"].map(|it| dir.path().join(it));
+    let mut tokens = Vec::new();
+    for app in ["kept", "leaked-before-a-base", "leaked-after-it"] {
+        let grant = Grant { app: app.into(), permissions: vec![Permission::Monitor] };
+        tokens.push(cluster.client.create_token(&grant).await.unwrap().1);
+    }
+    back_up(&cluster, &place);
+    let lost = format!("log/{:012}", files_in(&place.join("log")).count() + 1);
+    cluster.client.revoke_token(&tokens[1]).await.unwrap();
+    (0..2).for_each(|_| back_up(&cluster, &place));
+    cluster.client.revoke_token(&tokens[2]).await.unwrap();
+    drop((archiver(&cluster, &place), cluster));
+    fs::remove_file(place.join(&lost)).unwrap();
+    let restore = format!("restore --from {{}} --dir {{}} --without {lost}");
+    outcome(&mut ledgerline(&restore, &[&place, &restored])).unwrap();
+    let cluster = Cluster::in_directory(&restored).await;
+    let tokens = json!(cluster.client.tokens().await.unwrap()).to_string();
+    assert!(tokens.contains("kept") && !tokens.contains("leaked"), "{tokens}");
+    // As from another restore, which drew later terms.
+    let refusal = cluster.run(&["changes", "--after", "f000000000000000"]).unwrap_err();
+    assert!(!refusal.to_string().contains("not been issued"), "{refusal}");
+}
+
 fn files_in(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     fs::read_dir(directory).unwrap().map(|it| it.unwrap().path())
 }

@@ -356,9 +356,11 @@ impl Catalog {
                 Err(Fault::Miss(_)) => fresh,
                 found => found?.map_or(fresh, Beginning::at_the_latest),
             };
-            return Ok(Some(
-                reign.pinning.propose(&self.pins, Present { unix_s, fresh, oldest_safe }),
-            ));
+            return Ok(Some(reign.pinning.propose(
+                &self.pins,
+                Present { unix_s, fresh, oldest_safe },
+                &shared.topology,
+            )));
         }
         Ok(None)
     }

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_model::{AppId, Invalid, ReadResponse, Rejection, Timestamp};
+use ledgerline_model::{AppId, Invalid, ReadResponse, Rejection, Timestamp, Topology};
 use ledgerline_protocol::{PinOrder, Response};
 use serde::{Deserialize, Serialize};
 
@@ -37,7 +37,12 @@ impl Pins {
         self.0.values().filter(|(_, until_s)| *until_s >= unix_s).map(|it| it.0).min()
     }
 
-    fn obey(&mut self, order: PinOrder, present: Present) -> Result<Timestamp, Rejection> {
+    fn obey(
+        &mut self,
+        order: PinOrder,
+        present: Present,
+        topology: &Topology,
+    ) -> Result<Timestamp, Rejection> {
         let (PinOrder { app, name, ttl_s, snapshot }, Present { unix_s, fresh, .. }) =
             (order, present);
         let key = (app, name);
@@ -46,6 +51,8 @@ impl Pins {
         let of_the_app = self.0.keys().filter(|it| it.0 == app).count();
         if ttl_s == 0 {
             self.0.remove(&key);
+        } else if topology.is_of_another_restore(snapshot, fresh) {
+            return Err(Rejection::SnapshotExpired);
         } else if snapshot > fresh {
             return Err(Invalid::new("snapshot", "has not been issued yet").into());
         } else if snapshot < present.oldest_safe.min(self.oldest(unix_s).unwrap_or(fresh)) {
@@ -63,14 +70,16 @@ impl Pins {
 
 impl Pinning {
     /// The pins for an entry that is about to be proposed, when no other is under way.
-    pub fn propose(&mut self, pins: &Pins, present: Present) -> Pins {
+    pub fn propose(&mut self, pins: &Pins, present: Present, topology: &Topology) -> Pins {
         let mut pins = pins.clone();
         pins.0.retain(|_, (_, until_s)| *until_s >= present.unix_s);
         let done =
             |snapshot| Response::Read(ReadResponse { snapshot, results: Vec::new(), stale: false });
         for (caller, order) in self.orders.drain(..) {
-            self.proposed
-                .push((caller, pins.obey(order, present).map_or_else(Response::Rejected, done)));
+            self.proposed.push((
+                caller,
+                pins.obey(order, present, topology).map_or_else(Response::Rejected, done),
+            ));
         }
         pins
     }

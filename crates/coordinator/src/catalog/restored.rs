@@ -7,7 +7,7 @@ use ledgerline_replica::lending::content_of;
 use ledgerline_storage::Table;
 use serde::de::DeserializeOwned;
 
-use super::{Calendar, Entry, State, Tail, with_tail};
+use super::{Calendar, Entry, State, Tail, registry::Change, with_tail};
 
 pub struct RestoredCatalog {
     state: State,
@@ -32,6 +32,22 @@ impl RestoredCatalog {
             }
         }
         Ok(())
+    }
+
+    /// For an entry that does not follow on from the others. The token that ordered a removal may be unknown here.
+    pub fn apply_removals(&mut self, entry: &AppliedEntry) -> Result<(), Malformed> {
+        let Some(content) = content_of(entry) else { return Ok(()) };
+        for change in decode::<Entry>(&content)?.0.changes {
+            if change.value.is_none() {
+                Change { by: None, ..change }.apply(&mut self.state.registry);
+            }
+        }
+        Ok(())
+    }
+
+    /// Zero if none has been logged.
+    pub fn latest_second(&self) -> u64 {
+        self.calendar.latest().unwrap_or_default().unix_s
     }
 
     pub fn first_state(self, topology: &Topology) -> Vec<u8> {

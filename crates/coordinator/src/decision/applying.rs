@@ -55,6 +55,7 @@ impl DecisionReplica {
             Applied::Fenced(fence) => self.ask(fence.asker, Question::Fence(fence)),
             Applied::Dropped(shard, bytes) => leader.load.handle_dropped(shard, bytes),
             Applied::Probed(id) => leader.load.handle_probed(id.group, id, cx.now),
+            Applied::Held(hold) => leader.handle_held(hold, &mut cx),
             Applied::Recalled | Applied::Followed | Applied::Ticked => {}
         }
     }

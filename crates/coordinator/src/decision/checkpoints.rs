@@ -1,5 +1,7 @@
 //! Saves the state beside each checkpoint of the table, and takes it back after a restart or a copy.
 
+use ledgerline_model::{Topology, layout::ClusterVersion};
+
 use super::DecisionReplica;
 use crate::decision::outcomes::State;
 
@@ -16,6 +18,12 @@ impl DecisionReplica {
     pub(super) fn pass_on_holds(&mut self) {
         let trail = &mut self.replica.lender.trail;
         trail.keep(self.state.holds.wanted(trail.is_young()));
+    }
+
+    pub(super) fn pass_on_breaks(&mut self, topology: &Topology) {
+        let awaits_one = topology.layout().versions.active >= ClusterVersion::BREAKS
+            && self.state.breaks.unlogged(&self.replica).is_some();
+        self.replica.lender.whole_after = self.state.breaks.whole_after().filter(|_| !awaits_one);
     }
 
     pub(super) fn begin_checkpoint(&mut self) {

@@ -3,6 +3,7 @@
 
 mod answering;
 mod applying;
+pub mod breaks;
 mod checkpoints;
 pub mod feeds;
 pub mod holds;
@@ -152,6 +153,7 @@ impl DecisionReplica {
         }
         self.follow_log(shared);
         self.pass_on_holds();
+        self.pass_on_breaks(&shared.topology);
         self.complete_checkpoint();
         if let Some(roll_call) = &mut self.roll_call {
             roll_call.turn(&self.state.feeds, &self.replica, shared);

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::decision::breaks::{Break, Breaks};
 use crate::decision::feeds::Feeds;
 use crate::decision::holds::Holds;
 use crate::decision::horizon::{Horizon, Tick};
@@ -62,6 +63,7 @@ pub enum Record<'a> {
         parents: Vec<GroupId>,
         heirs: Vec<GroupId>,
     },
+    Break(Break),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -98,6 +100,7 @@ pub enum Applied {
     Probed(AttemptId),
     Recalled,
     Followed,
+    Held(Hold),
     Ticked,
 }
 
@@ -110,6 +113,8 @@ pub struct State {
     pub newest: Timestamp,
     #[serde(skip)]
     pub holds: Holds,
+    #[serde(skip)]
+    pub breaks: Breaks,
     /// If the cluster was restored, an id from before this date may have had an outcome that is not here.
     #[serde(skip)]
     pub restored_ms: u64,
@@ -124,6 +129,7 @@ enum Tail {
     Holds(Holds),
     /// The last is `restored_ms`. If there is one before it, that is `built_ms`.
     Restored(u64),
+    Breaks(Breaks),
 }
 
 impl State {
@@ -131,14 +137,18 @@ impl State {
     pub const UNDATED: u64 = u64::MAX;
 
     pub fn new(topology: &Topology) -> Self {
-        let (newest, holds, restored_ms, built_ms) = Default::default();
+        let (newest, holds, breaks, restored_ms, built_ms) = Default::default();
         let (horizon, feeds) = (Horizon::new(), Feeds::new(topology));
-        Self { horizon, feeds, newest, holds, restored_ms, built_ms }
+        Self { horizon, feeds, newest, holds, breaks, restored_ms, built_ms }
     }
 
     pub fn encode(&self) -> Vec<u8> {
         let dates = [self.built_ms, self.restored_ms].map(Tail::Restored);
-        codec::encode(&(self, Tail::Holds(self.holds.clone()), dates))
+        let mut bytes = codec::encode(&(self, Tail::Holds(self.holds.clone()), dates));
+        if !self.breaks.is_empty() {
+            codec::encode_into(&Tail::Breaks(self.breaks.clone()), &mut bytes);
+        }
+        bytes
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, codec::Malformed> {
@@ -146,6 +156,7 @@ impl State {
         for part in codec::decode_each(tail) {
             match part? {
                 Tail::Holds(holds) => state.holds = holds,
+                Tail::Breaks(breaks) => state.breaks = breaks,
                 Tail::Restored(it) => (state.built_ms, state.restored_ms) = (state.restored_ms, it),
             }
         }
@@ -158,6 +169,7 @@ impl State {
             horizon: self.horizon.clone(),
             feeds: self.feeds.outline(),
             holds: self.holds.clone(),
+            breaks: self.breaks.clone(),
             ..*self
         }
     }
@@ -237,6 +249,10 @@ impl State {
             }
             Record::Hold(hold) => {
                 self.holds.apply(hold);
+                return Applied::Held(hold);
+            }
+            Record::Break(it) => {
+                self.breaks.apply(it);
                 return Applied::Followed;
             }
             Record::Probe(id) => return Applied::Probed(id),

@@ -24,6 +24,8 @@ impl Gateway {
         let snapshot = plan.snapshot.unwrap_or(fresh);
         if call.deadline <= shared.clock.now {
             self.time_out(number, shared);
+        } else if shared.topology.is_of_another_restore(snapshot, fresh) {
+            self.end(number, Response::Rejected(Rejection::SnapshotExpired), shared);
         } else if snapshot > fresh {
             probe!("a snapshot has not been issued");
             let invalid = Invalid::new("snapshot", "has not been issued yet");

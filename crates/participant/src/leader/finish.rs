@@ -63,7 +63,7 @@ impl Leader {
             }
             Decision::Commit { at, place } => {
                 // The same place, unless the decision group has lost the end of its log.
-                let place = self.allow_for_lost_commits(attempt, place, cx);
+                let place = self.allow_for_lost_commits(attempt, place, at, cx);
                 // The versions can be read from here on, and are logged later.
                 self.batches.commit(&holder.intent, (attempt.group, place), at, &mut self.keys, cx);
                 self.issued = self.issued.max(at);

@@ -159,9 +159,10 @@ impl Leader {
         &mut self,
         attempt: AttemptId,
         place: FeedOffset,
+        at: Timestamp,
         cx: &mut Context,
     ) -> FeedOffset {
-        let place = self.sessions.reach(attempt, place);
+        let place = self.sessions.reach(attempt, place, at);
         self.batches.pass_over(attempt.group, place.previous(), None, cx);
         place
     }

@@ -5,7 +5,7 @@
 //! every message, below which all are over. This memory need not be replicated, because a prepare
 //! request is valid in only one term of the shard.
 
-use ledgerline_model::{ByGroup, GroupId, Term};
+use ledgerline_model::{ByGroup, GroupId, Term, Timestamp};
 use ledgerline_protocol::{AttemptId, FeedOffset};
 
 use crate::sorted_queue::SortedQueue;
@@ -19,8 +19,9 @@ struct Session {
     term: Term,
     floor: u64,
     closed: SortedQueue<u64, ()>,
-    /// Of its commits that have been taken here.
+    /// Of its commits that have been taken here, like the next.
     furthest: FeedOffset,
+    newest: Timestamp,
     /// Its feed has been seen to go as far as this shard's log.
     is_checked: bool,
     /// The takeover read its feed, perhaps after it had sent requests that are still on their way.
@@ -104,10 +105,11 @@ impl Sessions {
 
     /// How far into its feed the table is, once it has this commit. That is just the commit's place,
     /// unless the group has lost the end of its log and is giving out places for the second time.
-    /// Then they are taken as they come, until the feed and the table agree again.
-    pub fn reach(&mut self, attempt: AttemptId, place: FeedOffset) -> FeedOffset {
+    /// The table goes back with the first of those to arrive, and stays there for any that it has overtaken.
+    pub fn reach(&mut self, attempt: AttemptId, place: FeedOffset, at: Timestamp) -> FeedOffset {
         let Some(session) = self.session_of(attempt) else { return place };
-        session.furthest = session.furthest.max(place);
+        session.furthest = if at > session.newest { place } else { session.furthest.max(place) };
+        session.newest = session.newest.max(at);
         session.furthest
     }
 

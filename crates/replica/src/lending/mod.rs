@@ -25,6 +25,8 @@ use self::loans::Loans;
 use self::trail::{Saved, Trail};
 use crate::durable::manifest::Checkpoint;
 use crate::rollback::content;
+use crate::rollback::losses::Losses;
+pub use crate::rollback::losses::inherit_loss;
 use crate::space::disk_space::DiskSpace;
 
 /// So many reads may wait for the disk. Further readers are told to ask again.
@@ -39,6 +41,8 @@ pub type Extract = fn(&[AppliedEntry], Range<Timestamp>, usize) -> ChangePage;
 
 pub struct Lender {
     pub trail: Trail,
+    /// The log has every commit above this. `None` while its owner cannot tell, after a loss.
+    pub whole_after: Option<Timestamp>,
     loans: Loans,
     chunk_bytes: usize,
     asked: Vec<(Reader, Moment, Borrow, Extract)>,
@@ -87,7 +91,8 @@ pub fn cursor_after(stretch: &Stretch, count: usize) -> LogCursor {
 impl Lender {
     pub(crate) fn new(trail: Trail, tuning: &Tuning) -> Self {
         let (loans, asked, reads, answers) = Default::default();
-        Self { trail, loans, chunk_bytes: tuning.chunk_bytes, asked, reads, answers }
+        let whole_after = Some(Timestamp::default());
+        Self { trail, whole_after, loans, chunk_bytes: tuning.chunk_bytes, asked, reads, answers }
     }
 
     /// The answer is ready after this turn's flush, or a later one up to the deadline.
@@ -117,14 +122,14 @@ impl Lender {
     }
 
     /// The jobs must be handed out before any flush of the table that follows this call.
-    pub(crate) fn turn(&mut self, mut cx: Context) -> Jobs {
+    pub(crate) fn turn(&mut self, mut cx: Context, losses: &Losses) -> Jobs {
         let mut jobs = Jobs::new();
         jobs.extend(self.trail.save(cx.is_flushing, cx.room));
         jobs.extend(self.trail.trim(cx.room));
         let late = self.reads.iter_mut().filter_map(|it| it.take_if(|it| it.1 <= cx.now));
         self.answers.extend(late.map(|(reader, _)| (reader, Lent::NotYet)));
         for (reader, deadline, borrow, extract) in std::mem::take(&mut self.asked) {
-            match self.lend(borrow, extract, &mut cx) {
+            match self.lend(borrow, extract, losses, &mut cx) {
                 Ok(read) => {
                     self.reads.push_back(Some((reader, deadline)));
                     jobs.push(read.map(|lent| lent.map(Finished::Read)));
@@ -141,6 +146,7 @@ impl Lender {
         &mut self,
         borrow: Borrow,
         extract: Extract,
+        losses: &Losses,
         cx: &mut Context,
     ) -> Result<Job<Result<Lent, Fault>>, Lent> {
         let (end, chunk_bytes) = (self.trail.end(), self.chunk_bytes);
@@ -148,9 +154,11 @@ impl Lender {
             _ if !cx.is_trusted || self.reads.len() >= MOST_READS => Err(Lent::NotYet),
             Borrow::End | Borrow::Checkpoint { .. } if !cx.is_whole => Err(Lent::NotYet),
             Borrow::End => Err(Lent::End(end)),
-            // A shorter log with a later mark is of another history.
+            // A log that is no longer, and yet has got further or ends otherwise, is of another history.
             Borrow::Log { after } if after.index >= end.index => {
-                Err(if end.mark > after.mark { Lent::NotKept } else { Lent::NotYet })
+                let is_further = end.mark > after.mark || end.term > after.term;
+                let differs = end.index == after.index && !end.agrees_with(&after);
+                Err(if is_further || differs { Lent::NotKept } else { Lent::NotYet })
             }
             Borrow::Log { after } => {
                 let read = self.trail.read_beyond(after.index, |it| it.index);
@@ -158,6 +166,8 @@ impl Lender {
                     Ok(stretch.and_then(|it| rest_of(&it, after)).unwrap_or(Lent::NotKept))
                 }))
             }
+            Borrow::Changes { .. } if self.whole_after.is_none() => Err(Lent::NotYet),
+            Borrow::Changes { after, .. } if Some(after) < self.whole_after => Err(Lent::NotKept),
             Borrow::Changes { until, .. } if end.mark < until => Err(Lent::NotYet),
             Borrow::Changes { after, until } => {
                 let read = self.trail.read_beyond(after.0, |it| it.mark.0);
@@ -189,6 +199,7 @@ impl Lender {
                 self.loans.end(reader);
                 Err(Lent::NotKept)
             }
+            Borrow::Losses => Err(Lent::Losses(losses.all().collect())),
         }
     }
 }

@@ -15,6 +15,11 @@ impl Replica {
         self.losses.accept(cause, self.unix_ms);
     }
 
+    /// Of every loss that the group has gone on from, cleared or not.
+    pub fn loss_ids(&self) -> impl Iterator<Item = u32> {
+        self.losses.all().map(|it| it.loss.id)
+    }
+
     pub fn clear_loss(&mut self, id: u32) {
         tracing::warn!(group = self.group.name, id, "an operator cleared a loss");
         self.losses.clear(id);

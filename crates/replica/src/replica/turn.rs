@@ -188,7 +188,7 @@ impl Replica {
         let (Checkpoints { latest, wanted_index, .. }, room) = (&mut self.checkpoints, &self.room);
         let cx =
             lending::Context { now, is_trusted, is_whole, is_flushing, latest, wanted_index, room };
-        for job in self.lender.turn(cx) {
+        for job in self.lender.turn(cx, &self.losses) {
             self.spawn(job, Finished::Lending);
         }
     }

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::{io, mem, sync::Arc};
 
 use ledgerline_model::loss::{Cause, Loss};
-use ledgerline_protocol::codec;
+use ledgerline_protocol::{codec, lending::AcceptedLoss};
 use ledgerline_storage::{Access, Disk, Job, Lane, checksum, directory};
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +55,12 @@ impl Note {
     }
 }
 
+/// Has a restored replica, which is not running yet, report a loss that its data follows.
+pub fn inherit_loss(disk: &dyn Disk, loss: Loss) -> io::Result<()> {
+    disk.create(&Note::Accepted(loss).file_name(), Access::Bulk)?.sync()?;
+    disk.sync()
+}
+
 impl Losses {
     pub fn open(disk: &dyn Disk, members: usize, seed: u64) -> io::Result<Self> {
         let (notes, digest, unwritten) = Default::default();
@@ -68,16 +74,17 @@ impl Losses {
         Ok(losses)
     }
 
+    pub fn all(&self) -> impl Iterator<Item = AcceptedLoss> {
+        self.notes.values().filter_map(|note| {
+            let Note::Accepted(loss) = *note else { return None };
+            let is_cleared = self.notes.contains_key(&Note::Cleared(loss.id).file_name());
+            Some(AcceptedLoss { loss, is_cleared })
+        })
+    }
+
     /// Those that have not been cleared.
     pub fn standing(&self) -> impl Iterator<Item = Loss> {
-        self.notes.values().filter_map(|note| match *note {
-            Note::Accepted(loss)
-                if !self.notes.contains_key(&Note::Cleared(loss.id).file_name()) =>
-            {
-                Some(loss)
-            }
-            Note::Accepted(_) | Note::Cleared(_) => None,
-        })
+        self.all().filter(|it| !it.is_cleared).map(|it| it.loss)
     }
 
     pub fn accept(&mut self, cause: Cause, unix_ms: u64) {

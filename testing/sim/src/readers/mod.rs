@@ -13,7 +13,7 @@ mod trails;
 
 use std::{cell::Cell, pin::pin, rc::Rc};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures_util::future::select;
 use ledgerline_archive::{Source, restore::Instant};
 use ledgerline_follow::Replicas;
@@ -103,6 +103,9 @@ impl Readers {
         self.shelf.failure_percent.set(0);
         sim.archive_to(&self.shelf).context("archiving the end")?;
         let reaches = at_once(async { self.shelf.archive().await?.verify(&|_| ()).await })?;
+        if let Some(limit) = reaches.iter().find_map(|it| it.limit.as_ref()) {
+            ensure!(sim.cluster.has_lost_data, "nothing was lost, and yet {limit}");
+        }
         let commits = order::check(&sim.history, &outcomes::check(&sim.history)?, &[])?.commits;
         let is_reached =
             |at: &Timestamp| reaches.iter().any(|it| (it.earliest..=it.latest).contains(at));

@@ -75,7 +75,9 @@ pub fn restore(
         let first = restore.run(&mut disks, seed).await;
         shelf.files.borrow_mut().extend(file);
         if let Err(error) = first {
-            ensure!(format!("{error:#}").contains(&name), "without {name}: {error:#}");
+            if !format!("{error:#}").contains(&name) {
+                return Err(error.context(format!("without {name}")));
+            }
             restore.run(&mut disks, !seed).await?;
         }
         Ok(point.through)

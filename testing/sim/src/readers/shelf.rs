@@ -17,13 +17,21 @@ pub struct Shelf {
     pub files: Rc<RefCell<BTreeMap<String, Bytes>>>,
     /// How likely a call is to fail before it takes effect, and as likely after.
     pub failure_percent: Rc<Cell<u32>>,
+    /// With so many files it refuses each `put`.
+    pub capacity: Rc<Cell<Option<usize>>>,
     /// How long this handle's writer is paused just before it writes a base.
     pause: Duration,
 }
 
 impl Shelf {
     pub fn new(world: World) -> Self {
-        Self { world, files: Rc::default(), failure_percent: Rc::default(), pause: ms(0) }
+        Self {
+            world,
+            files: Rc::default(),
+            failure_percent: Rc::default(),
+            capacity: Rc::default(),
+            pause: ms(0),
+        }
     }
 
     pub fn with_a_pause_before_bases(&self, pause: Duration) -> Self {
@@ -73,6 +81,7 @@ impl Place for Shelf {
     }
 
     async fn put(&self, name: &str, content: Bytes) -> Result<()> {
+        ensure!(self.capacity.get() != Some(self.files.borrow().len()), "the shelf is full");
         self.call(|files| drop(files.insert(name.into(), content))).await
     }
 

@@ -119,7 +119,7 @@ impl World {
     }
 
     /// `None` if the node is down, or silent.
-    pub(super) async fn call(&self, node: NodeId, request: Request) -> Option<Response> {
+    pub async fn call(&self, node: NodeId, request: Request) -> Option<Response> {
         let id = {
             let mut state = self.0.borrow_mut();
             state.requests += 1;

@@ -21,7 +21,7 @@ impl Script {
         Ok((script, shelf))
     }
 
-    fn sell_tickets(&mut self, count: usize) -> Result<()> {
+    pub fn sell_tickets(&mut self, count: usize) -> Result<()> {
         (0..count).try_for_each(|_| self.commit(C0, vec![ops::add("gala", "sold", 1, None, None)]))
     }
 
@@ -32,7 +32,7 @@ impl Script {
     }
 
     /// The decision group's files of old log, and for how long its archive has stood still.
-    fn trail(&mut self) -> (u64, u64) {
+    pub fn trail(&mut self) -> (u64, u64) {
         let group = self.setup.topology.decision_groups()[0].id;
         let replica = self.cluster.replica(C1, group).expect("it is up");
         let Work::Decision(stats) = replica.work else { unreachable!() };
@@ -48,7 +48,7 @@ impl Script {
     }
 
     /// Checks a restore of everything, and returns how many chains the archive has.
-    fn finish_archive(&mut self, shelf: &Shelf) -> Result<usize> {
+    pub fn finish_archive(&mut self, shelf: &Shelf) -> Result<usize> {
         self.finish()?;
         self.archive_to(shelf)?;
         restore_and_check(self, shelf, Instant::Latest, &mut Dice::new(1))?;

@@ -8,6 +8,7 @@ use ledgerline_protocol::{Every, FeedOffset, Moment, ToShard, probe};
 
 use super::{Context, DecisionLeader};
 use crate::Shared;
+use crate::decision::feeds::Feeds;
 use crate::decision::horizon::Tick;
 use crate::decision::outcomes::Record;
 use crate::shared::budget::cost;
@@ -18,6 +19,8 @@ const SURVEY_PERIOD: Duration = Duration::from_millis(60);
 pub struct Collector {
     /// How much of each feed has been proposed for dropping.
     proposed: ByGroup<FeedOffset>,
+    /// Where each feed ended when this leader began.
+    inherited: ByGroup<FeedOffset>,
     retention: Duration,
     last_step: Moment,
     surveying: Every,
@@ -26,11 +29,12 @@ pub struct Collector {
 impl Collector {
     /// `last_tick` is when this replica applied one, which is no sooner than it was proposed. Counting from
     /// then, an election leaves the horizon no lag. An outage is still for the ids to make up.
-    pub fn new(last_tick: Moment, shared: &Shared) -> Self {
+    pub fn new(last_tick: Moment, feeds: &Feeds, shared: &Shared) -> Self {
         let retention = Duration::from_secs(shared.topology.file().retention.outcomes_s);
         let most = 2 * period_of(retention).as_micros() as u64;
         Self {
             proposed: ByGroup::default(),
+            inherited: feeds.iter().map(|(shard, feed)| (shard, feed.end)).collect(),
             retention,
             last_step: last_tick.max(Moment(shared.clock.now.0.saturating_sub(most))),
             surveying: Every::new(SURVEY_PERIOD),
@@ -83,6 +87,8 @@ impl DecisionLeader {
             return;
         }
         let feed = cx.state.feeds.of(shard);
+        // After a loss, a shard counts the forgotten commits until it has logged one of this leader's.
+        let logged = if logged > feed.end { self.collector.inherited[shard] } else { logged };
         let Some(start) = feed.start().filter(|&start| start <= logged) else { return };
         probe!("a shard has logged part of its feed");
         let proposed = &mut self.collector.proposed[shard];

@@ -6,20 +6,25 @@
 use std::time::Duration;
 
 use ledgerline_model::Timestamp;
-use ledgerline_protocol::Moment;
 use ledgerline_protocol::lending::{Follow, Hold};
+use ledgerline_protocol::{Moment, Response, Unavailable};
 
 use super::{Context, DecisionLeader};
+use crate::Caller;
 use crate::decision::outcomes::Record;
 use crate::shared::budget::cost;
 
 /// That moment. Nor do any number of readers cause entries more often than this.
 const PAUSE: Duration = Duration::from_millis(20);
 const MOST_HOLDS: usize = 16;
+const MOST_CALLERS: usize = 1_024;
 
 #[derive(Default)]
 pub struct Following {
+    /// Yet to be proposed.
     holds: Vec<Hold>,
+    /// Who waits for a hold to be logged, oldest first.
+    callers: Vec<(Caller, Hold)>,
     /// The oldest wish that the mark has not met, and when it came.
     unmet: Option<(Timestamp, Moment)>,
     through: Timestamp,
@@ -27,17 +32,32 @@ pub struct Following {
 }
 
 impl DecisionLeader {
-    pub(super) fn handle_follow(&mut self, Follow { through, hold, .. }: Follow, cx: &Context) {
-        let Following { holds, through: wanted, .. } = &mut self.following;
-        *wanted = through.max(*wanted);
-        if cx.state.holds.would_change(hold) && !holds.contains(&hold) && holds.len() < MOST_HOLDS {
-            holds.push(hold);
+    pub(super) fn handle_follow(&mut self, caller: Caller, follow: Follow, cx: &mut Context) {
+        let (Following { holds, callers, through, .. }, hold) = (&mut self.following, follow.hold);
+        *through = follow.through.max(*through);
+        // An earlier hold of the same reader may be on its way to the log.
+        let latest = callers.iter().map(|it| it.1).rfind(|it| it.reader() == hold.reader());
+        if latest.is_none() && !cx.state.holds.would_change(hold) {
+            return cx.shared.respond(caller, Response::Done);
+        }
+        let is_new = latest != Some(hold);
+        if callers.len() >= MOST_CALLERS || is_new && holds.len() >= MOST_HOLDS {
+            return cx.shared.respond(caller, Response::Unavailable(Unavailable::Overloaded));
+        }
+        holds.extend(is_new.then_some(hold));
+        callers.push((caller, hold));
+    }
+
+    /// The hold has come back from the log.
+    pub fn handle_held(&mut self, hold: Hold, cx: &mut Context) {
+        for (caller, _) in self.following.callers.extract_if(.., |it| it.1 == hold) {
+            cx.shared.respond(caller, Response::Done);
         }
     }
 
     pub(super) fn oblige_readers(&mut self, cx: &Context) {
         let (latest, is_idle) = (self.stamping.latest(), self.attempts() == 0);
-        let Following { holds, unmet, through, quiet_until } = &mut self.following;
+        let Following { holds, unmet, through, quiet_until, .. } = &mut self.following;
         unmet.take_if(|(wish, _)| *wish <= latest);
         if *through > latest {
             unmet.get_or_insert((*through, cx.now));

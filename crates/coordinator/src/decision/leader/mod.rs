@@ -13,7 +13,7 @@
 //! Nothing else is needed to follow one. `load`, with its `admission` and `feed_budget`, is told of each step. It can delay a commit,
 //! turn it away, have a branch for an overdue shard go first, or have it aborted as busy if the feeds are full.
 //! `retries`, `resolving`, `recovery` and `reopening` are for after a failure. `cold` fetches old
-//! outcomes, `collect` lets old records go, `following` serves the log's readers, and `undo_timer` keeps a statistic.
+//! outcomes, `collect` lets old records go, `following` and `breaking` serve the log's readers, and `undo_timer` keeps a statistic.
 //!
 //! Nobody hears an outcome, commit or abort, before it has come back from the log. A leader that is
 //! deposed just vanishes: its clients ask again, and its shards ask what happened.
@@ -21,6 +21,7 @@
 mod admission;
 mod attempt;
 mod blame;
+mod breaking;
 mod cold;
 mod collect;
 mod contention;
@@ -89,6 +90,7 @@ pub struct DecisionLeader {
     reopening: reopening::Reopening,
     collector: collect::Collector,
     following: following::Following,
+    breaking: breaking::Breaking,
     chores: Every,
 }
 
@@ -152,8 +154,9 @@ impl DecisionLeader {
             contention: Contention::default(),
             reopening: reopening::Reopening::default(),
             stamping: Stamping::new(state.newest),
-            collector: collect::Collector::new(last_tick, shared),
+            collector: collect::Collector::new(last_tick, &state.feeds, shared),
             following: <_>::default(),
+            breaking: breaking::Breaking::new(&state.breaks),
             chores: Every::new(Duration::from_millis(20)),
         }
     }
@@ -173,6 +176,7 @@ impl DecisionLeader {
             self.survey(cx);
             self.load.send_probes(&mut self.proposals, cx);
         }
+        self.log_breaks(cx);
         self.ask_to_reopen(cx);
         self.stamp_waiting(cx);
         self.oblige_readers(cx);

@@ -25,8 +25,7 @@ impl DecisionLeader {
         cx: &mut Context,
     ) -> Result<(), Fault> {
         if let Request::Follow(follow) = request {
-            self.handle_follow(follow, cx);
-            cx.shared.respond(caller, Response::Done);
+            self.handle_follow(caller, follow, cx);
             return Ok(());
         }
         self.try_request(caller, request, timeout, Miss::default(), cx)

@@ -1,0 +1,45 @@
+//! The losses that the cluster's groups have gone on from. Each calls for a new base, which records it.
+
+use std::collections::BTreeMap;
+
+use futures_util::future::join_all;
+use ledgerline_model::GroupId;
+use ledgerline_model::layout::{ClusterVersion, Layout};
+use ledgerline_model::loss::Loss;
+use ledgerline_protocol::lending::{AcceptedLoss, Borrow, Lent};
+use serde::{Deserialize, Serialize};
+
+use crate::Source;
+
+/// By group and id.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Losses(BTreeMap<(GroupId, u32), AcceptedLoss>);
+
+impl Losses {
+    /// As the replicas that answer know them.
+    pub async fn of(source: &impl Source, layout: &Layout) -> Self {
+        let mut losses = Self::default();
+        if layout.versions.active < ClusterVersion::BREAKS {
+            return losses;
+        }
+        let replicas =
+            layout.groups.iter().flat_map(|it| it.members.into_iter().map(|node| (node, it.id)));
+        let ask = async |(node, group)| (group, source.borrow(node, group, Borrow::Losses).await);
+        for (group, answer) in join_all(replicas.map(ask)).await {
+            let Ok(Lent::Losses(known)) = answer else { continue };
+            for it in known {
+                losses.0.entry((group, it.loss.id)).or_insert(it).is_cleared |= it.is_cleared;
+            }
+        }
+        losses
+    }
+
+    pub fn are_among(&self, others: &Self) -> bool {
+        self.0.keys().all(|it| others.0.contains_key(it))
+    }
+
+    /// Those that no operator had cleared.
+    pub fn standing(&self) -> impl Iterator<Item = (GroupId, Loss)> {
+        self.0.iter().filter(|(_, it)| !it.is_cleared).map(|(&(group, _), it)| (group, it.loss))
+    }
+}

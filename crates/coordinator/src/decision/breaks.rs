@@ -1,0 +1,54 @@
+//! Where the group's log has *breaks*: it went on from a loss there, so readers must not take it for whole.
+//!
+//! A loss is accepted while there is no leader, as a note beside the log. The next leader logs a break for it at once,
+//! and then a timestamp that is above every lost commit. No replica lends changes from before that, nor any at all
+//! until it has both records.
+
+use std::collections::BTreeSet;
+
+use ledgerline_model::Timestamp;
+use ledgerline_replica::Replica;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Breaks {
+    losses: BTreeSet<u32>,
+    is_open: bool,
+    last_end: Timestamp,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Break {
+    /// With the id of the loss.
+    Begins(u32),
+    /// No lost commit is above this.
+    Ends(Timestamp),
+}
+
+impl Breaks {
+    pub fn apply(&mut self, record: Break) {
+        self.is_open = matches!(record, Break::Begins(_));
+        match record {
+            Break::Begins(loss) => drop(self.losses.insert(loss)),
+            Break::Ends(at) => self.last_end = self.last_end.max(at),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.losses.is_empty()
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.is_open
+    }
+
+    /// A loss that the replica has heard of, and that has no break yet.
+    pub fn unlogged(&self, replica: &Replica) -> Option<u32> {
+        replica.loss_ids().find(|it| !self.losses.contains(it))
+    }
+
+    /// The log has every commit above this.
+    pub fn whole_after(&self) -> Option<Timestamp> {
+        (!self.is_open).then_some(self.last_end)
+    }
+}
