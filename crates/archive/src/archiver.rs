@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, convert::Infallible, pin::pin, sync::Arc, time:
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::{Either, join_all, select};
 use ledgerline_coordinator::history;
-use ledgerline_follow::{Lenders, NotKept};
+use ledgerline_follow::{Lenders, NotKept, end_of_log};
 use ledgerline_model::{ByGroup, Group, GroupId, GroupKind, Timestamp, Topology, layout::Layout};
 use ledgerline_protocol::lending::{Borrow, Hold, Lent, LogCursor, Stretch};
 use ledgerline_replica::lending::cursor_after;
@@ -48,6 +48,8 @@ pub struct Archiver<'a, S, P> {
     bases_at_tail: Cell<u64>,
     /// The archive should be resolved up to here without delay.
     owed: Cell<Timestamp>,
+    /// The same for the catalog's log.
+    owed_index: Cell<u64>,
     stored_layout: RefCell<Option<Arc<Layout>>>,
     /// When it failed to take a base that it lacks, and the tail then. Its holds stay there, which raises the alert.
     standstill: RefCell<Option<(Duration, Summary)>>,
@@ -98,6 +100,10 @@ fn lowest_mark(cursors: &[(GroupId, LogCursor)]) -> Timestamp {
     decision_groups.map(|(_, cursor)| cursor.mark).min().unwrap_or_default()
 }
 
+fn catalog_index(summary: &Summary) -> u64 {
+    summary.cursors[0].1.index
+}
+
 fn coordinator_groups(layout: &Layout) -> impl Iterator<Item = &Group> {
     layout.groups.iter().filter(|group| group.store().is_none())
 }
@@ -127,7 +133,7 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
             Some(last) => Some(archive.summary(last).await?),
             None => None,
         };
-        let (tail, (owed, stored_layout)) = (tail.into(), Default::default());
+        let (tail, (owed, owed_index, stored_layout)) = (tail.into(), Default::default());
         let [bases, bases_at_tail] = [bases; 2].map(Cell::new);
         Ok(Self {
             source,
@@ -138,6 +144,7 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
             bases,
             bases_at_tail,
             owed,
+            owed_index,
             stored_layout,
             standstill: None.into(),
         })
@@ -256,13 +263,28 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
     }
 
     async fn caught_up(&self) -> Summary {
-        let (fresh, _) = self.persist(async || self.follow(Vec::new()).await).await;
+        let (fresh, layout) = self.persist(async || self.follow(Vec::new()).await).await;
         self.owed.update(|owed| owed.max(fresh));
+        // The catalog's log has no marks, so it is asked where that ends, in each chain anew.
+        let mut asked_in = None;
         loop {
-            if let Some(tail) = self.tail.borrow().as_ref().filter(|it| it.resolved >= fresh) {
-                return tail.clone();
+            let tail = self.tail.borrow().clone();
+            match tail {
+                Some(tail) if asked_in != Some(tail.chain) => {
+                    let end = self.persist(async || {
+                        let layout = self.stored_layout.borrow().clone().unwrap_or(layout.clone());
+                        end_of_log(self.source, &layout.groups[0]).await
+                    });
+                    self.owed_index.set(end.await.index);
+                    asked_in = Some(tail.chain);
+                }
+                Some(tail)
+                    if tail.resolved >= fresh && catalog_index(&tail) >= self.owed_index.get() =>
+                {
+                    return tail;
+                }
+                _ => self.source.sleep(POLL).await,
             }
-            self.source.sleep(POLL).await;
         }
     }
 
@@ -368,7 +390,9 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
         // A new chain gives up the commits that are yet to be copied.
         lost.take_if(|it| it.id == Topology::CATALOG && draft.segment.summary.resolved < fresh);
         let mut gap = lost.map(|it| format!("{} no longer has the log that is next", it.name));
-        let is_owed = tail.resolved < self.owed.get().min(draft.segment.summary.resolved);
+        let is_owed = tail.resolved < self.owed.get().min(draft.segment.summary.resolved)
+            || catalog_index(&tail)
+                < self.owed_index.get().min(catalog_index(&draft.segment.summary));
         let is_stale = self.source.now().abs_diff(draft.began) >= IDLE_PERIOD;
         if draft.is_urgent || is_owed || has_more || is_stale && !draft.segment.logs.is_empty() {
             // What was logged after `fresh` may be for a shard that is newer still.
@@ -440,12 +464,8 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
     async fn begin_chain(&self, tail: Option<Summary>) -> Result<()> {
         let (_, layout) = self.source.follow(Vec::new()).await?;
         let (_, layout) = self.hold(coordinator_groups(&layout).map(|it| (it.id, 0))).await?;
-        let ends = coordinator_groups(&layout).map(async |group| {
-            match Lenders::default().borrow(self.source, group, Borrow::End, PATIENCE).await? {
-                Ok(Lent::End(cursor)) => Ok((group.id, cursor)),
-                other => bail!("{} answered {other:?}", group.name),
-            }
-        });
+        let end = async |group: &Group| Ok((group.id, end_of_log(self.source, group).await?));
+        let ends = coordinator_groups(&layout).map(end);
         let cursors = join_all(ends).await.into_iter().collect::<Result<Vec<_>>>()?;
         let (number, dates) = tail.map_or_else(Default::default, |it| (it.number + 1, it.dates));
         let dates = dates::after_a_gap(&dates);

@@ -28,6 +28,7 @@ pub struct Decision {
 pub type Branches = SmallVec<[(GroupId, Bytes, WritesHash); 4]>;
 
 /// What a record of the log tells its readers.
+#[allow(clippy::large_enum_variant, reason = "nearly all are decisions")]
 pub enum Fact {
     Decided(Decision, Branches),
     /// The shard has a leader in this term, which may have said how much of the feed its log has.
@@ -104,7 +105,11 @@ pub fn facts_in(entry: &AppliedEntry) -> Result<Vec<Fact>, Malformed> {
                 Fact::Succeeded(parents)
             }
             Record::Break(Break::Begins(_)) => Fact::Broken,
-            _ => continue,
+            Record::Break(Break::Ends(_))
+            | Record::Expire(_)
+            | Record::Probe(_)
+            | Record::Watermark(_)
+            | Record::Hold(_) => continue,
         });
     }
     Ok(facts)

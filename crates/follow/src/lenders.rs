@@ -3,9 +3,10 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
+use futures_util::future::join_all;
 use ledgerline_model::{Group, NodeId};
-use ledgerline_protocol::lending::{Borrow, Lent};
+use ledgerline_protocol::lending::{Borrow, Lent, LogCursor};
 
 use crate::Replicas;
 
@@ -21,12 +22,24 @@ pub struct Lenders {
     waits_for_the_silent: bool,
 }
 
-/// Most of the group's replicas no longer have what was asked for, and the others are silent. For the feed, none has it.
+/// Most of the group's replicas no longer have what was asked for, and the others are silent or behind. For the feed, none has it.
 #[derive(Debug)]
 pub struct NotKept;
 
 fn member(group: &Group, passed_over: usize) -> NodeId {
     group.members[group.members.len() - 1 - passed_over % group.members.len()]
+}
+
+/// Where the group's log ends, by the replica that has got furthest. A minority may be cut off, and far behind.
+pub async fn end_of_log(replicas: &impl Replicas, group: &Group) -> Result<LogCursor> {
+    let ask = |&node| replicas.borrow(node, group.id, Borrow::End);
+    let answers =
+        Vec::from_iter(join_all(group.members.iter().map(ask)).await.into_iter().flatten());
+    let ends =
+        answers.iter().filter_map(|it| if let Lent::End(end) = it { Some(*end) } else { None });
+    let furthest = ends.max_by_key(|it| (it.mark, it.term, it.index));
+    let furthest = furthest.filter(|_| answers.len() >= group.members.majority());
+    furthest.with_context(|| format!("waiting for a majority of {}", group.name))
 }
 
 impl Lenders {
@@ -54,7 +67,7 @@ impl Lenders {
         borrow: Borrow,
         patience: Duration,
     ) -> Result<Result<Lent, NotKept>> {
-        let (mut refusals, mut may_have_it, mut last_error) = (0, false, None);
+        let (mut refusals, mut last_error) = (0, None);
         // Other readers may move on meanwhile, and this one must still ask each replica once.
         for passed_over in (self.passed_over.load(Relaxed)..).take(group.members.len()) {
             let (mut waited, mut pause) = (Duration::ZERO, FIRST_PAUSE);
@@ -65,7 +78,7 @@ impl Lenders {
                         (waited, pause) = (waited + pause, LONGEST_PAUSE.min(2 * pause));
                         continue;
                     }
-                    Ok(Lent::NotYet) => may_have_it = true,
+                    Ok(Lent::NotYet) => {}
                     Ok(Lent::NotKept) => refusals += 1,
                     Ok(lent) => return Ok(Ok(lent)),
                     Err(error) => last_error = Some(error),
@@ -75,7 +88,7 @@ impl Lenders {
         }
         let enough =
             if self.waits_for_the_silent { group.members.len() } else { group.members.majority() };
-        if refusals >= enough && !may_have_it {
+        if refusals >= enough {
             return Ok(Err(NotKept));
         }
         let cause = last_error.unwrap_or_else(|| anyhow!("it may have no leader"));

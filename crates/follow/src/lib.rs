@@ -16,7 +16,7 @@ use ledgerline_protocol::lending::{Borrow, Lent};
 
 pub use self::backlog::Backlog;
 pub use self::feed::FeedReader;
-pub use self::lenders::{Lenders, NotKept};
+pub use self::lenders::{Lenders, NotKept, end_of_log};
 
 /// A way to reach the cluster's replicas. No call takes for ever.
 pub trait Replicas {

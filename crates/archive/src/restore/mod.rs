@@ -42,8 +42,10 @@ pub trait Destination {
     fn workshop(&mut self, group: &Group) -> io::Result<Arc<dyn Disk>>;
     /// An empty directory. It is of no use unless the whole restore succeeds.
     fn replica(&mut self, group: &Group, node: NodeId) -> io::Result<Arc<dyn Disk>>;
-    /// An archived commit that came after the instant. They come in no one order.
+    /// An archived commit that came after the instant. They come in order, each once.
     fn note_undone(&mut self, commit: &LoggedCommit, layout: &Layout) -> io::Result<()>;
+    /// Some commits after this timestamp may be missing from those. It may be said of several.
+    fn note_gap(&mut self, after: Timestamp);
 }
 
 pub struct Restore<'a, P> {

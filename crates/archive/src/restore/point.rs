@@ -32,6 +32,7 @@ pub struct Point {
     pub(super) newest_base: Base,
     /// Those beyond `through` are read for their outcomes.
     pub(super) segments: Range<u64>,
+    pub(super) is_cut_short: bool,
     /// Segments after one that it does without. They are read for their revocations, if they are intact.
     pub(super) strays: Vec<u64>,
     /// The archive has no later timestamp.
@@ -88,6 +89,7 @@ impl Point {
             };
             if let Some(through) = through.filter(|it| (earliest..=latest).contains(it)) {
                 let mut point = Self::at(archive, through, base, newest_base, end).await?;
+                point.is_cut_short = end < head.segments;
                 point.strays.extend(end.max(point.newest_base.segment)..head.segments);
                 point.strays.retain(|&it| !without.contains(&segment_name(it)));
                 return Ok(point);
@@ -134,6 +136,7 @@ impl Point {
             layout: layouts.current,
             base,
             newest_base,
+            is_cut_short: false,
             strays: Vec::new(),
             segments: segment..end,
             newest: cursors.iter().map(|(_, it)| it.mark).fold(newest, Timestamp::max),

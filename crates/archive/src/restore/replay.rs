@@ -7,7 +7,7 @@ use std::pin::pin;
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledgerline_coordinator::history::{Branches, Fact};
-use ledgerline_model::{GroupId, Timestamp, Topology, TxnId, layout::Layout};
+use ledgerline_model::{ByGroup, GroupId, Timestamp, Topology, TxnId, layout::Layout};
 use ledgerline_protocol::{Commit, changes::LoggedCommit};
 
 use super::{Builders, Destination, Point, Restore, builder::Item};
@@ -26,6 +26,10 @@ pub struct Replay<'a, P, D> {
     /// The last entry that the catalog's checkpoint has.
     catalog_index: u64,
     audit: Audit<'a>,
+    /// The archive's resolved timestamp so far, and the chain that it is in.
+    resolved: (Timestamp, u64),
+    /// By group: how far the earlier segments go. A new chain may begin before that.
+    marks: ByGroup<Timestamp>,
     undone: Vec<(Timestamp, TxnId, Branches)>,
 }
 
@@ -45,7 +49,18 @@ impl<'a, P: Place, D: Destination> Replay<'a, P, D> {
         let (catalog, _) = restore.parts_for(restore.topology.group(Topology::CATALOG), &layout);
         let (catalog_index, undone) = (catalog[0].image.index, Vec::new());
         let layouts = Layouts::new(restore.archive, layout);
-        Ok(Self { restore, layouts, builders, destination, catalog_index, audit, undone })
+        let (resolved, marks) = ((Timestamp(0), restore.point.base.chain), ByGroup::default());
+        Ok(Self {
+            restore,
+            resolved,
+            marks,
+            layouts,
+            builders,
+            destination,
+            catalog_index,
+            audit,
+            undone,
+        })
     }
 
     pub async fn run(mut self) -> Result<()> {
@@ -58,6 +73,9 @@ impl<'a, P: Place, D: Destination> Replay<'a, P, D> {
         let mut segments = pin!(archive.segments(numbers.clone()));
         while let Some(Segment { summary, logs }) = segments.try_next().await? {
             self.layouts.advance_to(summary.layout).await?;
+            if summary.chain != self.resolved.1 {
+                self.destination.note_gap(self.resolved.0);
+            }
             let (name, mut passed) = (segment_name(summary.number), Timestamp::default());
             for logged in merged(logs) {
                 if passed < logged.above.min(summary.resolved) {
@@ -72,9 +90,16 @@ impl<'a, P: Place, D: Destination> Replay<'a, P, D> {
             }
             self.hand_out_commits(summary.resolved, &name)?;
             self.hand_out_undone(summary.resolved)?;
+            self.resolved = (summary.resolved, summary.chain);
+            for (group, cursor) in summary.cursors {
+                self.marks[group] = self.marks[group].max(cursor.mark);
+            }
             report(Progress::Done(1));
         }
         self.hand_out_undone(Timestamp::MAX)?;
+        if self.restore.point.is_cut_short {
+            self.destination.note_gap(self.resolved.0);
+        }
         let strays = stream::iter(strays).map(|&it| archive.segment_if_intact(it));
         let mut strays = pin!(strays.buffered(READ_AHEAD));
         while let Some(segment) = strays.try_next().await? {
@@ -111,13 +136,17 @@ impl<'a, P: Place, D: Destination> Replay<'a, P, D> {
         }
         // A group that has gone on from a loss may have given an id a second outcome.
         let is_own = is_of_the_chain && !self.audit.has_broken(logged.group);
+        let known = self.marks[logged.group].max(*through);
         for fact in facts {
+            if let Fact::Broken = fact {
+                self.destination.note_gap(logged.above);
+            }
             let Fact::Decided(decision, branches) = fact else { continue };
             let id = decision.txn.id;
             if is_own {
                 give(self.builders, topology.decision_group_of(id), Item::Outcome(decision))?;
             }
-            if let Some(at) = decision.committed_at().filter(|at| at > through || !is_own) {
+            if let Some(at) = decision.committed_at().filter(|&at| at > known) {
                 self.undone.push((at, id, branches));
             }
         }

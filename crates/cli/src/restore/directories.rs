@@ -1,17 +1,18 @@
 //! The directories that a restore writes. Until it is complete they are all under [`UNFINISHED`], where no node looks.
 
 use std::fs::{self, DirBuilder, OpenOptions};
-use std::io::{self, BufWriter, Write};
+use std::io::{self, BufWriter};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use ledgerline_api::json::Change;
 use ledgerline_archive::restore::Destination;
-use ledgerline_model::{Committed, Group, NodeId, Topology, layout::Layout};
+use ledgerline_model::{Group, NodeId, Timestamp, Topology, layout::Layout};
 use ledgerline_protocol::changes::LoggedCommit;
 use ledgerline_storage::{Access, Disk, File, Space};
+
+use super::undone::{Tally, Undone};
 
 pub const UNFINISHED: &str = "unfinished-restore";
 pub const DATA: &str = "data";
@@ -20,8 +21,7 @@ pub const UNDONE: &str = "undone.jsonl";
 pub struct Directories {
     dir: PathBuf,
     topology: Arc<Topology>,
-    undone: BufWriter<fs::File>,
-    undone_count: u64,
+    undone: Undone<BufWriter<fs::File>>,
     _lock: fs::File,
 }
 
@@ -58,7 +58,7 @@ impl Directories {
         lock.try_lock().context("another restore is writing there")?;
         fs::remove_dir_all(create_private(unfinished.join(DATA))?)?;
         let undone = BufWriter::new(private_file(true).open(unfinished.join(UNDONE))?);
-        Ok(Self { dir: dir.into(), topology, undone, undone_count: 0, _lock: lock })
+        Ok(Self { dir: dir.into(), topology, undone: Undone::new(undone), _lock: lock })
     }
 
     /// The cluster file is about to get this try's mark.
@@ -68,17 +68,16 @@ impl Directories {
         sync(&self.dir.join(UNFINISHED))
     }
 
-    /// Returns how many commits are listed as undone.
-    pub fn finish(self) -> Result<u64> {
+    pub fn finish(self) -> Result<Tally> {
         let unfinished = self.dir.join(UNFINISHED);
-        self.undone.into_inner()?.sync_all()?;
+        self.undone.lines.into_inner()?.sync_all()?;
         fs::rename(unfinished.join(UNDONE), self.dir.join(UNDONE))?;
         fs::read_dir(unfinished.join(DATA))?.try_for_each(|node| sync(&node?.path()))?;
         sync(&unfinished.join(DATA))?;
         fs::rename(unfinished.join(DATA), self.dir.join(DATA))?;
         sync(&self.dir)?;
         fs::remove_dir_all(unfinished)?;
-        Ok(self.undone_count)
+        Ok(self.undone.tally)
     }
 }
 
@@ -94,15 +93,11 @@ impl Destination for Directories {
     }
 
     fn note_undone(&mut self, commit: &LoggedCommit, layout: &Layout) -> io::Result<()> {
-        let change = Change::from(match commit.assemble(layout, |_| true) {
-            // It only cleared up after a timer, so the feed does not have it either.
-            Some(whole) if whole.ops.is_empty() => return Ok(()),
-            Some(whole) => whole,
-            None => Committed { id: commit.id, timestamp: commit.at, ops: Vec::new() },
-        });
-        self.undone_count += 1;
-        serde_json::to_writer(&mut self.undone, &change)?;
-        writeln!(self.undone)
+        self.undone.add(commit, layout)
+    }
+
+    fn note_gap(&mut self, after: Timestamp) {
+        self.undone.tally.gap.get_or_insert(after);
     }
 }
 

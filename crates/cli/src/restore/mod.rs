@@ -1,6 +1,7 @@
 //! `ledgerline restore`: a new cluster from an archive.
 
 mod directories;
+mod undone;
 
 use std::path::{Path, PathBuf};
 use std::{fs, sync::Arc, time::SystemTime};
@@ -183,10 +184,19 @@ async fn build_at(
     drop(narrator);
     directories.note_mark()?;
     cluster::save(topology.file(), file)?;
-    let (undone, took) = (directories.finish()?, began.elapsed().unwrap_or_default());
+    let (undone::Tally { count, unchecked, gap }, took) =
+        (directories.finish()?, began.elapsed().unwrap_or_default());
     note!("Restored every commit up to {}, in {took:.1?}", point.through);
-    if undone > 0 {
-        note!("The archive has {undone} later ones, listed in {}", dir.join(UNDONE).display());
+    if count > 0 {
+        note!("The archive has {count} later ones, listed in {}", dir.join(UNDONE).display());
+    }
+    if unchecked > 0 {
+        note!(
+            "{unchecked} of them are marked `unchecked`: they read what an earlier one had changed"
+        );
+    }
+    if let Some(after) = gap {
+        note!("warning: the log has a gap, so {UNDONE} may lack any commit after {after}");
     }
     Ok(())
 }

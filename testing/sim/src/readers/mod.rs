@@ -14,11 +14,12 @@ mod trails;
 use std::{cell::Cell, pin::pin, rc::Rc};
 
 use anyhow::{Context, Result, ensure};
-use futures_util::future::select;
+use futures_util::future::{join_all, select};
 use ledgerline_archive::{Source, restore::Instant};
 use ledgerline_follow::Replicas;
 use ledgerline_history::check::{order, outcomes};
-use ledgerline_model::{Timestamp, Topology};
+use ledgerline_model::{Group, Timestamp, Topology};
+use ledgerline_protocol::lending::{Borrow, Lent};
 use ledgerline_protocol::probe;
 
 pub use self::consumer::Consumer;
@@ -49,6 +50,15 @@ impl Sim {
         let slot = result.clone();
         self.tasks().spawn(async move { slot.set(Some(task.await)) });
         self.wait(ms(120_000), |_| result.take().context("the task has not ended"))
+    }
+
+    /// Cleared or not.
+    fn has_accepted_a_loss(&mut self, &Group { id, members, .. }: &Group) -> Result<bool> {
+        let world = self.tasks().world.clone();
+        self.complete(async move {
+            let answers = join_all(members.iter().map(|&it| world.borrow(it, id, Borrow::Losses)));
+            answers.await.iter().any(|it| matches!(it, Ok(Lent::Losses(it)) if !it.is_empty()))
+        })
     }
 
     /// Returns the timestamp up to which the archive can then be restored.
@@ -103,8 +113,11 @@ impl Readers {
         self.shelf.failure_percent.set(0);
         sim.archive_to(&self.shelf).context("archiving the end")?;
         let reaches = at_once(async { self.shelf.archive().await?.verify(&|_| ()).await })?;
-        if let Some(limit) = reaches.iter().find_map(|it| it.limit.as_ref()) {
-            ensure!(sim.cluster.has_lost_data, "nothing was lost, and yet {limit}");
+        for limit in reaches.iter().filter_map(|it| Some(it.limit.as_ref()?.to_string())) {
+            let mut groups = sim.cluster.topology.groups().iter();
+            let named = groups.find(|it| limit.contains(&format!(" {} ", it.name))).cloned();
+            let is_due = named.map(|it| sim.has_accepted_a_loss(&it)).transpose()?;
+            ensure!(is_due == Some(true), "no loss was accepted there, and yet {limit}");
         }
         let commits = order::check(&sim.history, &outcomes::check(&sim.history)?, &[])?.commits;
         let is_reached =

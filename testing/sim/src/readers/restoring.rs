@@ -22,6 +22,8 @@ use crate::{Dice, Setup, Shape, Sim, clients::ops, ms, recovery, unix_ms};
 struct Disks {
     workshops: BTreeMap<GroupId, Arc<MemoryDisk>>,
     replicas: BTreeMap<(NodeId, GroupId), Arc<MemoryDisk>>,
+    undone: Vec<Timestamp>,
+    gaps: Vec<Timestamp>,
 }
 
 impl Destination for Disks {
@@ -33,8 +35,13 @@ impl Destination for Disks {
         Ok(self.replicas.entry((node, group.id)).insert_entry(Arc::default()).get().clone())
     }
 
-    fn note_undone(&mut self, _: &LoggedCommit, _: &Layout) -> io::Result<()> {
+    fn note_undone(&mut self, commit: &LoggedCommit, _: &Layout) -> io::Result<()> {
+        self.undone.push(commit.at);
         Ok(())
+    }
+
+    fn note_gap(&mut self, after: Timestamp) {
+        self.gaps.push(after);
     }
 }
 
@@ -78,12 +85,32 @@ pub fn restore(
             if !format!("{error:#}").contains(&name) {
                 return Err(error.context(format!("without {name}")));
             }
+            disks.undone.clear();
             restore.run(&mut disks, !seed).await?;
         }
+        let end = Point::find(archive, Instant::Latest, &[]).await?.through;
+        check_undone(old, &disks, point.through, end)?;
         Ok(point.through)
     };
     let through = at_once(restore)?;
     Ok((start(setup, disks, old, dice.fork()), through))
+}
+
+/// Each commit from `through` to the `end` must be listed once, in order, unless the restore has told of a gap.
+fn check_undone(old: &Sim, disks: &Disks, through: Timestamp, end: Timestamp) -> Result<()> {
+    let Disks { undone, gaps, .. } = disks;
+    let is_in_order = [through].iter().chain(undone).is_sorted_by(|a, b| a < b);
+    ensure!(is_in_order, "a restore to {through} lists {undone:?} as undone");
+    if old.cluster.has_lost_data {
+        return Ok(());
+    }
+    let end = gaps.iter().copied().fold(end, Timestamp::min);
+    for (id, fate) in check::outcomes::check(&old.history)? {
+        let Some(Outcome::Committed(at)) = fate.outcome else { continue };
+        let is_due = through < at && at <= end;
+        ensure!(!is_due || undone.binary_search(&at).is_ok(), "{id} is undone, and not listed");
+    }
+    Ok(())
 }
 
 /// For a future that waits for nothing but a shelf that has stopped failing.

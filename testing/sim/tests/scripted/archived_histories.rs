@@ -80,6 +80,14 @@ impl Script {
         self.complete(async move { shelf.archive_during(async |it| it.take_base().await).await })?
     }
 
+    fn copy_the_log(&mut self, source: impl Source + 'static, shelf: &Shelf) -> Result<Timestamp> {
+        let archive = at_once(shelf.archive())?;
+        self.complete(async move {
+            let archiver = Archiver::new(&source, &archive, true, &|_| ()).await?;
+            Ok(archiver.copy_logs_during(archiver.catch_up()).await)
+        })?
+    }
+
     fn restored_from(&self, shelf: &Shelf, instant: Instant, seed: u64) -> Result<Self> {
         let (mut new, _) = restore(self, shelf, instant, Shape::default(), &mut Dice::new(seed))?;
         new.run_for(ms(5_000));
@@ -242,7 +250,8 @@ fn no_damage_to_the_log_lets_pruning_take_the_last_base_that_restores() -> Resul
             refusals += 1;
             continue;
         }
-        let without = std::slice::from_ref(name);
+        let without =
+            &Vec::from_iter(shelf.files.borrow().contains_key(name).then(|| name.clone()));
         at_once(async { Point::find(&shelf.archive().await?, Instant::Latest, without).await })?;
     }
     ensure!(refusals >= 2, "{LOST_TRACK}");
@@ -296,12 +305,15 @@ fn a_full_archive_can_be_pruned() -> Result<()> {
     Ok(())
 }
 
-/// A cluster whose later layouts have yet to reach the archiver.
-struct Outdated(World, Arc<Layout>);
+/// A cluster of which the archiver hears this layout, and perhaps this end of the first decision group's log.
+struct Outdated(World, Arc<Layout>, Option<Lent>);
 
 impl Replicas for Outdated {
     async fn borrow(&self, node: NodeId, group: GroupId, borrow: Borrow) -> Result<Lent> {
-        self.0.borrow(node, group, borrow).await
+        match (&self.2, group, borrow) {
+            (Some(end), DECISIONS, Borrow::End) => Ok(end.clone()),
+            _ => self.0.borrow(node, group, borrow).await,
+        }
     }
 
     async fn sleep(&self, duration: Duration) {
@@ -329,14 +341,75 @@ fn a_segment_may_have_a_shard_that_is_newer_than_its_layout() -> Result<()> {
     script.run_for(ms(20_000));
     ensure!(script.cluster.topology.layout().has_retired(GroupId(2)), "{LOST_TRACK}");
     let sale = script.sale_of("1")?;
-    let source = Outdated(script.tasks().world.clone(), before.layout().clone().into());
-    let archive = at_once(shelf.archive())?;
-    script.complete(async move {
-        let archiver = Archiver::new(&source, &archive, true, &|_| ()).await?;
-        anyhow::Ok(archiver.copy_logs_during(archiver.catch_up()).await)
-    })??;
+    let source = Outdated(script.tasks().world.clone(), before.layout().clone().into(), None);
+    script.copy_the_log(source, &shelf)?;
     script.neither_lists_nor_restores(&shelf, sale)?;
     script.archive_to(&shelf)?;
     ensure!(lists(&shelf, sale)?);
     script.restored_from(&shelf, Instant::At(sale), 1)?.finds_sold(&["1"])
+}
+
+#[test]
+fn a_backup_does_not_wait_for_a_member_that_is_cut_off() -> Result<()> {
+    for has_an_earlier_one in [false, true] {
+        let (mut script, shelf) = Script::with_short_logs()?;
+        let mut instants = Vec::new();
+        if has_an_earlier_one {
+            instants.push(script.archive_to(&shelf)?);
+            script.cut(&[C1], &[C0, C2]);
+            let shelf = shelf.clone();
+            script.complete(async move {
+                shelf
+                    .archive_during(async |it| {
+                        for _ in 0..10 {
+                            _ = it.release().await;
+                        }
+                    })
+                    .await
+            })??;
+        }
+        ensure!(script.setup.topology.group(DECISIONS).members[2] == C1, "{LOST_TRACK}");
+        script.cut(&[C1], &[C0, C2]);
+        script.sell_tickets(100)?;
+        instants.push(script.archive_to(&shelf)?);
+        ensure!(verify(&shelf)?.len() == instants.len(), "{LOST_TRACK}");
+        // This also demands that the restore tell of the gap.
+        script.restored_from(&shelf, Instant::At(instants[0]), 1)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_backup_has_a_change_of_tokens_that_a_minority_has_not_heard_of() -> Result<()> {
+    let (mut script, shelf) = Script::with_a_shelf();
+    script.archive_to(&shelf)?;
+    let world = script.tasks().world.clone();
+    let (name, value) = ("token".to_owned(), Some("grant".into()));
+    let register = Request::Register { name, value, removals: 0, by: None };
+    script.cut(&[C2], &[C0, C1]);
+    script.run_for(ms(3_000));
+    let caller = world.clone();
+    script.complete(async move { caller.call(C0, register).await })?;
+    script.copy_the_log(world, &shelf)?;
+    let mut new = script.restored_from(&shelf, Instant::Latest, 1)?;
+    let world = new.tasks().world.clone();
+    let registry = new.complete(async move { world.call(C0, Request::Registry).await })?;
+    ensure!(matches!(registry, Some(Response::Registry(it)) if it.contains_key("token")));
+    Ok(())
+}
+
+#[test]
+fn a_chain_that_overlaps_the_one_before_undoes_no_commit_twice() -> Result<()> {
+    let (mut script, shelf) = Script::with_a_shelf();
+    let (world, layout) = (script.tasks().world.clone(), script.setup.topology.layout().clone());
+    let asker = world.clone();
+    let end = script.complete(async move { asker.borrow(C1, DECISIONS, Borrow::End).await })??;
+    script.sale_of("1")?;
+    script.run_for(ms(60_000));
+    let instant = script.archive_to(&shelf)?;
+    script.sale_of("2")?;
+    script.archive_to(&shelf)?;
+    script.go_on_from(Topology::CATALOG, Default::default());
+    script.copy_the_log(Outdated(world, layout.into(), Some(end)), &shelf)?;
+    script.restored_from(&shelf, Instant::At(instant), 1).map(drop)
 }

@@ -12,7 +12,7 @@ use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
 
 impl Script {
     /// A few commits make a checkpoint, and memory keeps next to nothing of the log before it.
-    fn with_short_logs() -> Result<(Self, Shelf)> {
+    pub fn with_short_logs() -> Result<(Self, Shelf)> {
         let setup = Setup::steady(Shape::default());
         let tuning = Tuning { checkpoint_log_bytes: 32 << 10, catch_up_bytes: 1, ..setup.tuning };
         let mut script = Self::with(Setup { tuning, ..setup });

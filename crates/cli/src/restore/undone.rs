@@ -1,0 +1,220 @@
+//! The list of the commits after the restored instant, whose lines an operator may send again.
+//!
+//! The operator leaves out the bad ones, and an interactive transaction may have read what one of those wrote.
+//! So a line begins with a check for each key that it read and that an earlier line had written. Where no check can
+//! say what it found, the line names the place as `unchecked`, and cannot be sent until somebody removes that field.
+
+use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
+use std::io::{self, Write};
+
+use ledgerline_api::json::Change;
+use ledgerline_model::layout::Layout;
+use ledgerline_model::{Action, Committed, Condition, Json, Op, Query, Text, Timestamp, doc, kv};
+use ledgerline_protocol::{BranchBody, changes::LoggedCommit, codec};
+
+const MOST_BYTES: usize = 64 << 20;
+const ENTRY_BYTES: usize = 128;
+/// A check repeats the value, and must not make the line too large to send.
+const VALUE_BYTES: usize = 4 << 10;
+
+pub struct Undone<W> {
+    pub lines: W,
+    pub tally: Tally,
+    written: Written,
+}
+
+#[derive(Default)]
+pub struct Tally {
+    pub count: u64,
+    pub unchecked: u64,
+    /// The list is whole only up to here.
+    pub gap: Option<Timestamp>,
+}
+
+#[derive(serde::Serialize)]
+struct Line {
+    #[serde(flatten)]
+    change: Change,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    unchecked: Vec<String>,
+}
+
+/// What the lines so far have left, by the hash of a store, a partition and perhaps a key.
+#[derive(Default)]
+struct Written {
+    places: HashMap<u64, Left>,
+    hasher: RandomState,
+    bytes: usize,
+}
+
+enum Left {
+    Nothing,
+    Value(Text),
+    Document(Json),
+    Unknown,
+}
+
+impl<W: Write> Undone<W> {
+    pub fn new(lines: W) -> Self {
+        Self { lines, tally: Tally::default(), written: Written::default() }
+    }
+
+    pub fn add(&mut self, commit: &LoggedCommit, layout: &Layout) -> io::Result<()> {
+        let Some(mut whole) = commit.assemble(layout, |_| true) else {
+            self.tally.gap.get_or_insert(Timestamp(commit.at.0 - 1));
+            return Ok(());
+        };
+        // It only cleared up after a timer, so the feed does not have it either.
+        if whole.ops.is_empty() {
+            return Ok(());
+        }
+        let mut reads = Vec::new();
+        for &(shard, body) in &commit.branches {
+            let body: BranchBody<Vec<Query>, ()> = codec::decode(body).map_err(io::Error::other)?;
+            let (store, _) = layout.slots_of(shard).expect("it has been assembled");
+            reads.extend(body.reads.into_iter().map(|it| (&*store.name, it)));
+        }
+        let unchecked = self.written.guard(&mut whole, &reads);
+        self.tally.count += 1;
+        self.tally.unchecked += u64::from(!unchecked.is_empty());
+        serde_json::to_writer(&mut self.lines, &Line { change: whole.into(), unchecked })?;
+        writeln!(self.lines)
+    }
+}
+
+impl Written {
+    /// Gives the transaction its checks, and takes in its writes. Returns the places that are left unchecked.
+    fn guard(&mut self, transaction: &mut Committed, reads: &[(&str, Query)]) -> Vec<String> {
+        let (mut checks, mut unchecked) = (Vec::new(), Vec::new());
+        for &(store, ref query) in reads {
+            let key = match query {
+                Query::Kv(kv::Query::Get { key, .. }) | Query::Doc(doc::Query::Get { key, .. }) => {
+                    Some(key.as_str())
+                }
+                _ => None,
+            };
+            let Some(left) = self.left_at(store, query.partition(), key) else { continue };
+            match left.check_for(query) {
+                Some(action) => checks.push(Op { store: store.into(), action }),
+                None => unchecked.push([store, query.partition(), key.unwrap_or("")].join("/")),
+            }
+        }
+        transaction.ops.iter_mut().for_each(|op| self.replace_version(op));
+        transaction.ops.iter().for_each(|op| self.take_in(op));
+        transaction.ops.splice(..0, checks);
+        unchecked
+    }
+
+    /// An earlier line gets another timestamp when it is sent again, so its value must stand for its version.
+    fn replace_version(&self, Op { store, action }: &mut Op) {
+        let left = |partition: &str, key: &str| self.left_at(store, partition, Some(key));
+        match action {
+            Action::Kv(kv::Op {
+                partition,
+                key,
+                condition: Some(it @ Condition::Version(_)),
+                ..
+            }) => {
+                *it = left(partition, key).and_then(Left::of_a_value).unwrap_or(it.clone());
+            }
+            Action::Doc(doc::Op {
+                partition,
+                key,
+                condition: Some(it @ Condition::Version(_)),
+                ..
+            }) => {
+                *it = left(partition, key).and_then(Left::of_a_document).unwrap_or(it.clone());
+            }
+            _ => {}
+        }
+    }
+
+    fn take_in(&mut self, Op { store, action }: &Op) {
+        let row = match action {
+            Action::Kv(kv::Op { key, change, .. }) => Some((
+                key,
+                match change {
+                    kv::Change::Check => return,
+                    kv::Change::Delete => Left::Nothing,
+                    kv::Change::Put(it) if it.len() <= VALUE_BYTES => Left::Value(it.clone()),
+                    kv::Change::Put(_) | kv::Change::Add { .. } => Left::Unknown,
+                },
+            )),
+            Action::Doc(doc::Op { key, change, .. }) => Some((
+                key,
+                match change {
+                    doc::Change::Check => return,
+                    doc::Change::Delete => Left::Nothing,
+                    doc::Change::Put(it) if it.0.len() <= VALUE_BYTES => Left::Document(it.clone()),
+                    doc::Change::Put(_) | doc::Change::Patch(_) => Left::Unknown,
+                },
+            )),
+            Action::Ledger(_) | Action::Signed(..) | Action::Timer(_) => None,
+        };
+        // The empty partition stands for the whole store.
+        for partition in action.partitions().chain([""]) {
+            self.note(store, partition, None, Left::Unknown);
+        }
+        if let Some((partition, (key, left))) = action.partitions().next().zip(row) {
+            self.note(store, partition, Some(key), left);
+        }
+    }
+
+    fn note(&mut self, store: &str, partition: &str, key: Option<&str>, left: Left) {
+        if self.bytes < MOST_BYTES {
+            self.bytes += left.bytes();
+            let earlier = self.places.insert(self.hasher.hash_one((store, partition, key)), left);
+            self.bytes -= earlier.map_or(0, |it| it.bytes());
+        }
+    }
+
+    /// `None` if no line has written there. Once its memory is full, any may have.
+    fn left_at(&self, store: &str, partition: &str, key: Option<&str>) -> Option<&Left> {
+        match self.bytes < MOST_BYTES {
+            true => self.places.get(&self.hasher.hash_one((store, partition, key))),
+            false => Some(&Left::Unknown),
+        }
+    }
+}
+
+impl Left {
+    fn check_for(&self, query: &Query) -> Option<Action> {
+        match query.clone() {
+            Query::Kv(kv::Query::Get { partition, key }) => {
+                let (change, condition) = (kv::Change::Check, Some(self.of_a_value()?));
+                Some(Action::Kv(kv::Op { partition, key, change, condition }))
+            }
+            Query::Doc(doc::Query::Get { partition, key }) => {
+                let (change, condition) = (doc::Change::Check, Some(self.of_a_document()?));
+                Some(Action::Doc(doc::Op { partition, key, change, condition }))
+            }
+            _ => None,
+        }
+    }
+
+    fn of_a_value(&self) -> Option<Condition<kv::Value>> {
+        match self {
+            Self::Nothing => Some(Condition::Absent),
+            Self::Value(it) => Some(Condition::Equals(kv::Value::Text(it.clone()))),
+            Self::Document(_) | Self::Unknown => None,
+        }
+    }
+
+    fn of_a_document(&self) -> Option<Condition<Json>> {
+        match self {
+            Self::Nothing => Some(Condition::Absent),
+            Self::Document(it) => Some(Condition::Equals(it.clone())),
+            Self::Value(_) | Self::Unknown => None,
+        }
+    }
+
+    fn bytes(&self) -> usize {
+        ENTRY_BYTES
+            + match self {
+                Self::Value(it) => it.len(),
+                Self::Document(it) => it.0.len(),
+                Self::Nothing | Self::Unknown => 0,
+            }
+    }
+}
