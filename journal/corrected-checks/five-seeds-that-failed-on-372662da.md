@@ -1,6 +1,6 @@
 # Five seeds that failed on 372662da
 
-Each was traced on the nodes of `372662da`. Four are mistakes of the simulator, and pass on those nodes with the changes below, with their whole histories checked. They are in `regressions.txt`.
+Each was traced on the nodes of `372662da`. Four are mistakes of the simulator, and pass on those nodes with the changes below, with their whole histories checked. They are in `regressions.txt`. Each cause also has a scene in `excuses.rs`, which fails without its change.
 
 | seed | what happened | the change |
 |---|---|---|

@@ -22,6 +22,14 @@ So a run that waits still skips the digests, the five seconds, and the checks of
 `outcomes::check` took an id without a receipt to have committed its first content. An unfinished run has not read its receipts, so it now takes the content that was acknowledged, or else the first that was not rejected.
 In a finished run a missing receipt still fails the last read.
 
+## The trail, and splits with healing
+
+| check | what got through | now |
+|---|---|---|
+| Members lend the same old log | Nothing was compared if every member had a gap. | Some member must lend all of it. |
+| The same | A member with one damaged file could refuse a read of any other. | A refusal is repeated only if the damaged file has that very entry. |
+| The five seconds in `split` | A third of the seeds, those with healing, did not demand them. | They do, once every node is up. |
+
 ## The recorder
 
 `test_recorder` excused `durable`, `digests` and `catch-up` if the cluster never recovered, and skipped if the recorder crashed or ran out of time. All of these now fail.

@@ -60,11 +60,13 @@ pub(crate) fn tell(story: Story, seed: u64) -> Result<Sim> {
     operator.work_through_a_storm(&mut sim, &mut clients, heals);
     // A newcomer beside a broken minority may leave too few.
     let told = if heals {
-        Ok(())
+        recovery::all_within_five_seconds(&mut sim)
     } else {
-        recovery::within_five_seconds(&mut sim, &mut dice).context("the five-second bound")
+        recovery::within_five_seconds(&mut sim, &mut dice)
     };
-    let told = told.and_then(|()| operator.finish(&mut sim, &mut clients));
+    let told = told
+        .context("the five-second bound")
+        .and_then(|()| operator.finish(&mut sim, &mut clients));
     both(told, sim.finish())?;
     readers.map_or(Ok(()), |it| it.check(&mut sim)).map(|()| sim)
 }

@@ -1,5 +1,7 @@
 //! Once the faults are over, every member of a group must lend the same old log, however it came by its place.
 
+use std::ops::Range;
+
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use ledgerline_follow::Replicas;
@@ -38,12 +40,12 @@ fn compare(sim: &mut Sim, group: &Group) -> Result<Result<()>> {
         }
         let logs = sim.complete(try_join_all(reads))??;
         let logs = Vec::from_iter(group.members.into_iter().zip(logs));
-        let Some((holder, longest)) = logs.iter().max_by_key(|(_, it)| it.as_ref().map(Vec::len))
-        else {
-            continue;
-        };
-        for ((node, log), longest) in logs.iter().zip(longest.iter().cycle()) {
-            let (name, index) = (&group.name, start.index);
+        let (name, index) = (&group.name, start.index);
+        let whole = logs.iter().filter_map(|(node, log)| Some((node, log.as_ref()?)));
+        let (holder, longest) = whole
+            .max_by_key(|(_, log)| log.len())
+            .with_context(|| format!("every member lacks some of {name}'s log after {index}"))?;
+        for (node, log) in &logs {
             let is_cramped = sim.cluster.host(*node).drive.state().capacity_bytes.is_some();
             ensure!(
                 log.is_some() || is_cramped,
@@ -70,26 +72,33 @@ fn start_of_files(sim: &mut Sim, node: NodeId, group: GroupId) -> Option<LogCurs
     runs.next_back().map(|it| it[0].after)
 }
 
-fn damaged_files(sim: &mut Sim, node: NodeId, group: GroupId) -> usize {
+/// For each, the cursors from which a read would need it. Its name begins with their bounds.
+fn damaged_files(sim: &mut Sim, node: NodeId, group: GroupId) -> Vec<Range<u64>> {
     let mut drive = sim.cluster.host(node).drive.state();
-    let files = drive.directory(group).files.iter();
-    files.filter(|(name, it)| name.starts_with(TRAIL) && it.content().is_damaged()).count()
+    let damaged = drive.directory(group).files.iter().filter(|(_, it)| it.content().is_damaged());
+    let cursors = |name: &str| {
+        let mut numbers = name.strip_prefix(TRAIL)?.split('-').map_while(|it| it.parse().ok());
+        Some(numbers.next()?..numbers.next()?)
+    };
+    damaged.filter_map(|(name, _)| cursors(name)).collect()
 }
 
 /// Each entry from there to its end, encoded. `None` if it lends nothing, or has a gap.
-/// It may refuse one read for each file that is `damaged`.
+/// It may refuse one read of each file that is `damaged`.
 async fn read_log(
     world: World,
     (node, group): (NodeId, GroupId),
     mut after: LogCursor,
     end: u64,
-    mut damaged: usize,
+    mut damaged: Vec<Range<u64>>,
 ) -> Result<Option<Vec<Vec<u8>>>> {
     let mut log = Vec::new();
     while after.index < end {
         let mut lent = world.borrow(node, group, Borrow::Log { after }).await?;
-        if !matches!(lent, Lent::Log(_)) && damaged > 0 {
-            damaged -= 1;
+        if !matches!(lent, Lent::Log(_))
+            && let Some(at) = damaged.iter().position(|it| it.contains(&after.index))
+        {
+            damaged.remove(at);
             // This very read may have found the file damaged, and it is fetched again only now.
             world.sleep(ms(1_000)).await;
             lent = world.borrow(node, group, Borrow::Log { after }).await?;

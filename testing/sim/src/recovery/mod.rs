@@ -49,12 +49,17 @@ pub fn heal_a_majority(sim: &mut Sim, dice: &mut Dice) -> Vec<NodeId> {
     minority
 }
 
+/// Heals everything, and makes the same demand as [`within_five_seconds`].
+pub fn all_within_five_seconds(sim: &mut Sim) -> Result<()> {
+    sim.cluster.heal();
+    sim.setup.topology.nodes().for_each(|node| sim.cluster.start(node));
+    demand_progress(sim, &[])
+}
+
 /// Heals everything. Every id must settle, and every group's replicas become sound and equal.
 pub fn converges(sim: &mut Sim) -> Result<()> {
     let topology = sim.setup.topology.clone();
-    sim.cluster.heal();
-    topology.nodes().for_each(|node| sim.cluster.start(node));
-    demand_progress(sim, &[])?;
+    all_within_five_seconds(sim)?;
     for group in topology.groups() {
         let digests = sim.wait(PATIENCE, |sim| {
             let group = &sim.cluster.topology.group(group.id).clone();

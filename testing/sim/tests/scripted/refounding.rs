@@ -41,7 +41,7 @@ impl Script {
 
     /// A and B have logged a sale, and the report of that is held. B has gone back to before it, C never had it, and
     /// neither hears A.
-    fn with_a_sale_that_only_a_and_the_feed_have() -> Result<Self> {
+    pub fn with_a_sale_that_only_a_and_the_feed_have() -> Result<Self> {
         let mut script = Self::new();
         let [_, backup, _] = script.back_up(SHARD);
         script.cut(&[A], &[C]);
