@@ -15,6 +15,10 @@ pub const JSON_DEPTH: usize = 32;
 pub const PAGE_ITEMS: u32 = 10_000;
 /// Items in a page, when the read names no limit.
 pub const PAGE_ITEMS_DEFAULT: u32 = 100;
+/// The catalog's registry, which holds the tokens, takes no more once it has over so many entries.
+pub const REGISTRY_ENTRIES: usize = 2_048;
+/// Of one entry's name and value.
+pub const REGISTRY_ENTRY_BYTES: usize = 4_096;
 
 /// The size limits of a cluster. `docs/api.md` says what a request that exceeds each is told.
 ///

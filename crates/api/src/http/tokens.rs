@@ -65,6 +65,7 @@ pub async fn create(
         }
         let token = Token::generate();
         let hash = token.hash();
+        check_size(&grant, &hash)?;
         let response = register(&api, &caller, &hash, Some(&grant), &seen).await;
         if matches!(response, Response::Rejected(Rejection::Invalid(_))) {
             let before = removals(&seen);
@@ -72,7 +73,11 @@ pub async fn create(
             // Of two copies of one request, the first may have been in time.
             if grants(&seen).all(|(other, _)| other != hash) {
                 if removals(&seen) == before {
-                    return Err(response.into());
+                    let most = limits::REGISTRY_ENTRIES;
+                    let problem = format!(
+                        "has its {most} tokens and former applications: revoke some tokens"
+                    );
+                    return Err(Invalid::new("cluster", problem).into());
                 }
                 continue;
             }
@@ -143,6 +148,19 @@ fn check(Grant { app, permissions }: &Grant, topology: &Topology) -> Result<(), 
     }
 }
 
+fn check_size(grant: &Grant, hash: &str) -> Result<(), Invalid> {
+    let most = limits::REGISTRY_ENTRY_BYTES - REGISTRY_PREFIX.len() - hash.len();
+    if encode(grant).len() > most {
+        let problem = format!("must fit in {most} bytes of JSON, together with `app`");
+        return Err(Invalid::new("permissions", problem));
+    }
+    Ok(())
+}
+
+fn encode(grant: &Grant) -> Vec<u8> {
+    serde_json::to_vec(grant).expect("plain data")
+}
+
 async fn registry(api: &Api) -> Result<Registry, Problem> {
     match api.node.call(Request::Registry, limits::TIMEOUT_DEFAULT).await {
         Response::Registry(registry) => Ok(registry),
@@ -157,7 +175,7 @@ async fn register(
     grant: Option<&Grant>,
     seen: &Registry,
 ) -> Response {
-    let value = grant.map(|grant| serde_json::to_vec(grant).expect("plain data").into());
+    let value = grant.map(|grant| encode(grant).into());
     let (name, removals) = (format!("{REGISTRY_PREFIX}{hash}"), removals(seen));
     let by = caller.hash.as_ref().map(|own| format!("{REGISTRY_PREFIX}{own}"));
     api.node.call(Request::Register { name, value, removals, by }, limits::TIMEOUT_DEFAULT).await

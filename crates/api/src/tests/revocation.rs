@@ -109,6 +109,11 @@ impl Scene {
         self.node.lock().unwrap()
     }
 
+    pub fn answer_all(&self, response: Response) {
+        let FakeNode { taken, answers, .. } = &mut *self.node();
+        answers.extend(taken.drain(..).map(|(id, _)| (id, response.clone())));
+    }
+
     fn revoke(&self) {
         self.node().registry = Some([(REMOVALS.into(), codec::encode(&1_u64).into())].into());
     }

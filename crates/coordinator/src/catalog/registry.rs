@@ -1,12 +1,10 @@
 //! The registry: a few small named values, such as tokens, and the rules for changing them.
 
 use bytes::Bytes;
+use ledgerline_model::limits::{REGISTRY_ENTRIES, REGISTRY_ENTRY_BYTES};
 use ledgerline_model::{Invalid, Rejection};
 use ledgerline_protocol::{REMOVALS, Registry, Response, codec, removals};
 use serde::{Deserialize, Serialize};
-
-const REGISTRY_ENTRIES: usize = 2_048;
-const ENTRY_BYTES: usize = 4_096;
 
 /// As in [`Request::Register`](ledgerline_protocol::Request::Register).
 #[derive(Serialize, Deserialize)]
@@ -18,7 +16,7 @@ pub struct Change {
 }
 
 pub fn has_room(registry: &Registry, name: &str, value: &[u8]) -> bool {
-    name.len() + value.len() <= ENTRY_BYTES && registry.len() <= REGISTRY_ENTRIES
+    name.len() + value.len() <= REGISTRY_ENTRY_BYTES && registry.len() <= REGISTRY_ENTRIES
 }
 
 impl Change {
