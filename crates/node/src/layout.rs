@@ -108,6 +108,9 @@ impl Node {
             replica.set_group(self.topology.group(replica.group()));
             replica.set_active_version(self.topology.layout().versions.active);
             replica.set_leaving(self.topology.is_leaving(self.me));
+            if self.is_drained {
+                replica.drain();
+            }
         }
     }
 }

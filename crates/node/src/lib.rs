@@ -81,6 +81,8 @@ pub struct Node {
     hypervisor: HypervisorWatch,
     newest_version: ClusterVersion,
     wants_new_connections: bool,
+    /// So is every replica that it opens from now on.
+    is_drained: bool,
     outbox: Outbox,
     responses: Vec<(RequestId, Response)>,
 }
@@ -149,6 +151,7 @@ impl Node {
             hypervisor,
             newest_version: ClusterVersion::NEWEST,
             wants_new_connections: false,
+            is_drained: false,
             outbox,
             responses,
         };
