@@ -69,8 +69,10 @@ pub fn connections(tuning: &Tuning, replicas: usize) -> usize {
 fn available(root: &Path) -> Option<usize> {
     let machine = fs::read_to_string(root.join("proc/meminfo")).ok()?;
     let kib = machine.split_whitespace().nth(1)?.parse::<usize>().ok()?;
-    let limit = lowest_limit(root, "memory", ["memory.limit_in_bytes", "memory.max"]);
-    Some(limit.unwrap_or(usize::MAX).min(kib << 10))
+    // At the first a process is killed, and at the second it is throttled.
+    let limits = ["memory.max", "memory.high"]
+        .map(|file| lowest_limit(root, "memory", ["memory.limit_in_bytes", file]));
+    Some(limits.into_iter().flatten().fold(kib << 10, usize::min))
 }
 
 /// The system would kill a node that used a budget beyond its machine or container. It gets the default instead.
@@ -138,6 +140,7 @@ mod tests {
         assert_eq!(after("proc/meminfo", "MemTotal:   8 kB\nMemFree: 1 kB\n"), Some(8_192));
         assert_eq!(after("sys/fs/cgroup/slice/node/memory.max", "max\n"), Some(8_192));
         assert_eq!(after("sys/fs/cgroup/slice/memory.max", "5000\n"), Some(5_000));
+        assert_eq!(after("sys/fs/cgroup/slice/node/memory.high", "900\n"), Some(900));
         assert_eq!(after("sys/fs/cgroup/memory/old/memory.limit_in_bytes", "70\n"), Some(70));
     }
 }

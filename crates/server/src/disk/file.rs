@@ -46,13 +46,17 @@ pub fn rest_after(took: Duration) -> Duration {
 /// Repeats a write for as long as the disk has no room for it. A replica keeps a reserve, so this
 /// takes something else filling the disk. To the replica it is then a disk that has stalled: it stops
 /// leading, and goes on when there is room. A write is safe to repeat. A sync is not, and never is.
-pub fn wait_for_room<T>(mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+pub fn wait_for_room<T>(write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    wait_for_room_in("the disk", write)
+}
+
+pub fn wait_for_room_in<T>(place: &str, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
     let mut has_waited = false;
     loop {
         match write() {
             Err(error) if is_full(&error) => {
                 if !std::mem::replace(&mut has_waited, true) {
-                    tracing::error!(%error, "a write waits until the disk has room");
+                    tracing::error!(%error, "a write waits until {place} has room");
                 }
                 thread::sleep(LONGEST_REST);
             }
