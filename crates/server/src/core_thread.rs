@@ -104,7 +104,7 @@ impl CoreThread {
         for (group, job) in output.jobs.drain(..) {
             lanes.submit(group, job)?;
         }
-        if site.begin_chores(node) {
+        if site.begin_chores(node, lanes) {
             due = due.min(clock.now + site::OPENING_POLL);
         }
         if output.wants_new_connections {

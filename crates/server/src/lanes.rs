@@ -47,6 +47,11 @@ impl<T: Send + 'static> Lanes<T> {
             .map_err(|_| io::Error::other("a disk thread has panicked"))
     }
 
+    /// Ends the group's threads. None may have a job left, or a later job of its lane could overtake that.
+    pub fn close(&mut self, group: GroupId) {
+        self.queues.retain(|&(it, _), _| it != group);
+    }
+
     pub fn finished(&self) -> impl Iterator<Item = (GroupId, T, Duration)> {
         self.finished.try_iter()
     }

@@ -6,12 +6,12 @@ use std::{io, path::PathBuf, sync::Arc, thread, time::Duration};
 
 use anyhow::{Context, Result};
 use ledgerline_model::{NodeId, Topology};
-use ledgerline_node::{HypervisorWatch, NewTopology, Node, Vacancy};
+use ledgerline_node::{Chore, Done, HypervisorWatch, NewTopology, Node, Vacancy};
 use ledgerline_protocol::{Clock, Tuning};
 
 use self::steward::Steward;
 use crate::version_file::VersionFile;
-use crate::{disk::DataDir, layout_file::LayoutFile, memory, network::Tickets, os};
+use crate::{disk::DataDir, lanes::Lanes, layout_file::LayoutFile, memory, network::Tickets, os};
 
 pub const OPENING_POLL: Duration = Duration::from_millis(2);
 
@@ -103,8 +103,13 @@ impl Site {
     }
 
     /// Returns whether a replica is being opened.
-    pub fn begin_chores(&mut self, node: &mut Node) -> bool {
-        node.take_chores().into_iter().for_each(|chore| self.steward.submit(chore));
+    pub fn begin_chores(&mut self, node: &mut Node, lanes: &mut Lanes<Done>) -> bool {
+        for chore in node.take_chores() {
+            if let Chore::Tidy(groups) = &chore {
+                groups.iter().for_each(|group| lanes.close(group.id));
+            }
+            self.steward.submit(chore);
+        }
         self.steward.is_opening()
     }
 

@@ -51,6 +51,14 @@ impl WitnessKeeper {
         self.witnesses.lock().expect("a panic stops the node").push(witness);
         Ok(())
     }
+
+    /// Its file stays as it is, as at a restart.
+    pub fn forget(&self, witness: &Arc<Witness>) {
+        self.witnesses
+            .lock()
+            .expect("a panic stops the node")
+            .retain(|it| !Arc::ptr_eq(it, witness));
+    }
 }
 
 impl Drop for WitnessKeeper {

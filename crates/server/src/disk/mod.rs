@@ -45,7 +45,7 @@ pub struct DataDir {
     topology: Topology,
     me: NodeId,
     replicas: Mutex<BTreeMap<GroupId, Arc<dyn Disk>>>,
-    /// One for each group that the node has held since it started, because each has a file to itself.
+    /// One for each group that the node has held since it started, until that is retired, because each has a file to itself.
     witnesses: Mutex<BTreeMap<GroupId, Arc<Witness>>>,
     runtime: PathBuf,
     hypervisor: HypervisorWatch,
@@ -184,6 +184,11 @@ impl DataDir {
                 && files.list()?.len() == label::owners(&path).len()
             {
                 locked(&self.replicas).remove(&group.id);
+                if group.is_retired
+                    && let Some(witness) = locked(&self.witnesses).remove(&group.id)
+                {
+                    self.keeper.forget(&witness);
+                }
                 fs::rename(&path, path.with_extension(DRAFT))?;
                 fs::remove_dir_all(path.with_extension(DRAFT))?;
                 tracing::info!(?path, "deleted a replica that another node holds now");
