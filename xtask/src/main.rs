@@ -87,11 +87,11 @@ fn main() -> Result<()> {
             python::test(&rest.arguments)
         }
         Task::KnownIssues(rest) => {
-            cargo("build --release -p ledgerline", &[])?;
+            build_for_scripts()?;
             python::run_scripts(&rest.arguments)
         }
         Task::Defects => {
-            cargo("build --release -p ledgerline", &[])?;
+            build_for_scripts()?;
             python::run_defects()
         }
         Task::Setup => python::set_up(),
@@ -118,6 +118,12 @@ fn main() -> Result<()> {
             python::lint()
         }
     }
+}
+
+fn build_for_scripts() -> Result<()> {
+    let earlier = Command::new(root().join("testing/defects/build-earlier.sh")).status()?;
+    ensure!(earlier.success(), "the earlier release could not be built");
+    cargo("build --release -p ledgerline", &[])
 }
 
 fn cargo(words: &str, rest: &[String]) -> Result<()> {
