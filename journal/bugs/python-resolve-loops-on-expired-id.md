@@ -13,4 +13,14 @@ failures must not take it for one. So a loop that was written for the old page m
 
 **Cost.** None.
 
-**Checked.** An independent check tried expired, future and malformed ids and a bad token, and each raised `Unresolvable` at once. A restart of the cluster did not. Two misuses remain: a store node among the URLs can raise it too, and an id of 600 characters never does.
+**Checked.** An independent check tried expired, future and malformed ids and a bad token, and each raised `Unresolvable` at once. A restart of the cluster did not. It found two misuses. An id of 600 characters never raised it, which no longer reproduces with 600 or 6,000.
+
+## A store node among the URLs
+
+**How it showed.** Whenever the client began with that URL, `resolve` raised `Unresolvable` for a good id, and commits and reads were rejected.
+
+**Cause.** The store node's 404 was taken for the cluster's last word.
+
+**Fix.** After a 404 the client asks its other URLs, and reports it only if all have given one. That costs a round trip, until a coordinator has answered and is asked first. The other clients were not examined.
+
+**Test.** `tests/test_client_addresses.py`.

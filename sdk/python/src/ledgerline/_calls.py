@@ -45,6 +45,8 @@ LONGEST_SERVER_TIMEOUT = 60.0
 SERVER_SHARE = 0.9
 CHANGES_PATH = "/v1/changes?"
 PINS_PATH = "/v1/pins/"
+# Every coordinator has every path, so this comes from something else, such as a store node.
+NO_SUCH_PATH = 404
 ABORTED = 409
 EXPIRED = 410
 ID_REUSED = 422
@@ -365,6 +367,7 @@ class Cluster:
         exchange = Exchange(method, path, body, id, results, deadline)
         short, tries, silences = PATIENCE + len(body or "") / SLOW_UPLOAD, 0, 0
         patient: Pending | None = None
+        candidates = set(self._urls)
 
         try:
             while (left := deadline - time.monotonic()) > 0 or (patient and patient.done()):
@@ -392,13 +395,17 @@ class Cluster:
                     tries += 1
 
                 if isinstance(reply, Answer):
-                    if reply.status < 500 and reply.status not in NOT_TAKEN:
+                    is_taken = reply.status not in NOT_TAKEN
+                    if reply.status == NO_SUCH_PATH:
+                        candidates.discard(self._urls[index])
+                        is_taken = not candidates
+                    if reply.status < 500 and is_taken:
                         exchange.status, exchange.body = reply.status, reply.body
                         self._favourite.note_answer(index, time.monotonic() - sent)
                         if body is not None:
                             self._deciding = reply.deciding
                         break
-                    reply = Silence(reply.body["detail"], reply.status not in NOT_TAKEN)
+                    reply = Silence(reply.body["detail"], is_taken)
                 exchange.unanswered |= reply.may_have_arrived
                 exchange.failure = f"{self._urls[index]}: {reply.why}"
                 silences += reply.timed_out and patient is None
