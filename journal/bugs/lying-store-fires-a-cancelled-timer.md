@@ -1,6 +1,6 @@
 # A store that lied could fire a timer that was cancelled
 
-**Fixed.** It took a store node that had been taken over. No crash, old disk or lost message caused it.
+**Fixed, but for two cases.** It took a store node that had been taken over. No crash, old disk or lost message caused it.
 
 **How it showed.** A cart is paid for, and its timer cancelled. The timer's shard never offers the cancellation for clearing, so [its pledges](../timers.md) stay. At the deadline it offers the timer, and votes for the firing.
 The honest ledger finds its pledge, and gives the buyer her money back. She keeps her order.
@@ -30,3 +30,9 @@ These were decided by argument, and only the last was built.
 A timer has no row if d786d35b set it, or if a restore made an added store its registrar. It cannot fire once its registrar has seen it cancelled, but a liar can still accept its cancellation after it has fired.
 
 **Tests.** In `timers.rs`, `a_store_node_cannot_fire_a_timer_that_has_been_cancelled` and the three after it.
+
+## Still open
+
+Both cases under "What remains" move money in an honest ledger. No fix of either has been tried.
+
+**Expected to fail:** `open::trust::a_store_that_is_its_own_registrar_cannot_fire_a_cancelled_timer_in_another` and `open::trust::a_store_cannot_have_a_lapsed_cart_paid_for_though_its_timer_was_never_registered`.

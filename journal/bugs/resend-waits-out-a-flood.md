@@ -24,3 +24,10 @@ tell that it is a repeat. `resolve` ends the doubt in both cases.
 **Attempts that failed.** A second beyond any deadline, as at a busy shard, let a copy that the gateway had sent again hold keys until past the five seconds.
 
 **Checked.** An independent check read the fix, and found no wrong answer and no lasting starvation.
+
+## Still open
+
+The outcome should be queryable within five seconds, and only `resolve`, which cancels, is sure to give one. If a decision leader dies before it has logged a commit, the keys are freed, but a lookup says "unknown" for ever, since a resend could still commit.
+No fix has been tried. That an overloaded leader turns away every resend has no test here.
+
+**Expected to fail:** `open::waits::a_lookup_finds_the_outcome_of_a_commit_that_was_interrupted`.

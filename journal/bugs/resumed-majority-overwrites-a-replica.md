@@ -35,7 +35,7 @@ In one run, of five replicas, four went on waiting for an entry of the history t
 
 ## What remains
 
-These belong to [unseen-snapshot](unseen-snapshot.md). The replica is overwritten as before if:
+Two cases are still open, under [a hypervisor that does not tell](unseen-snapshot.md). The replica is overwritten as before if:
 
 - It went down before it heard that any entry after the fork was replicated, which takes one heartbeat. Its disk is then what it would be if a resumed leader had sent it an entry that nobody was told of.
   Expected to fail: `resumed_majority::a_third_is_kept_though_it_never_heard_that_its_sale_was_replicated`.

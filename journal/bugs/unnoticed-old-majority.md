@@ -10,11 +10,6 @@ and a decision group a restored shard. Old disks that have served nobody are set
 That holds even if [the two histories share a term](two-histories-share-a-term.md).
 
 Expected to fail: `losses::a_sale_survives_though_every_disk_goes_back_to_before_it`.
-So is `forgotten::a_snapshot_outlasts_a_restored_catalog_though_nobody_remembers_it`. A read is not logged, so once every node that saw its timestamp has restarted, a restored catalog can issue lower ones.
-
-So is `reshaping::an_added_stores_sale_survives_though_only_its_silent_nodes_know_of_it`. If every first node is from before a `store add`, only that store's nodes know of it.
-While they are silent, the rest see just what they would after a power cut in a cluster whose spares stay down, or that never had any. Waiting for them would stop that cluster for good.
-So a rebooted decision group [listens](slow-start-skips-the-listening.md) for 1.5 s before it answers for earlier ids, and stops whenever one of them is heard. An id that was asked about in between has been aborted.
-On a secure cluster, a node of a later host is believed only with a [ticket](../a-layout-in-the-catalog.md#nodes-that-the-coordinators-have-forgotten). One that has lost its tickets cannot be told from a stranger, and counts as silent.
+Two cases have their own pages: [a restored catalog](restored-catalog-changes-snapshots.md), and [a store that was added since](added-stores-commit-called-aborted.md).
 
 **Checked.** There is no fix to break, and no independent check of the argument above is on record.

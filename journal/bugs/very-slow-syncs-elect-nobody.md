@@ -32,3 +32,9 @@ once in a term. And a late vote reopens its election from the first try. With sy
 
 The test is `five::four_of_five_elect_a_leader_on_any_disks_on_which_the_last_one_served`. With syncs of 150 ms an election takes up to 0.3 s longer. Eleven of twelve with syncs of 3 s
 still split their votes, which had [a fix of its own](slow-twelve-split-their-votes.md).
+
+## Still open
+
+Such a group elects a leader, but not within the five seconds: the table above has the times. No further fix has been tried.
+
+**Expected to fail:** `open::slowness::an_outcome_comes_in_time_after_an_election_on_very_slow_disks`.

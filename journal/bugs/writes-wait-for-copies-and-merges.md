@@ -29,7 +29,7 @@ For copies, `hollow::when_a_copy_outlasts_the_log_new_work_is_refused_and_nothin
 
 **Tried.** Counting a merge's inputs only for the share that it had yet to pass. A merge of a few large layers then frees a layer only every dozen steps, and writes still waited for five seconds.
 
-**Expected to fail,** in the simulator: `hollow::a_majority_goes_on_selling_however_long_one_of_it_copies`, `room::writes_slow_down_but_do_not_stop_while_merges_are_slow`
-and `room::writes_do_not_stop_while_merges_take_a_step_every_two_seconds`.
+**Expected to fail,** in the simulator: `hollow::a_majority_goes_on_selling_however_long_one_of_it_copies`, `room::writes_slow_down_but_do_not_stop_while_merges_are_slow`,
+`room::writes_do_not_stop_while_merges_take_a_step_every_two_seconds` and `open::slowness::outcomes_never_wait_for_the_merges_of_a_decision_group`.
 
 **Who tried to break it.** An independent check read the rule of one flush for each step, and found no fault. It did not try slow merges on real processes.

@@ -14,7 +14,7 @@ use crate::{C0, C1, C2, LOST_TRACK, Script};
 
 impl Script {
     /// A consumer has looked once, and has been away for more sales than a new member is sent the log of.
-    fn with_an_unread_feed(version: ClusterVersion) -> Result<(Self, GroupId)> {
+    pub fn with_an_unread_feed(version: ClusterVersion) -> Result<(Self, GroupId)> {
         let setup = Setup::steady(Shape::default()).with_spares(0, 3).with_first_version(version);
         let tuning = Tuning {
             checkpoint_log_bytes: 32 << 10,
@@ -31,7 +31,7 @@ impl Script {
         Ok((script, group))
     }
 
-    fn read_the_whole_feed(&mut self) -> Result<()> {
+    pub fn read_the_whole_feed(&mut self) -> Result<()> {
         let (consumer, world) = (Consumer::default(), self.tasks().world.clone());
         self.tasks().spawn(consumer.clone().follow(world));
         self.run_for(ms(3_000));
@@ -41,7 +41,7 @@ impl Script {
         Ok(())
     }
 
-    fn damage_trails(&mut self, group: GroupId, files: &[(NodeId, usize)], byte: usize) {
+    pub fn damage_trails(&mut self, group: GroupId, files: &[(NodeId, usize)], byte: usize) {
         for &(node, place) in files {
             let mut drive = self.cluster.host(node).drive.state();
             let mut files =
@@ -50,7 +50,7 @@ impl Script {
         }
     }
 
-    fn remove_coordinator(&mut self, node: NodeId) -> Result<()> {
+    pub fn remove_coordinator(&mut self, node: NodeId) -> Result<()> {
         let topology = self.cluster.topology.clone();
         self.cluster.ask(node, removal(&topology, node, false));
         self.wait(ms(40_000), |sim| is_whole_without(&sim.cluster.topology, &[node]))

@@ -16,7 +16,7 @@ const TICK: Duration = ms(10);
 
 impl Script {
     /// Twelve coordinators, on machines so slow that a small load keeps them busy.
-    fn slow(shape: Shape) -> Self {
+    pub fn slow(shape: Shape) -> Self {
         let mut setup = Setup::steady(Shape { coordinators: COORDINATORS, ..shape });
         setup.pace.slowdown = 128;
         setup.tuning.turn_work /= 128;

@@ -135,7 +135,7 @@ fn a_vouch_does_not_excuse_a_later_loss() -> Result<()> {
 }
 
 /// The same, but the shard's leader restarts too. A read is not logged, so nobody remembers it.
-// Known issue: unnoticed-old-majority
+// Known issue: restored-catalog-changes-snapshots
 #[test]
 #[should_panic(expected = "the snapshot has changed")]
 fn a_snapshot_outlasts_a_restored_catalog_though_nobody_remembers_it() {

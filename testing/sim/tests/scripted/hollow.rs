@@ -17,7 +17,7 @@ const BEHIND: NodeId = SEATS[2];
 
 impl Script {
     /// `BEHIND` comes back too late for the log, and perhaps just as another fails.
-    fn left_behind(setup: Setup, down: Option<NodeId>) -> Result<Self> {
+    pub fn left_behind(setup: Setup, down: Option<NodeId>) -> Result<Self> {
         let mut script = Self::with(setup);
         script.cluster.crash(BEHIND);
         script.sell("early", 3)?;

@@ -232,7 +232,7 @@ fn an_added_store_that_is_heard_late_stops_old_disks_until_a_vouch() -> Result<(
     Ok(())
 }
 
-// Known issue: unnoticed-old-majority
+// Known issue: added-stores-commit-called-aborted
 #[test]
 #[should_panic(expected = "it was told Some(Decided(Aborted")]
 fn an_added_stores_sale_survives_though_only_its_silent_nodes_know_of_it() {

@@ -121,7 +121,7 @@ fn the_history_that_is_kept_is_not_applied_on_top_of_the_other() -> Result<()> {
     resumed.keep_the_history_of(THIRD)
 }
 
-// Known issue: unseen-snapshot
+// Known issue: resumed-majority-overwrites-a-replica
 #[test]
 #[should_panic(expected = "the seat is sold twice")]
 fn a_third_is_kept_though_it_never_heard_that_its_sale_was_replicated() {
@@ -155,7 +155,7 @@ fn a_third_that_never_heard_that_its_sale_was_replicated_is_kept_if_the_hypervis
 }
 
 /// The others keep every 16th sample that far beyond its mark, and it stops short of the next.
-// Known issue: unseen-snapshot
+// Known issue: resumed-majority-overwrites-a-replica
 #[test]
 #[should_panic(expected = "the seat is sold twice")]
 fn a_third_is_kept_though_it_was_far_behind_at_the_snapshot_and_went_little_beyond_it() {

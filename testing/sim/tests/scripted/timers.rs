@@ -50,7 +50,7 @@ impl Script {
         (ask, Timer { set_by, partition: "ann".into(), key: "cart".into(), after_ms, ops })
     }
 
-    fn read_one(&mut self, read: Read) -> Result<Answer> {
+    pub fn read_one(&mut self, read: Read) -> Result<Answer> {
         match self.call(C1, Ask::Read(ReadRequest { snapshot: None, reads: vec![read] }), ms(5_000))
         {
             Some(Response::Read(mut response)) => Ok(response.results.remove(0)),
@@ -284,13 +284,13 @@ fn a_store_node_cannot_have_a_cart_paid_for_that_has_lapsed() -> Result<()> {
     script.finish_with_timers()
 }
 
-fn fire_with_a_false_vote(script: &mut Script, timer: &Timer) -> Result<usize> {
+pub fn fire_with_a_false_vote(script: &mut Script, timer: &Timer) -> Result<usize> {
     with_false_votes(script, |script| script.offer_timer(SEATS[0], timer, false))
 }
 
 /// Each refusal by the seats' shard of what `act` begins is turned into a vote.
 /// Returns how many, which is none if another shard was asked first, and refused.
-fn with_false_votes(script: &mut Script, act: impl FnOnce(&mut Script)) -> Result<usize> {
+pub fn with_false_votes(script: &mut Script, act: impl FnOnce(&mut Script)) -> Result<usize> {
     script.hold(|_, sent| sent.contains("Refused"));
     act(script);
     script.run_for(ms(20));
@@ -370,7 +370,7 @@ impl Script {
         script.commit(C2, vec![set, ops::transfer("ann", "held", 30, None)]).map(|()| script)
     }
 
-    fn finish_the_upgrade(&mut self) -> Result<()> {
+    pub fn finish_the_upgrade(&mut self) -> Result<()> {
         let required = ClusterVersion::REGISTRARS;
         for active in [ClusterVersion::FIRST, required] {
             let versions = Versions { required, active };

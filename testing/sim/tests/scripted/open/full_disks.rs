@@ -1,0 +1,49 @@
+//! Full disks that only an operator can relieve.
+
+use ledgerline_model::{Outcome, Reason, kv};
+use ledgerline_protocol::Response;
+use ledgerline_sim::{clients::ops, ms};
+
+use crate::room::with_small_disks;
+use crate::{C0, LOST_TRACK, SEATS};
+
+// Known issue: full-majority-takes-no-deletes
+#[test]
+#[should_panic(expected = "a delete is told Some(Decided(Aborted { reason: DiskFull")]
+fn a_shard_that_live_rows_have_filled_takes_a_delete() {
+    let mut script = with_small_disks(1);
+    let (mut key, mut refusals) = (script.fill(SEATS[0], 85, 0).unwrap(), 0);
+    // Until it stays full, whatever its merges free.
+    while refusals < 3 {
+        key += 1;
+        match script.try_put(key) {
+            Some(Response::Decided(Outcome::Committed(_))) => refusals = 0,
+            Some(Response::Decided(Outcome::Aborted { reason: Reason::DiskFull, .. })) => {
+                refusals += 1
+            }
+            other => panic!("{LOST_TRACK}: {other:?}"),
+        }
+        script.run_for(ms(30 + 1_000 * refusals));
+    }
+    let delete = script.transaction(vec![ops::kv("block-0", "1", kv::Change::Delete, None)]);
+    let answer = script.call(C0, delete, ms(5_000));
+    let is_deleted = matches!(answer, Some(Response::Decided(Outcome::Committed(_))));
+    assert!(is_deleted, "a delete is told {answer:?}");
+}
+
+/// Half of its disk holds the damaged files, which it could remove once it had rejoined.
+// Known issue: full-disk-remainders
+#[test]
+#[should_panic(expected = "it cannot start, and so frees nothing")]
+fn a_damaged_replica_starts_though_another_program_takes_the_room_of_its_ballast() {
+    let (mut script, node) = (with_small_disks(60), SEATS[1]);
+    script.fill(node, 50, 0).unwrap();
+    script.run_for(ms(1_000));
+    script.condemn(node);
+    let space = script.cluster.host(node).drive.state().space();
+    script.limit_disks(&[node], space.total_bytes - space.free_bytes);
+    script.cluster.host(node).drive.state().has_greedy_neighbour = true;
+    script.cluster.start(node);
+    let has_started = script.comes_true_within(ms(5_000), |it| it.standing(node).is_some());
+    assert!(has_started, "it cannot start, and so frees nothing");
+}

@@ -1,0 +1,139 @@
+//! One team's machine must get no power over another team's store.
+
+use std::sync::Arc;
+
+use ledgerline_model::layout::ClusterVersion;
+use ledgerline_model::{Answer, GroupId, Query, Timestamp, Topology, ledger};
+use ledgerline_node::Message;
+use ledgerline_protocol::Message::Layout;
+use ledgerline_protocol::{AboutLayout, LayoutMark, Timer, codec};
+use ledgerline_sim::{Setup, Shape, clients::ops, ms};
+
+use super::{COORDINATORS, DECISION};
+use crate::timers::{fire_with_a_false_vote, with_false_votes};
+use crate::{C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script};
+
+fn balance(script: &mut Script, account: &str) -> Option<i64> {
+    let query = Query::Ledger(ledger::Query::Balance { account: account.into() });
+    let Ok(Answer::Balance(balance)) = script.read_one(ops::read(query)) else {
+        panic!("{LOST_TRACK}")
+    };
+    balance
+}
+
+/// The cluster began with seats alone, so that is its own timers' registrar.
+// Known issue: lying-store-fires-a-cancelled-timer
+#[test]
+#[should_panic(expected = "the ledger has refunded a cart that was paid for")]
+fn a_store_that_is_its_own_registrar_cannot_fire_a_cancelled_timer_in_another() {
+    let mut script = Script::with(Setup::steady(Shape::default()).with_room_to_grow(3));
+    script.order_a_ledger();
+    assert!(script.comes_true_within(ms(3_000), Script::has_a_ledger), "{LOST_TRACK}");
+    script.run_for(ms(500));
+    script.commit(C2, vec![ops::open("ann", true), ops::open("held", false)]).unwrap();
+    let undo = vec![ops::transfer("held", "ann", 30, None)];
+    let set = ops::set_timer("ann", "cart", 1_000, undo, "cart");
+    let later = set.action.later().to_vec();
+    let ask = script.transaction(vec![set, ops::transfer("ann", "held", 30, None)]);
+    let (set_by, partition, key) = ((ask.id().unwrap(), 0), "ann".into(), "cart".into());
+    script.decide(C2, ask).unwrap();
+
+    script.hold(|_, sent| sent.contains("is_cancelled: true"));
+    script.commit(C2, vec![ops::cancel_timer("ann", "cart")]).unwrap();
+    script.run_for(ms(1_500));
+    script.lose_held();
+    let timer = Timer { set_by, partition, key, after_ms: 1_000, ops: later };
+    fire_with_a_false_vote(&mut script, &timer).unwrap();
+    let held = balance(&mut script, "held");
+    assert!(held == Some(30), "the ledger has refunded a cart that was paid for");
+}
+
+// Known issue: lying-store-fires-a-cancelled-timer
+#[test]
+#[should_panic(expected = "a cart that had lapsed has been paid for")]
+fn a_store_cannot_have_a_lapsed_cart_paid_for_though_its_timer_was_never_registered() {
+    let setup = Setup::steady(Shape::default()).with_first_version(ClusterVersion::FIRST);
+    let mut script = Script::with(setup);
+    script.commit(C2, vec![ops::open("ann", true), ops::open("gala", false)]).unwrap();
+    script.commit(C2, vec![ops::set_timer("ann", "cart", 2_000, vec![], "cart")]).unwrap();
+    script.finish_the_upgrade().unwrap();
+    script.run_for(ms(3_000));
+    let timer = script.read_one(ops::get_timer("ann", "cart")).unwrap();
+    assert!(timer == Answer::Timer(None), "{LOST_TRACK}");
+    let payment = vec![ops::cancel_timer("ann", "cart"), ops::transfer("ann", "gala", 30, None)];
+    with_false_votes(&mut script, |it| _ = it.begin(C2, payment)).unwrap();
+    assert!(balance(&mut script, "gala") == Some(0), "a cart that had lapsed has been paid for");
+}
+
+/// Each node has a host of its own, but the spare is on that of a node of seats.
+// Known issue: spare-gets-any-stores-data
+#[test]
+#[should_panic(expected = "the ledger has been given to a host of seats")]
+fn healing_gives_no_store_to_a_host_that_only_another_store_has_used() {
+    let mut setup = Setup::steady(Shape::default()).with_spares(1, 0);
+    let mut file = setup.topology.file().clone();
+    for node in &mut file.nodes {
+        (node.peer, node.api) = (format!("{}:1", node.name), format!("{}:2", node.name));
+    }
+    let (host, spare) = (&setup.topology.node(SEATS[0]).name, &mut file.spares[0]);
+    (spare.peer, spare.api) = (format!("{host}:3"), format!("{host}:4"));
+    setup.topology = Arc::new(Topology::new(file).unwrap());
+    let mut script = Script::with(setup);
+    let ledger = script.group_of(PAYMENTS[0]);
+    script.cluster.crash(PAYMENTS[1]);
+    script.run_for(ms(40_000));
+    let topology = &script.cluster.topology;
+    let mut hosts = topology.group(ledger).members.into_iter().map(|it| topology.host_of(it));
+    let is_shared = hosts.any(|it| it == topology.host_of(SEATS[0]));
+    assert!(!is_shared, "the ledger has been given to a host of seats");
+}
+
+// Known issue: lying-spare-holds-up-decisions
+#[test]
+#[should_panic(expected = "an idle spare's word has stopped all sales")]
+fn a_spare_that_claims_a_later_layout_stops_no_sale() {
+    let mut script = Script::with(Setup::steady(Shape::default()).with_spares(1, 0));
+    let spare = script.cluster.topology.spares().next().expect(LOST_TRACK);
+    script.cluster.hold = Some(Box::new(move |(_, to), message| {
+        to == spare && matches!(message, Message::Protocol(Layout(AboutLayout::RollCall(..))))
+    }));
+    script.reboot_together(&COORDINATORS);
+    let mut lies = 0;
+    for _ in 0..3_000 {
+        for ((from, to), bytes) in std::mem::take(&mut script.cluster.held) {
+            let Ok(Message::Protocol(Layout(AboutLayout::RollCall(group, nonce)))) =
+                codec::decode(&bytes)
+            else {
+                panic!("{LOST_TRACK}")
+            };
+            let mark = LayoutMark { version: Timestamp(1 << 50), last_open: GroupId(9) };
+            let lie = Message::Protocol(Layout(AboutLayout::Present(group, nonce, mark)));
+            script.cluster.release((to, from), codec::encode(&lie));
+            lies += 1;
+        }
+        script.run_for(ms(1));
+    }
+    assert!(lies > 0, "{LOST_TRACK}");
+    assert!(script.sells_in_time(), "an idle spare's word has stopped all sales");
+}
+
+// Known issue: store-node-disrupts-other-stores
+#[test]
+#[should_panic(expected = "one store keeps the decision group changing leader")]
+fn a_store_that_answers_only_followers_does_not_keep_deposing_decision_leaders() {
+    let (mut script, mut leaders) = (Script::new(), Vec::new());
+    for _ in 0..200 {
+        let leader = script.await_leader(DECISION).unwrap();
+        leaders.push(leader);
+        script.cluster.network.heal();
+        script.cut(&ORDERS, &[leader]);
+        script.run_for(ms(100));
+    }
+    leaders.dedup();
+    // Each may try once, and the first may come back.
+    let most = COORDINATORS.len() + 1;
+    assert!(
+        leaders.len() <= most,
+        "one store keeps the decision group changing leader: {leaders:?}"
+    );
+}
