@@ -28,7 +28,7 @@ Our first guess was that any leader which began as an heir knows that. But one w
 
 ## Slack beyond the model
 
-The model has no old disks, on which the next term could be won twice. So the successor must have followed the old leader within the last second, and some decision group must have answered its fence.
+The model has no old disks, on which the next term could be won twice. So the successor must have followed the old leader within the last second, [with no stall and no restart of a peer](bugs/paused-follower-trusts-an-old-farewell.md), and some decision group must have answered its fence.
 The parents' files stay until every decision group serves, since the heirs have not been held against a closed group's feed.
 
 Reading that rule showed an older slip. For the round trip in which an heir's leader has itself confirmed, it reported that it served, so the catalog could retire the parents before the takeover. It no longer does.

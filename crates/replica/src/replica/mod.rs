@@ -279,6 +279,11 @@ impl Replica {
         self.raft.leader().map(|member| self.group.members[member.0])
     }
 
+    /// It changes whenever this replica hears from a peer that has started again.
+    pub fn peers_lives(&self) -> u64 {
+        self.links.iter().fold(0, |lives, link| lives ^ link.their_incarnation())
+    }
+
     /// The last entry that is known to be replicated, and is synced here. Raft takes it for applied.
     fn replicated_index(&self) -> u64 {
         self.raft.log().applied()

@@ -8,6 +8,7 @@ use std::time::Duration;
 use ledgerline_model::{ByGroup, Term, Timestamp, Topology};
 use ledgerline_protocol::closing::AboutClosing;
 use ledgerline_protocol::{Every, Fence, ToCoordinator};
+use ledgerline_replica::Round;
 
 use super::{Context, DecisionLeader};
 
@@ -19,11 +20,18 @@ pub struct Reopening {
     /// A shard is parked for a later one.
     is_wanted: bool,
     asking: Every,
+    /// Each request waits for one. A leader without a majority would lift a closing that the shards still need.
+    confirming: Option<Round>,
 }
 
 impl Default for Reopening {
     fn default() -> Self {
-        Self { at: Timestamp::default(), is_wanted: false, asking: Every::new(ASK_AGAIN_AFTER) }
+        Self {
+            at: Timestamp::default(),
+            is_wanted: false,
+            confirming: None,
+            asking: Every::new(ASK_AGAIN_AFTER),
+        }
     }
 }
 
@@ -50,7 +58,12 @@ impl DecisionLeader {
     pub(super) fn ask_to_reopen(&mut self, cx: &mut Context) {
         let closing = cx.shared.timestamp_client.closing_of(self.group);
         let reopening = &mut self.reopening;
-        if (reopening.is_wanted || reopening.precedes(closing)) && reopening.asking.is_due(cx.now) {
+        if !reopening.is_wanted && !reopening.precedes(closing) {
+            reopening.confirming = None;
+        } else if reopening.confirming.is_none() && reopening.asking.is_due(cx.now) {
+            reopening.confirming = Some(cx.replica.confirm());
+        }
+        if reopening.confirming.take_if(|round| *round <= cx.replica.confirmed()).is_some() {
             for member in cx.shared.topology.group(Topology::CATALOG).members {
                 cx.shared.send(member, ToCoordinator::Closing(AboutClosing::Reopen(self.group)));
             }
