@@ -35,6 +35,8 @@ or swapped under it passed: it now reads each by its name. `vouch --name` for a 
 the new history lacks, it now sets all its files aside. Other entries that it drops go to a file that is kept with those, as a list of term, index and data. No command imports it.
 The test is `forks::a_replica_that_returns_after_an_accepted_loss_keeps_its_log`.
 
-**What is left.** If the source and every other keeper lose their disks during the copy, the deleted table would have been the last. Only room for two tables prevents that.
+**What is left.** If the source and every other keeper lose their disks during the copy, the deleted table would have been the last. Only room for two tables prevents that: a disk that holds less than both must pass through a state in which it has neither whole.
+To replace it a range of keys at a time would keep some version of every key, but of no one instant, and nothing could serve from that. Never to delete would leave the group on two tables until somebody adds a disk.
+`deletions::an_old_table_outlasts_the_loss_of_both_other_disks_during_its_repair` is expected to fail.
 
 An independent check ran its script once more, unchanged, after the fix, and it passed.

@@ -1,0 +1,42 @@
+//! Files that a replica still deletes, though they may turn out to be the last of something.
+
+use ledgerline_sim::cluster::platter::{Directory, Edit};
+use ledgerline_sim::ms;
+
+use crate::room::{put, with_small_files};
+use crate::{C0, LOST_TRACK, ORDERS, SEATS};
+
+// Known issue: repair-deletes-last-good-copy
+#[test]
+#[should_panic(expected = "has destroyed")]
+fn an_old_table_outlasts_the_loss_of_both_other_disks_during_its_repair() {
+    let (mut script, away) = (with_small_files(), SEATS[1]);
+    let (old, seats) = (script.leave_behind().unwrap(), script.group_of(away));
+    script.hold(move |(from, _), message| from == away && message.contains("Fetch {"));
+    script.cluster.start(away);
+    script.run_for(ms(8_000));
+    for node in [SEATS[0], SEATS[2]] {
+        script.cluster.crash(node);
+        script.cluster.swap_files(node, seats, Directory::default());
+    }
+    script.still_has(away, &old).unwrap();
+}
+
+// Known issue: unnamed-directory-is-deleted
+#[test]
+#[should_panic(expected = "another replica's run is gone")]
+fn a_run_that_was_put_into_another_replicas_directory_stays() {
+    let (mut script, node) = (with_small_files(), ORDERS[1]);
+    (0..5).for_each(|key| script.commit(C0, put(key, 0)).unwrap());
+    script.run_for(ms(500));
+    let mut files = script.seats_directory(SEATS[0]).files.into_iter();
+    let (name, run) = files.find(|(name, _)| name.starts_with("run-")).expect(LOST_TRACK);
+    let orders = script.group_of(node);
+    script.cluster.crash(node);
+    let edit = Edit { remove: None, add: Some((name.clone(), run)) };
+    script.cluster.host(node).drive.state().directory(orders).edit(edit);
+    script.cluster.start(node);
+    script.run_for(ms(2_000));
+    let left = script.cluster.host(node).drive.state().directory(orders).copy();
+    assert!(left.files.keys().any(|it| it.ends_with(&name)), "another replica's run is gone");
+}
