@@ -20,6 +20,9 @@ impl Story {
         if self == Self::Upgrade {
             return crate::upgrading::tell(seed);
         }
+        if self == Self::Attrition {
+            return crate::attrition::tell(seed);
+        }
         if self == Self::Tangle {
             return crate::tangle::tell(seed);
         }
@@ -50,6 +53,7 @@ impl Story {
             | Self::Frames
             | Self::Upheaval
             | Self::Upgrade
+            | Self::Attrition
             | Self::Tangle
             | Self::Carts
             | Self::Archive => setup,
@@ -81,6 +85,7 @@ impl Story {
             | Self::Frames
             | Self::Upheaval
             | Self::Upgrade
+            | Self::Attrition
             | Self::Tangle
             | Self::Carts
             | Self::Archive => {

@@ -113,6 +113,11 @@ fn ordinary_seeds_pass_while_every_kind_of_change_overlaps() {
 }
 
 #[test]
+fn ordinary_seeds_pass_while_disks_fill_and_fail_during_splits_and_moves() {
+    assert_all_pass(&seeds_of_all_sizes(1_000_000..1_000_020), &[Story::Attrition]);
+}
+
+#[test]
 fn ordinary_seeds_pass_with_whole_frames() {
     assert_all_pass(&seeds_of_all_sizes(1_000_000..1_000_030), &[Story::Frames]);
 }

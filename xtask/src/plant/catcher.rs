@@ -14,6 +14,8 @@ pub enum Catcher {
     RushSeeds(u64),
     /// And for `archive`.
     ArchiveSeeds(u64),
+    /// And for `attrition`.
+    AttritionSeeds(u64),
     /// The simulator's scripted test of this name.
     Test(String),
     /// The opening of the cluster of this name in `testing/saved`, such as `f7c2f21-killed`.
@@ -43,6 +45,7 @@ impl Catcher {
             Self::Seeds(count) => return seeds(first(count)),
             Self::RushSeeds(count) => return seeds(first(count) + " --story rush"),
             Self::ArchiveSeeds(count) => return seeds(first(count) + " --story archive"),
+            Self::AttritionSeeds(count) => return seeds(first(count) + " --story attrition"),
             Self::Seed(run) => return seeds(format!("-- --seed {run}")),
             Self::Test(name) => {
                 let words = format!("--test scripted -- --exact {name}");

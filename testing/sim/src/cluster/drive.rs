@@ -109,7 +109,7 @@ impl DriveState {
         self.capacity_bytes.is_some_and(|it| it < self.used_bytes())
     }
 
-    fn used_bytes(&self) -> u64 {
+    pub(crate) fn used_bytes(&self) -> u64 {
         self.directories.values().map(|it| it.bytes() as u64).sum()
     }
 

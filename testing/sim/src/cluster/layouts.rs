@@ -73,7 +73,11 @@ impl Cluster {
             Some(Chore::Open(vacancy)) => {
                 let group = vacancy.group;
                 trace!(self.now, "{node} opens its replica of group {group}");
-                match vacancy.open(mount(group), self.tuning.clone()) {
+                // On a full disk a server's chore waits for room, as its jobs do.
+                host.drive.state().has_job_waited = Some(false);
+                let opened = vacancy.open(mount(group), self.tuning.clone());
+                host.drive.state().has_job_waited = None;
+                match opened {
                     Ok(replica) => process.handle_opened(group, replica),
                     Err(fault) => return self.stop(node, Some(fault)),
                 }
