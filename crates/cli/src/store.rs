@@ -2,10 +2,10 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use ledgerline_client::{Client, Error};
 use ledgerline_local::{StoreLayout, note, say};
-use ledgerline_model::{Group, Rejection, layout::NewStore};
+use ledgerline_model::{Group, layout::NewStore};
 
 use crate::cluster::ClusterArg;
 
@@ -46,21 +46,9 @@ pub fn run(Args { action: Action::Add { store, cluster, timeout_s } }: Args) -> 
 }
 
 /// Says what a change's failure leaves behind.
-///
-/// The client returns the first rejection, while its tries through other coordinators may be under way.
-/// Those fail too if the change itself is at fault. But coordinators can differ in which spares they
-/// reach (`shards`) and which tokens they know, and an address can lead to a store node (`node`).
 pub fn explain(result: Result<(), Error>) -> Result<()> {
     match &result {
-        Err(Error::Rejected(Rejection::Invalid(why)))
-            if !matches!(&*why.field, "shards" | "node") =>
-        {
-            result.context("the cluster has not been changed")
-        }
-        Err(refusal @ Error::Rejected(_)) => bail!(
-            "{refusal}.\nSo the change was refused. If a slow coordinator was asked too, and finds \
-             otherwise, it may still make it, as `ledgerline status` would show."
-        ),
+        Err(Error::Rejected(_)) => result.context("the cluster has not been changed"),
         _ => result.context("the change may or may not have been made. Run this again"),
     }
 }

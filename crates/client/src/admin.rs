@@ -83,17 +83,21 @@ impl Client {
         dial::first_answer(tries.collect(), self.timeout).await
     }
 
-    /// A change must not be made twice, so it goes only to a coordinator that has just shown that
-    /// it can reach the catalog.
     async fn change_tokens<T>(&self, method: Method, path: &str, body: String) -> Result<T, Error>
     where
         T: DeserializeOwned,
     {
+        let node = self.coordinator_for_a_change().await?;
+        dial::first_answer(vec![self.http(node, method, path, body)], self.timeout).await
+    }
+
+    /// A change must not be made twice, or after its refusal. So it goes to only one coordinator, which
+    /// has just shown that it can reach the catalog.
+    pub(crate) async fn coordinator_for_a_change(&self) -> Result<NodeId, Error> {
         let tries = self.coordinators().map(|node| async move {
             self.http(node, Method::GET, "/v1/tokens", String::new()).await.map(|IgnoredAny| node)
         });
-        let node = dial::first_answer(tries.collect(), self.timeout).await?;
-        dial::first_answer(vec![self.http(node, method, path, body)], self.timeout).await
+        dial::first_answer(tries.collect(), self.timeout).await
     }
 
     pub(crate) fn coordinators(&self) -> impl Iterator<Item = NodeId> {

@@ -12,13 +12,15 @@ use ledgerline_model::Topology;
 use ledgerline_model::layout::{Layout, NewHost, NewStore, OldHost, OldShards, Versions};
 use ledgerline_proto::pb::{self, ledgerline_client::LedgerlineClient};
 use serde::{Serialize, de::DeserializeOwned, de::IgnoredAny};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::dial::{self, Credentials, Dialler};
 use crate::{Client, Error, routes::Routes};
 
 /// How long the other coordinators get once one has answered, which may be one that is cut off.
 const STRAGGLERS: Duration = Duration::from_millis(100);
+
+const ORDER_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
 /// A fetch of the layout may take this long, and the next begins no sooner.
 const FETCH: Duration = Duration::from_secs(1);
@@ -120,17 +122,32 @@ impl Client {
 
     /// Once every node runs a new build, lets them use all of it. It needs the root token, and can be repeated.
     pub async fn finish_upgrade(&self) -> Result<Versions, Error> {
-        self.post_to_any("/v1/layout/upgrade", String::new()).await
+        self.order("/v1/layout/upgrade", String::new()).await
     }
 
     async fn reshape(&self, path: &str, change: &impl Serialize) -> Result<(), Error> {
         let body = serde_json::to_string(change).expect("plain data");
-        self.post_to_any(path, body).await.map(|IgnoredAny| ())
+        self.order(path, body).await.map(|IgnoredAny| ())
     }
 
-    async fn post_to_any<T: DeserializeOwned>(&self, path: &str, body: String) -> Result<T, Error> {
-        let tries = self.coordinators().map(|it| self.http(it, Method::POST, path, body.clone()));
-        dial::first_answer(tries.collect(), self.timeout).await
+    /// A try that ends without an outcome is followed by another, but no two are ever under way.
+    async fn order<T: DeserializeOwned>(&self, path: &str, body: String) -> Result<T, Error> {
+        let deadline = Instant::now() + self.timeout;
+        let try_once = || async {
+            let node = self.coordinator_for_a_change().await?;
+            let only_try = vec![self.http(node, Method::POST, path, body.clone())];
+            dial::first_answer(only_try, self.timeout).await
+        };
+        let mut result = try_once().await;
+        while matches!(result, Err(Error::Unavailable(_))) && Instant::now() < deadline {
+            sleep(ORDER_AGAIN_AFTER).await;
+            result = try_once().await;
+            // A refusal would say that nothing has changed, which only the first try can know.
+            if let Err(Error::Rejected(why)) = result {
+                return Err(Error::unavailable(format!("a repeat was refused: {why}")));
+            }
+        }
+        result
     }
 }
 

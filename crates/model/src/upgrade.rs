@@ -34,6 +34,8 @@ impl ClusterVersion {
     pub const AUTHORITIES_END: Self = Self(15);
     /// A decision group's log shows where it went on from a loss, and replicas tell archivers of their losses.
     pub const BREAKS: Self = Self(15);
+    /// Orders about the layout and pins carry a timestamp, so that no late copy acts.
+    pub const STAMPED_ORDERS: Self = Self(15);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
     pub const NEWEST: Self = Self(15);

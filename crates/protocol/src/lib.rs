@@ -17,6 +17,7 @@ mod layout;
 pub mod lending;
 mod message;
 mod names;
+mod order;
 mod pin;
 mod plan;
 mod prefetch;
@@ -47,6 +48,7 @@ pub use message::{
     ShardMemory, ShardRead, Stamps, ToCoordinator, ToShard, Vote,
 };
 pub use names::{AttemptId, EntryTag, Leader, Nonce, TxnKey};
+pub use order::{Order, StampedOrder};
 pub use pin::PinOrder;
 pub use plan::{Branch, BranchBody, CommitPlan, ReadPart, ReadPlan, Step};
 pub use prefetch::{prefetch, prefetch_range};

@@ -60,6 +60,8 @@ pub enum Request {
     Follow(Follow),
     /// Answered with a [`Response::Read`] that has only the snapshot, once that is replicated.
     Pin(Box<crate::PinOrder>),
+    /// Only from a gateway to the catalog. Answered as its order is.
+    Stamped(Box<crate::StampedOrder>),
 }
 
 impl Request {

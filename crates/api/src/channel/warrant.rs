@@ -31,7 +31,10 @@ impl Warrant {
     pub fn of(request: &Request) -> Self {
         let (needs_verified_token, is_work) = match request {
             Request::Commit(_) | Request::Read(_) | Request::Register { .. } => (true, true),
-            Request::Reshape(_) | Request::MissingStore(_) | Request::Pin(_) => (true, true),
+            Request::Reshape(_)
+            | Request::MissingStore(_)
+            | Request::Pin(_)
+            | Request::Stamped(_) => (true, true),
             Request::Date(_)
             | Request::Lookup(_)
             | Request::Resolve(..)

@@ -195,13 +195,12 @@ async fn nodes_are_still_moved_by_editing_the_cluster_file() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn only_a_refusal_that_every_coordinator_would_give_says_that_nothing_has_changed() {
+async fn a_refusal_says_that_nothing_has_changed() {
     let cluster = Cluster::small().await;
     let complaint = |store| cluster.run(&["store", "add", store]).unwrap_err().to_string();
     let (taken, no_spares) = (complaint("seats:ledger:1"), complaint("gifts:kv:1"));
     assert!(taken.contains("has not been changed"), "{taken}");
-    assert!(no_spares.contains("may still make it"), "{no_spares}");
-    assert!(!no_spares.contains("has not been changed"), "{no_spares}");
+    assert!(no_spares.contains("has not been changed"), "{no_spares}");
 }
 
 /// The store has taken all three spares.

@@ -91,12 +91,14 @@ impl Catalog {
         }
         roll_call::raise(&mut self.state.fences, &recalled);
         self.reign.iter_mut().for_each(|reign| reign.is_plan_due = true);
-        if let Some(reign) = self.reign.as_mut().filter(|it| it.proposed.is_some()) {
-            reign.dating.note_applied(shared.clock.now);
-        }
-        self.reign.iter_mut().for_each(|reign| reign.pinning.note_applied(shared));
-        if let Some(callers) = self.reign.as_mut().and_then(|reign| reign.proposed.take()) {
-            callers.into_iter().zip(responses).for_each(|(caller, it)| shared.respond(caller, it));
+        if let Some(Reign { proposed, dating, pinning, orders, .. }) = &mut self.reign
+            && let Some(tickets) = proposed.take()
+        {
+            dating.note_applied(shared.clock.now);
+            pinning.note_applied(orders, shared);
+            for (ticket, response) in tickets.into_iter().zip(responses) {
+                orders.answer(ticket, response, shared);
+            }
             fences.into_iter().for_each(|fence| self.answer_fence(fence, shared));
         }
     }

@@ -11,6 +11,7 @@ pub mod census;
 mod closing;
 mod dating;
 mod log;
+mod orders;
 mod pins;
 mod planner;
 mod registry;
@@ -28,8 +29,8 @@ use ledgerline_model::{
 };
 use ledgerline_protocol::closing::AboutClosing;
 use ledgerline_protocol::{
-    EncodedLayout, FeedOffset, Fence, Nonce, Registry, Request, Response, Stamps, ToCoordinator,
-    Unavailable,
+    EncodedLayout, FeedOffset, Fence, Moment, Nonce, Registry, Request, Response, Stamps,
+    ToCoordinator, Unavailable,
 };
 use ledgerline_replica::{Replica, Round};
 use ledgerline_storage::Fault;
@@ -40,6 +41,7 @@ use crate::catalog::census::Census;
 use crate::catalog::closing::{Closer, Closings};
 use crate::catalog::dating::Dating;
 use crate::catalog::log::{Entry, Tail, with_tail};
+use crate::catalog::orders::{Orders, Queue, TOO_LATE, Ticket};
 use crate::catalog::pins::{Pinning, Pins, Present};
 use crate::catalog::planner::View;
 use crate::catalog::registry::Change;
@@ -75,9 +77,10 @@ struct Reign {
     /// With those that are on their way to the log, since a follower may apply one sooner.
     fences: Arc<ByGroup<Term>>,
     new_fences: BTreeMap<GroupId, Fence>,
+    orders: Orders,
     /// Changes for the next entry, and those who wait for the entry under way.
-    changes: Vec<(Caller, Change)>,
-    proposed: Option<Vec<Caller>>,
+    changes: Queue<Change, PENDING_REQUESTS>,
+    proposed: Option<Vec<Ticket>>,
     readers: VecDeque<(Round, Caller)>,
     /// Until the catalog is in use.
     confirmation: Option<Confirmation>,
@@ -101,6 +104,41 @@ impl Reign {
             self.issued += 1;
             Timestamp::new(self.term, self.issued - 1)
         })
+    }
+
+    fn take_order(
+        &mut self,
+        copy: (Caller, Request, Duration),
+        registry: &Registry,
+        shared: &mut Shared,
+    ) {
+        let (next, orders) = (Timestamp::new(self.term, self.issued), &mut self.orders);
+        let Some((ticket, order)) = orders.admit(copy, next, shared) else { return };
+        match order {
+            Request::Reshape(it) => {
+                orders.enqueue((ticket, *it), &mut self.reshaping.changes, shared)
+            }
+            _ if ticket.is_late => orders.answer(ticket, TOO_LATE, shared),
+            Request::Pin(it) => orders.enqueue((ticket, *it), &mut self.pinning.orders, shared),
+            Request::Register { name, value: Some(value), .. }
+                if !registry::has_room(registry, &name, &value) =>
+            {
+                let invalid = Invalid::new("name", "is too large, or the registry is full");
+                orders.answer(ticket, Response::Rejected(invalid.into()), shared);
+            }
+            Request::Register { name, value, removals, by } => {
+                let change = Change { name, value, removals, by };
+                orders.enqueue((ticket, change), &mut self.changes, shared);
+            }
+            _ => unreachable!("no other request goes to the catalog"),
+        }
+    }
+
+    fn expire_orders(&mut self, now: Moment) {
+        self.orders.advance(Timestamp::new(self.term, self.issued), now);
+        self.changes.expire(now);
+        self.pinning.orders.expire(now);
+        self.reshaping.changes.expire(now);
     }
 
     /// For a layout that goes into the next entry.
@@ -273,25 +311,13 @@ impl Catalog {
         shared: &mut Shared,
     ) {
         let Some(reign) = &mut self.reign else { return };
-        if reign.changes.len() + reign.readers.len() + reign.pinning.orders.len()
-            >= PENDING_REQUESTS
-        {
-            return shared.respond(caller, Response::Unavailable(Unavailable::Overloaded));
-        }
         match request {
-            Request::Register { name, value: Some(value), .. }
-                if !registry::has_room(&self.state.registry, &name, &value) =>
-            {
-                let problem = "is too large, or the registry is full";
-                shared.respond(caller, Response::Rejected(Invalid::new("name", problem).into()));
-            }
-            Request::Register { name, value, removals, by } => {
-                reign.changes.push((caller, Change { name, value, removals, by }));
-            }
             Request::Date(it) => reign.dating.ask(caller, it, self.replica.confirm(), shared),
-            Request::Pin(order) => reign.pinning.orders.push((caller, *order)),
-            Request::Reshape(change) => reign.reshaping.push(caller, *change, timeout, shared),
-            _ => reign.readers.push_back((self.replica.confirm(), caller)),
+            Request::Registry if reign.readers.len() >= PENDING_REQUESTS => {
+                shared.respond(caller, Response::Unavailable(Unavailable::Overloaded));
+            }
+            Request::Registry => reign.readers.push_back((self.replica.confirm(), caller)),
+            order => reign.take_order((caller, order, timeout), &self.state.registry, shared),
         }
     }
 
@@ -309,6 +335,7 @@ impl Catalog {
         }
         self.mark_date(shared);
         self.tend_closings(shared);
+        self.reign.iter_mut().for_each(|reign| reign.expire_orders(shared.clock.now));
         let layout = self.next_layout(shared);
         let pins = self.next_pins(shared)?;
         let Some(reign) = &mut self.reign else { return Ok(()) };
@@ -321,14 +348,14 @@ impl Catalog {
             || pins.is_some()
             || reign.dating.has_news()
             || reign.closer.has_news()
-            || !reign.changes.is_empty()
+            || !reign.changes.0.is_empty()
             || !reign.new_fences.is_empty()
             || reign.recalled.values().len() > 0;
         if has_news && reign.proposed.is_none() && self.replica.can_propose() {
-            let (callers, changes) = mem::take(&mut reign.changes).into_iter().unzip();
+            let (tickets, changes) = reign.changes.0.drain(..).unzip();
             let fences = mem::take(&mut reign.new_fences).into_values().collect();
             let recalled = mem::take(&mut reign.recalled);
-            reign.proposed = Some(callers);
+            reign.proposed = Some(tickets);
             let (counter, now) = ((reign.term, &mut reign.issued), shared.clock.now);
             let dates = reign.dating.propose(counter, &self.calendar, now);
             let dates = dates.into_iter().map(Tail::Date);
@@ -343,7 +370,7 @@ impl Catalog {
 
     /// The pins to propose now, if any have been ordered.
     fn next_pins(&mut self, shared: &Shared) -> Result<Option<Pins>, Fault> {
-        let is_ready = |it: &&mut Reign| it.proposed.is_none() && !it.pinning.orders.is_empty();
+        let is_ready = |it: &&mut Reign| it.proposed.is_none() && !it.pinning.orders.0.is_empty();
         if let Some(reign) = self.reign.as_mut().filter(is_ready)
             && self.replica.is_in_use()
             && self.replica.can_propose()
@@ -391,7 +418,6 @@ impl Catalog {
     fn next_layout(&mut self, shared: &mut Shared) -> Option<EncodedLayout> {
         let reign = self.reign.as_mut().filter(|it| it.proposed.is_none())?;
         if !self.replica.is_in_use() || !self.replica.can_propose() {
-            reign.reshaping.expire(shared.clock.now);
             return None;
         }
         match shared.topology.version().cmp(&self.layout.version) {
@@ -411,7 +437,7 @@ impl Catalog {
                 let layout = reign
                     .successions
                     .next(view, shared.clock.now)
-                    .or_else(|| reign.reshaping.next(view, shared))
+                    .or_else(|| reign.reshaping.next(view, &mut reign.orders, shared))
                     .or_else(|| {
                         mem::take(&mut reign.is_plan_due).then(|| planner::plan(view))?
                     })?;

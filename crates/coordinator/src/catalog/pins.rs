@@ -8,8 +8,10 @@ use ledgerline_model::{AppId, Invalid, ReadResponse, Rejection, Timestamp, Topol
 use ledgerline_protocol::{PinOrder, Response};
 use serde::{Deserialize, Serialize};
 
-use crate::{Caller, Shared};
+use super::orders::{Orders, Queue, Ticket};
+use crate::Shared;
 
+const QUEUED_ORDERS: usize = 256;
 const PINS: usize = 1_024;
 const PINS_OF_AN_APP: usize = 64;
 
@@ -20,8 +22,8 @@ pub struct Pins(BTreeMap<(AppId, String), (Timestamp, u64)>);
 /// The leader's part.
 #[derive(Default)]
 pub struct Pinning {
-    pub orders: Vec<(Caller, PinOrder)>,
-    proposed: Vec<(Caller, Response)>,
+    pub orders: Queue<PinOrder, QUEUED_ORDERS>,
+    proposed: Vec<(Ticket, Response)>,
 }
 
 #[derive(Clone, Copy)]
@@ -75,16 +77,16 @@ impl Pinning {
         pins.0.retain(|_, (_, until_s)| *until_s >= present.unix_s);
         let done =
             |snapshot| Response::Read(ReadResponse { snapshot, results: Vec::new(), stale: false });
-        for (caller, order) in self.orders.drain(..) {
+        for (ticket, order) in self.orders.0.drain(..) {
             self.proposed.push((
-                caller,
+                ticket,
                 pins.obey(order, present, topology).map_or_else(Response::Rejected, done),
             ));
         }
         pins
     }
 
-    pub fn note_applied(&mut self, shared: &mut Shared) {
-        self.proposed.drain(..).for_each(|(caller, response)| shared.respond(caller, response));
+    pub fn note_applied(&mut self, orders: &mut Orders, shared: &mut Shared) {
+        self.proposed.drain(..).for_each(|(ticket, it)| orders.answer(ticket, it, shared));
     }
 }

@@ -6,29 +6,27 @@
 //! A new store is *forming* until each of its shards has logged a fence here, which only an elected leader
 //! does. Meanwhile this leader bootstraps them. So the store opens whatever becomes of the operator who asked for it.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use ledgerline_model::layout::{Change, Layout, Stage};
 use ledgerline_model::{ByGroup, Group, GroupId, Term, Timestamp};
-use ledgerline_protocol::{
-    Admin, Every, Message, Moment, Request, RequestId, Response, Unavailable,
-};
+use ledgerline_protocol::{Admin, Every, Message, Request, RequestId, Response};
 
+use super::orders::{Orders, Queue, TOO_LATE};
 use super::planner::{self, View};
-use crate::{Caller, Shared};
+use crate::Shared;
 
 const QUEUED_CHANGES: usize = 16;
 const BOOTSTRAP_PERIOD: Duration = Duration::from_millis(100);
 
 pub struct Reshaping {
-    /// With their deadlines.
-    changes: VecDeque<(Caller, Change, Moment)>,
+    pub changes: Queue<Change, QUEUED_CHANGES>,
     forming: Every,
 }
 
 impl Default for Reshaping {
     fn default() -> Self {
-        Self { changes: VecDeque::new(), forming: Every::new(BOOTSTRAP_PERIOD) }
+        Self { changes: Queue::default(), forming: Every::new(BOOTSTRAP_PERIOD) }
     }
 }
 
@@ -54,26 +52,9 @@ impl Reshaping {
         }
     }
 
-    pub fn push(&mut self, caller: Caller, change: Change, timeout: Duration, shared: &mut Shared) {
-        if self.changes.iter().any(|(queued, ..)| *queued == caller) {
-            return;
-        }
-        if self.changes.len() < QUEUED_CHANGES {
-            self.changes.push_back((caller, change, shared.clock.now + timeout));
-        } else {
-            shared.respond(caller, Response::Unavailable(Unavailable::Overloaded));
-        }
-    }
-
-    /// For while the catalog can log nothing. An operator whose request has timed out does not expect
-    /// the change to begin whenever that ends.
-    pub fn expire(&mut self, now: Moment) {
-        self.changes.retain(|&(.., deadline)| now < deadline);
-    }
-
     /// The layout to follow this node's, which must be the log's. It has yet to be given its version.
-    pub fn next(&mut self, view: View, shared: &mut Shared) -> Option<Layout> {
-        let &(caller, ref change, _) = self.changes.front()?;
+    pub fn next(&mut self, view: View, orders: &mut Orders, shared: &mut Shared) -> Option<Layout> {
+        let &(ticket, ref change) = self.changes.0.front()?;
         // A fence outlives the layout of its shard if all coordinators lose that.
         let unused = GroupId(view.fences.values().len() as u16);
         // Cluster files may differ in their spares, so the first layout is not known to be everybody's.
@@ -84,11 +65,12 @@ impl Reshaping {
         let checked = |layout| planner::check_departures(view, &layout).map(|()| layout);
         let response = match change.apply(view.topology, unused).and_then(checked) {
             Ok(layout) if is_logged && layout == *shared.topology.layout() => Response::Done,
+            _ if ticket.is_late => TOO_LATE,
             Ok(layout) => return Some(layout),
             Err(invalid) => Response::Rejected(invalid.into()),
         };
-        self.changes.pop_front();
-        shared.respond(caller, response);
+        self.changes.0.pop_front();
+        orders.answer(ticket, response, shared);
         None
     }
 }

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use ledgerline_model::{GroupId, Timestamp, Topology};
 use ledgerline_protocol::timing::{LEAST_PATIENCE, RESEND_AFTER, RESENT_PATIENCE, time_on_the_way};
 use ledgerline_protocol::{
-    CommitPlan, Gathered, Message, MissingStore, Moment, ReadPart, ReadPlan, Request, RequestId,
-    ShardRead, ToCoordinator, ToShard, probe,
+    CommitPlan, Gathered, Message, MissingStore, Moment, Order, ReadPart, ReadPlan, Request,
+    RequestId, ShardRead, ToCoordinator, ToShard, probe,
 };
 
 use super::forwarding::{Forwarding, Kind};
@@ -38,6 +38,8 @@ pub enum Work {
     Stamp(ReadPlan),
     /// Waiting for a timestamp, which will say whether there is a later layout.
     Confirm(Box<MissingStore>),
+    /// Waiting for the timestamp that it is to be passed on with.
+    Order(Order),
     Read {
         plan: ReadPlan,
         /// Those of the plan's parts that have not been answered.
@@ -58,7 +60,8 @@ pub fn group_for(request: &Request, topology: &Topology) -> Option<GroupId> {
         | Request::Register { .. }
         | Request::Reshape(_)
         | Request::Date(_)
-        | Request::Pin(_) => Some(Topology::CATALOG),
+        | Request::Pin(_)
+        | Request::Stamped(_) => Some(Topology::CATALOG),
         Request::Follow(follow) => Some(follow.group),
         Request::Read(_) | Request::Leaders | Request::Admin(..) | Request::MissingStore(_) => None,
     }
@@ -70,7 +73,9 @@ impl Work {
         let (group, parts) = match self {
             Self::Forward(request) => (group_for(request, topology), &[][..]),
             Self::Vet(plan) => (Some(topology.decision_group_of(plan.key.id)), &[][..]),
-            Self::Stamp(_) | Self::Confirm(_) => (Some(Topology::CATALOG), &[][..]),
+            Self::Stamp(_) | Self::Confirm(_) | Self::Order(_) => {
+                (Some(Topology::CATALOG), &[][..])
+            }
             Self::Read { awaited, .. } => (None, &awaited[..]),
         };
         group.into_iter().chain(parts.iter().map(|part| part.shard))
@@ -84,7 +89,11 @@ impl Work {
             Self::Forward(Request::Resolve(txn, _) | Request::ResolveAsAdmin(txn, _)) => {
                 (*txn, Kind::Resolve)
             }
-            Self::Forward(_) | Self::Stamp(_) | Self::Confirm(_) | Self::Read { .. } => {
+            Self::Forward(_)
+            | Self::Stamp(_)
+            | Self::Confirm(_)
+            | Self::Order(_)
+            | Self::Read { .. } => {
                 return None;
             }
         };
@@ -102,7 +111,7 @@ impl Work {
             Self::Stamp(plan) | Self::Read { plan, .. } => {
                 plan.parts.iter().map(|part| part.queries.len()).sum()
             }
-            Self::Forward(_) | Self::Confirm(_) => 0,
+            Self::Forward(_) | Self::Confirm(_) | Self::Order(_) => 0,
         }
     }
 }
@@ -171,7 +180,7 @@ impl Call {
                 let (lookup, timeout) = (Request::Lookup(plan.key), self.deadline - now);
                 shared.send(leader.node, Message::Request(RequestId(number), lookup, timeout));
             }
-            Work::Stamp(_) | Work::Confirm(_) => {
+            Work::Stamp(_) | Work::Confirm(_) | Work::Order(_) => {
                 shared.timestamp_client.request(Purpose::Read(number), now)
             }
             &Work::Read { ref awaited, fresh, ref gathered, .. } => {

@@ -15,10 +15,11 @@ mod retries;
 use std::collections::{BTreeMap, VecDeque};
 use std::{mem, time::Duration};
 
+use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::status::Histogram;
 use ledgerline_model::{ByGroup, GroupId, NodeId, Rejection, Topology, TxnId, limits};
 use ledgerline_protocol::{
-    Every, Request, RequestId, Response, ToCoordinator, Tuning, Unavailable, probe, work,
+    Every, Order, Request, RequestId, Response, ToCoordinator, Tuning, Unavailable, probe, work,
 };
 
 pub use self::call::group_for;
@@ -59,6 +60,10 @@ fn is_oddly_dated(id: TxnId, shared: &Shared) -> bool {
     let half_retention_ms = shared.topology.file().retention.outcomes_s.saturating_mul(500);
     let date_ms = shared.dates.believed_ms().unwrap_or(shared.clock.unix_ms);
     date_ms.saturating_sub(id.unix_ms()) > half_retention_ms || dates::is_far_ahead(id, date_ms)
+}
+
+fn stamps_orders(shared: &Shared) -> bool {
+    shared.topology.layout().versions.active >= ClusterVersion::STAMPED_ORDERS
 }
 
 impl Gateway {
@@ -103,6 +108,10 @@ impl Gateway {
             }
             Request::Read(plan) => Work::Stamp(plan),
             Request::MissingStore(missing) => Work::Confirm(missing),
+            Request::Reshape(change) if stamps_orders(shared) => {
+                Work::Order(Order::Reshape(change))
+            }
+            Request::Pin(order) if stamps_orders(shared) => Work::Order(Order::Pin(order)),
             Request::Commit(plan) if is_oddly_dated(plan.key.id, shared) => Work::Vet(plan),
             request => Work::Forward(request),
         };
@@ -139,7 +148,7 @@ impl Gateway {
         let response = match (&call.work, response) {
             (Work::Forward(Request::Admin(node, _)), response) if *node == from => response,
             (Work::Forward(Request::Admin(..)) | Work::Stamp(_) | Work::Read { .. }, _)
-            | (Work::Confirm(_), _) => return,
+            | (Work::Confirm(_) | Work::Order(_), _) => return,
             _ if !shared.topology.is_coordinator(from) => return,
             (Work::Vet(plan), Response::Undecided)
                 if shared.dates.is_from_the_future(plan.key.id) =>

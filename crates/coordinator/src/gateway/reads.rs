@@ -4,7 +4,7 @@ use std::mem;
 
 use ledgerline_model::{GroupId, Invalid, Rejection, Timestamp, Topology};
 use ledgerline_protocol::{
-    Gathered, ReadFailure, ReadPlan, Readings, Response, Unavailable, probe,
+    Gathered, ReadFailure, ReadPlan, Readings, Request, Response, StampedOrder, Unavailable, probe,
 };
 
 use super::{Gateway, call::Work, occupancy};
@@ -19,6 +19,18 @@ impl Gateway {
                 false => Response::Unavailable(Unavailable::Stalled),
             };
             return self.end(number, response, shared);
+        }
+        if let Work::Order(order) = &call.work {
+            if call.deadline <= shared.clock.now {
+                return self.time_out(number, shared);
+            }
+            let patience = call.deadline - shared.clock.now;
+            let stamped = StampedOrder { order: order.clone(), at: fresh, patience };
+            return self.begin_again(
+                number,
+                Work::Forward(Request::Stamped(stamped.into())),
+                shared,
+            );
         }
         let Work::Stamp(plan) = &mut call.work else { return };
         let snapshot = plan.snapshot.unwrap_or(fresh);

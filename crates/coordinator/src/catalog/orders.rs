@@ -1,0 +1,174 @@
+//! Sees that an order to the catalog's leader acts at most once, in time, and not after one that takes it back.
+//!
+//! A gateway sends an order again while it has no answer, and any copy may be held up. So the leader remembers the
+//! orders that it has heard, and gives a copy the first one's answer. An order's timestamp covers the rest: it says
+//! which leader the order is for, when its caller gives up, and which of two orders is the later.
+//!
+//! Changes to the registry have no timestamp. They name the removals that they have seen instead.
+
+use std::{collections::VecDeque, time::Duration};
+
+use ledgerline_model::{Timestamp, layout::Change, limits};
+use ledgerline_protocol::{Moment, Request, Response, StampedOrder, Unavailable, codec};
+use serde::Serialize;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Caller, Shared};
+
+const REMEMBERED: usize = 1_024;
+/// So closely it knows when a timestamp was issued.
+const SAMPLE_PERIOD: Duration = Duration::from_millis(100);
+/// It says nothing of what became of the order, which an earlier leader may have carried out.
+pub const TOO_LATE: Response = Response::Unavailable(Unavailable::TimedOut);
+
+#[derive(Default)]
+pub struct Orders {
+    /// Oldest first, after so many that have been forgotten.
+    heard: VecDeque<Heard>,
+    forgotten: u64,
+    /// No order with this timestamp or a lower one may act.
+    floor: Timestamp,
+    /// The next timestamp to be issued, at moments as far back as any caller waits.
+    samples: VecDeque<(Timestamp, Moment)>,
+}
+
+struct Heard {
+    caller: Caller,
+    digest: u64,
+    at: Option<Timestamp>,
+    stance: Option<Stance>,
+    answer: Option<Response>,
+}
+
+/// Hashes of what an order is about, and of what it wants for that.
+#[derive(Clone, Copy)]
+struct Stance(u64, u64);
+
+/// An order that is owed an answer.
+#[derive(Clone, Copy)]
+pub struct Ticket {
+    caller: Caller,
+    number: u64,
+    deadline: Moment,
+    /// It must change nothing.
+    pub is_late: bool,
+}
+
+/// Orders of one kind that wait for the log. A full queue refuses only its own kind.
+pub struct Queue<T, const MOST: usize>(pub VecDeque<(Ticket, T)>);
+
+impl Orders {
+    /// `next` is the timestamp that the leader will issue next.
+    pub fn advance(&mut self, next: Timestamp, now: Moment) {
+        while let Some((old, _)) = self.samples.pop_front_if(|it| now - it.1 > limits::TIMEOUT) {
+            self.floor = self.floor.max(Timestamp(old.0 - 1));
+        }
+        if self.samples.back().is_none_or(|last| now - last.1 >= SAMPLE_PERIOD) {
+            self.samples.push_back((next, now));
+        }
+    }
+
+    /// Returns the order without its timestamp, unless it is a copy, or for a later leader.
+    pub fn admit(
+        &mut self,
+        (caller, request, timeout): (Caller, Request, Duration),
+        next: Timestamp,
+        shared: &mut Shared,
+    ) -> Option<(Ticket, Request)> {
+        let (now, digest) = (shared.clock.now, hash(&request));
+        self.advance(next, now);
+        if let Some(first) =
+            self.heard.iter().rfind(|it| (it.caller, it.digest) == (caller, digest))
+        {
+            first.answer.iter().for_each(|answer| shared.respond(caller, answer.clone()));
+            return None;
+        }
+        let (request, at, deadline) = match request {
+            Request::Stamped(it) if it.at >= next => return None,
+            Request::Stamped(it) => {
+                let StampedOrder { order, at, patience } = *it;
+                let issued_by = self.samples.iter().find(|it| it.0 > at).map_or(now, |it| it.1);
+                (order.into(), Some(at), issued_by + patience)
+            }
+            request => (request, None, now + timeout),
+        };
+        let stance = Stance::of(&request);
+        let is_late = |at: Timestamp| {
+            let mut later = self.heard.iter().filter(|it| it.at > Some(at));
+            at.term() < next.term()
+                || at <= self.floor
+                || later.any(|it| it.stance.zip(stance).is_some_and(|(a, b)| a.opposes(b)))
+        };
+        let (number, is_late) = (self.forgotten + self.heard.len() as u64, at.is_some_and(is_late));
+        // A late one may still be told that it would change nothing.
+        let deadline = if is_late { now + timeout } else { deadline };
+        self.heard.push_back(Heard { caller, digest, at, stance, answer: None });
+        if self.heard.len() > REMEMBERED {
+            let oldest = self.heard.pop_front().and_then(|it| it.at).unwrap_or_default();
+            (self.floor, self.forgotten) = (self.floor.max(oldest), self.forgotten + 1);
+        }
+        Some((Ticket { caller, number, deadline, is_late }, request))
+    }
+
+    pub fn answer(&mut self, ticket: Ticket, response: Response, shared: &mut Shared) {
+        if let Some(place) = ticket.number.checked_sub(self.forgotten) {
+            self.heard[place as usize].answer = Some(response.clone());
+        }
+        shared.respond(ticket.caller, response);
+    }
+
+    pub fn enqueue<T, const MOST: usize>(
+        &mut self,
+        (ticket, order): (Ticket, T),
+        queue: &mut Queue<T, MOST>,
+        shared: &mut Shared,
+    ) {
+        if queue.0.len() < MOST {
+            queue.0.push_back((ticket, order));
+        } else {
+            self.answer(ticket, Response::Unavailable(Unavailable::Overloaded), shared);
+        }
+    }
+}
+
+impl Stance {
+    /// `None` if no order takes this one back. Removals and successions can name the same nodes or shards in
+    /// several ways, so each kind counts as one subject.
+    fn of(request: &Request) -> Option<Self> {
+        match request {
+            Request::Pin(it) => {
+                Some(Self(hash(&(it.app, &it.name)), hash(&(it.ttl_s, it.snapshot))))
+            }
+            Request::Reshape(change) => match &**change {
+                Change::RemoveHost(it) => Some(Self(hash(&"removal"), it.cancel.into())),
+                Change::Replace(it, _) => Some(Self(hash(&"succession"), it.cancel.into())),
+                Change::AddHost(_)
+                | Change::AddStore(..)
+                | Change::AddCoordinators(_)
+                | Change::Upgrade(_) => None,
+            },
+            _ => None,
+        }
+    }
+
+    fn opposes(self, other: Self) -> bool {
+        self.0 == other.0 && self.1 != other.1
+    }
+}
+
+impl<T, const MOST: usize> Default for Queue<T, MOST> {
+    fn default() -> Self {
+        Self(VecDeque::new())
+    }
+}
+
+impl<T, const MOST: usize> Queue<T, MOST> {
+    /// Whoever has been told of a timeout does not expect the order to act whenever the log moves again.
+    pub fn expire(&mut self, now: Moment) {
+        self.0.retain(|(ticket, _)| now < ticket.deadline);
+    }
+}
+
+fn hash(value: &impl Serialize) -> u64 {
+    xxh3_64(&codec::encode(value))
+}

@@ -1,0 +1,133 @@
+//! An order to the catalog acts at most once, in time, and never after one that takes it back.
+
+use anyhow::{Result, bail, ensure};
+use ledgerline_model::{AppId, NodeId, Timestamp, Topology};
+use ledgerline_protocol::{PinOrder, Request, RequestId, Response};
+use ledgerline_sim::{Setup, Shape, healing::removal, ms};
+
+use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
+
+const KEPT: NodeId = SEATS[2];
+
+fn with_a_spare() -> Script {
+    let mut script = Script::with(Setup::steady(Shape::default()).with_spares(1, 0));
+    script.run_for(ms(5_000));
+    script
+}
+
+/// The history knows only commits and reads, so this goes past it.
+fn ask(script: &mut Script, via: NodeId, request: Request, timeout_ms: u64) -> Option<Response> {
+    let until = script.now() + ms(1_000);
+    script.cluster.submit(via, RequestId(1 << 40), request, ms(timeout_ms), ms(0));
+    script.cluster.run_until(until)?.1
+}
+
+fn remove(script: &mut Script, via: NodeId, cancel: bool, timeout_ms: u64) -> bool {
+    let request = removal(&script.cluster.topology, KEPT, cancel);
+    matches!(ask(script, via, request, timeout_ms), Some(Response::Done))
+}
+
+fn pinning(ttl_s: u32) -> Request {
+    let name = "nightly".into();
+    Request::Pin(PinOrder { app: AppId::default(), name, ttl_s, snapshot: None }.into())
+}
+
+fn pin(script: &mut Script, ttl_s: u32) -> Result<Timestamp> {
+    match ask(script, C1, pinning(ttl_s), 5_000) {
+        Some(Response::Read(response)) => Ok(response.snapshot),
+        other => bail!("{other:?}"),
+    }
+}
+
+fn hold_the_first_copy(script: &mut Script) {
+    let mut is_first = true;
+    script.hold(move |_, sent| sent.is_forwarded_order() && std::mem::take(&mut is_first));
+}
+
+fn stays_after_the_release(mut script: Script) -> Result<()> {
+    script.release();
+    let until = script.now() + ms(1_000);
+    while script.cluster.run_until(until).is_some() {}
+    let topology = &script.cluster.topology;
+    ensure!(!topology.is_leaving(KEPT) && !topology.is_idle(KEPT), "the node is removed");
+    script.finish()
+}
+
+#[test]
+fn a_late_copy_of_a_removal_does_not_undo_its_cancellation() -> Result<()> {
+    for has_elections in [false, true] {
+        let mut script = with_a_spare();
+        hold_the_first_copy(&mut script);
+        ensure!(remove(&mut script, C1, false, 60_000) && remove(&mut script, C1, true, 60_000));
+        if has_elections {
+            script.cluster.crash(C0);
+            script.run_for(ms(1_000));
+            script.cluster.start(C0);
+            let leads = |it: &mut Script| it.cluster.leader(Topology::CATALOG) == Some(C0);
+            script.until(script.now() + ms(50_000), "it leads again", leads)?;
+            script.run_for(ms(5_000));
+        }
+        stays_after_the_release(script)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_removal_that_its_cancellation_has_overtaken_is_not_made() -> Result<()> {
+    let mut script = with_a_spare();
+    script.hold(|(from, _), sent| from == C1 && sent.is_forwarded_order());
+    ensure!(!remove(&mut script, C1, false, 60_000), LOST_TRACK);
+    ensure!(remove(&mut script, C2, true, 60_000));
+    stays_after_the_release(script)
+}
+
+#[test]
+fn a_removal_that_arrives_after_its_timeout_is_not_made() -> Result<()> {
+    let mut script = with_a_spare();
+    script.hold(|_, sent| sent.is_forwarded_order());
+    ensure!(!remove(&mut script, C1, false, 500), LOST_TRACK);
+    script.run_for(ms(500));
+    stays_after_the_release(script)
+}
+
+#[test]
+fn a_late_copy_of_a_release_does_not_drop_a_new_pin() -> Result<()> {
+    let mut script = Script::new();
+    pin(&mut script, 3_600)?;
+    hold_the_first_copy(&mut script);
+    pin(&mut script, 0)?;
+    let snapshot = pin(&mut script, 3_600)?;
+    script.release();
+    script.run_for(ms(100));
+    ensure!(pin(&mut script, 3_600)? == snapshot);
+    script.finish()
+}
+
+#[test]
+fn a_backlog_of_orders_holds_up_no_tokens_and_expires() -> Result<()> {
+    let mut script = Script::new();
+    script.hold(|_, sent| sent.is_within(Topology::CATALOG) && sent.contains("MsgAppend,"));
+    script.run_for(ms(1_100));
+    for number in 0..300 {
+        let (name, value) = (number.to_string(), Some("".into()));
+        let creation = Request::Register { name, value, removals: 0, by: None };
+        for (id, order) in [(1 << 41, creation), (1 << 42, pinning(60))] {
+            script.cluster.submit(C1, RequestId(id + number), order, ms(2_000), ms(0));
+        }
+    }
+    let pass = |script: &mut Script, millis| {
+        let until = script.now() + ms(millis);
+        while script.cluster.run_until(until).is_some() {}
+    };
+    let is_registry_empty = |script: &mut Script| match ask(script, C2, Request::Registry, 500) {
+        Some(Response::Registry(registry)) => Ok(registry.is_empty()),
+        other => bail!("{other:?}"),
+    };
+    pass(&mut script, 100);
+    ensure!(is_registry_empty(&mut script)?);
+    pass(&mut script, 2_500);
+    script.release();
+    pass(&mut script, 1_000);
+    ensure!(is_registry_empty(&mut script)?, "orders acted after their timeouts");
+    script.finish()
+}
