@@ -32,4 +32,5 @@ Dropping each reading that fell behind its sender's last delayed the horizon's r
 The first version also stopped commits for 0.75 s when every clock was put back, which made outcomes expire late. The end is now logged before the last mark runs out.
 
 **Cost.** If the catalog's log takes nothing for 3 s, reads stop too, where they used to go on. Losing the date can hold up timestamps once for 0.75 s.
-With an even number of coordinators, of which exactly half are up and all of those wrong alike, dates and timers follow them.
+With an even number of coordinators, of which exactly half are up and all of those wrong alike by under three hours, dates and timers follow them.
+At first they followed by any amount, until [the checker](corrected-checks/dates-are-bounded.md) found a commit dated a year ahead.

@@ -22,3 +22,4 @@ The commands repeat it. Until an upgrade is finished, only copies that reach the
 | Remembering callers alone | A leader that returns has forgotten them, and an only copy can be late too. |
 
 **What remains.** A request that is held up before it reaches any coordinator is a new order when it arrives. Its caller has been told that the outcome is unknown.
+A change of the layout that reaches a leader in its first 3 s does not expire within them, since a removal must wait for the census. Any cancellation is queued behind it.

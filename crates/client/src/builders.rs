@@ -51,7 +51,7 @@ impl Kv {
         Scan::new(self.clone(), StoreKind::Kv, partition.into())
     }
 
-    /// Commits `ops` so long after the date in the transaction's id, all or nothing, unless it is cancelled.
+    /// Commits `ops` so long after the transaction is sent, all or nothing, unless it is cancelled.
     /// It fails if the key has a timer already.
     pub fn set_timer(
         &self,

@@ -14,6 +14,8 @@ pub struct Survival {
     shards: Option<Outage>,
     /// By zone, the groups that its loss stops.
     zones: BTreeMap<String, Vec<String>>,
+    /// The zone that has more than half of the coordinators. Timers and dates need half.
+    most_clocks: Option<String>,
 }
 
 #[derive(Debug)]
@@ -34,7 +36,11 @@ impl Survival {
                 stopped.extend(stops(group, lost).then(|| group.name.clone()));
             }
         }
+        let clocks = topology.coordinators().iter().filter(|&&it| !topology.is_idle(it));
+        let by_zone = clocks.clone().filter_map(|&it| topology.node(it).zone.clone()).counts();
+        let most_clocks = by_zone.into_iter().find(|it| 2 * it.1 > clocks.clone().count());
         Self {
+            most_clocks: most_clocks.map(|(zone, _)| zone),
             coordinators: smallest(topology.coordinator_groups()).expect("there is a catalog"),
             shards: smallest(topology.shards()),
             zones,
@@ -92,6 +98,12 @@ impl fmt::Display for Survival {
             f.write_str("\n  No zones were given, so losing one may stop everything.")?;
         }
         self.zones.iter().try_for_each(|(zone, stopped)| match &stopped[..] {
+            [] if self.most_clocks.as_ref() == Some(zone) => {
+                write!(
+                    f,
+                    "\n  Every group survives the loss of zone {zone}. But timers and dates stop."
+                )
+            }
             [] => write!(f, "\n  Everything survives the loss of zone {zone}."),
             [only] => write!(f, "\n  WARNING: losing zone {zone} stops {only}."),
             [first, ..] => {
@@ -99,5 +111,22 @@ impl fmt::Display for Survival {
                 write!(f, "\n  WARNING: losing zone {zone} stops {count} groups, such as {first}.")
             }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_model::cluster::ClusterFile;
+
+    use super::*;
+
+    #[test]
+    fn a_zone_with_most_of_the_clocks_is_missed_though_no_group_needs_it() {
+        let group = |third: &str| Vec::from(["east-0", "east-1", third].map(String::from));
+        let groups = vec![group("west-1"), group("west-2")];
+        let mut file = ClusterFile::of_groups(group("west-0"), groups, Vec::new());
+        file.nodes.iter_mut().for_each(|node| node.zone = Some(node.name[..4].into()));
+        let said = Survival::of(&Topology::new(file).unwrap()).to_string();
+        assert!(said.contains("loss of zone west. But timers and dates stop."), "{said}");
     }
 }

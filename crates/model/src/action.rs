@@ -56,6 +56,9 @@ pub enum TimerChange {
     Release(Seal),
     /// Tells a timer's registrar, which knows its store, partition and key only as this hash.
     Register(Seal, Event),
+    /// Says by how much a gateway has raised the `after_ms` of the [`Set`](Self::Set) that it goes with, so
+    /// that the timer counts from its arrival. Only the change feed needs it, to show what was sent.
+    Lengthened(u64),
 }
 
 impl Action {

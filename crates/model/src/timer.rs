@@ -62,6 +62,7 @@ impl Operation for Op {
             | Change::Pledge(_)
             | Change::Redeem(_)
             | Change::Release(_)
+            | Change::Lengthened(_)
             | Change::Register(..) => form::name(limits, "partition", &self.partition),
         }
     }
@@ -88,6 +89,7 @@ impl Operation for Op {
             Change::Pledge(seal) => content.add("timer.pledge").bytes(&seal.0),
             Change::Redeem(seal) => content.add("timer.redeem").bytes(&seal.0),
             Change::Release(seal) => content.add("timer.release").bytes(&seal.0),
+            Change::Lengthened(by_ms) => content.add("timer.lengthened").add(&(*by_ms as i64)),
             Change::Register(name, event) => match event {
                 Event::Set(seal) => content.add("timer.is_set").bytes(&seal.0),
                 Event::Cancelled => content.add("timer.is_cancelled"),
@@ -106,6 +108,7 @@ impl Operation for Op {
             | Change::Pledge(_)
             | Change::Redeem(_)
             | Change::Release(_)
+            | Change::Lengthened(_)
             | Change::Register(..) => Risk::None,
         }
     }

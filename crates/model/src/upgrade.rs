@@ -36,6 +36,8 @@ impl ClusterVersion {
     pub const BREAKS: Self = Self(15);
     /// Orders about the layout and pins carry a timestamp, so that no late copy acts.
     pub const STAMPED_ORDERS: Self = Self(15);
+    /// A timer under an old id is [lengthened](crate::timer::Change::Lengthened).
+    pub const LENGTHENED_TIMERS: Self = Self(15);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
     pub const NEWEST: Self = Self(15);

@@ -51,7 +51,9 @@ fn try_ops(given: Vec<pb::Op>) -> Result<Vec<Op>, Invalid> {
 
 impl From<Op> for pb::Op {
     fn from(Op { store, action }: Op) -> Self {
-        use timer::Change::{Cancel, Fail, Fire, Forget, Pledge, Redeem, Register, Release, Set};
+        use timer::Change::{
+            Cancel, Fail, Fire, Forget, Lengthened, Pledge, Redeem, Register, Release, Set,
+        };
         let action = match action {
             Action::Kv(op) => op::Action::Kv(op.into()),
             Action::Doc(op) => op::Action::Doc(op.into()),
@@ -61,7 +63,8 @@ impl From<Op> for pb::Op {
                     op::Action::TimerSet(TimerSet::new(partition, key, after_ms, ops))
                 }
                 Cancel | Fire(_) => op::Action::TimerCancel(pb::Get { partition, key }),
-                Fail(..) | Forget(_) | Pledge(_) | Redeem(_) | Release(_) | Register(..) => {
+                Fail(..) | Forget(_) | Pledge(_) | Redeem(_) | Release(_) | Register(..)
+                | Lengthened(_) => {
                     return Self { store, action: None };
                 }
             },

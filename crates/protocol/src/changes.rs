@@ -22,8 +22,9 @@ impl LoggedCommit<'_> {
         for &(shard, body) in &self.branches {
             let store = &layout.slots_of(shard)?.0.name;
             if wanted(store) {
-                let BranchBody { steps, .. }: BranchBody =
+                let BranchBody { mut steps, .. }: BranchBody =
                     codec::decode(body).expect("its shard has voted for it");
+                crate::lengthening::undo(&mut steps);
                 // Every leg of an operation has the whole of it.
                 let whole = steps.into_iter().filter(|step| step.leg == 0);
                 let sent = whole.filter_map(|it| Some((it.op, as_sent(it.action, &wanted)?)));

@@ -15,6 +15,7 @@ mod hash_map;
 mod lag;
 mod layout;
 pub mod lending;
+mod lengthening;
 mod message;
 mod names;
 mod order;

@@ -32,6 +32,9 @@ pub struct CommitPlan {
     /// In order of shard: the global order in which it is safe to wait. Shared, since the
     /// gateway keeps the plan in case it must send it again.
     pub branches: Arc<[Branch]>,
+    /// Its gateway has yet to [start](Self::start_timers) them.
+    #[serde(skip)]
+    pub has_timers_to_start: bool,
 }
 
 /// A transaction's part for one shard.
@@ -133,7 +136,16 @@ impl CommitPlan {
         let branches = encode_together(&bodies.0, is_unregistered);
         let digest =
             ContentDigest::of(txn.id, &ops[..txn.ops.len()], snapshot, &reads, conditions_first);
-        let plan = Self { key, digest, token: None, snapshot, conditions_first, branches };
+        let has_timers_to_start = ops.iter().any(|op| !op.action.later().is_empty());
+        let plan = Self {
+            key,
+            digest,
+            token: None,
+            snapshot,
+            conditions_first,
+            branches,
+            has_timers_to_start,
+        };
         check::size(topology.limits(), "ops", plan.bytes())?;
         Ok(plan)
     }

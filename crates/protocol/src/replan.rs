@@ -14,7 +14,7 @@ fn owner(topology: &Topology, former: GroupId, partition: &str) -> GroupId {
     store_of(topology, former).shard_of(partition)
 }
 
-fn store_of(topology: &Topology, shard: GroupId) -> &ledgerline_model::Store {
+pub(crate) fn store_of(topology: &Topology, shard: GroupId) -> &ledgerline_model::Store {
     &topology.stores()[topology.group(shard).store().expect("a shard")]
 }
 
@@ -47,6 +47,24 @@ impl CommitPlan {
             return false;
         }
         probe!("a commit is planned again for its shards' heirs");
+        let is_to_register = self.lacks_registrations(topology);
+        self.revise(topology, self.is_unregistered() && !is_to_register, |steps| {
+            if is_to_register {
+                let added =
+                    steps.iter().filter_map(|(shard, it)| registration(topology, *shard, it));
+                steps.extend(Vec::from_iter(added));
+            }
+        });
+        true
+    }
+
+    /// Changes its steps, and gives each to the shard that now owns its partition.
+    pub(crate) fn revise(
+        &mut self,
+        topology: &Topology,
+        is_unregistered: bool,
+        change: impl FnOnce(&mut Vec<(GroupId, Step)>),
+    ) {
         work::charge(4 * self.bytes() as u64);
         let (mut steps, mut reads) = (Vec::new(), Vec::new());
         for branch in &*self.branches {
@@ -54,11 +72,7 @@ impl CommitPlan {
             steps.extend(body.steps.into_iter().map(|step| (branch.shard, step)));
             reads.extend(body.reads.into_iter().map(|query| (branch.shard, query)));
         }
-        let is_to_register = self.lacks_registrations(topology);
-        if is_to_register {
-            let added = steps.iter().filter_map(|(shard, it)| registration(topology, *shard, it));
-            steps.extend(Vec::from_iter(added));
-        }
+        change(&mut steps);
         steps.sort_by_key(|(_, step)| (step.op, step.leg));
 
         let (mut bodies, Self { snapshot, conditions_first, .. }) = (ByShard::new(), &*self);
@@ -78,8 +92,7 @@ impl CommitPlan {
             body.reads.push(query);
             riskiest.consider(Risk::Stale, query.partition());
         }
-        self.branches = encode_together(&bodies.0, self.is_unregistered() && !is_to_register);
-        true
+        self.branches = encode_together(&bodies.0, is_unregistered);
     }
 }
 

@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{TxnKey, check, codec};
 
+/// A timer is held to the limit as it was sent. A longer `after_ms` may then take so much more.
+const LENGTHENING_BYTES: usize = 9;
+
 /// From a shard's leader to a coordinator, who believes none of it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TimerOffer {
@@ -52,7 +55,7 @@ impl Timer {
     /// `None` unless a client could have set it.
     pub fn decode(bytes: &[u8], topology: &Topology) -> Option<Self> {
         let limits = topology.limits();
-        length("ops", bytes.len(), limits.value_bytes).ok()?;
+        length("ops", bytes.len(), limits.value_bytes + LENGTHENING_BYTES).ok()?;
         let Timer::<Text, Vec<_>> { set_by, partition, key, after_ms, ops } =
             codec::decode(bytes).ok()?;
         let ops = Vec::from_iter(ops.into_iter().map(|(store, action)| {

@@ -90,3 +90,5 @@ const _: () = {
 
 /// How long a coordinator tries to fire a timer, and so after how long its shard offers it again.
 pub const FIRING_TIMEOUT: Duration = Duration::from_secs(2);
+/// Every timer fires at least so long after it is due. So one whose id is no older than this needs no lengthening.
+pub const TIMER_GRACE: Duration = Duration::from_millis(20);

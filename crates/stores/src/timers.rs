@@ -113,6 +113,7 @@ fn prepare(op: &timer::Op, set_by: (TxnId, u16), draft: &mut Draft) -> Result<()
         Change::Pledge(seal) => draft.write(&pledge(seal), crate::blob("")),
         Change::Redeem(seal) => require(remove(&pledge(seal), draft)?),
         Change::Release(seal) => remove(&pledge(seal), draft).map(drop),
+        Change::Lengthened(_) => Ok(()),
         Change::Register(name, event) => {
             register(&Key::hidden(partition, REGISTRATION).then(&name.0), event, draft)
         }

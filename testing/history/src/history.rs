@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_model::{NodeId, ReadRequest, ReadResponse, Transaction, TxnId};
+use ledgerline_model::{Date, NodeId, ReadRequest, ReadResponse, Timestamp, Transaction, TxnId};
 use ledgerline_protocol::{RequestId, Response};
 
-use crate::Time;
+use crate::{Clocks, Time};
 
 /// A transaction whose outcome may expire before anyone hears it also puts a *receipt*: its id as
 /// the key, in a partition whose name starts like this, with the number of its content as the
@@ -22,6 +22,11 @@ pub struct History {
     pub contents: BTreeMap<TxnId, Vec<Transaction>>,
     /// In the order sent. A call's index is its [`RequestId`].
     pub calls: Vec<Call>,
+    /// The dates of commits that the cluster was asked for, apart from those in entries.
+    pub dates: BTreeMap<Timestamp, Date>,
+    pub clocks: Clocks,
+    /// Before cluster version 15, a timer counted only from the date in its setter's id.
+    pub has_old_timers: bool,
     stamps: u64,
 }
 

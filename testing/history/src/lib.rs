@@ -4,12 +4,14 @@
 //! [`check::history`]. The checkers know the contract, and nothing of how it is kept.
 
 pub mod check;
+mod clocks;
 mod history;
 mod script;
 
 use ledgerline_model::Limits;
 use ledgerline_model::cluster::Retention;
 
+pub use clocks::Clocks;
 pub use history::{Ask, Call, FIRINGS, History, RECEIPTS, Stamp};
 pub use script::Script;
 
@@ -23,4 +25,11 @@ pub struct Terms {
     pub retention: Retention,
     /// What the wall clock that is furthest ahead, of those that are honest, read at time zero.
     pub fastest_start_unix_ms: u64,
+}
+
+impl Terms {
+    /// By that clock.
+    fn date_ms(&self, at: Time) -> i64 {
+        (self.fastest_start_unix_ms + at.as_millis() as u64) as i64
+    }
 }

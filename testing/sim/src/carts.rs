@@ -51,17 +51,8 @@ pub fn buyers(sim: &mut Sim, dice: Dice) -> Clients {
     Clients::new(sim, carts, dice)
 }
 
-/// Unless a majority of the clocks that count in some layout have been put ahead. A spare's does not count.
 pub fn check_none_is_early(sim: &Sim) -> Result<()> {
-    let has_a_right_date = |topology: &Topology| {
-        let voters = topology.coordinators().iter().filter(|&&it| !topology.is_idle(it));
-        let ahead = voters.clone().filter(|it| sim.cluster.clocks_put_ahead.contains(it));
-        2 * ahead.count() <= voters.count()
-    };
-    if sim.cluster.every_topology().all(has_a_right_date) {
-        firings::check_none_is_early(&sim.terms(), &sim.history)?;
-    }
-    Ok(())
+    firings::check_none_is_early(&sim.terms(), &sim.history)
 }
 
 /// Every timer must end by firing or failing, if nobody has cancelled it.

@@ -7,8 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use ledgerline_history::{Ask, Terms, check};
 use ledgerline_model::{
-    AppId, NodeId, Op, Query, Read, ReadRequest, Rejection, StoreKind, Text, Transaction, TxnId,
-    doc, kv, ledger, limits,
+    AppId, NodeId, Op, Query, Read, ReadRequest, Rejection, StoreKind, Text, Topology, Transaction,
+    TxnId, doc, kv, ledger, limits,
 };
 use ledgerline_protocol::{
     Admin, CommitPlan, MissingStore, ReadPlan, Request, RequestId, Response, TxnKey,
@@ -215,7 +215,9 @@ impl Sim {
             return both(Err(error), self.check_unfinished());
         }
         self.is_wholly_checked = true;
-        check::history(&self.terms(), &self.history)
+        let dated = self.read_dates().context("reading the dates");
+        self.record_clocks();
+        both(dated, check::history(&self.terms(), &self.history))
     }
 
     /// Checks all that can be checked while ids are open, or data is out of reach.
@@ -240,11 +242,12 @@ impl Sim {
             let ask = Ask::Read(ReadRequest { snapshot: None, reads: reads.clone() });
             let mut extra = Duration::ZERO;
             let read = |sim: &mut Self| {
-                let before = sim.held_back();
+                let before = sim.held_back(&topology);
                 let response = sim.call(topology.coordinators()[0], ask.clone(), timeout + extra);
                 // With tiny turns and long gaps between them, a machine is hundreds of times slower
                 // than its `slowdown`. If a try was mostly such gaps, the next is not charged for them.
-                let gaps = sim.held_back().into_iter().zip(before).map(|(now, then)| now - then);
+                let gaps =
+                    sim.held_back(&topology).into_iter().zip(before).map(|(now, then)| now - then);
                 extra = gaps.max().filter(|&it| 2 * it > timeout + extra).unwrap_or_default();
                 match response {
                     Some(Response::Read(response)) => Ok(Some(response.results)),
@@ -265,8 +268,7 @@ impl Sim {
         Ok(())
     }
 
-    fn held_back(&mut self) -> Vec<Duration> {
-        let topology = self.setup.topology.clone();
+    fn held_back(&mut self, topology: &Topology) -> Vec<Duration> {
         topology.nodes().map(|node| self.cluster.host(node).held_back).collect()
     }
 

@@ -144,7 +144,7 @@ pub enum Op {
         store: String,
         partition: Name,
         key: Name,
-        /// From the date in the transaction's id.
+        /// From the transaction's arrival, or from the date in its id if that is later.
         after_ms: u64,
         /// Any but those of timers.
         #[schema(value_type = Vec<Op>, no_recursion)]

@@ -51,6 +51,8 @@ use crate::catalog::successions::Successions;
 use crate::{Caller, Shared};
 
 const PENDING_REQUESTS: usize = 256;
+/// A new leader can judge no removal until it has heard every node. A change that came in time outlasts that wait.
+const FIRST_CENSUS: Duration = Duration::from_secs(3);
 
 pub struct Catalog {
     pub replica: Replica,
@@ -138,7 +140,9 @@ impl Reign {
         self.orders.advance(Timestamp::new(self.term, self.issued), now);
         self.changes.expire(now);
         self.pinning.orders.expire(now);
-        self.reshaping.changes.expire(now);
+        if self.orders.has_led_for(FIRST_CENSUS, now) {
+            self.reshaping.changes.expire(now);
+        }
     }
 
     /// For a layout that goes into the next entry.
@@ -374,18 +378,20 @@ impl Catalog {
         if let Some(reign) = self.reign.as_mut().filter(is_ready)
             && self.replica.is_in_use()
             && self.replica.can_propose()
-            && let Some(unix_ms) = shared.dates.present_ms()
+            && let Some(start_ms) = shared.dates.for_a_deadline_ms()
             && let Some(fresh) = reign.issue()
         {
-            let unix_s = self.calendar.latest().unwrap_or_default().unix_s.max(unix_ms / 1_000);
-            let safe_s = unix_s.saturating_sub(shared.topology.file().retention.versions_s / 2);
+            let present_s = shared.dates.present_ms().unwrap_or(0) / 1_000;
+            let unix_s = self.calendar.latest().unwrap_or_default().unix_s.max(present_s);
+            let start_s = unix_s.max(start_ms / 1_000);
+            let safe_s = start_s.saturating_sub(shared.topology.file().retention.versions_s / 2);
             let oldest_safe = match self.calendar.beginning_of(safe_s, self.replica.table()) {
                 Err(Fault::Miss(_)) => fresh,
                 found => found?.map_or(fresh, Beginning::at_the_latest),
             };
             return Ok(Some(reign.pinning.propose(
                 &self.pins,
-                Present { unix_s, fresh, oldest_safe },
+                Present { unix_s, start_s, fresh, oldest_safe },
                 &shared.topology,
             )));
         }

@@ -96,6 +96,7 @@ impl Orders {
         let is_late = |at: Timestamp| {
             let mut later = self.heard.iter().filter(|it| it.at > Some(at));
             at.term() < next.term()
+                || deadline <= now
                 || at <= self.floor
                 || later.any(|it| it.stance.zip(stance).is_some_and(|(a, b)| a.opposes(b)))
         };
@@ -108,6 +109,10 @@ impl Orders {
             (self.floor, self.forgotten) = (self.floor.max(oldest), self.forgotten + 1);
         }
         Some((Ticket { caller, number, deadline, is_late }, request))
+    }
+
+    pub fn has_led_for(&self, duration: Duration, now: Moment) -> bool {
+        self.samples.front().is_some_and(|it| now - it.1 >= duration)
     }
 
     pub fn answer(&mut self, ticket: Ticket, response: Response, shared: &mut Shared) {

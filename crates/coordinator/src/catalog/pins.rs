@@ -29,6 +29,8 @@ pub struct Pinning {
 #[derive(Clone, Copy)]
 pub struct Present {
     pub unix_s: u64,
+    /// What a pin's life counts from. It is later if the clocks leave the date in doubt.
+    pub start_s: u64,
     pub fresh: Timestamp,
     /// The shards keep this snapshot for long enough to hear of a pin.
     pub oldest_safe: Timestamp,
@@ -64,7 +66,7 @@ impl Pins {
                 format!("an application may have {PINS_OF_AN_APP} pins, and a cluster {PINS}");
             return Err(Invalid::new("name", problem).into());
         } else {
-            self.0.insert(key, (snapshot, unix_s + u64::from(ttl_s)));
+            self.0.insert(key, (snapshot, present.start_s + u64::from(ttl_s)));
         }
         Ok(snapshot)
     }

@@ -1,7 +1,9 @@
 //! One client's request at the gateway: what it waits for, and how it is sent.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
+use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::{GroupId, Timestamp, Topology};
 use ledgerline_protocol::timing::{LEAST_PATIENCE, RESEND_AFTER, RESENT_PATIENCE, time_on_the_way};
 use ledgerline_protocol::{
@@ -12,6 +14,9 @@ use ledgerline_protocol::{
 use super::forwarding::{Forwarding, Kind};
 use crate::Shared;
 use crate::shared::stamper::Purpose;
+
+/// How often a commit that sets a timer looks whether the node knows the date yet.
+const DATE_PERIOD: Duration = Duration::from_millis(50);
 
 pub struct Call {
     pub client: RequestId,
@@ -154,6 +159,16 @@ impl Call {
         self.sends = (self.sends + 1).min(2);
         let wait = RESEND_AFTER + time_on_the_way(self.work.bytes_sent()) * self.sends;
         (self.resend_at, self.sent_after) = (Some(now + wait), elections);
+        if let Work::Forward(Request::Commit(plan)) = &mut self.work
+            && plan.has_timers_to_start
+            && shared.topology.layout().versions.active >= ClusterVersion::LENGTHENED_TIMERS
+        {
+            let Some(date_ms) = shared.dates.for_a_deadline_ms() else {
+                self.resend_at = Some(now + DATE_PERIOD);
+                return;
+            };
+            plan.start_timers(&shared.topology, date_ms);
+        }
         match &self.work {
             Work::Forward(request) => {
                 // Some orders must not happen twice, so silence is no reason to send one again.

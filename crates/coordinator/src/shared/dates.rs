@@ -11,7 +11,7 @@
 use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
 use ledgerline_model::{Invalid, NodeId, Topology, TxnId, limits};
-use ledgerline_protocol::{Clock, Moment, Response};
+use ledgerline_protocol::{Clock, Moment, Response, timing::TIMER_GRACE};
 
 /// A clock that was wrong when its node fell silent must not go on counting.
 const FORGET_AFTER: Duration = Duration::from_secs(2);
@@ -48,6 +48,8 @@ pub struct Dates {
     /// `None` until the bounds have been narrow, here or at a coordinator that has been heard. It is
     /// then kept within them and moves no further, so it stays right while they are wide.
     believed: Option<Offset>,
+    /// Since the clocks last agreed, a jump or a pause may have moved what is believed.
+    is_belief_shaken: bool,
     /// The latest date that a decision group's log has been heard to have reached.
     logged: Option<Offset>,
     /// What was believed before any jump ahead that is still doubted, and when it last was.
@@ -73,6 +75,7 @@ impl Dates {
             reached_ms: None,
             ceiling: None,
             believed,
+            is_belief_shaken: false,
             logged,
             settled,
             doubt,
@@ -88,7 +91,11 @@ impl Dates {
         self.now = clock.now;
         let own = self.offset_of(clock.unix_ms);
         let jump_ms = own - std::mem::replace(&mut self.own, own);
-        if jump_ms > JUMP_MS {
+        self.is_belief_shaken |= jump_ms.abs() > JUMP_MS && self.believed.is_some();
+        if jump_ms < -JUMP_MS {
+            // If it is the monotonic clock that has leapt, the readings must not run on by that.
+            self.sort();
+        } else if jump_ms > JUMP_MS {
             // If the machine was suspended, all that it has heard is older than it seems. But a
             // clock that keeps jumping is simply wrong, and must not keep this node from hearing.
             if self.last_jump.replace(self.now).is_none_or(|last| self.now - last > FORGET_AFTER) {
@@ -117,6 +124,26 @@ impl Dates {
         self.believed.or(self.logged.map(|it| it.clamp(low, high))).map(|it| self.date_of(it))
     }
 
+    /// A date to count a delay from, which must not end early. `None` if that could make it hours late.
+    pub fn for_a_deadline_ms(&self) -> Option<u64> {
+        let believed = self.believed.filter(|_| !self.is_belief_shaken).map(|it| it + JUMP_MS);
+        let offset = match (self.bounds_by(self.quorum()), believed) {
+            _ if self.is_ceiling_in_doubt() => return None,
+            (None, believed) => believed?,
+            (Some((earliest, latest)), Some(believed)) => believed.clamp(earliest, latest),
+            (Some((earliest, latest)), None) => {
+                (latest.abs_diff(earliest) <= self.narrow_ms).then_some(latest)?
+            }
+        };
+        // The others' readings are behind by their time on the way.
+        let may_be_right = self.own - offset <= FORGET_AFTER.as_millis() as i64;
+        Some(self.date_of(if may_be_right { offset.max(self.own) } else { offset }))
+    }
+
+    fn is_ceiling_in_doubt(&self) -> bool {
+        self.ceiling.is_some_and(|(_, behind_since)| behind_since.is_some())
+    }
+
     /// The true date is within these. `None` unless a majority have been heard.
     pub fn bounds_ms(&self) -> Option<RangeInclusive<u64>> {
         self.bounds().map(|(earliest, latest)| self.date_of(earliest)..=self.date_of(latest))
@@ -129,15 +156,15 @@ impl Dates {
         self.bounds_ms().map(|it| settled_ms.min(*it.start())..=*it.end())
     }
 
-    /// A date that has passed, whatever this node's own clocks do. The bounds would not do for a deadline,
+    /// A deadline that has passed, with its grace, whatever this node's own clocks do. The bounds would not do,
     /// since they run the readings on by a monotonic clock that may have leapt.
     pub fn reached_ms(&self) -> Option<u64> {
-        self.reached_ms
+        self.reached_ms.map(|it| it.saturating_sub(TIMER_GRACE.as_millis() as u64))
     }
 
-    /// The same, run on by no more than the time between two readings.
+    /// The date that has been reached, run on by no more than the time between two readings.
     pub fn present_ms(&self) -> Option<u64> {
-        let most_ms = self.reached_ms()? + crate::gossip::REMINDER_PERIOD.as_millis() as u64;
+        let most_ms = self.reached_ms? + crate::gossip::REMINDER_PERIOD.as_millis() as u64;
         Some(most_ms.min(self.date_of(self.bounds_by(self.quorum())?.0)))
     }
 
@@ -167,16 +194,20 @@ impl Dates {
         let mut readings = Vec::from_iter(self.heard.values().map(said));
         readings.sort_unstable();
         self.reached_ms = readings.into_iter().nth_back(self.quorum() - 1);
-        if let Some((_, latest)) = self.bounds_by(self.quorum()) {
+        if let Some((earliest, latest)) = self.bounds_by(self.quorum()) {
             let (ceiling, behind_since) = self.ceiling.get_or_insert((latest, None));
             if latest >= *ceiling - JUMP_MS
                 || self.now - *behind_since.get_or_insert(self.now) >= BACKLOG
             {
                 self.ceiling = Some((latest, None));
+                self.is_belief_shaken &= latest - earliest > JUMP_MS || self.bounds().is_none();
+            } else {
+                self.is_belief_shaken = true;
             }
         }
         if let Some((earliest, latest)) = self.bounds() {
-            let first = (latest.abs_diff(earliest) <= self.narrow_ms).then_some(self.own);
+            // The later, since deadlines are counted from it.
+            let first = (latest.abs_diff(earliest) <= self.narrow_ms).then_some(latest);
             self.believed = self.believed.or(first).map(|it| it.clamp(earliest, latest));
         }
         if let Some(believed) = self.believed {
@@ -189,9 +220,13 @@ impl Dates {
         }
     }
 
-    /// A majority of the voters, or half of them if no more are heard.
+    /// A majority of the voters. If only half are heard they will do, unless all are hours from the last known date.
     fn quorum(&self) -> usize {
-        self.sorted.len().clamp(self.voters.len().div_ceil(2), self.voters.len() / 2 + 1)
+        let is_near =
+            |known: Offset| self.sorted.iter().any(|it| it.abs_diff(known) <= self.narrow_ms);
+        let is_half = 2 * self.sorted.len() == self.voters.len();
+        let will_half_do = is_half && self.believed.or(self.logged).is_some_and(is_near);
+        self.voters.len() / 2 + usize::from(!will_half_do)
     }
 
     fn bounds(&self) -> Option<(Offset, Offset)> {

@@ -4,6 +4,7 @@
 //! cancelled or was never set, and reads expose one that took effect in part, or twice.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_model::timer::{self, Change, Seal};
@@ -11,14 +12,21 @@ use ledgerline_model::{Action, Answer, Op, Outcome, Query, Timestamp, Transactio
 use ledgerline_protocol::{Response, probe};
 
 use super::outcomes::{self, Fates};
-use crate::{FIRINGS, History, Stamp, Terms};
+use crate::{FIRINGS, History, Stamp, Terms, Time};
 
 pub struct Firing {
     pub timestamp: Timestamp,
     pub transaction: Transaction,
     /// It cannot have begun before this.
     pub set: Stamp,
-    due_ms: u64,
+    deadline: Deadline,
+}
+
+enum Deadline {
+    /// As a read of a failed timer has shown it.
+    At(u64),
+    /// So long after this id's call, which had committed by that time.
+    After(u64, TxnId, Time),
 }
 
 /// What tells one timer from another in the model.
@@ -63,9 +71,9 @@ pub fn find(history: &History, fates: &Fates) -> Result<Vec<Firing>> {
                     ops: vec![Op { store: read.store.clone(), action }],
                     basis: None,
                 };
-                let (timestamp, set, due_ms) =
-                    (found.version, history.calls[0].sent, found.value.due.0);
-                firings.insert(timestamp, Firing { timestamp, transaction, set, due_ms });
+                let (timestamp, set, deadline) =
+                    (found.version, history.calls[0].sent, Deadline::At(found.value.due.0));
+                firings.insert(timestamp, Firing { timestamp, transaction, set, deadline });
             }
             _ => {}
         }
@@ -103,7 +111,11 @@ pub fn find(history: &History, fates: &Fates) -> Result<Vec<Firing>> {
                 timestamp,
                 transaction,
                 set: fate.first_sent,
-                due_ms: id.unix_ms() + after_ms,
+                deadline: Deadline::After(
+                    *after_ms,
+                    *id,
+                    fate.first_heard.map_or(Time::MAX, |it| it.at),
+                ),
             });
         }
     }
@@ -111,8 +123,19 @@ pub fn find(history: &History, fates: &Fates) -> Result<Vec<Firing>> {
     Ok(firings)
 }
 
-/// A timer fires or fails after every timestamp that anybody heard before its deadline. That is promised
-/// only while no majority of the coordinators' clocks is ahead, which whoever runs the cluster must know.
+/// A timer counts from its setter's call, or from the date in its id if that is later.
+pub(super) fn earliest_start_ms(
+    terms: &Terms,
+    history: &History,
+    id: TxnId,
+    call: RangeInclusive<Time>,
+) -> u64 {
+    let sent_ms = terms.date_ms(*call.start()) - history.clocks.behind_ms(call);
+    id.unix_ms().max(if history.has_old_timers { 0 } else { sent_ms as u64 })
+}
+
+/// A timer fires or fails after every timestamp that anybody heard before its deadline. It may be early only
+/// by as much as a majority of the coordinators' clocks were ahead together while it was set.
 pub fn check_none_is_early(terms: &Terms, history: &History) -> Result<()> {
     let heard = Vec::from_iter(history.calls.iter().filter_map(|call| {
         let (heard, response) = call.answer.as_ref()?;
@@ -121,13 +144,21 @@ pub fn check_none_is_early(terms: &Terms, history: &History) -> Result<()> {
             Response::Read(response) => response.snapshot,
             _ => return None,
         };
-        Some((terms.fastest_start_unix_ms + heard.at.as_millis() as u64, timestamp))
+        Some((heard.at, timestamp))
     }));
-    for Firing { timestamp, transaction, due_ms, .. } in find(history, &outcomes::check(history)?)?
+    for Firing { timestamp, transaction, set, deadline } in
+        find(history, &outcomes::check(history)?)?
     {
         let later = heard.iter().filter(|(_, heard)| *heard >= timestamp);
-        let (by_ms, _) = later.min().context("a read has shown it")?;
-        ensure!(*by_ms >= due_ms, "a timer was {} ms early: {transaction:?}", due_ms - by_ms);
+        let &(by, _) = later.min().context("a read has shown it")?;
+        let due_ms = match deadline {
+            Deadline::At(due_ms) => due_ms,
+            Deadline::After(after_ms, id, heard) => {
+                earliest_start_ms(terms, history, id, set.at..=heard.min(by)) + after_ms
+            }
+        };
+        let early_ms = due_ms as i64 - terms.date_ms(by) - history.clocks.ahead_ms(set.at..=by);
+        ensure!(early_ms <= 0, "a timer was {early_ms} ms early: {transaction:?}");
     }
     Ok(())
 }

@@ -26,6 +26,11 @@ impl Order<'_> {
         self.frontier[..count].last().map_or(Timestamp(0), |(_, timestamp)| *timestamp)
     }
 
+    /// When anybody first heard this timestamp or a later one.
+    pub fn first_heard(&self, timestamp: Timestamp) -> Option<Stamp> {
+        self.frontier.get(self.frontier.partition_point(|it| it.1 < timestamp)).map(|it| it.0)
+    }
+
     /// Every state that the data may have been in at some instant from `start` to `end`.
     pub fn states_between(&self, start: Stamp, end: Stamp) -> impl Iterator<Item = Timestamp> {
         let first = self.heard_before(start);

@@ -53,7 +53,7 @@ pub struct Cluster {
     pub harmed_groups: BTreeSet<GroupId>,
     /// Otherwise no shard may ever find that a commit is lost.
     pub has_lost_data: bool,
-    pub clocks_put_ahead: BTreeSet<NodeId>,
+    pub clock_errors: ledgerline_history::Clocks,
     pub urgent_checkpoints: u64,
     /// Whether every turn must keep to [`growth::most_work`]. With tiny files it cannot, because
     /// one lookup may then have hundreds of them to search.
@@ -122,7 +122,7 @@ impl Cluster {
             silenced: BTreeSet::new(),
             eras: eras::Eras::default(),
             has_lost_data: false,
-            clocks_put_ahead: BTreeSet::new(),
+            clock_errors: Default::default(),
             urgent_checkpoints: 0,
             checks_turns: false,
             keeps_frames_whole: false,
@@ -280,6 +280,8 @@ impl Cluster {
             cache.evict_if_due(self.now);
         }
         let (probes, spent) = (probe::count(), work::spent());
+        let error_ms = host.clocks.skew_ms + host.clocks.jump_ms;
+        self.clock_errors.note(node, self.now, error_ms - self.pace.skew.as_millis() as i64);
         let result = process.turn(self.now, host.clocks.read(self.now), &host.id_page, &mut output);
         let work = work::spent() - spent;
         if self.checks_turns {

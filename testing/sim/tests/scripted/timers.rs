@@ -6,7 +6,8 @@ use ledgerline_history::{Ask, check::firings};
 use ledgerline_model::layout::{Change, ClusterVersion, Versions};
 use ledgerline_model::timer::{Failure, State};
 use ledgerline_model::{
-    Answer, Condition, NodeId, Outcome, Query, Read, ReadRequest, Reason, TxnId, doc, ledger,
+    Answer, Condition, NodeId, Outcome, Query, Read, ReadRequest, Reason, Transaction, TxnId, doc,
+    ledger,
 };
 use ledgerline_node::Message;
 use ledgerline_protocol::{self as protocol, Response, Timer, TimerOffer, ToCoordinator, codec};
@@ -147,6 +148,46 @@ fn a_timer_whose_transaction_is_refused_does_nothing_and_says_why() -> Result<()
     ensure!(matches!(script.pay(), Some(Response::Decided(Outcome::Committed(_)))));
     ensure!(script.read_one(ops::get_timer("ann", "cart"))? == Answer::Timer(None));
     script.finish_with_timers()
+}
+
+#[test]
+fn a_cart_under_an_old_id_counts_from_its_call_and_a_resend_changes_nothing() -> Result<()> {
+    let mut script = Script::with_a_buyer()?;
+    let (fresh, _) = script.cart(30, 5_000);
+    let sent = script.history.contents[&fresh.id().expect(LOST_TRACK)][0].clone();
+    let id = script.new_id(-HOUR_MS);
+    let ask = script.history.add(Transaction { id, ..sent });
+    script.decide(C2, ask.clone())?;
+    script.ann_has_after(3_000, 70)?;
+    script.decide(C1, ask)?;
+    script.read_one(ops::get_timer("ann", "cart"))?;
+    script.ann_has_after(1_900, 70)?;
+    script.ann_has_after(600, 100)?;
+    script.finish_with_timers()
+}
+
+/// Of the two clocks that can be heard one is wrong, and nobody remembers which.
+#[test]
+fn a_slow_clock_shortens_no_cart_after_a_restart_with_one_away() -> Result<()> {
+    for via in [C1, C2] {
+        let mut script = Script::with_a_buyer()?;
+        [C0, C1, C2].into_iter().for_each(|node| script.cluster.crash(node));
+        script.cluster.host(C2).clocks.jump_ms = -HOUR_MS;
+        for node in [C2, C1] {
+            script.cluster.start(node);
+            script.run_for(ms(2_000));
+        }
+        let (fresh, _) = script.cart(30, 10_000);
+        let sent = script.history.contents[&fresh.id().expect(LOST_TRACK)][0].clone();
+        let id = TxnId::from_parts(script.cluster.date_ms(via).expect(LOST_TRACK), 1);
+        let ask = script.history.add(Transaction { id, ..sent });
+        script.decide(via, ask)?;
+        script.cluster.start(C0);
+        script.ann_has_after(9_000, 70)?;
+        script.ann_has_after(2_000, 100)?;
+        script.finish_with_timers()?;
+    }
+    Ok(())
 }
 
 #[test]
@@ -544,5 +585,35 @@ fn a_leader_that_is_told_the_date_unasked_repeats_its_first_offers() -> Result<(
     script.until(script.now() + ms(1_000), "it is offered", |it| !it.cluster.held.is_empty())?;
     script.lose_held();
     script.ann_has_after(6_000, 100)?;
+    script.finish_with_timers()
+}
+
+#[test]
+fn a_cart_is_set_and_lapses_by_half_of_the_clocks() -> Result<()> {
+    let shape = Shape { coordinators: 4, decision_groups: 2, ..Shape::default() };
+    let mut script = Script::give_a_buyer(Script::with(Setup::steady(shape)))?;
+    let is_heard = |(from, to): (NodeId, NodeId)| from.0 / 2 == to.0 / 2;
+    script.hold(move |link, it| !is_heard(link) && it.is_reminder() || it.contains("Detour"));
+    script.run_for(ms(5_000));
+    script.fill_cart(2_000)?;
+    script.ann_has_after(1_900, 70)?;
+    script.ann_has_after(600, 100)?;
+    script.lose_held();
+    script.finish_with_timers()
+}
+
+/// It leaves all judging to the checker, so that a planted mistake shows that to work.
+#[test]
+fn the_history_shows_no_early_timer_under_an_old_id() -> Result<()> {
+    let mut script = Script::new();
+    let (id, ops) =
+        (script.new_id(-1_000), vec![ops::set_timer("ann", "cart", 2_000, vec![], "cart")]);
+    let ask = script.history.add(Transaction { id, ops, basis: None });
+    script.decide(C2, ask)?;
+    for _ in 0..30 {
+        script.read_one(ops::get_timer("ann", "another"))?;
+        script.run_for(ms(100));
+    }
+    ensure!(script.read_one(ops::get_timer("ann", "cart"))? == Answer::Timer(None));
     script.finish_with_timers()
 }

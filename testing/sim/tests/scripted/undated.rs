@@ -141,3 +141,14 @@ fn half_of_the_clocks_are_enough() -> Result<()> {
     script.lose_held();
     script.finish()
 }
+
+/// It leaves all judging to the checker, so that a planted mistake shows that to work.
+#[test]
+fn the_history_shows_no_wrong_date_while_the_clocks_go_unheard() -> Result<()> {
+    let mut script = Script::new();
+    commit(&mut script)?;
+    script.hold(|_, sent| sent.is_reminder() || sent.contains("Detour"));
+    (0..6).try_for_each(|_| commit(&mut script).map(drop))?;
+    script.lose_held();
+    script.finish()
+}

@@ -49,14 +49,12 @@ impl Reading {
             Answer::Documents(page) => {
                 page.items.iter_mut().for_each(|item| item.body = document::canonical(&item.body));
             }
-            // A history says nothing of dates or tokens. But time must not go back in commit order.
-            Answer::Entries(page) => {
-                let mut times = Vec::from_iter(page.items.iter().map(|it| (it.timestamp, it.time)));
-                times.sort();
-                if !times.is_sorted_by_key(|(_, time)| *time) {
-                    return false;
+            // The model has no clock, so `dates` checks these.
+            Answer::Entries(page) => page.items.iter_mut().for_each(|entry| entry.time = None),
+            Answer::Timer(Some(found)) => {
+                if let Answer::Timer(Some(own)) = &self.answer {
+                    found.value.due = found.value.due.min(own.value.due);
                 }
-                page.items.iter_mut().for_each(|entry| (entry.time, entry.app) = (None, None));
             }
             _ => {}
         }

@@ -1,0 +1,105 @@
+//! A stored timer counts from the date in its setter's id, which may be long before the transaction was sent.
+//! So the gateway adds the id's age to the delay. The digest stays, so every copy is still the same transaction.
+
+use std::collections::BTreeMap;
+
+use ledgerline_model::timer::{self, Change, Event, Seal};
+use ledgerline_model::{Action, GroupId, Topology, TxnId};
+
+use crate::replan::store_of;
+use crate::timing::TIMER_GRACE;
+use crate::{CommitPlan, Step, Timer, codec};
+
+impl CommitPlan {
+    /// Makes its timers count from no earlier than this date.
+    pub fn start_timers(&mut self, topology: &Topology, arrival_ms: u64) {
+        self.has_timers_to_start = false;
+        let (id, age_ms) = (self.key.id, arrival_ms.saturating_sub(self.key.id.unix_ms()));
+        if age_ms > TIMER_GRACE.as_millis() as u64 {
+            let is_unregistered = self.is_unregistered();
+            self.revise(topology, is_unregistered, |steps| lengthen(steps, topology, id, age_ms));
+        }
+    }
+}
+
+fn lengthen(steps: &mut Vec<(GroupId, Step)>, topology: &Topology, id: TxnId, by_ms: u64) {
+    let (mut new_seals, mut notes) = (BTreeMap::new(), Vec::new());
+    for (shard, Step { op, action, .. }) in &mut *steps {
+        if let Action::Timer(timer::Op { partition, key, change }) = action
+            && let Change::Set { after_ms, ops, seal } = change
+        {
+            *after_ms += by_ms;
+            let (set_by, partition, key) = ((id, *op), partition.clone(), key.clone());
+            let timer =
+                Timer { set_by, partition: &partition, key: &key, after_ms: *after_ms, ops };
+            let new_seal = Seal::of(&store_of(topology, *shard).name, &codec::encode(&timer));
+            new_seals.insert(seal.0, new_seal);
+            *seal = new_seal;
+            let note = timer::Op { partition, key, change: Change::Lengthened(by_ms) };
+            notes.push((*shard, Step { op: *op, leg: 0, action: Action::Timer(note) }));
+        }
+    }
+    for (_, step) in &mut *steps {
+        if let Some(Change::Pledge(seal) | Change::Register(_, Event::Set(seal))) = change_in(step)
+        {
+            *seal = new_seals[&seal.0];
+        }
+    }
+    steps.append(&mut notes);
+}
+
+/// Gives the timers of one branch the delays that they were sent with.
+pub(crate) fn undo(steps: &mut [Step]) {
+    let mut added_ms = BTreeMap::new();
+    for step in steps.iter_mut().rev() {
+        let op = step.op;
+        match change_in(step) {
+            Some(Change::Lengthened(by_ms)) => drop(added_ms.insert(op, *by_ms)),
+            Some(Change::Set { after_ms, .. }) => *after_ms -= added_ms.remove(&op).unwrap_or(0),
+            _ => {}
+        }
+    }
+}
+
+fn change_in(step: &mut Step) -> Option<&mut Change> {
+    if let Action::Timer(op) = &mut step.action { Some(&mut op.change) } else { None }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_model::cluster::{ClusterFile, StoreEntry};
+    use ledgerline_model::{AppId, Op, StoreKind, Timestamp, Transaction, kv};
+
+    use super::*;
+    use crate::changes::LoggedCommit;
+
+    #[test]
+    fn the_change_feed_shows_the_delay_that_was_sent() {
+        let members = |group: &str| Vec::from([0, 1, 2].map(|member| format!("{group}{member}")));
+        let store =
+            StoreEntry { name: "s".into(), kind: StoreKind::Kv, shards: vec![members("s")] };
+        let file = ClusterFile::of_groups(members("c"), vec![members("c")], vec![store]);
+        let topology = Topology::new(file).unwrap();
+        let op = |action| Op { store: "s".into(), action };
+        let set = |(key, after_ms): (&str, u64)| {
+            let (partition, key) = ("carts".into(), key.into());
+            let free = kv::Op {
+                partition: "gala".into(),
+                key: "1".into(),
+                condition: Default::default(),
+                change: kv::Change::Delete,
+            };
+            let change = Change::set(after_ms, vec![op(Action::Kv(free))]);
+            op(Action::Timer(timer::Op { partition, key, change }))
+        };
+        let (id, ops) = (TxnId::from_parts(1_000, 1), Vec::from([("a", 5), ("b", 70)].map(set)));
+        let sent = Transaction { id, ops, basis: None };
+        let mut plan = CommitPlan::new(&topology, AppId::default(), &sent).unwrap();
+        let bytes = plan.bytes();
+        plan.start_timers(&topology, 660_000);
+        assert!(plan.bytes() > bytes);
+        let branches = plan.branches.iter().map(|it| (it.shard, it.body[..].into())).collect();
+        let commit = LoggedCommit { id, at: Timestamp(1), branches };
+        assert_eq!(commit.assemble(topology.layout(), |_| true).unwrap().ops, sent.ops);
+    }
+}
