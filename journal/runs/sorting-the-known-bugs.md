@@ -5,8 +5,7 @@ A reading of the documents, the journal and the tests of `372662da` found 101 th
 
 A broken promise is an *open* bug, with a row, a page and an expected failure. A missing feature or a missed goal for speed is a *limit*. Rows marked *elsewhere* were not judged here.
 
-**Controls.** An expected failure proves little if its scene fails anyway. So each new test in `testing/sim/tests/scripted/open` was run once more with its trigger taken out, such as the lost disk, the second wrong clock or the lie. Each then reached its end without failing.
-Those of `tests/test_open_bugs.py` had no such run.
+**Controls.** An expected failure proves little if its scene fails anyway. So each new test in `testing/sim/tests/scripted/open` and `tests/test_open_bugs.py` was run once more with its workaround, or without its trigger, such as the lost disk, the second wrong clock or the lie. Each then reached its end without failing.
 
 **Wrong guesses.**
 
