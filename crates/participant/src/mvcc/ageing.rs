@@ -19,6 +19,8 @@ pub struct Ageing {
     marking: Every,
     /// The horizon stops here.
     pin: Timestamp,
+    /// The horizon moves only just after word of the pins, since one may have been made at any time.
+    has_word: bool,
 }
 
 pub type Ages = Vec<(Duration, Timestamp)>;
@@ -30,13 +32,19 @@ impl Ageing {
             marks: VecDeque::new(),
             marking: Every::new(retention / MARKS),
             pin: Timestamp::MAX,
+            has_word: false,
         }
     }
 
     /// What a pin has kept ages only from when it goes. So a restart, or a word from a deposed catalog, does no harm.
     pub fn pin(&mut self, snapshot: Option<Timestamp>) {
         self.pin = snapshot.unwrap_or(Timestamp::MAX);
+        self.has_word = true;
         self.marks.iter_mut().for_each(|(_, commit)| *commit = self.pin.min(*commit));
+    }
+
+    pub fn pinned(&self) -> Option<Timestamp> {
+        Some(self.pin).filter(|&it| it < Timestamp::MAX)
     }
 
     /// Returns the newest commit that has just become old enough, if any has.
@@ -45,7 +53,11 @@ impl Ageing {
         if self.marking.is_due(now) && self.marks.back().is_none_or(|(_, last)| *last != newest) {
             self.marks.push_back((now + self.retention, newest));
         }
-        std::iter::from_fn(|| self.marks.pop_front_if(|(due, _)| *due <= now)).map(|it| it.1).max()
+        while self.marks.get(1).is_some_and(|(due, _)| *due <= now) {
+            self.marks.pop_front();
+        }
+        let has_word = std::mem::take(&mut self.has_word);
+        self.marks.pop_front_if(|(due, _)| has_word && *due <= now).map(|it| it.1)
     }
 
     pub fn save(&self, now: Moment) -> Ages {

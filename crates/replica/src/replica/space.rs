@@ -193,8 +193,8 @@ impl Replica {
         }
     }
 
-    pub fn has_plenty_of_room(&self) -> bool {
-        self.budget().has_plenty_of_room()
+    pub fn is_disk_filling(&self) -> bool {
+        !self.room.is_ample()
     }
 
     pub(super) fn budget(&self) -> Budget<'_> {

@@ -243,3 +243,27 @@ fn a_restore_orders_the_commits_of_two_groups_to_one_seat() -> Result<()> {
     }
     script.finish_archive(&shelf).map(drop)
 }
+
+#[test]
+fn a_pin_outlasts_a_restart_in_which_the_coordinators_are_late() -> Result<()> {
+    let (mut script, snapshot) = Script::with_a_pin(600)?;
+    [C0, C1, C2].into_iter().for_each(|node| script.cluster.crash(node));
+    script.restart(&SEATS);
+    script.run_for(ms(15_000));
+    [C0, C1, C2].into_iter().for_each(|node| script.cluster.start(node));
+    script.run_for(ms(5_000));
+    ensure!(script.count_seats(snapshot)? == Some(1));
+    Ok(())
+}
+
+#[test]
+fn a_pin_holds_on_an_empty_disk_that_is_smaller_than_the_logs_memory() -> Result<()> {
+    let (mut script, snapshot) = Script::with_a_pin(600)?;
+    let bytes = script.setup.tuning.log_bytes as u64;
+    for node in SEATS {
+        script.cluster.host(node).drive.state().capacity_bytes = Some(bytes);
+    }
+    script.run_for(ms(10_000));
+    ensure!(script.count_seats(snapshot)? == Some(1));
+    Ok(())
+}
