@@ -123,3 +123,25 @@ def test_the_mirror_applies_each_change_once_though_it_is_killed(cluster, client
     bodies = {it["key"]: it["body"] for it in client.scan(orders.rows())}
     assert dict(db.execute("SELECT key, body FROM orders")) == bodies
     assert db.execute("SELECT count(*) FROM seats").fetchone() == (6,)
+
+
+def test_the_mirror_takes_any_text_or_refuses_the_database(cluster, client, postgres):
+    def mirror_in(encoding):
+        name = encoding.lower()
+        postgres[1].execute(f"CREATE DATABASE {name} ENCODING '{encoding}' TEMPLATE template0")
+        script = ROOT / "sdk/python/examples/mirror_to_postgres.py"
+        return [sys.executable, script, f"{postgres[0]} dbname={name}"]
+
+    def report():
+        if db.execute("SELECT to_regclass('mirrored')").fetchone()[0]:
+            return db.execute("SELECT body->>'name', body->>'note' FROM orders").fetchall()
+
+    options = {"env": cluster.env, "capture_output": True, "text": True, "timeout": PATIENCE}
+    assert "Use one in UTF8" in subprocess.run(mirror_in("WIN1252"), **options).stderr
+    client.commit(orders.put("ann", "1", {"name": "Łucja", "\0": ["\0"]}))
+    command = mirror_in("SQL_ASCII")
+    db = psycopg.connect(command[-1], autocommit=True, client_encoding="utf8")
+    with db, running(command, env=cluster.env):
+        eventually("the copy", report)
+        client.commit(orders.patch("ann", "1", {"note": "aisle\0"}))
+        eventually("the patch", lambda: report() == [("Łucja", "aisle\u2400")])

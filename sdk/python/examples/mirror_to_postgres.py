@@ -35,6 +35,15 @@ def text(value: object) -> str:
     return str(value).replace("\\", "\\\\").replace("\0", "\\0")
 
 
+def document(value: Json) -> Json:
+    """One NUL would make every operator fail on its row, so the symbol U+2400 stands for it."""
+    if isinstance(value, dict):
+        return {document(name): document(it) for name, it in value.items()}
+    if isinstance(value, list):
+        return [document(it) for it in value]
+    return value.replace("\0", "\u2400") if isinstance(value, str) else value
+
+
 def merged(target: Json, patch: Json) -> Json:
     """RFC 7396."""
     if not isinstance(patch, dict):
@@ -62,10 +71,10 @@ def apply(db: Connection, op: dict[str, Json]) -> None:
             db.execute(move, [-op["amount"], text(op["from"])])
             db.execute(move, [op["amount"], text(op["to"])])
         case "doc.put":
-            db.execute(PUT_ORDER + "body = excluded.body", [*place, dumps(op["body"])])
+            db.execute(PUT_ORDER + "body = excluded.body", [*place, dumps(document(op["body"]))])
         case "doc.patch":
             old = db.execute("SELECT body::text FROM orders" + AT, place).fetchone()
-            body = merged(old and loads(old[0].encode()), op["body"])
+            body = merged(old and loads(old[0].encode()), document(op["body"]))
             apply(db, op | {"op": "doc.put", "body": body})
         case "doc.delete":
             db.execute("DELETE FROM orders" + AT, place)
@@ -89,6 +98,9 @@ def copy(db: Connection, client: Client) -> str:
 
 
 def mirror(db: Connection, client: Client) -> None:
+    encoding = db.info.parameter_status("server_encoding")
+    if encoding not in ("UTF8", "SQL_ASCII"):
+        sys.exit(f"The database is in {encoding}, which cannot hold all text. Use one in UTF8.")
     # A second mirror waits here until the first has gone.
     db.execute("SELECT pg_advisory_lock(hashtext('ledgerline mirror'))")
     db.execute(TABLES)
@@ -109,5 +121,6 @@ def mirror(db: Connection, client: Client) -> None:
 
 
 if __name__ == "__main__":
-    with psycopg.connect(sys.argv[1], autocommit=True) as connection, Client() as ledgerline:
+    connection = psycopg.connect(sys.argv[1], autocommit=True, client_encoding="utf8")
+    with connection, Client() as ledgerline:
         mirror(connection, ledgerline)
