@@ -1,9 +1,11 @@
-"""Backups on a machine whose clock or file system is not as usual."""
+"""Backups on a machine whose clock, file system or S3 is not as usual."""
 
+import socket
+import ssl
 import subprocess
 import time
 
-from harness import BINARY, seats, tool
+from harness import BINARY, PATIENCE, running, seats, tool
 
 
 def test_pruning_goes_by_the_clusters_dates(cluster, client, tmp_path):
@@ -18,3 +20,44 @@ def test_pruning_goes_by_the_clusters_dates(cluster, client, tmp_path):
     for before, bases in [(date, 2), ("2999-01-01T00:00:00Z", 1)]:
         run(BINARY, "archive", "prune", place, "--before", before)
         assert len(list((place / "bases").iterdir())) == bases
+
+
+def test_a_backup_needs_no_hard_links(cluster, tmp_path):
+    trace = [tool("strace"), "-f", "-o", "/dev/null", "-e", "trace=link,linkat"]
+    trace += ["-e", "inject=link,linkat:error=EPERM"]
+    subprocess.run(
+        [*trace, BINARY, "backup", "--to", tmp_path / "usb"], env=cluster.env, check=True
+    )
+
+
+def test_s3_is_trusted_by_its_bundle_and_a_read_that_stalls_is_tried_again(tmp_path):
+    def certify(name, *options):
+        line = [
+            tool("openssl"),
+            "req",
+            "-x509",
+            "-newkey",
+            "rsa:2048",
+            "-nodes",
+            "-subj",
+            f"/CN={name}",
+        ]
+        line += ["-keyout", f"{name}.key", "-out", f"{name}.crt", *options]
+        subprocess.run(line, cwd=tmp_path, check=True, capture_output=True)
+
+    certify("own")
+    leaf = ["-addext", "subjectAltName=IP:127.0.0.1", "-addext", "basicConstraints=CA:FALSE"]
+    certify("s3", "-CA", "own.crt", "-CAkey", "own.key", *leaf)
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(tmp_path / "s3.crt", tmp_path / "s3.key")
+    with tls.wrap_socket(socket.create_server(("127.0.0.1", 0)), server_side=True) as server:
+        server.settimeout(15 + PATIENCE)
+        env = {
+            "AWS_ENDPOINT_URL": f"https://127.0.0.1:{server.getsockname()[1]}",
+            "AWS_CA_BUNDLE": str(tmp_path / "own.crt"),
+            "AWS_ACCESS_KEY_ID": "made-up",
+            "AWS_SECRET_ACCESS_KEY": "not-a-secret",
+        }
+        with running([BINARY, "archive", "verify", "s3://vault/shop"], env=env):
+            with server.accept()[0] as first, server.accept()[0] as second:
+                assert first.recv(24) == second.recv(24) == b"GET /vault/shop/identity"

@@ -196,6 +196,7 @@ impl<'a, S: Source, P: Place> BaseTaker<'a, S, P> {
             }
             hash.update(&piece);
             ensure!(end < info.bytes || hash.digest() == info.hash, "a replica's file is damaged");
+            (self.report)(Progress::Writing { bytes: piece.len() });
             self.archive.put(&name, piece).await?;
         }
         Ok(())

@@ -71,6 +71,10 @@ pub enum Progress<'a> {
     Copied {
         bytes: u64,
     },
+    /// A large file is being written, of which there will be no news until that ends.
+    Writing {
+        bytes: usize,
+    },
     /// It will try again.
     Setback(&'a anyhow::Error),
     /// A base is complete, and can be restored from this instant on.

@@ -7,6 +7,8 @@ use std::io::{self, Write};
 use std::time::{Duration, Instant};
 use std::{fs, path::Path, thread};
 
+use tempfile::TempPath;
+
 /// The device is given a piece at each interval, which makes 130 MB/s.
 const PIECE_BYTES: usize = 256 << 10;
 const INTERVAL: Duration = Duration::from_millis(2);
@@ -21,12 +23,15 @@ pub fn write(root: &Path, name: &str, content: &[u8], may_replace: bool) -> io::
     let (path, draft) = (root.join(name), root.join(format!("{name}#{}", fastrand::u32(..))));
     let directories = Vec::from_iter(Path::new(name).ancestors().skip(1).map(|it| root.join(it)));
     fs::create_dir_all(&directories[0])?;
-    let publish = if may_replace { fs::rename } else { fs::hard_link };
-    let result = fill(fs::File::create_new(&draft)?, content).and_then(|()| publish(&draft, &path));
-    // Pruning removes one that is left.
-    _ = fs::remove_file(&draft);
-    let is_own = match result {
+    let (file, draft) = (fs::File::create_new(&draft)?, TempPath::try_from_path(draft)?);
+    fill(file, content)?;
+    let result = if may_replace { draft.persist(path) } else { draft.persist_noclobber(path) };
+    let is_own = match result.map_err(io::Error::from) {
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists && !may_replace => false,
+        Err(error) if !may_replace && error.kind() != io::ErrorKind::StorageFull => {
+            let need = "the file system needs hard links, or a rename that replaces nothing";
+            return Err(io::Error::new(error.kind(), format!("{need}: {error}")));
+        }
         result => result.map(|()| true)?,
     };
     // Another writer's file is relied on too, and that writer may have been killed before it came so far.

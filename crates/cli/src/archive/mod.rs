@@ -3,6 +3,7 @@
 mod drafts;
 pub mod narrator;
 pub mod place;
+mod s3;
 mod source;
 
 use std::time::Duration;

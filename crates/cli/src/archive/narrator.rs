@@ -8,6 +8,8 @@ use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 use ledgerline_archive::Progress;
 use ledgerline_local::note;
 
+use super::s3;
+
 /// Between two lines on the same subject.
 const QUIET: Duration = Duration::from_secs(5);
 
@@ -15,6 +17,8 @@ pub struct Narrator {
     bar: RefCell<ProgressBar>,
     bytes: Cell<u64>,
     last_progress: Cell<Instant>,
+    /// Until then, silence may mean only a slow link. A setback ends that.
+    writing_until: Cell<Instant>,
     last_line: Cell<Instant>,
     last_setback: RefCell<Option<(String, Instant)>>,
 }
@@ -23,7 +27,14 @@ impl Narrator {
     pub fn new() -> Self {
         let (bar, now) = (ProgressBar::hidden().into(), Cell::new(Instant::now()));
         let (bytes, last_setback) = Default::default();
-        Self { bar, bytes, last_progress: now.clone(), last_line: now, last_setback }
+        Self {
+            bar,
+            bytes,
+            last_progress: now.clone(),
+            writing_until: now.clone(),
+            last_line: now,
+            last_setback,
+        }
     }
 
     pub fn tell(&self, progress: Progress) {
@@ -46,7 +57,13 @@ impl Narrator {
                 self.bytes.update(|sum| sum + bytes);
                 bar.set_message(HumanBytes(self.bytes.get()).to_string());
             }
+            Progress::Writing { bytes } => {
+                return self
+                    .writing_until
+                    .update(|it| it.max(Instant::now() + s3::time_to_write(bytes)));
+            }
             Progress::Setback(error) => {
+                self.writing_until.set(Instant::now());
                 let mut last = self.last_setback.borrow_mut();
                 if last.as_ref().is_none_or(|(_, told)| told.elapsed() >= QUIET) {
                     bar.suspend(|| note!("warning: {error:#}. Trying again"));
@@ -69,8 +86,8 @@ impl Narrator {
 
     /// Ends once there has been no progress for so long, with the last setback.
     pub async fn stalled_for(&self, patience: Duration) -> anyhow::Error {
-        while let Some(left) = patience.checked_sub(self.last_progress.get().elapsed()) {
-            tokio::time::sleep(left).await;
+        while Instant::now() < self.writing_until.get().max(self.last_progress.get() + patience) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
         }
         let cause = self.last_setback.take().map_or("nobody answers".into(), |(cause, _)| cause);
         anyhow!("no progress for {} s: {cause}", patience.as_secs())

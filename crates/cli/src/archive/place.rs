@@ -1,21 +1,17 @@
 //! Where an archive is: in a directory, or in S3.
 
-use std::time::Duration;
+use std::sync::Arc;
 use std::{fmt, fs::DirBuilder, os::unix::fs::DirBuilderExt, path::PathBuf, str::FromStr};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledgerline_archive::{Archive, Place};
-use object_store::aws::AmazonS3Builder;
-use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode};
 use object_store::{local::LocalFileSystem, path::Path, prefix::PrefixStore};
-use tokio::task::spawn_blocking;
+use tokio::{task::spawn_blocking, time::timeout};
 
-use super::drafts;
-
-/// After this a failure is reported. An archiver then tries again.
-const RETRY_TIMEOUT: Duration = Duration::from_secs(15);
+use super::{drafts, s3};
 
 #[derive(Clone)]
 pub enum Address {
@@ -23,7 +19,12 @@ pub enum Address {
     S3 { bucket: String, prefix: Path },
 }
 
-pub struct Objects(Box<dyn ObjectStore>, Address);
+pub struct Objects {
+    /// For lists and removals too.
+    reads: Arc<dyn ObjectStore>,
+    writes: Arc<dyn ObjectStore>,
+    address: Address,
+}
 
 impl FromStr for Address {
     type Err = anyhow::Error;
@@ -70,34 +71,29 @@ impl Address {
             Self::Directory(path) => Self::Directory(path.canonicalize()?),
             Self::S3 { .. } => self.clone(),
         };
-        let store: Box<dyn ObjectStore> = match &address {
+        let [reads, writes]: [Arc<dyn ObjectStore>; 2] = match &address {
             Self::Directory(path) => {
-                Box::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true))
+                let files = Arc::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true));
+                [files.clone(), files]
             }
-            Self::S3 { bucket, prefix } => {
-                #[allow(
-                    deprecated,
-                    reason = "the nodes use the same, so one library of ciphers will do"
-                )]
-                drop(rustls::crypto::ring::default_provider().install_default());
-                let retry = RetryConfig { retry_timeout: RETRY_TIMEOUT, ..RetryConfig::default() };
-                let bucket = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
-                Box::new(PrefixStore::new(bucket.build()?, prefix.clone()))
-            }
+            Self::S3 { bucket, prefix } => [s3::for_reads(bucket)?, s3::for_writes(bucket)?]
+                .map(|it| Arc::new(PrefixStore::new(it, prefix.clone())) as _),
         };
-        Ok(Objects(store, address))
+        Ok(Objects { reads, writes, address })
     }
 }
 
 impl Objects {
     /// Returns false if a file that it may not replace is in the way.
     async fn write(&self, name: &str, content: Bytes, mode: PutMode) -> Result<bool> {
-        if let Address::Directory(root) = self.1.clone() {
+        if let Address::Directory(root) = self.address.clone() {
             let (name, may_replace) = (name.to_owned(), mode == PutMode::Overwrite);
             let write = move || drafts::write(&root, &name, &content, may_replace);
             return Ok(spawn_blocking(write).await??);
         }
-        match self.0.put_opts(&name.into(), content.into(), mode.clone().into()).await {
+        let (path, patience) = (name.into(), s3::time_to_write(content.len()));
+        let put = self.writes.put_opts(&path, content.into(), mode.clone().into());
+        match timeout(patience, put).await.context("S3 did not answer in time")? {
             Err(Error::AlreadyExists { .. }) if mode == PutMode::Create => Ok(false),
             result => Ok(result.map(|_| true)?),
         }
@@ -106,14 +102,14 @@ impl Objects {
 
 impl Place for Objects {
     async fn get(&self, name: &str) -> Result<Option<Bytes>> {
-        match self.0.get(&name.into()).await {
+        match self.reads.get(&name.into()).await {
             Err(Error::NotFound { .. }) => Ok(None),
             object => Ok(Some(object?.bytes().await?)),
         }
     }
 
     async fn has(&self, name: &str) -> Result<bool> {
-        match self.0.get_range(&name.into(), 0..1).await {
+        match self.reads.get_range(&name.into(), 0..1).await {
             Err(Error::NotFound { .. }) => Ok(false),
             found => Ok(found.map(|_| true)?),
         }
@@ -129,7 +125,7 @@ impl Place for Objects {
 
     async fn list(&self, directory: &str) -> Result<Vec<String>> {
         Ok(self
-            .0
+            .reads
             .list(Some(&directory.into()))
             .map_ok(|it| it.location.into())
             .try_collect()
@@ -138,11 +134,11 @@ impl Place for Objects {
 
     async fn remove(&self, names: Vec<String>) -> Result<()> {
         let paths = stream::iter(names).map(|name| Ok(Path::parse(name)?)).boxed();
-        Ok(self.0.delete_stream(paths).try_for_each(async |_| Ok(())).await?)
+        Ok(self.reads.delete_stream(paths).try_for_each(async |_| Ok(())).await?)
     }
 
     async fn remove_drafts(&self, of: fn(&str) -> bool) -> Result<usize> {
-        let Address::Directory(root) = self.1.clone() else { return Ok(0) };
+        let Address::Directory(root) = self.address.clone() else { return Ok(0) };
         Ok(spawn_blocking(move || drafts::remove(&root, of)).await??)
     }
 }

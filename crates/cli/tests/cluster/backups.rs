@@ -455,7 +455,7 @@ async fn backups_go_to_s3_during_sales_and_the_last_is_restored_after_pruning() 
     let with_s3 = |words: &str, paths: &[&Path]| {
         let mut command = ledgerline(words, paths);
         command.env_clear().envs(CREDENTIALS).env("AWS_ENDPOINT", &endpoint);
-        outcome(command.env("AWS_ALLOW_HTTP", "true"))
+        outcome(&mut command)
     };
     let (cluster, restored) = (Cluster::small().await, dir.path().join("restored"));
     let load = Load::start(&cluster).await;
