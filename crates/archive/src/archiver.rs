@@ -41,6 +41,8 @@ pub struct Archiver<'a, S, P> {
     archive: &'a Archive<P>,
     report: Report<'a>,
     is_continuous: bool,
+    /// That of the first segment, if there is no intact one to go on from.
+    first_number: u64,
     /// The last segment that is known to be in the archive.
     tail: RefCell<Option<Summary>>,
     bases: Cell<u64>,
@@ -128,25 +130,27 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
         is_continuous: bool,
         report: Report<'a>,
     ) -> Result<Self> {
-        let Head { segments, bases } = archive.head().await?;
+        let Head { segments, bases } = archive.mended_head().await?;
         let tail = match segments.checked_sub(1) {
-            Some(last) => Some(archive.summary(last).await?),
+            Some(last) => archive.segment_if_intact(last).await?.map(|it| it.summary),
             None => None,
         };
-        let (tail, (owed, owed_index, stored_layout)) = (tail.into(), Default::default());
+        let (tail, (owed, owed_index, stored_layout, standstill)) =
+            (tail.into(), Default::default());
         let [bases, bases_at_tail] = [bases; 2].map(Cell::new);
         Ok(Self {
             source,
             archive,
             report,
             is_continuous,
+            first_number: segments,
             tail,
             bases,
             bases_at_tail,
             owed,
             owed_index,
             stored_layout,
-            standstill: None.into(),
+            standstill,
         })
     }
 
@@ -275,7 +279,7 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
                         let layout = self.stored_layout.borrow().clone().unwrap_or(layout.clone());
                         end_of_log(self.source, &layout.groups[0]).await
                     });
-                    self.owed_index.set(end.await.index);
+                    self.owed_index.set(end.await.1.index);
                     asked_in = Some(tail.chain);
                 }
                 Some(tail)
@@ -395,12 +399,9 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
                 < self.owed_index.get().min(catalog_index(&draft.segment.summary));
         let is_stale = self.source.now().abs_diff(draft.began) >= IDLE_PERIOD;
         if draft.is_urgent || is_owed || has_more || is_stale && !draft.segment.logs.is_empty() {
-            // What was logged after `fresh` may be for a shard that is newer still.
-            if draft.is_urgent
-                && draft.segment.summary.cursors.iter().any(|(_, it)| it.mark > fresh)
-                && let Ok((_, layout)) = self.hold(std::iter::empty()).await
-            {
-                draft.segment.summary.layout = layout.version.max(tail.layout);
+            if draft.is_urgent {
+                // The last commits of a cluster that is failing are worth more than that.
+                _ = self.add_what_commits_rest_on(&mut draft).await;
             }
             let has_the_tail = self.archive.place.has(&segment_name(tail.number)).await?;
             let is_own = self.append(&draft.segment).await?;
@@ -408,6 +409,12 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
                 gap.or((!has_the_tail).then(|| format!("{} has gone", segment_name(tail.number))));
             // The other archiver may have what this one found lost.
             gap = gap.filter(|_| is_own);
+            if has_more && !self.is_continuous {
+                let entries = draft.segment.logs.iter().flat_map(|(_, it)| &it.entries);
+                (self.report)(Progress::Copied {
+                    bytes: entries.map(|it| it.data.len() as u64).sum(),
+                });
+            }
             let summary = &draft.segment.summary;
             *slot = is_own.then(|| Draft::after(summary, draft.read_from, self.source.now()));
         } else {
@@ -420,6 +427,20 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
             self.begin_chain(tail).await?;
         }
         setback.map_or(Ok(has_more), Err)
+    }
+
+    /// A commit that has just been read may be of a newer shard than the draft has, and of a newer second.
+    async fn add_what_commits_rest_on(&self, draft: &mut Draft) -> Result<()> {
+        let (_, layout) = self.hold(std::iter::empty()).await?;
+        draft.segment.summary.layout = layout.version.max(draft.segment.summary.layout);
+        let (node, end) = end_of_log(self.source, &layout.groups[0]).await?;
+        if catalog_index(&draft.segment.summary) < end.index {
+            let next = Borrow::Log { after: draft.segment.summary.cursors[0].1 };
+            if let Lent::Log(stretch) = self.source.borrow(node, Topology::CATALOG, next).await? {
+                draft.add(Topology::CATALOG, *stretch)?;
+            }
+        }
+        Ok(())
     }
 
     /// Reads until the mark has reached `fresh`. Returns true if it stops sooner for lack of room.
@@ -464,10 +485,11 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
     async fn begin_chain(&self, tail: Option<Summary>) -> Result<()> {
         let (_, layout) = self.source.follow(Vec::new()).await?;
         let (_, layout) = self.hold(coordinator_groups(&layout).map(|it| (it.id, 0))).await?;
-        let end = async |group: &Group| Ok((group.id, end_of_log(self.source, group).await?));
+        let end = async |group: &Group| Ok((group.id, end_of_log(self.source, group).await?.1));
         let ends = coordinator_groups(&layout).map(end);
         let cursors = join_all(ends).await.into_iter().collect::<Result<Vec<_>>>()?;
-        let (number, dates) = tail.map_or_else(Default::default, |it| (it.number + 1, it.dates));
+        let (number, dates) =
+            tail.map_or((self.first_number, Vec::new()), |it| (it.number + 1, it.dates));
         let dates = dates::after_a_gap(&dates);
         let (resolved, layout) = (lowest_mark(&cursors), layout.version);
         let summary = Summary { number, chain: number, resolved, layout, cursors, dates };

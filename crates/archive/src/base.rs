@@ -4,13 +4,13 @@
 //! by then, and so in any later checkpoint of that shard. All others are in the archive.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::{cell::RefCell, pin::pin, time::Duration};
+use std::{cell::RefCell, pin::pin, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledgerline_coordinator::history;
 use ledgerline_follow::Lenders;
-use ledgerline_model::{ByGroup, Group, GroupId, GroupKind, Timestamp, Topology};
+use ledgerline_model::{ByGroup, Group, GroupId, GroupKind, Timestamp, Topology, layout::Layout};
 use ledgerline_participant::restore::saved_places;
 use ledgerline_protocol::lending::{Borrow, Lent, LogCursor};
 use ledgerline_protocol::{FeedOffset, codec};
@@ -21,6 +21,7 @@ use crate::files::{Archive, Base, PIECE_BYTES, Part, StoredRun, Summary, base_of
 use crate::{Place, Progress, Report, Source, losses::Losses};
 
 const GROUPS_AT_ONCE: usize = 4;
+const LAYOUT_TRIES: usize = 5;
 /// For one replica to take a checkpoint.
 const PATIENCE: Duration = Duration::from_secs(5);
 
@@ -70,7 +71,7 @@ impl<'a, S: Source, P: Place> BaseTaker<'a, S, P> {
 
     /// `start` is the archive's last segment.
     pub async fn take(&self, start: &Summary) -> Result<Base> {
-        let (_, layout) = self.source.follow(Vec::new()).await?;
+        let layout = self.layout().await?;
         (self.report)(Progress::Step("Copying each group's files", layout.groups.len() as u64));
         let groups = layout.groups.iter().filter(|it| it.store().is_none()).zip(&start.cursors);
         let copy = async |(group, (_, after)): (_, &(_, LogCursor))| {
@@ -90,7 +91,7 @@ impl<'a, S: Source, P: Place> BaseTaker<'a, S, P> {
             }
         }
 
-        let (_, layout) = self.source.follow(Vec::new()).await?;
+        let layout = self.layout().await?;
         let shards = Vec::from_iter(layout.serving_shards());
         let is_known =
             |id: &GroupId| shards.iter().any(|it| it.id == *id) || layout.has_retired(*id);
@@ -125,6 +126,17 @@ impl<'a, S: Source, P: Place> BaseTaker<'a, S, P> {
         let Summary { number: segment, chain, .. } = *start;
         let number = self.number;
         Ok(Base { number, unix_ms: 0, chain, segment, earliest, layout, parts, losses })
+    }
+
+    /// One request that fails is no reason to give up all that has been copied.
+    async fn layout(&self) -> Result<Arc<Layout>> {
+        let mut tries = 1;
+        loop {
+            match self.source.follow(Vec::new()).await {
+                Err(_) if tries < LAYOUT_TRIES => tries += 1,
+                answer => return Ok(answer?.1),
+            }
+        }
     }
 
     /// Copies a fresh checkpoint that is at `least` at this index, and passes the check.

@@ -323,6 +323,18 @@ impl<P: Place> Archive<P> {
         Ok(Head { bases: head.bases.max(bases), ..head })
     }
 
+    /// For a writer, who goes on from the files that there are.
+    pub(crate) async fn mended_head(&self) -> Result<Head> {
+        let is_broken = match self.find::<Head>(HEAD).await {
+            Err(error) if error.is::<Damaged>() => true,
+            noted => noted?.is_none() && self.has_a_base().await?,
+        };
+        if is_broken {
+            self.put_head(self.listed_head().await?).await?;
+        }
+        self.head().await
+    }
+
     /// As the other files show it. Nothing then tells whether the last ones are missing.
     pub(crate) async fn listed_head(&self) -> Result<Head> {
         let after = |last: Option<u64>| last.map_or(0, |it| it + 1);

@@ -56,7 +56,7 @@ pub trait Place {
 /// The cluster that is archived. No call takes for ever.
 pub trait Source: Replicas {
     /// Passes each decision group its hold. Returns a fresh timestamp, which their marks are asked to reach,
-    /// and the layout.
+    /// and the layout. Without holds, it waits a moment for the catalog to log that timestamp's date.
     async fn follow(&self, holds: Vec<(GroupId, Hold)>) -> Result<(Timestamp, Arc<Layout>)>;
     /// Since 1970.
     fn now(&self) -> Duration;

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use futures_util::future::join_all;
+use futures_util::{StreamExt, future::ready, stream::FuturesUnordered};
 use ledgerline_model::{Group, NodeId};
 use ledgerline_protocol::lending::{Borrow, Lent, LogCursor};
 
@@ -30,16 +30,20 @@ fn member(group: &Group, passed_over: usize) -> NodeId {
     group.members[group.members.len() - 1 - passed_over % group.members.len()]
 }
 
-/// Where the group's log ends, by the replica that has got furthest. A minority may be cut off, and far behind.
-pub async fn end_of_log(replicas: &impl Replicas, group: &Group) -> Result<LogCursor> {
-    let ask = |&node| replicas.borrow(node, group.id, Borrow::End);
-    let answers =
-        Vec::from_iter(join_all(group.members.iter().map(ask)).await.into_iter().flatten());
-    let ends =
-        answers.iter().filter_map(|it| if let Lent::End(end) = it { Some(*end) } else { None });
-    let furthest = ends.max_by_key(|it| (it.mark, it.term, it.index));
-    let furthest = furthest.filter(|_| answers.len() >= group.members.majority());
-    furthest.with_context(|| format!("waiting for a majority of {}", group.name))
+/// The replica that has got furthest, and where its log ends. A minority may be cut off, and far behind.
+pub async fn end_of_log(replicas: &impl Replicas, group: &Group) -> Result<(NodeId, LogCursor)> {
+    let ask = async |node| Some((node, replicas.borrow(node, group.id, Borrow::End).await.ok()?));
+    let mut coming =
+        FuturesUnordered::from_iter(group.members.into_iter().map(ask)).filter_map(ready);
+    let mut answers: Vec<_> = coming.by_ref().take(group.members.majority()).collect().await;
+    let is_majority = answers.len() == group.members.majority();
+    answers.extend(coming.take_until(replicas.sleep(LONGEST_PAUSE)).collect::<Vec<_>>().await);
+    let end = |(node, lent)| if let Lent::End(end) = lent { Some((node, end)) } else { None };
+    let furthest =
+        answers.into_iter().filter_map(end).max_by_key(|(_, it)| (it.mark, it.term, it.index));
+    furthest
+        .filter(|_| is_majority)
+        .with_context(|| format!("waiting for a majority of {}", group.name))
 }
 
 impl Lenders {

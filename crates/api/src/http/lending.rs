@@ -6,7 +6,7 @@ use axum::Json;
 use futures_util::future::join_all;
 use ledgerline_model::{GroupId, Invalid, Timestamp, limits};
 use ledgerline_protocol::lending::{Addressed, Borrow, Follow, Followed, Hold};
-use ledgerline_protocol::{Admin, ReadPlan, Request, Response, Unavailable, codec};
+use ledgerline_protocol::{Admin, DateQuestion, ReadPlan, Request, Response, Unavailable, codec};
 use serde::de::DeserializeOwned;
 
 use super::decode::{self, Body, Segment};
@@ -23,6 +23,9 @@ pub async fn hold(api: Api, body: Body) -> Result<Json<Followed>, Problem> {
     let hold_of = |group| holds.iter().find(|it| it.0 == group).copied();
     let holds = Vec::from_iter(topology.decision_groups().iter().filter_map(|it| hold_of(it.id)));
     let through = api.fresh_timestamp(limits::TIMEOUT_DEFAULT).await?;
+    if holds.is_empty() {
+        api.node.call(Request::Date(DateQuestion::DatesOf(vec![through])), FOLLOW_TIMEOUT).await;
+    }
     api.follow(holds, through).await?;
     Ok(Json(Followed { through, layout: api.topology().version() }))
 }

@@ -100,8 +100,8 @@ impl Point {
         ensure!(!reaches.is_empty(), "no base is left that the log reaches");
         let Instant::At(through) = instant else {
             bail!(
-                "the archive does not reach that date. `ledgerline archive verify` shows those \
-                 that it does, and without --at, all of it is restored"
+                "the archive does not reach that date, or the cluster recorded no dates then. \
+                 `ledgerline archive verify` shows its reach, and without --at, all of it is restored"
             );
         };
         let reaches = reaches.iter().rev().map(|(first, last)| format!("{first} to {last}"));

@@ -78,8 +78,12 @@ impl Narrator {
         }
         self.last_progress.set(Instant::now());
         if bar.is_hidden() && self.last_line.get().elapsed() >= QUIET {
-            let (done, parts) = (bar.position(), bar.length().unwrap_or(0));
-            note!("{}: {done} of {parts} {}", bar.prefix(), bar.message());
+            match bar.length() {
+                Some(parts) => {
+                    note!("{}: {} of {parts} {}", bar.prefix(), bar.position(), bar.message())
+                }
+                None => note!("Copying the log: {}", bar.message()),
+            }
             self.last_line.set(Instant::now());
         }
     }

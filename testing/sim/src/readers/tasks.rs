@@ -12,7 +12,7 @@ use ledgerline_archive::Source;
 use ledgerline_follow::Replicas;
 use ledgerline_model::{GroupId, NodeId, Timestamp, Topology, layout::Layout};
 use ledgerline_protocol::lending::{Borrow, Follow, Hold, Lent};
-use ledgerline_protocol::{Admin, ReadPlan, Request, RequestId, Response};
+use ledgerline_protocol::{Admin, DateQuestion, ReadPlan, Request, RequestId, Response};
 
 use crate::cluster::{Cluster, Reply};
 use crate::{Dice, Time, ms, unix_ms};
@@ -182,6 +182,9 @@ impl Source for World {
             Some(Response::Read(response)) => response.snapshot,
             other => bail!("{other:?}"),
         };
+        if holds.is_empty() {
+            self.call(node, Request::Date(DateQuestion::DatesOf(vec![through]))).await;
+        }
         let follow =
             |(group, hold)| self.call(node, Request::Follow(Follow { group, through, hold }));
         join_all(holds.into_iter().map(follow)).await;

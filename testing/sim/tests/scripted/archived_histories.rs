@@ -1,17 +1,17 @@
 //! Archives and the change feed never mix two histories, and an archive restores just what `verify` lists.
 
-use std::{sync::Arc, time::Duration};
+use std::{cell::Cell, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_archive::restore::{Instant, Point};
-use ledgerline_archive::{Archiver, Limit, Reach, Source};
+use ledgerline_archive::{Archiver, Limit, Progress, Reach, Source};
 use ledgerline_follow::Replicas;
 use ledgerline_history::Ask;
 use ledgerline_model::{
-    GroupId, NodeId, Outcome, ReadRequest, Timestamp, Topology, layout::Layout,
+    AppId, GroupId, NodeId, Outcome, ReadRequest, Timestamp, Topology, layout::Layout,
 };
 use ledgerline_protocol::lending::{Borrow, Follow, Hold, Lent};
-use ledgerline_protocol::{Request, Response};
+use ledgerline_protocol::{DateQuestion, Request, Response, TxnKey};
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::cluster::{Cluster, platter::Directory};
 use ledgerline_sim::readers::{Consumer, Shelf, World, at_once, restore};
@@ -86,6 +86,11 @@ impl Script {
             let archiver = Archiver::new(&source, &archive, true, &|_| ()).await?;
             Ok(archiver.copy_logs_during(archiver.catch_up()).await)
         })?
+    }
+
+    fn answer_to(&mut self, request: Request) -> Result<Response> {
+        let world = self.tasks().world.clone();
+        self.complete(async move { world.call(C0, request).await })?.context("no answer")
     }
 
     fn restored_from(&self, shelf: &Shelf, instant: Instant, seed: u64) -> Result<Self> {
@@ -412,4 +417,98 @@ fn a_chain_that_overlaps_the_one_before_undoes_no_commit_twice() -> Result<()> {
     script.go_on_from(Topology::CATALOG, Default::default());
     script.copy_the_log(Outdated(world, layout.into(), Some(end)), &shelf)?;
     script.restored_from(&shelf, Instant::At(instant), 1).map(drop)
+}
+
+#[test]
+fn an_archiver_goes_on_after_damage_to_the_head_or_the_last_segment() -> Result<()> {
+    for prefix in ["head", "log/"] {
+        let (mut script, shelf) = Script::with_a_shelf();
+        script.archive_to(&shelf)?;
+        let last = shelf.files.borrow().keys().rfind(|it| it.starts_with(prefix)).cloned();
+        shelf.files.borrow_mut().insert(last.context(LOST_TRACK)?, "damaged".into());
+        script.sale_of("1")?;
+        script.archive_to(&shelf)?;
+        script.restored_from(&shelf, Instant::Latest, 1)?.finds_sold(&["1"])?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_backup_that_copies_a_long_log_tells_of_its_progress() -> Result<()> {
+    let (mut script, shelf) = Script::with_a_shelf();
+    script.archive_to(&shelf)?;
+    let mut dice = Dice::new(1);
+    for _ in 0..60 {
+        let value = String::from_iter((0..100_000).map(|_| dice.alphanumeric()));
+        script.commit_unlogged(C0, vec![ops::put("block", "1", &value)])?;
+    }
+    let (world, archive) = (script.tasks().world.clone(), at_once(shelf.archive())?);
+    script.complete(async move {
+        let has_told = Cell::new(false);
+        let report =
+            |it: Progress| has_told.update(|was| was || matches!(it, Progress::Copied { .. }));
+        let archiver = Archiver::new(&world, &archive, false, &report).await?;
+        archiver.copy_logs_during(archiver.catch_up()).await;
+        has_told.get().then_some(()).context("it would be taken to have stalled")
+    })?
+}
+
+/// A cluster whose decision logs are read three seconds after the catalog's.
+struct HeldUp(World);
+
+impl Replicas for HeldUp {
+    async fn borrow(&self, node: NodeId, group: GroupId, borrow: Borrow) -> Result<Lent> {
+        self.0.sleep(ms(if group == DECISIONS { 3_000 } else { 0 })).await;
+        self.0.borrow(node, group, borrow).await
+    }
+
+    async fn sleep(&self, duration: Duration) {
+        self.0.sleep(duration).await;
+    }
+}
+
+impl Source for HeldUp {
+    async fn follow(&self, holds: Vec<(GroupId, Hold)>) -> Result<(Timestamp, Arc<Layout>)> {
+        self.0.follow(holds).await
+    }
+
+    fn now(&self) -> Duration {
+        self.0.now()
+    }
+}
+
+#[test]
+fn the_last_commit_of_an_archive_keeps_its_date() -> Result<()> {
+    let (mut script, shelf) = Script::with_a_shelf();
+    script.archive_to(&shelf)?;
+    let (source, archive) = (HeldUp(script.tasks().world.clone()), at_once(shelf.archive())?);
+    script.tasks().spawn(async move {
+        let archiver =
+            Archiver::new(&source, &archive, true, &|_| ()).await.expect("nothing fails");
+        archiver.copy_logs_during(archiver.catch_up()).await;
+    });
+    script.run_for(ms(2_000));
+    let sale = script.sale_of("1")?;
+    script.run_for(ms(1_500));
+    script.tasks().kill_all();
+    let question = Request::Date(DateQuestion::DatesOf(vec![sale]));
+    let mut new = script.restored_from(&shelf, Instant::At(sale), 1)?;
+    let [was, is] = [script.answer_to(question.clone())?, new.answer_to(question)?];
+    ensure!(
+        matches!((&was, &is), (Response::Dates(a), Response::Dates(b)) if a == b),
+        "{was:?}, {is:?}"
+    );
+    Ok(())
+}
+
+#[test]
+fn a_cancellation_from_before_a_restore_stands_for_an_administrator_too() -> Result<()> {
+    let (mut script, shelf) = Script::with_a_shelf();
+    let txn = TxnKey { id: script.new_id(0), app: AppId(7) };
+    script.answer_to(Request::Resolve(txn, None))?;
+    script.archive_to(&shelf)?;
+    let mut new = script.restored_from(&shelf, Instant::Latest, 1)?;
+    let answer = new.answer_to(Request::ResolveAsAdmin(txn, None))?;
+    ensure!(matches!(answer, Response::Decided(Outcome::Aborted { .. })), "{answer:?}");
+    Ok(())
 }

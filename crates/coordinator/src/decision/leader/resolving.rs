@@ -41,11 +41,12 @@ impl DecisionLeader {
                         .get(&txn)
                         .is_none_or(|it| it.proposed.is_none() || it.is_cancelled) =>
             {
-                // The answer waits for the second record, and so for both.
+                // The answer waits for the second record, and so for both. After a restore that one says
+                // "expired", so an outcome that is known is left for when the gateway asks again.
+                let caller =
+                    Some(caller).filter(|_| own.is_none() || !cx.state.may_have_lost(txn.id));
                 let first = own.map_or_else(|| self.cancel(None, txn, cx), |_| Ok(()));
-                first
-                    .and_then(|()| self.cancel(Some(caller), TxnKey { app: ANY_APP, ..txn }, cx))
-                    .err()
+                first.and_then(|()| self.cancel(caller, TxnKey { app: ANY_APP, ..txn }, cx)).err()
             }
             (Some(response), _) => Some(response),
             (None, Request::Resolve(..) | Request::ResolveAsAdmin(..)) => {
