@@ -5,6 +5,7 @@ import os
 import signal
 import socket
 import threading
+import time
 from concurrent.futures import Future, ThreadPoolExecutor
 
 import httpx
@@ -12,6 +13,7 @@ import pytest
 
 from harness import PATIENCE, seats
 from ledgerline import Client, OutcomeUnknown
+from ledgerline._calls import Favourite
 from ledgerline._window import Window
 
 
@@ -72,6 +74,14 @@ def test_calls_with_short_timeouts_do_not_all_go_to_one_silent_coordinator():
             listener.settimeout(1)
             with listener.accept()[0] as connection:
                 assert connection.recv(4) == b"POST"
+
+
+def test_a_call_that_is_given_up_does_not_leave_a_coordinator_that_answers_others(monkeypatch):
+    monkeypatch.setattr(time, "monotonic", lambda: 100.0)
+    favourite = Favourite(3)
+    favourite.note_answer(1, 0.01)
+    favourite.note_silence(1, since=90.0)
+    assert favourite.index == 1
 
 
 @pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")

@@ -143,3 +143,21 @@ def test_a_queue_passes_a_page_that_is_too_large_for_one_commit(guide, add, work
         client.commit(orders.put("bob", name, {"text": "x" * 200_000}), getattr(guide, add)(name))
     assert work_off(getattr(guide, worker), guide.mark_printed) == len(names)
     assert all(client.read(orders.get("bob", name)).value["printed"] for name in names)
+
+
+@QUEUES
+def test_a_worker_blames_no_item_that_a_rival_has_just_done(guide, add, worker, monkeypatch):
+    client, name, worker = guide.client, f"raced-{worker}", getattr(guide, worker)
+    client.commit(getattr(guide, add)(name))
+
+    def work(item):
+        return seats.add("raced", item, 1)
+
+    def lose_the_race(*ops):
+        monkeypatch.undo()
+        assert worker(work) == 1
+        raise Aborted(None, "insufficient_funds", len(ops) - 1)
+
+    monkeypatch.setattr(client, "commit", lose_the_race)
+    assert worker(work) == 0
+    assert client.read(seats.get("raced", name)).value == 1

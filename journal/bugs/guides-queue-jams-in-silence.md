@@ -6,7 +6,7 @@
 
 **Cause.** Both recipes took every abort for a rival worker's.
 
-**Fix.** They share `commit_a_page`. Only a failed claim counts as a rival, and the page is then read again. Any other refusal halves the page, and that of a single item is raised.
+**Fix.** They share `commit_a_page`. A refusal halves the page, and that of a single item is raised, [unless a rival has done it](guides-queue-blames-a-finished-item.md).
 To skip the bad item was rejected, since a log's order may matter, and only the application can know.
 
 **Cost.** A bad item costs a few dozen refused commits before it is raised.

@@ -6,7 +6,7 @@
 
 **Cause.** Each call began at the favourite and gave it a second. Only an answer from another moved the favourite.
 
-**Fix.** A call that ends without an answer, even by cancellation, moves the favourite on, unless another call has done so.
+**Fix.** Calls that end without an answer, even by cancellation, move the favourite on [once it has been silent for a while](python-returns-to-a-frozen-coordinator.md).
 
 **Cost.** During an outage of the whole cluster, calls go round the coordinators.
 

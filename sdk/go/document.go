@@ -9,8 +9,9 @@ import (
 	"unicode/utf8"
 )
 
-// The encoder always escapes these two. The first pair passes over an escaped backslash.
-var unescapeSeparators = strings.NewReplacer(`\\`, `\\`, `\u2028`, "\u2028", `\u2029`, "\u2029")
+// The encoder always escapes the two separators, and a MarshalJSON method usually escapes HTML.
+// The first pair passes over an escaped backslash.
+var unescape = strings.NewReplacer(`\\`, `\\`, `\u2028`, "\u2028", `\u2029`, "\u2029", `\u003c`, "<", `\u003e`, ">", `\u0026`, "&")
 
 // documentText is [json.Marshal], but it refuses text that is not UTF-8, which that would replace.
 // Nor does it escape more than it must, since the limit on a document's size counts what is sent.
@@ -22,12 +23,13 @@ func documentText(body any) (string, error) {
 		return "", err
 	}
 	text := strings.TrimSuffix(written.String(), "\n")
-	// The encoder writes this escape only for a bad byte, but a json.RawMessage may have it too.
-	if strings.Contains(text, `\ufffd`) && hasBadText(reflect.ValueOf(body), map[visit]bool{}) {
+	// A bad byte becomes U+FFFD, which good text may have too.
+	mayBeReplaced := strings.Contains(text, `\ufffd`) || strings.Contains(text, "\ufffd")
+	if mayBeReplaced && hasBadText(reflect.ValueOf(body), map[visit]bool{}) {
 		return "", errors.New("the document has text that is not UTF-8")
 	}
-	if strings.Contains(text, `\u202`) {
-		text = unescapeSeparators.Replace(text)
+	if strings.Contains(text, `\u`) {
+		text = unescape.Replace(text)
 	}
 	return text, nil
 }

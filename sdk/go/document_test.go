@@ -12,6 +12,7 @@ func TestADocumentIsSentNoLongerThanItWasRead(t *testing.T) {
 		"\"\u2028\ufffd\"": "\u2028\ufffd",
 		`"\\u2028\\ufffd"`: `\u2028\ufffd`,
 		`["\ufffd"]`:       []json.RawMessage{[]byte(`"\ufffd"`)},
+		`"<&>"`:            json.RawMessage(`"\u003c\u0026\u003e"`),
 	} {
 		op := Documents("orders").Put("p", "k", body)
 		if got := op.message.GetDoc().GetPut(); got != want || op.err != nil {

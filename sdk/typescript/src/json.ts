@@ -36,7 +36,8 @@ export function parseJson(text: string): Json {
 
 /**
  * Takes what `JSON.stringify` does, and also a `bigint` and an `ExactNumber`. It refuses what that
- * would turn into `null` or `{}`: a NaN, an invalid date, a `Map`, a `Set` or a promise.
+ * would turn into `null` or `{}`: a NaN, an invalid date, `undefined` in an array, or an object
+ * whose content is not in its fields, such as a `Map` or a promise.
  */
 export function stringifyJson(document: unknown): string {
   const text = json.stringify(document, function (key, value) {
@@ -46,9 +47,8 @@ export function stringifyJson(document: unknown): string {
     if (typeof value === "number" && !Number.isFinite(value)) {
       throw new RangeError(`JSON has no number ${value}`);
     }
-    if (value === null && this[key] instanceof Date) throw new TypeError("a date is invalid");
-    if (value instanceof Map || value instanceof Set || value instanceof Promise) {
-      throw new TypeError(`a document cannot have a ${value.constructor.name}`);
+    if (isLost(this[key], value, Array.isArray(this))) {
+      throw new TypeError(`JSON cannot hold the value of "${key}", which is ${tagOf(this[key])}`);
     }
     return value;
   });
@@ -58,4 +58,16 @@ export function stringifyJson(document: unknown): string {
 
 function isExact(value: unknown): boolean {
   return typeof value === "bigint" || value instanceof ExactNumber;
+}
+
+/** `value` is what `toJSON` has made of `given`. */
+function isLost(given: unknown, value: unknown, isInArray: boolean): boolean {
+  if (value === null) return Number.isNaN(given?.valueOf?.());
+  if (["undefined", "function", "symbol"].includes(typeof value)) return isInArray;
+  const isOrdinary = /^\[object (Object|Array|String|Number|Boolean)]$/;
+  return typeof value === "object" && !isOrdinary.test(tagOf(value)) && !Object.keys(value).length;
+}
+
+function tagOf(value: unknown): string {
+  return Object.prototype.toString.call(value);
 }

@@ -87,7 +87,19 @@ test("a bigint keeps its digits, whatever the application's toJSON makes of it",
 });
 
 test("what JSON would write as empty or as null is refused", () => {
-  for (const value of [new Map([["a", 1]]), new Set([1]), Promise.resolve(1), new Date("soon")]) {
+  const others = [
+    [].keys(),
+    new ArrayBuffer(1),
+    [undefined],
+    { toJSON: () => null, valueOf: () => Number.NaN },
+  ];
+  for (const value of [
+    ...others,
+    new Map([["a", 1]]),
+    new Set([1]),
+    Promise.resolve(1),
+    new Date("soon"),
+  ]) {
     assert.throws(() => stringifyJson({ value }), TypeError);
   }
   assert.equal(stringifyJson([new Date(0)]), '["1970-01-01T00:00:00.000Z"]');

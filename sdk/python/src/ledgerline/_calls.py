@@ -36,6 +36,8 @@ SLOW_UPLOAD = 400_000
 # this much more. The margin is the one at which the cluster itself moves a leader.
 SLOW_ANSWERS = 5
 SLOW_MARGIN = 0.04
+# It is also left once calls that were given up have waited so long in all, since its last answer.
+LONGEST_SILENCE = 0.3
 # A read shares a request once so many others are under way, unless it wants larger pages.
 CROWD, SHARED_PAGE = 2, 100
 # It is sent again alone if that takes this much more than two of the quickest answers.
@@ -96,17 +98,24 @@ class Favourite:
     def __init__(self, count: int) -> None:
         self.index, self._count = random.randrange(count), count
         self.quickest, self._slow_answers = math.inf, 0
+        self._last_answer, self._silence = -math.inf, 0.0
 
     def note_answer(self, index: int, seconds: float) -> None:
+        self._last_answer, self._silence = time.monotonic(), 0.0
         self.quickest = min(self.quickest, seconds)
         is_slow = index == self.index and seconds > 2 * self.quickest + SLOW_MARGIN
         self.index, self._slow_answers = index, self._slow_answers + 1 if is_slow else 0
         if self._slow_answers == SLOW_ANSWERS:
-            self.leave(index)
+            self._leave(index)
 
-    def leave(self, index: int) -> None:
+    def note_silence(self, index: int, since: float) -> None:
         if index == self.index:
-            self.index, self._slow_answers = (index + 1) % self._count, 0
+            self._silence += time.monotonic() - max(since, self._last_answer)
+            if self._silence >= LONGEST_SILENCE:
+                self._leave(index)
+
+    def _leave(self, index: int) -> None:
+        self.index, self._slow_answers, self._silence = (index + 1) % self._count, 0, 0.0
 
 
 @dataclass(slots=True)
@@ -363,7 +372,8 @@ class Cluster:
         which must be waited for. So after one, a *patient* send stays open, for twice as long each
         time, while short ones go round the coordinators.
         """
-        deadline, first = time.monotonic() + self.timeout - spent, self._favourite.index
+        began, first = time.monotonic(), self._favourite.index
+        deadline = began + self.timeout - spent
         exchange = Exchange(method, path, body, id, results, deadline)
         short, tries, silences = PATIENCE + len(body or "") / SLOW_UPLOAD, 0, 0
         patient: Pending | None = None
@@ -417,7 +427,7 @@ class Cluster:
         finally:
             # A call with little time, or one that is cancelled, may have asked no other.
             if exchange.status is None:
-                self._favourite.leave(first)
+                self._favourite.note_silence(first, began)
             if patient:
                 exchange.unanswered = True
                 patient.cancel()
