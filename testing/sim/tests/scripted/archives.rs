@@ -267,3 +267,18 @@ fn a_pin_holds_on_an_empty_disk_that_is_smaller_than_the_logs_memory() -> Result
     ensure!(script.count_seats(snapshot)? == Some(1));
     Ok(())
 }
+
+// Known issue: broken-pin-is-renewed
+#[test]
+#[should_panic(expected = "a broken pin was renewed")]
+fn a_pin_that_a_filling_disk_has_broken_cannot_be_renewed() {
+    let (mut script, snapshot) = Script::with_a_pin(600).unwrap();
+    for node in SEATS {
+        let mut drive = script.cluster.host(node).drive.state();
+        let used: usize = drive.directories.values().map(|it| it.bytes()).sum();
+        drive.capacity_bytes = Some(used as u64 * 100 / 83);
+    }
+    script.run_for(ms(6_000));
+    assert!(script.count_seats(snapshot).unwrap().is_none(), "{LOST_TRACK}");
+    assert!(script.pin(600, Some(snapshot)).is_err(), "a broken pin was renewed");
+}
