@@ -84,6 +84,8 @@ impl Script {
         let archive = at_once(shelf.archive())?;
         self.complete(async move {
             let archiver = Archiver::new(&source, &archive, true, &|_| ()).await?;
+            // A new chain begins only once the old one has caught up.
+            archiver.copy_logs_during(source.sleep(ms(2_000))).await;
             Ok(archiver.copy_logs_during(archiver.catch_up()).await)
         })?
     }
@@ -310,14 +312,16 @@ fn a_full_archive_can_be_pruned() -> Result<()> {
     Ok(())
 }
 
-/// A cluster of which the archiver hears this layout, and perhaps this end of the first decision group's log.
-struct Outdated(World, Arc<Layout>, Option<Lent>);
+/// A cluster of which the archiver hears this layout, and some stale answers.
+struct Outdated(World, Arc<Layout>, Stale);
+
+type Stale = Box<dyn Fn(GroupId, Borrow) -> Option<Lent>>;
 
 impl Replicas for Outdated {
     async fn borrow(&self, node: NodeId, group: GroupId, borrow: Borrow) -> Result<Lent> {
-        match (&self.2, group, borrow) {
-            (Some(end), DECISIONS, Borrow::End) => Ok(end.clone()),
-            _ => self.0.borrow(node, group, borrow).await,
+        match self.2(group, borrow) {
+            Some(stale) => Ok(stale),
+            None => self.0.borrow(node, group, borrow).await,
         }
     }
 
@@ -346,7 +350,11 @@ fn a_segment_may_have_a_shard_that_is_newer_than_its_layout() -> Result<()> {
     script.run_for(ms(20_000));
     ensure!(script.cluster.topology.layout().has_retired(GroupId(2)), "{LOST_TRACK}");
     let sale = script.sale_of("1")?;
-    let source = Outdated(script.tasks().world.clone(), before.layout().clone().into(), None);
+    let source = Outdated(
+        script.tasks().world.clone(),
+        before.layout().clone().into(),
+        Box::new(|_, _| None),
+    );
     script.copy_the_log(source, &shelf)?;
     script.neither_lists_nor_restores(&shelf, sale)?;
     script.archive_to(&shelf)?;
@@ -395,7 +403,14 @@ fn a_backup_has_a_change_of_tokens_that_a_minority_has_not_heard_of() -> Result<
     script.run_for(ms(3_000));
     let caller = world.clone();
     script.complete(async move { caller.call(C0, register).await })?;
-    script.copy_the_log(world, &shelf)?;
+    // As if the first several members that it turned to were of that minority.
+    let (clock, until) = (world.clone(), world.now() + ms(5_000));
+    let stale = move |group, it| {
+        let is_of_its_log = matches!((group, it), (Topology::CATALOG, Borrow::Log { .. }));
+        (is_of_its_log && clock.now() < until).then_some(Lent::NotYet)
+    };
+    let layout = script.setup.topology.layout().clone();
+    script.copy_the_log(Outdated(world, layout.into(), Box::new(stale)), &shelf)?;
     let mut new = script.restored_from(&shelf, Instant::Latest, 1)?;
     let world = new.tasks().world.clone();
     let registry = new.complete(async move { world.call(C0, Request::Registry).await })?;
@@ -415,7 +430,10 @@ fn a_chain_that_overlaps_the_one_before_undoes_no_commit_twice() -> Result<()> {
     script.sale_of("2")?;
     script.archive_to(&shelf)?;
     script.go_on_from(Topology::CATALOG, Default::default());
-    script.copy_the_log(Outdated(world, layout.into(), Some(end)), &shelf)?;
+    let stale =
+        move |group, it| matches!((group, it), (DECISIONS, Borrow::End)).then(|| end.clone());
+    script.copy_the_log(Outdated(world, layout.into(), Box::new(stale)), &shelf)?;
+    ensure!(verify(&shelf)?[0].unreached.is_some(), "{LOST_TRACK}");
     script.restored_from(&shelf, Instant::At(instant), 1).map(drop)
 }
 
