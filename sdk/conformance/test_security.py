@@ -144,8 +144,7 @@ def test_an_authority_that_was_saved_with_a_byte_order_mark_is_trusted(
     language, secure_cluster, token, name, tmp_path
 ):
     saved = tmp_path / "ca.crt"
-    saved.write_text(
-        Path(secure_cluster.env["LEDGERLINE_CA"]).read_text(), "utf-8-sig", newline="\r\n"
-    )
+    marked = "\ufeff\n\ufeff" + Path(secure_cluster.env["LEDGERLINE_CA"]).read_text()
+    saved.write_text(marked, "utf-8", newline="\r\n")
     with driving(language, secure_cluster, TOKEN=token, CA=str(saved)) as driver:
         assert driver.commit(add(name, "n", 1))["outcome"] == "committed"

@@ -61,7 +61,10 @@ function parseUrl(given: string, hasCredentials: boolean): URL {
 }
 
 function trusting(caFile: string | undefined): tls.SecureContext {
-  const ca = caFile ? readFileSync(caFile) : undefined;
+  // A byte-order mark can hide the certificate that follows it.
+  const ca = caFile
+    ? Buffer.from(readFileSync(caFile, "utf8").replaceAll("\ufeff", ""))
+    : undefined;
   // This throws if the file holds no certificate, which a secure context would pass over.
   if (ca) new X509Certificate(ca);
   return tls.createSecureContext({ ca, allowPartialTrustChain: true });

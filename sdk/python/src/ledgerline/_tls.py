@@ -7,6 +7,7 @@ the usual checks, and before anything is sent, the node's own name is checked to
 import os
 import re
 import ssl
+from pathlib import Path
 from typing import Any
 
 NODE = re.compile(r"([^.]+)\..*\.ledgerline\.internal", re.IGNORECASE)
@@ -14,7 +15,9 @@ COORDINATOR = re.compile(r"coordinator(-[0-9]+)?", re.IGNORECASE)
 
 
 def trusting(ca_file: str | os.PathLike[str] | None) -> ssl.SSLContext:
-    context = ssl.create_default_context(cafile=ca_file)
+    # A byte-order mark can hide a certificate. Empty data would mean the system's authorities.
+    pem = None if ca_file is None else Path(ca_file).read_text("ascii", "ignore") + "\n"
+    context = ssl.create_default_context(cadata=pem)
     # The cluster's authority may be an intermediate one. This is the default from Python 3.13.
     context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
     context.sslsocket_class, context.sslobject_class = _Socket, _AsyncSession
