@@ -57,7 +57,8 @@ def write_witnesses(cluster: Path, witnesses: dict[str, str]) -> None:
     directory.parent.chmod(0o700)
     boot_id = Path("/proc/sys/kernel/random/boot_id").read_bytes()
     for name, content in witnesses.items():
-        # A file that is much younger than the date in it passes for a copy.
+        # A file that was made after the date in it, or changed long after, passes for a copy.
+        (directory / name).touch()
         while True:
             now_ns = time.time_ns()
             date = b"".join(map(varint, divmod(now_ns, 10**9)))
