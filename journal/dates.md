@@ -28,7 +28,7 @@ the entry under way, and the newest) is an end, or is under 3 s old by the lates
 | Date a spell afterwards, from elapsed time | Its entries have been read as null meanwhile. |
 
 **What failed.** Counting half of the clocks for everything failed `lasting::coordinators_that_restart_while_half_are_away_can_date_an_id`, so ids still go by a majority.
-Dropping each reading that fell behind its sender's last delayed the horizon's return, and failed a test in `clocks`. Now only the upper bound for dates is held up, for 0.2 s.
+Dropping each reading that fell behind its sender's last delayed the horizon's return, and failed a test in `clocks`. Now only the upper bound for dates is held up, for 0.3 s.
 The first version also stopped commits for 0.75 s when every clock was put back, which made outcomes expire late. The end is now logged before the last mark runs out.
 
 **Cost.** If the catalog's log takes nothing for 3 s, reads stop too, where they used to go on. Losing the date can hold up timestamps once for 0.75 s.

@@ -7,7 +7,7 @@
 **Cause.** The catalog's leader kept its term, and issued timestamps before it had heard any clock again.
 
 **Fix.** It issues none [until a current mark is logged](../dates.md#a-date-is-true-or-absent). Readings that waited out the pause in a socket would say
-that no time had passed, so the upper bound on the date falls by over a second only once it has stayed low for 0.2 s.
+that no time had passed, so the upper bound on the date falls by over a second only once it has stayed low for 0.3 s.
 
 **Cost.** After a pause of over 2 s, the first timestamps wait for one reminder and one entry.
 

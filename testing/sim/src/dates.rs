@@ -16,7 +16,11 @@ impl Sim {
             topology.coordinators().iter().copied().filter(|&it| !topology.is_idle(it)).collect()
         };
         self.history.clocks = self.cluster.clock_errors.clone();
-        self.history.clocks.voters = self.cluster.every_topology().map(voters).collect();
+        self.history.clocks.voters = self
+            .cluster
+            .every_topology()
+            .flat_map(|it| [voters(it), it.coordinators().to_vec()])
+            .collect();
         self.history.has_old_timers =
             self.setup.topology.file().first_version < ClusterVersion::LENGTHENED_TIMERS;
     }

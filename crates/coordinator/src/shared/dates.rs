@@ -18,8 +18,8 @@ const FORGET_AFTER: Duration = Duration::from_secs(2);
 /// This node's two clocks have not moved apart by so much unless one has jumped or stood still.
 const JUMP_MS: i64 = 1_000;
 
-/// Reminders that were held up arrive together, within this time.
-const BACKLOG: Duration = Duration::from_millis(200);
+/// Within this time, reminders that were held up have all arrived, and a clock that was put right has said so.
+const BACKLOG: Duration = Duration::from_millis(300);
 
 /// Even a majority's jump ahead is doubted for this many periods of retention, and at least this long.
 const DOUBTED_PERIODS: u32 = 3;
@@ -29,8 +29,12 @@ const LEAST_DOUBT: Duration = Duration::from_secs(60);
 type Offset = i64;
 
 pub struct Dates {
-    /// The coordinators that hold a replica. One that has been replaced may be gone for good.
-    voters: Vec<NodeId>,
+    coordinators: Vec<NodeId>,
+    /// Those that hold a replica. One that has been replaced may be gone for good, so only these
+    /// count while no majority of all is heard.
+    holders: Vec<NodeId>,
+    /// How many count now, whether or not they are heard.
+    voters: usize,
     /// Bounds that are no further apart than this say what the date is, for all that it matters.
     narrow_ms: u64,
     now: Moment,
@@ -38,7 +42,10 @@ pub struct Dates {
     last_jump: Option<Moment>,
     /// What each coordinator last said, this one included, and when that was heard.
     heard: BTreeMap<NodeId, (Offset, Moment)>,
-    /// Those offsets, in order.
+    /// The clocks that have just jumped ahead of this one: where to, and when. They count as they were, until
+    /// every reading from before the jump is forgotten. Or clocks that are wrong in turn would make a majority.
+    leaps: BTreeMap<NodeId, (Offset, Moment)>,
+    /// The offsets of the voters that are heard, in order.
     sorted: Vec<Offset>,
     /// The latest date that a [quorum](Self::quorum) have said, word for word.
     reached_ms: Option<u64>,
@@ -65,7 +72,10 @@ impl Dates {
         let narrow_ms = quarter_retention_ms.min(limits::ID_AHEAD.as_millis() as u64);
         let doubt = retention.saturating_mul(DOUBTED_PERIODS).max(LEAST_DOUBT);
         Self {
-            voters: voters(topology),
+            coordinators: topology.coordinators().to_vec(),
+            holders: holders(topology),
+            voters: topology.coordinators().len(),
+            leaps: BTreeMap::new(),
             narrow_ms,
             now,
             own,
@@ -83,7 +93,7 @@ impl Dates {
     }
 
     pub fn set_topology(&mut self, topology: &Topology) {
-        self.voters = voters(topology);
+        (self.coordinators, self.holders) = (topology.coordinators().to_vec(), holders(topology));
         self.sort();
     }
 
@@ -107,7 +117,15 @@ impl Dates {
     }
 
     pub fn hear(&mut self, coordinator: NodeId, unix_ms: u64, believed_ms: Option<u64>) {
-        self.heard.insert(coordinator, (self.offset_of(unix_ms), self.now));
+        let mut offset = self.offset_of(unix_ms);
+        let since = self.leaps.remove(&coordinator).map_or(self.now, |(_, since)| since);
+        if let Some(&(before, _)) = self.heard.get(&coordinator)
+            && offset > before.max(self.own) + JUMP_MS
+            && self.now - since <= FORGET_AFTER
+        {
+            self.leaps.insert(coordinator, (std::mem::replace(&mut offset, before), since));
+        }
+        self.heard.insert(coordinator, (offset, self.now));
         self.believed = self.believed.or(believed_ms.map(|it| self.offset_of(it)));
         self.sort();
     }
@@ -141,7 +159,8 @@ impl Dates {
     }
 
     fn is_ceiling_in_doubt(&self) -> bool {
-        self.ceiling.is_some_and(|(_, behind_since)| behind_since.is_some())
+        let both = self.ceiling.zip(self.bounds_by(self.quorum()));
+        both.is_some_and(|((ceiling, _), (_, latest))| ceiling > latest + JUMP_MS)
     }
 
     /// The true date is within these. `None` unless a majority have been heard.
@@ -185,16 +204,24 @@ impl Dates {
     }
 
     fn sort(&mut self) {
-        self.heard
-            .retain(|node, (_, at)| self.now - *at <= FORGET_AFTER && self.voters.contains(node));
+        let Self { heard, coordinators, holders, now, .. } = self;
+        heard.retain(|node, (_, at)| *now - *at <= FORGET_AFTER && coordinators.contains(node));
+        self.leaps.retain(|node, _| heard.contains_key(node));
+        let voters = if 2 * heard.len() > coordinators.len() { &*coordinators } else { &*holders };
+        let votes = heard.iter().filter(|(node, _)| voters.contains(node));
+        self.voters = voters.len();
         self.sorted.clear();
-        self.sorted.extend(self.heard.values().map(|(offset, _)| offset));
+        self.sorted.extend(votes.clone().map(|(_, (offset, _))| offset));
         self.sorted.sort_unstable();
         let said = |(offset, at): &(Offset, Moment)| (at.0 / 1_000).saturating_add_signed(*offset);
-        let mut readings = Vec::from_iter(self.heard.values().map(said));
+        let mut readings = Vec::from_iter(votes.clone().map(|(_, it)| said(it)));
+        let mut with_leaps =
+            Vec::from_iter(votes.map(|(node, it)| self.leaps.get(node).unwrap_or(it).0));
+        with_leaps.sort_unstable();
         readings.sort_unstable();
         self.reached_ms = readings.into_iter().nth_back(self.quorum() - 1);
-        if let Some((earliest, latest)) = self.bounds_by(self.quorum()) {
+        if let Some((earliest, _)) = self.bounds_by(self.quorum()) {
+            let latest = with_leaps[self.quorum() - 1];
             let (ceiling, behind_since) = self.ceiling.get_or_insert((latest, None));
             if latest >= *ceiling - JUMP_MS
                 || self.now - *behind_since.get_or_insert(self.now) >= BACKLOG
@@ -224,13 +251,13 @@ impl Dates {
     fn quorum(&self) -> usize {
         let is_near =
             |known: Offset| self.sorted.iter().any(|it| it.abs_diff(known) <= self.narrow_ms);
-        let is_half = 2 * self.sorted.len() == self.voters.len();
+        let is_half = 2 * self.sorted.len() == self.voters;
         let will_half_do = is_half && self.believed.or(self.logged).is_some_and(is_near);
-        self.voters.len() / 2 + usize::from(!will_half_do)
+        self.voters / 2 + usize::from(!will_half_do)
     }
 
     fn bounds(&self) -> Option<(Offset, Offset)> {
-        self.bounds_by(self.voters.len() / 2 + 1)
+        self.bounds_by(self.voters / 2 + 1)
     }
 
     fn bounds_by(&self, clocks: usize) -> Option<(Offset, Offset)> {
@@ -247,7 +274,7 @@ impl Dates {
     }
 }
 
-fn voters(topology: &Topology) -> Vec<NodeId> {
+fn holders(topology: &Topology) -> Vec<NodeId> {
     topology.coordinators().iter().copied().filter(|&node| !topology.is_idle(node)).collect()
 }
 

@@ -617,3 +617,32 @@ fn the_history_shows_no_early_timer_under_an_old_id() -> Result<()> {
     ensure!(script.read_one(ops::get_timer("ann", "cart"))? == Answer::Timer(None));
     script.finish_with_timers()
 }
+
+#[test]
+fn clocks_that_are_fast_in_turn_lapse_no_cart() -> Result<()> {
+    let mut script = Script::with_a_buyer()?;
+    script.fill_cart(30_000)?;
+    for node in [C0, C1, C2, C1, C0, C2] {
+        script.cluster.host(node).clocks.jump_ms = HOUR_MS;
+        script.run_for(ms(3_000));
+        // Its last wrong reading goes on counting.
+        script.hold(move |(from, _), sent| from == node && sent.is_reminder());
+        script.cluster.host(node).clocks.jump_ms = 0;
+    }
+    script.run_for(ms(500));
+    script.lose_held();
+    script.ann_has_after(1_000, 70)?;
+    script.ann_has_after(12_000, 100)?;
+    script.finish_with_timers()
+}
+
+#[test]
+fn the_clocks_of_idle_coordinators_count() -> Result<()> {
+    let setup = Setup::steady(Shape::default()).with_spares(0, 2);
+    let mut script = Script::give_a_buyer(Script::with(setup))?;
+    script.fill_cart(10_000)?;
+    [C0, C1].into_iter().for_each(|node| script.cluster.host(node).clocks.jump_ms = HOUR_MS);
+    script.ann_has_after(9_000, 70)?;
+    script.ann_has_after(2_000, 100)?;
+    script.finish_with_timers()
+}
