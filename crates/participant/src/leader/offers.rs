@@ -5,14 +5,16 @@
 //! rows of timers that have ended are not read again. Whatever needs an offer behind it waits in a queue.
 //!
 //! Each [`Kind`] of offer has a window of its own, so timers that wait for a shard that is away hold up no others.
+//! Nor do their first offers: once one has timed out, those that need the same shards get only half of that window.
 
-use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
+use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry};
 use std::{ops::ControlFlow, time::Duration};
 
-use ledgerline_model::{Date, NodeId};
+use bytes::Bytes;
+use ledgerline_model::{Date, GroupId, NodeId, Topology};
 use ledgerline_protocol::timing::FIRING_TIMEOUT;
 use ledgerline_protocol::work::{self, Allowance, Work};
-use ledgerline_protocol::{Every, Moment, TimerOffer, ToCoordinator, probe};
+use ledgerline_protocol::{Every, Moment, Timer, TimerOffer, ToCoordinator, probe};
 use ledgerline_replica::Fetches;
 use ledgerline_storage::{Fault, Pins};
 
@@ -58,6 +60,8 @@ pub struct Offers {
     queues: [Queue; 3],
     most_queued: usize,
     outstanding: BTreeMap<Key, Offered>,
+    /// The shards of each offer that has lately timed out, and when.
+    stuck: BTreeMap<BTreeSet<GroupId>, Moment>,
     /// What the coordinator that answered last said.
     told: Date,
     /// How far it has followed that, and when it took the last step.
@@ -77,9 +81,15 @@ struct Queue {
     outstanding_bytes: usize,
 }
 
+impl Queue {
+    fn is_half_full(&self) -> bool {
+        2 * self.outstanding >= WINDOW || 2 * self.outstanding_bytes >= WINDOW_BYTES
+    }
+}
+
 struct Offered {
     kind: Kind,
-    bytes: usize,
+    timer: Bytes,
     at: Moment,
 }
 
@@ -93,6 +103,7 @@ impl Offers {
             queues: Default::default(),
             most_queued,
             outstanding: BTreeMap::new(),
+            stuck: BTreeMap::new(),
             told: Date(0),
             date: Date(0),
             stepped: Moment::default(),
@@ -132,7 +143,7 @@ impl Offers {
             return Ok(false);
         }
         self.follow_date(cx.now);
-        self.expire(cx.now);
+        self.expire(cx.now, &cx.setup.topology);
         let (slice, mut offers) = (Allowance::of(cx.setup.tuning.slice_work), Vec::new());
         let mut pins = std::mem::take(&mut self.pins);
         let has_more = match pins.lend(|| self.gather(slice, &mut offers, cx)) {
@@ -160,13 +171,19 @@ impl Offers {
     }
 
     fn want(&mut self, key: Key, kind: Kind) {
-        let (due, queue) =
-            (key::due(&key).unwrap_or(Date(0)), &mut self.queues[kind as usize].keys);
+        let due = key::due(&key).unwrap_or(Date(0));
         self.has_timers = true;
         // The cursor is beyond the date only if the date has gone back.
         if key >= self.cursor || due > self.date {
             self.return_to(key);
-        } else if queue.len() < self.most_queued {
+        } else {
+            self.enqueue(key, kind);
+        }
+    }
+
+    fn enqueue(&mut self, key: Key, kind: Kind) {
+        let queue = &mut self.queues[kind as usize].keys;
+        if queue.len() < self.most_queued {
             queue.push_back(key);
         } else if self.overlooked.as_ref().is_none_or(|lowest| key < *lowest) {
             self.overlooked = Some(key);
@@ -184,17 +201,19 @@ impl Offers {
     fn settle(&mut self, offered: &Offered) {
         let queue = &mut self.queues[offered.kind as usize];
         queue.outstanding -= 1;
-        queue.outstanding_bytes -= offered.bytes;
+        queue.outstanding_bytes -= offered.timer.len();
     }
 
-    fn expire(&mut self, now: Moment) {
+    fn expire(&mut self, now: Moment, topology: &Topology) {
         if !self.expiring.is_due(now) {
             return;
         }
+        self.stuck.retain(|_, at| now - *at < 2 * FIRING_TIMEOUT);
         let late = self.outstanding.extract_if(.., |_, it| now - it.at >= FIRING_TIMEOUT);
         for (key, offered) in Vec::from_iter(late) {
             probe!("a timer is offered again");
             self.settle(&offered);
+            self.stuck.insert(shards_of(&offered.timer, topology), now);
             let kind = if key::due(&key).is_some() { Kind::Repeated } else { Kind::Cancelled };
             self.want(key, kind);
         }
@@ -253,7 +272,7 @@ impl Offers {
             {
                 cx.replica.table().values(&key, |row| {
                     if let Some(Value::Blob(timer)) = view::decode(row).value {
-                        self.offer(key.clone(), &timer, kind, cx.now, offers);
+                        self.offer(key.clone(), &timer, kind, cx, offers);
                     }
                     ControlFlow::Break(())
                 })?;
@@ -283,7 +302,7 @@ impl Offers {
                 return Ok(false);
             }
             if let Some(Value::Blob(timer)) = view::decode(row).value {
-                self.offer(key.clone(), &timer, Kind::Due, cx.now, offers);
+                self.offer(key.clone(), &timer, Kind::Due, cx, offers);
             }
             self.cursor = key.clone().then(&[0]);
             rows.skip(&key)?;
@@ -300,21 +319,38 @@ impl Offers {
         key: Key,
         timer: &[u8],
         kind: Kind,
-        at: Moment,
+        cx: &Context,
         offers: &mut Vec<TimerOffer>,
     ) {
         let bytes = timer.len();
         work::charge(OFFER_WORK + BYTE_WORK * bytes as Work);
         self.has_timers = true;
-        if let Entry::Vacant(entry) = self.outstanding.entry(key) {
-            offers.push(TimerOffer {
-                is_cancelled: key::due(entry.key()).is_none(),
-                timer: timer.to_vec().into(),
-            });
-            entry.insert(Offered { kind, bytes, at });
+        if matches!(kind, Kind::Due)
+            && !self.stuck.is_empty()
+            && self.queues[kind as usize].is_half_full()
+            && self.stuck.contains_key(&shards_of(timer, &cx.setup.topology))
+        {
+            self.enqueue(key, Kind::Repeated);
+        } else if let Entry::Vacant(entry) = self.outstanding.entry(key) {
+            let (is_cancelled, timer) =
+                (key::due(entry.key()).is_none(), Bytes::copy_from_slice(timer));
+            offers.push(TimerOffer { is_cancelled, timer: timer.clone() });
+            entry.insert(Offered { kind, timer, at: cx.now });
             let queue = &mut self.queues[kind as usize];
             queue.outstanding += 1;
             queue.outstanding_bytes += bytes;
         }
     }
+}
+
+/// Those that its operations touch.
+fn shards_of(timer: &[u8], topology: &Topology) -> BTreeSet<GroupId> {
+    work::charge(OFFER_WORK + BYTE_WORK * timer.len() as Work);
+    let mut shards = BTreeSet::new();
+    for op in Timer::decode(timer, topology).into_iter().flat_map(|it| it.ops) {
+        if let Some(store) = topology.store_named(&op.store) {
+            shards.extend(op.action.partitions().map(|it| store.shard_of(it)));
+        }
+    }
+    shards
 }

@@ -646,3 +646,23 @@ fn the_clocks_of_idle_coordinators_count() -> Result<()> {
     script.ann_has_after(2_000, 100)?;
     script.finish_with_timers()
 }
+
+#[test]
+fn thousands_of_timers_for_a_dead_shard_delay_another_by_one_timeout() -> Result<()> {
+    let mut script = Script::with_a_buyer()?;
+    for batch in 0..30 {
+        let set = |number| {
+            let name = format!("{batch}-{number}");
+            let empty = vec![ops::doc(&name, "basket", doc::Change::Delete, None)];
+            ops::set_timer("others", &name, 3_000, empty, &name)
+        };
+        script.commit_unlogged(C2, (0..200).map(set).collect())?;
+    }
+    script.fill_cart(3_000)?;
+    ORDERS.into_iter().for_each(|node| script.cluster.crash(node));
+    script.ann_has_after(6_000, 100)?;
+    ORDERS.into_iter().for_each(|node| script.cluster.start(node));
+    script.run_for(ms(15_000));
+    ensure!(script.read_one(ops::get_timer("others", "29-199"))? == Answer::Timer(None));
+    script.finish_with_timers()
+}
