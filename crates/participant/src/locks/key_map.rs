@@ -59,8 +59,13 @@ impl<V> KeyMap<V> {
         }
     }
 
+    /// In no order.
+    pub fn iter(&self) -> impl Iterator<Item = (&Key, &V)> {
+        self.records.iter().flat_map(|keys| keys.iter_from::<[u8]>(&[]))
+    }
+
     pub fn values(&self) -> impl Iterator<Item = &V> {
-        self.records.iter().flat_map(|keys| keys.iter_from::<[u8]>(&[])).map(|(_, value)| value)
+        self.iter().map(|(_, value)| value)
     }
 
     /// The entries from `start` to the end of its partition.

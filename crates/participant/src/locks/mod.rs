@@ -130,6 +130,14 @@ impl Locks {
         changers.filter_map(|it| it.last_owner_before(at)).max()
     }
 
+    /// The first key from `start` on, in any partition, that a branch may have changed by then.
+    pub fn first_key_owned_before(&self, at: Timestamp, start: &Key) -> Option<Key> {
+        let changers = self.changers.iter().inspect(|_| work::charge(GLANCE_WORK));
+        let owned =
+            changers.filter(|(key, it)| *key >= start && it.last_owner_before(at).is_some());
+        owned.map(|(key, _)| key).min().cloned()
+    }
+
     /// Whether no branch has any claim on the key.
     pub fn is_free(&self, key: &Key) -> bool {
         self.changer(key).is_none() && !self.is_checked(key, Owner::REPLAY)

@@ -96,6 +96,7 @@ pub fn decode(row: &[u8]) -> Version<'_> {
 ///
 /// Only rows that are visible to the request count. So whether it reaches the limit does not depend
 /// on deleted keys, on later commits, or on how far this replica has compacted its table.
+#[derive(Clone, Copy)]
 pub struct Tally {
     examined_bytes: usize,
     limit: usize,

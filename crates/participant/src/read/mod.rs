@@ -49,6 +49,8 @@ pub struct SnapshotRead {
     answers: Vec<u8>,
     is_stale: bool,
     tally: Tally,
+    /// A page of a whole store that is read again counts only once.
+    tally_before_page: Tally,
     returned_bytes: usize,
 }
 
@@ -83,6 +85,7 @@ impl SnapshotRead {
             answers: Vec::new(),
             is_stale: false,
             tally: Tally::up_to(limits.examined_bytes),
+            tally_before_page: Tally::UNLIMITED,
             returned_bytes: 0,
         }
     }
@@ -101,7 +104,7 @@ impl SnapshotRead {
         }
         let progress = self.find_blocker(&view, locks).and_then(|blocker| match blocker {
             Some(ticket) => Ok(Progress::WaitsFor(ticket)),
-            None => self.answer(&mut view, pages).map(Progress::Done),
+            None => self.answer(&mut view, locks, pages),
         });
         match progress {
             Ok(progress) => Ok(progress),
@@ -166,23 +169,38 @@ impl SnapshotRead {
     fn answer(
         &mut self,
         view: &mut View,
+        locks: &Locks,
         pages: &mut RecentPages,
-    ) -> Result<Result<Readings, ReadFailure>, Stop> {
+    ) -> Result<Progress, Stop> {
         while let Some(query) = self.queries.get(self.answered) {
             if let Query::Store(scan) = query {
-                let begin = || Box::new(StorePage::new(scan, self.snapshot, &self.slots));
+                let begin = || {
+                    Box::new(
+                        StorePage::new(scan, self.snapshot, &self.slots).watching(self.now, locks),
+                    )
+                };
+                if self.exporting.is_none() {
+                    self.tally_before_page = self.tally;
+                }
                 let page = self.exporting.get_or_insert_with(begin);
-                codec::encode_into(&page.answer(view, &mut self.tally)?, &mut self.answers);
+                let answer = page.answer(view, &mut self.tally)?;
+                if let Some(key) = page.unsettled().filter(|_| !self.is_stale) {
+                    let owner = locks.changer(key).and_then(|it| it.last_owner_before(self.now));
+                    (self.exporting, self.tally) = (None, self.tally_before_page);
+                    return Ok(owner.map_or(Progress::Paused, |it| Progress::WaitsFor(it.ticket)));
+                }
+                codec::encode_into(&answer, &mut self.answers);
+                self.is_stale |= page.is_stale;
                 self.returned_bytes += page.returned_bytes;
                 if self.returned_bytes > view.setup.topology.limits().answer_bytes {
-                    return Ok(Err(ReadFailure::AnswerTooLarge));
+                    return Ok(Progress::Done(Err(ReadFailure::AnswerTooLarge)));
                 }
                 (self.exporting, self.answered) = (None, self.answered + 1);
                 continue;
             }
             self.returned_bytes += self.answer_next(view, pages)?;
             if self.returned_bytes > view.setup.topology.limits().answer_bytes {
-                return Ok(Err(ReadFailure::AnswerTooLarge));
+                return Ok(Progress::Done(Err(ReadFailure::AnswerTooLarge)));
             }
             self.answered += 1;
             if self.answered < self.queries.len() {
@@ -192,7 +210,7 @@ impl SnapshotRead {
         let answers = std::mem::take(&mut self.answers).into();
         let is_of_entries = |it: &Query| it.kind() == StoreKind::Ledger && it.as_scan().is_some();
         let has_entries = self.queries.iter().any(is_of_entries);
-        Ok(Ok(Readings { answers, stale: self.is_stale, has_entries }))
+        Ok(Progress::Done(Ok(Readings { answers, stale: self.is_stale, has_entries })))
     }
 
     /// Encodes the answer to a query of one partition, and returns what its rows count as.

@@ -7,6 +7,7 @@ use ledgerline_model::{Answer, Page, Timestamp};
 use ledgerline_protocol::work::{self, Work};
 use ledgerline_storage::table::family_of;
 
+use crate::locks::Locks;
 use crate::mvcc::view::{self, Tally, View};
 use crate::mvcc::{key, version::AsOf};
 use crate::{Exported, Found, Key, Stop};
@@ -36,6 +37,10 @@ pub struct StorePage {
     rows: usize,
     items: Vec<Row>,
     pub returned_bytes: usize,
+    /// A row that it has passed has changed since the snapshot.
+    pub is_stale: bool,
+    /// The first key that an undecided branch held when it began.
+    unsettled: Option<Key>,
 }
 
 enum Walk {
@@ -64,7 +69,20 @@ impl StorePage {
             rows: 0,
             items: Vec::new(),
             returned_bytes: 0,
+            is_stale: false,
+            unsettled: None,
         }
+    }
+
+    /// For a page that must say whether it is stale at that later time.
+    pub fn watching(self, later: Timestamp, locks: &Locks) -> Self {
+        let first = || locks.first_key_owned_before(later, &self.next);
+        Self { unsettled: (later > self.snapshot).then(first).flatten(), ..self }
+    }
+
+    /// Once it is answered, a key of its range that may have made it stale unseen.
+    pub fn unsettled(&self) -> Option<&Key> {
+        self.unsettled.as_ref().filter(|it| !self.is_stale && family_of(it) <= self.last_family)
     }
 
     /// About how much memory it holds.
@@ -84,6 +102,7 @@ impl StorePage {
                 Walk::Ended => break self.left_out.map(|it| Key::from_bytes(&it.to_be_bytes())),
             }
         };
+        self.unsettled.take_if(|it| next_key.as_ref().is_some_and(|next| next <= it));
         let next = self.cursor.clone().leave(next_key.as_deref());
         Ok(Answer::Rows(Page { items: mem::take(&mut self.items), next }))
     }
@@ -159,6 +178,11 @@ impl StorePage {
             return Ok(newest.found());
         }
         let mut as_of = search.unwrap_or(AsOf::new(self.snapshot));
-        view.as_of(key, &mut as_of).inspect_err(|_| self.search = Some(as_of))
+        let found = view.as_of(key, &mut as_of).inspect_err(|_| self.search = Some(as_of))?;
+        self.is_stale |= match (&found, newest.found()) {
+            (Some(then), Some(now)) => view.setup.store.shows_versions() || then.value != now.value,
+            (then, now) => then.is_some() != now.is_some(),
+        };
+        Ok(found)
     }
 }
