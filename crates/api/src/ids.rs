@@ -34,10 +34,8 @@ pub async fn await_date(node: &NodeHandle, timeout: Duration) -> Option<(u64, Du
     None
 }
 
-/// The answer if the date did not come in time. Nothing has been sent under that id.
-pub fn undated() -> (TxnId, Response) {
-    (TxnId::generate(), Response::Unavailable(Unavailable::TimedOut))
-}
+/// The answer if the date did not come in time. It has no id, since nothing has been sent.
+pub const UNDATED: Response = Response::Unavailable(Unavailable::Stalled);
 
 pub struct Ids {
     topology: Arc<Topology>,

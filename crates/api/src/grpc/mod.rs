@@ -86,8 +86,7 @@ impl Ledgerline for Api {
         let mut timeout = timeout(request.timeout_ms).map_err(rejected)?;
         if request.id.is_empty() {
             let Some((date_ms, left)) = ids::await_date(&self.node, timeout).await else {
-                let (id, response) = ids::undated();
-                return outcome(id.to_bytes().into(), response);
+                return Err(failure(ids::UNDATED));
             };
             (request.id, timeout) = (self.ids.draw(date_ms).to_bytes().into(), left);
         }

@@ -55,7 +55,7 @@ pub async fn commit(
             }
             (None, timeout) => match ids::await_date(&api.node, timeout).await {
                 Some((_, left)) => patience = left,
-                None => break ids::undated(),
+                None => return Err(ids::UNDATED.into()),
             },
         }
     };

@@ -140,6 +140,14 @@ async fn a_request_that_needs_an_id_waits_until_the_node_knows_the_date() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_that_has_no_date_makes_no_id() {
+    let (node, _inbox) = channel(|| ());
+    let body = json!({"ops": [{"op": "ledger.open", "store": "payments", "account": "a"}]});
+    let (status, _, problem) = post_to(node, "/v1/transactions", body.to_string()).await;
+    assert_eq!((status, problem.get("id")), (503, None));
+}
+
+#[tokio::test(start_paused = true)]
 async fn bad_input_gets_a_problem_that_names_the_field() {
     let long = |bytes: usize| format!("\"{}\"", "x".repeat(bytes + 1));
     let deep = "[".repeat(100_000) + &"]".repeat(100_000);
@@ -197,7 +205,9 @@ async fn bad_input_gets_a_problem_that_names_the_field() {
 async fn silence_is_unknown_and_gives_the_id_that_the_server_made() {
     let open = json!({"op": "ledger.open", "store": "payments", "account": "a"});
     let body = json!({"timeout_ms": 1, "ops": [open]}).to_string();
-    let (status, _, told) = post("/v1/transactions", body).await;
+    let (node, mut inbox) = channel(|| ());
+    inbox.set_date(Some(TxnId::generate().unix_ms()));
+    let (status, _, told) = post_to(node, "/v1/transactions", body).await;
     assert_eq!((status, &told["outcome"]), (504, &json!("unknown")));
     told["id"].as_str().unwrap().parse::<TxnId>().unwrap();
 }

@@ -21,6 +21,7 @@ use crate::{Caller, Shared};
 
 /// While the log takes nothing, no more marks than this wait for it.
 const UNLOGGED_MARKS: usize = 1_024;
+const NO_QUESTION: u64 = 0;
 const QUESTIONS: usize = 4_096;
 /// So that an answer is a short step.
 const SHEETS_AT_ONCE: usize = 64;
@@ -204,6 +205,11 @@ impl Dating {
         self.asked.push_back(Asked { caller, question, since, round, missed });
     }
 
+    /// Has a part of the calendar read from the disk, for someone who will try again unasked.
+    pub fn fetch(&mut self, miss: Miss) {
+        self.fetches.wait(NO_QUESTION, miss);
+    }
+
     pub fn answer(
         &mut self,
         calendar: &Calendar,
@@ -212,7 +218,7 @@ impl Dating {
     ) -> Result<(), Fault> {
         self.fetches.advance(replica);
         while let Some(ticket) = self.fetches.pop_fetched() {
-            self.asked.push_front(self.cold.remove(&ticket).expect("it was waiting"));
+            self.cold.remove(&ticket).into_iter().for_each(|asked| self.asked.push_front(asked));
         }
         let (confirmed, slice) = (replica.confirmed(), shared.budget.slice());
         let mut early = Vec::new();

@@ -386,7 +386,10 @@ impl Catalog {
             let start_s = unix_s.max(start_ms / 1_000);
             let safe_s = start_s.saturating_sub(shared.topology.file().retention.versions_s / 2);
             let oldest_safe = match self.calendar.beginning_of(safe_s, self.replica.table()) {
-                Err(Fault::Miss(_)) => fresh,
+                Err(Fault::Miss(miss)) => {
+                    reign.dating.fetch(miss);
+                    return Ok(None);
+                }
                 found => found?.map_or(fresh, Beginning::at_the_latest),
             };
             return Ok(Some(reign.pinning.propose(

@@ -3,7 +3,8 @@
 use anyhow::{Result, bail, ensure};
 use ledgerline_model::{AppId, NodeId, Timestamp, Topology};
 use ledgerline_protocol::{PinOrder, Request, RequestId, Response};
-use ledgerline_sim::{Setup, Shape, healing::removal, ms};
+use ledgerline_sim::cluster::page_cache::PageCache;
+use ledgerline_sim::{Dice, Setup, Shape, healing::removal, ms};
 
 use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
 
@@ -129,5 +130,20 @@ fn a_backlog_of_orders_holds_up_no_tokens_and_expires() -> Result<()> {
     script.release();
     pass(&mut script, 1_000);
     ensure!(is_registry_empty(&mut script)?, "orders acted after their timeouts");
+    script.finish()
+}
+
+#[test]
+fn a_pin_waits_for_a_cold_calendar() -> Result<()> {
+    let mut script = Script::forgetful(100);
+    script.cluster.host(C0).drive.state().page_cache = Some(PageCache::new(ms(200), Dice::new(0)));
+    for _ in 0..40 {
+        let (_, at) = crate::dates::commit(&mut script)?;
+        let order =
+            PinOrder { app: AppId::default(), name: "a".into(), ttl_s: 1, snapshot: Some(at) };
+        let response = ask(&mut script, C1, Request::Pin(order.into()), 5_000);
+        ensure!(matches!(response, Some(Response::Read(_))), "{response:?}");
+        pin(&mut script, 0)?;
+    }
     script.finish()
 }

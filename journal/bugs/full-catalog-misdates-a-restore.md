@@ -1,0 +1,11 @@
+# Full disks misdated a restore
+
+**Found by** an independent check of the operator's tools.
+
+**How it showed.** The catalog's disks were 97% full for 11 s while sales went on. A restore to 5 s before a seat's deletion lacked the seat.
+
+**Cause.** A catalog that was short of space logged no dates, but issued timestamps.
+
+**Fix.** It logs one [end](../dates.md#a-date-is-true-or-absent) from its reserve, so those seconds are refused.
+
+**Test.** Those of [the same mistake's other triggers](entries-are-misdated.md). Only the script fills the disks.

@@ -1,0 +1,7 @@
+# A test of silence never sent its commit
+
+`silence_is_unknown_and_gives_the_id_that_the_server_made` used a node that had no date. So no commit was sent, and the id that it demanded was [the made-up one](../bugs/undated-answer-has-a-false-id.md).
+
+**The change.** Its node has a date, takes the commit and stays silent. The request and the assertions are the same.
+
+**Is it as strict?** It now reaches the case that it names. `a_node_that_has_no_date_makes_no_id` has the other.
