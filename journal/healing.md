@@ -14,7 +14,7 @@ With hundreds of machines, some are always dead. No host could be removed either
 | The members stay, and the layout says who holds each, since which version: its *tenure* | Chosen. To the group, a newcomer is a member that has lost its disk, which it could mend already. |
 
 [Three rules](../crates/replica/src/rollback/tenures.rs) make any move safe, so the planner decides only what is wise. The price is that a move shuts the former holder out
-*before* the copy. A planned move thus leaves a shard on two replicas for a while. If another disk goes bad before the newcomer has its floor, the group may have to wait.
+*before* the copy. That [lost a sale](bugs/move-drops-the-second-copy.md), so a newcomer can now [inherit the former holder's files](bequests.md).
 
 ## Who decides
 
@@ -59,7 +59,7 @@ Nobody gave up, and both audits passed. The noise hides what a copy costs. Neith
 
 ## Not built
 
-- Copying before a planned move, and giving a member back to a former holder with its files.
+- Giving a member back to a former holder with its files.
 - Rebuilding a shard that has lost two of its three nodes at once, or a group that loses a node before it has formed.
 - Changing a group's size.
 - A coordinator that gains a replica does not shrink the others' share of its memory until it restarts.

@@ -16,6 +16,8 @@ and both have answered in the last 0.3 s. That holds for the replacement of a si
 | The catalog, by indexes in the reports | A new field would protect nobody until an upgrade was finished. |
 | The leader, by leaving it out of the members that it `hears` | Chosen. No encoding changes. |
 
+A replica can still fall behind in the last second. So [the former holder's copy now stays usable](../bequests.md) until the group can do without it.
+
 **Cost.** A removal waits for as long as another replica lags. A member that lags for 30 s on end, and cannot reach the catalog either, is now replaced.
 
-**Tests.** `moves::no_member_moves_while_another_lags` and `moves::nor_while_one_hears_its_leader_but_gets_no_entries`. [The script](../corrected-checks/a-move-that-is-put-off.md) now goes on although the move is put off.
+**Tests.** `moves::no_member_moves_while_another_lags` and `moves::nor_while_one_hears_its_leader_but_gets_no_entries`. The rest of `moves` has the last second. [The script](../corrected-checks/a-move-that-is-put-off.md) now goes on although the move is put off.

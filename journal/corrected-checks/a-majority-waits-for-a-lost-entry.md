@@ -36,3 +36,7 @@ The new one is **looser by those two states**. The first wait is forced. The sec
 
 - It believes the replicas about the index that they await. A bug that made one up would pass, if most of the disks were bad.
 - Like the older excuse, it ends the run without the check of the whole history. Only outcomes that can still be had are compared, so not those of a decision group that waits.
+
+## Undone
+
+Both changes have been taken back, since [the nodes now avoid both waits](../bequests.md). The check is also stricter than it first was: a newcomer that has inherited its predecessor's files no longer counts as a bad disk.

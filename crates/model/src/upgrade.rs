@@ -38,6 +38,8 @@ impl ClusterVersion {
     pub const STAMPED_ORDERS: Self = Self(15);
     /// A timer under an old id is [lengthened](crate::timer::Change::Lengthened).
     pub const LENGTHENED_TIMERS: Self = Self(15);
+    /// A newcomer that cannot join its group inherits its predecessor's files.
+    pub const BEQUESTS: Self = Self(15);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
     pub const NEWEST: Self = Self(15);

@@ -9,7 +9,10 @@ use std::{collections::BTreeMap, mem, sync::Arc};
 use ledgerline_model::{ByGroup, Group, GroupId, NodeId, Timestamp, Topology};
 use ledgerline_protocol::{Moment, Tuning};
 use ledgerline_replica::Replica;
+use ledgerline_storage::bequest::{self, Inheritance};
 use ledgerline_storage::{Disk, Fault, tenure};
+
+use crate::Visit;
 
 /// Work on directories that no replica has open. The driver does these one at a time, in order.
 pub enum Chore {
@@ -17,6 +20,7 @@ pub enum Chore {
     Open(Vacancy),
     /// For each of these groups that the node has a directory of, [`tenure::end_if_released`].
     Tidy(Vec<Group>),
+    Visit(Visit),
 }
 
 /// A replica that the layout gives the node.
@@ -26,16 +30,21 @@ pub struct Vacancy {
     me: NodeId,
     seed: u64,
     now: Moment,
+    inheritance: Option<Inheritance>,
 }
 
 impl Vacancy {
     /// `None` if the disk shows that the layout is out of date.
     pub fn open(self, disk: Arc<dyn Disk>, tuning: Tuning) -> Result<Option<Replica>, Fault> {
-        let Self { topology, group, me, seed, now } = self;
+        let Self { topology, group, me, seed, now, inheritance } = self;
         let since = topology.group(group).tenure_of(me).expect("it holds a member").since;
         if !tenure::begin(&*disk, since)? {
             return Ok(None);
         }
+        if let Some(inheritance) = inheritance {
+            inheritance.install(&*disk, &topology.describe_replica(topology.group(group), me))?;
+        }
+        bequest::discard(&*disk)?;
         let replica = Replica::open(&topology, group, me, disk, tuning, seed, now)?;
         Ok(Some(replica).filter(|it| !it.has_successor()))
     }
@@ -44,8 +53,10 @@ impl Vacancy {
 pub struct Holdings {
     me: NodeId,
     pub rng: fastrand::Rng,
-    /// The latest tenure for which each directory has been opened. None is opened twice for one.
+    /// The latest tenure for which each directory has been opened. None is opened twice for one, except on
+    /// the files that it has inherited for it.
     opened: BTreeMap<GroupId, Timestamp>,
+    inheritances: BTreeMap<(GroupId, Timestamp), Inheritance>,
     /// The jobs that the driver has yet to finish. To open the directory counts as one.
     jobs: ByGroup<usize>,
     may_have_chores: bool,
@@ -53,8 +64,15 @@ pub struct Holdings {
 
 impl Holdings {
     pub fn new(me: NodeId, seed: u64) -> Self {
-        let (opened, jobs) = Default::default();
-        Self { me, rng: fastrand::Rng::with_seed(seed), opened, jobs, may_have_chores: true }
+        let (opened, inheritances, jobs) = Default::default();
+        Self {
+            me,
+            rng: fastrand::Rng::with_seed(seed),
+            opened,
+            inheritances,
+            jobs,
+            may_have_chores: true,
+        }
     }
 
     pub fn note_jobs(&mut self, group: GroupId, count: usize) {
@@ -63,6 +81,16 @@ impl Holdings {
 
     pub fn note_done(&mut self, group: GroupId) {
         self.jobs[group] -= 1;
+    }
+
+    pub fn is_busy(&self, group: GroupId) -> bool {
+        self.jobs[group] > 0
+    }
+
+    /// Its replica must have been closed.
+    pub fn open_again(&mut self, group: GroupId, tenure: Timestamp, inheritance: Inheritance) {
+        self.opened.remove(&group);
+        self.inheritances.insert((group, tenure), inheritance);
     }
 
     /// The layout has changed, or a directory may no longer be busy.
@@ -79,7 +107,9 @@ impl Holdings {
             {
                 self.jobs[group.id] += 1;
                 let (topology, seed) = (topology.clone(), self.rng.u64(..));
-                vacancies.push(Vacancy { topology, group: group.id, me: self.me, seed, now });
+                let (group, me) = (group.id, self.me);
+                let inheritance = self.inheritances.remove(&(group, tenure.since));
+                vacancies.push(Vacancy { topology, group, me, seed, now, inheritance });
             }
         }
         vacancies

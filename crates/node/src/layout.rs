@@ -15,7 +15,8 @@ const STRANGERS_COUNT_FOR: Duration = Duration::from_secs(10);
 impl Node {
     /// To be called after each turn's output has been carried out.
     pub fn take_chores(&mut self) -> Vec<Chore> {
-        self.holdings.take_chores(&self.topology, self.now)
+        let visits = self.bequests.visits.drain(..).map(Chore::Visit);
+        visits.chain(self.holdings.take_chores(&self.topology, self.now)).collect()
     }
 
     /// The result of a [`Chore::Open`]. To be called before [`Self::set_clock`].

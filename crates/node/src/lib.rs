@@ -5,6 +5,7 @@
 //! arrives in a turn, the larger every batch becomes.
 
 mod admin;
+mod bequests;
 mod digests;
 mod holdings;
 mod hypervisor;
@@ -29,6 +30,8 @@ use ledgerline_protocol::{
 pub use ledgerline_replica::{Done, Replica};
 use ledgerline_storage::{Disk, Fault, Job};
 
+use self::bequests::Bequests;
+pub use self::bequests::{Visit, Visited};
 use self::digests::{Asker, Digests};
 use self::holdings::Holdings;
 pub use self::holdings::{Chore, Vacancy};
@@ -71,6 +74,7 @@ pub struct Node {
     role: Role,
     tuning: Tuning,
     holdings: Holdings,
+    bequests: Bequests,
     placement: Placement,
     layout_news: LayoutNews,
     stranger_called: Option<Moment>,
@@ -141,6 +145,7 @@ impl Node {
             role,
             tuning,
             holdings,
+            bequests: Bequests::default(),
             placement,
             layout_news: LayoutNews::new(me, now),
             stranger_called: None,
@@ -194,6 +199,10 @@ impl Node {
             _ if !message.fits(&self.topology, [self.me, from]) => Ok(()),
             Message::Protocol(message) | Message::OfShard(_, message) => {
                 self.route(from, message).inspect_err(|f| self.mark(f))
+            }
+            Message::Bequest(group, tenure, signal) => {
+                self.handle_bequest(from, group, tenure, *signal);
+                Ok(())
             }
             Message::Placement(group, signal) => {
                 self.placement.handle_signal(from, group, signal, &mut self.role);
@@ -265,6 +274,7 @@ impl Node {
     /// After a [`Fault`] from any method, the node and its output must be dropped.
     pub fn turn(&mut self, output: &mut Output) -> Result<Moment, Fault> {
         self.follow_layout(output).inspect_err(|fault| self.mark(fault))?;
+        self.pursue_bequests(output);
         self.placement.turn(&mut self.role, |to, group, signal| {
             output.messages.push((to, Message::Placement(group, signal)));
         });

@@ -5,12 +5,12 @@
 //! [served](ledgerline_model::layout::NodeRecord::has_served), its messages name the shard in both directions.
 //! The receiver drops one that it would have named otherwise.
 
-use ledgerline_model::{GroupId, NodeId, Topology};
+use ledgerline_model::{GroupId, NodeId, Timestamp, Topology};
 use ledgerline_protocol as protocol;
 use ledgerline_replica::Envelope;
 use serde::{Deserialize, Serialize};
 
-use crate::placement;
+use crate::{bequests, placement};
 
 /// Encoded with `ledgerline_protocol::codec`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,13 +20,15 @@ pub enum Message {
     Protocol(protocol::Message),
     Placement(GroupId, placement::Signal),
     OfShard(GroupId, protocol::Message),
+    /// Between a newcomer with that tenure and its predecessor. It needs cluster version 15.
+    Bequest(GroupId, Timestamp, Box<bequests::Signal>),
 }
 
 impl Message {
     pub fn protocol(&self) -> Option<&protocol::Message> {
         match self {
             Self::Protocol(message) | Self::OfShard(_, message) => Some(message),
-            Self::Replica(..) | Self::Placement(..) => None,
+            Self::Replica(..) | Self::Placement(..) | Self::Bequest(..) => None,
         }
     }
 
@@ -36,7 +38,7 @@ impl Message {
             Self::OfShard(shard, whole) => {
                 whole.parts().into_iter().map(|part| Self::OfShard(shard, part)).collect()
             }
-            Self::Replica(..) | Self::Placement(..) => vec![self],
+            Self::Replica(..) | Self::Placement(..) | Self::Bequest(..) => vec![self],
         }
     }
 

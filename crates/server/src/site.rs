@@ -102,7 +102,7 @@ impl Site {
         Err(if is_removed { Removed.into() } else { OtherLayout.into() })
     }
 
-    /// Returns whether a replica is being opened.
+    /// Returns whether the node waits for one of them.
     pub fn begin_chores(&mut self, node: &mut Node, lanes: &mut Lanes<Done>) -> bool {
         for chore in node.take_chores() {
             if let Chore::Tidy(groups) = &chore {
@@ -110,12 +110,15 @@ impl Site {
             }
             self.steward.submit(chore);
         }
-        self.steward.is_opening()
+        self.steward.is_awaited()
     }
 
     pub fn deliver_replicas(&mut self, node: &mut Node) -> Result<()> {
-        while let Some((group, replica)) = self.steward.poll() {
-            node.handle_opened(group, replica?);
+        while let Some(report) = self.steward.poll() {
+            match report? {
+                steward::Report::Opened(group, replica) => node.handle_opened(group, *replica),
+                steward::Report::Visited(visited) => node.handle_visited(visited),
+            }
         }
         Ok(())
     }

@@ -5,6 +5,7 @@
 //! after start-up is a [`Job`] for the caller to run elsewhere and report back.
 
 mod archive;
+pub mod bequest;
 pub mod directory;
 mod disk;
 mod fault;

@@ -8,24 +8,39 @@ use ledgerline_model::{Group, NodeId, Timestamp};
 
 use crate::directory::{self, BALLAST, IDENTITY, LOSS, MERGE_BALLAST, OVERRULED, TRAIL};
 use crate::disk::numbered;
-use crate::{Access, Disk};
+use crate::{Access, Disk, bequest};
 
 const PREFIX: &str = "tenure-";
+/// An empty file. See [`freeze`].
+const FROZEN: &str = "bequeathed";
 
 fn since(disk: &dyn Disk) -> io::Result<Timestamp> {
     Ok(Timestamp(numbered(disk, PREFIX)?.into_iter().max().unwrap_or(0)))
 }
 
 /// Readies the directory for this tenure. An earlier one's files are set aside, since their votes and marks
-/// may be another member's. Returns false, and changes nothing, if the directory is from a later one.
+/// may be another member's. Returns false, and changes nothing, if the directory is from a later one,
+/// or has been offered to a successor.
 pub fn begin(disk: &dyn Disk, tenure: Timestamp) -> io::Result<bool> {
     let found = since(disk)?;
     if found < tenure {
+        disk.remove_if_there(FROZEN)?;
         directory::condemn(disk)?;
         disk.create(&format!("{PREFIX}{}", tenure.0), Access::Bulk)?.sync()?;
         disk.sync()?;
     }
-    Ok(found <= tenure)
+    Ok(found <= tenure && disk.list()?.iter().all(|name| name != FROZEN))
+}
+
+/// Its successor is about to copy the directory, so not even a stale layout may have it opened again.
+/// Returns false unless it is from this tenure, and has the room.
+pub(crate) fn freeze(disk: &dyn Disk, tenure: Timestamp) -> io::Result<bool> {
+    if since(disk)? != tenure {
+        return Ok(false);
+    }
+    let Some(mark) = disk.create_if_room(FROZEN, &[])? else { return Ok(false) };
+    mark.sync()?;
+    disk.sync().map(|()| true)
 }
 
 /// Deletes the node's files if the group has released it, apart from those that are kept for an operator.
@@ -44,9 +59,10 @@ fn end(disk: &dyn Disk) -> io::Result<()> {
     let is_waste = |name: &&String| {
         directory::holds_data(name)
             || [LOSS, TRAIL, OVERRULED].iter().any(|prefix| name.starts_with(prefix))
-            || [BALLAST, MERGE_BALLAST].contains(&name.as_str())
+            || [BALLAST, MERGE_BALLAST, FROZEN].contains(&name.as_str())
     };
     disk.list()?.iter().filter(is_waste).try_for_each(|name| disk.remove(name))?;
+    bequest::discard(disk)?;
     directory::remove_set_aside(disk)?;
     for number in numbered(disk, PREFIX)? {
         disk.remove(&format!("{PREFIX}{number}"))?;

@@ -167,28 +167,9 @@ pub(crate) fn settle(sim: &mut Sim, dice: &mut Dice) -> Result<bool> {
 fn lacks_good_disks(cluster: &mut Cluster, group: &Group) -> bool {
     let mut bad = group.members.to_vec();
     bad.retain(|&node| cluster.doubt(node, group.id) >= Some(Doubt::New));
-    let (mut floors, mut furthest) = (Vec::new(), 0);
-    for node in group.members {
-        let Some(replica) = cluster.replica(node, group.id) else {
-            furthest = u64::MAX;
-            continue;
-        };
-        match replica.standing {
-            Standing::Suspect { .. } => return bad.len() > group.members.minority(),
-            Standing::CatchingUp { floor_index } if bad.contains(&node) => {
-                floors.push(floor_index);
-                // It may not stand without a table, so nobody can get what only its log has.
-                if replica.storage.is_hollow {
-                    continue;
-                }
-            }
-            _ => {}
-        }
-        furthest = furthest.max(replica.last_index);
-    }
-    // They have heard of an entry that was lost with a disk since. A shard must refound itself then.
-    group.store().is_none()
-        && floors.into_iter().filter(|&floor| floor > furthest).count() > group.members.minority()
+    let mut replicas = group.members.into_iter().filter_map(|node| cluster.replica(node, group.id));
+    replicas.any(|it| matches!(it.standing, Standing::Suspect { .. }))
+        && bad.len() > group.members.minority()
 }
 
 /// With nobody acting, every group must be whole again after each. The lost then come back, and must clear up.

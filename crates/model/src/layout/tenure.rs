@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Group, Layout, NodeRecord, Pool};
+use super::{ClusterVersion, Group, Layout, NodeRecord, Pool};
 use crate::{GroupId, NodeId, Timestamp};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,13 +15,24 @@ pub struct Tenure {
     pub is_new: bool,
     /// The former holders that must keep their files, the latest last.
     pub predecessors: Vec<NodeId>,
+    /// When the tenure before this one began, unless this one is from before [`ClusterVersion::BEQUESTS`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub follows: Option<Timestamp>,
+}
+
+impl Tenure {
+    /// The node whose files a newcomer may inherit, and the tenure that they must be from. Any earlier files lack
+    /// what a holder in between has promised.
+    pub fn testator(&self) -> Option<(NodeId, Timestamp)> {
+        self.predecessors.last().copied().zip(self.follows).filter(|_| self.is_new)
+    }
 }
 
 impl Group {
     /// Of that member's present holder.
     pub fn tenure(&self, member: usize) -> &Tenure {
         static FIRST: Tenure =
-            Tenure { since: Timestamp(0), is_new: false, predecessors: Vec::new() };
+            Tenure { since: Timestamp(0), is_new: false, predecessors: Vec::new(), follows: None };
         self.tenures.get(member).unwrap_or(&FIRST)
     }
 
@@ -55,11 +66,16 @@ impl Group {
 impl Layout {
     /// Gives the member to a newcomer. `version` is the one that this layout will have.
     pub fn reseat(&mut self, group: GroupId, member: usize, to: NodeId, version: Timestamp) {
+        let has_bequests = self.versions.active >= ClusterVersion::BEQUESTS;
         let group = self.group_mut(group);
         let from = std::mem::replace(&mut group.members[member], to);
         group.tenures.resize(group.members.len(), Tenure::default());
-        group.tenures.iter_mut().for_each(|it| it.predecessors.retain(|&node| node != to));
+        for tenure in &mut group.tenures {
+            tenure.follows.take_if(|_| tenure.predecessors.last() == Some(&to));
+            tenure.predecessors.retain(|&node| node != to);
+        }
         let tenure = &mut group.tenures[member];
+        tenure.follows = (has_bequests && from != to).then_some(tenure.since);
         (tenure.since, tenure.is_new) = (version, true);
         tenure.predecessors.extend((from != to).then_some(from));
         let pool = group.store().map_or(Pool::Coordinators, Pool::Store);

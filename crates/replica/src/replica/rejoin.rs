@@ -8,10 +8,10 @@ use ledgerline_storage::{Job, Lane, directory};
 use raft::StateRole;
 
 use super::Replica;
-use crate::basics::{Member, Position};
+use crate::basics::{Member, Position, TICK};
 use crate::consensus::election::LEASE_TICKS;
 use crate::message::Message;
-use crate::rollback::rejoin::{AfterRound, Answer, Answerer};
+use crate::rollback::rejoin::{AfterRound, Answer, Answerer, Asker};
 
 impl Replica {
     /// Declares that an empty disk is new rather than lost. It still asks the others, so a
@@ -77,6 +77,30 @@ impl Replica {
     /// It has been given its member, and has yet to catch up. See `tenures`.
     fn is_newcomer(&self) -> bool {
         self.group.tenure(self.me.0).is_new && self.standing.is_lost()
+    }
+
+    /// Whether it is a newcomer that has promised nothing, so that its predecessor's files may replace its own.
+    pub fn could_inherit(&self) -> bool {
+        self.is_newcomer()
+            && self.standing.is_suspect()
+            && (self.raft.term(), self.last_index()) == (0, 0)
+            && self.group.tenure(self.me.0).testator().is_some()
+    }
+
+    /// Some more of those files have arrived.
+    pub fn note_inheriting(&mut self) {
+        self.standing.inherited_at = self.ticks;
+    }
+
+    fn as_asker(&self) -> Asker {
+        let idle_ticks = u32::try_from(self.ticks - self.standing.inherited_at).unwrap_or(u32::MAX);
+        if self.could_inherit() && TICK * idle_ticks < self.tuning.replace_after {
+            Asker::Legatee
+        } else if self.is_newcomer() {
+            Asker::Newcomer
+        } else {
+            Asker::Member
+        }
     }
 
     pub fn is_suspect(&self) -> bool {
@@ -182,6 +206,11 @@ impl Replica {
     /// Those that have answered are asked again too, since their answers may have gained in worth.
     pub(super) fn tick_rejoin(&mut self) {
         self.peers().for_each(|peer| self.ask(peer));
+        if self.is_newcomer() && self.is_hollow() && !self.standing.is_suspect() {
+            // Followers say nothing to each other unasked.
+            self.peers().for_each(|peer| self.send(peer, Message::WhoKeeps));
+            self.check_floor();
+        }
     }
 
     pub(super) fn ask(&mut self, peer: Member) {
@@ -214,8 +243,8 @@ impl Replica {
 
     pub(super) fn handle_answer(&mut self, from: Member, nonce: u64, answer: Answer) {
         let sender = (from, self.links[from.0].their_incarnation());
-        let (members, is_newcomer) = (self.links.len(), self.is_newcomer());
-        match self.standing.hear(sender, nonce, answer, members, is_newcomer, &mut self.rng) {
+        let (members, asker) = (self.links.len(), self.as_asker());
+        match self.standing.hear(sender, nonce, answer, members, asker, &mut self.rng) {
             Some(AfterRound::TakeGeneration) => {
                 self.disown_rival();
                 self.take_generation();
@@ -273,10 +302,22 @@ impl Replica {
             && !self.detector.is_below_mark(self.own_log())
             && !self.detector.is_forked()
             && !self.may_have_a_second_life()
-            && (self.is_whole() || !self.standing.is_lost())
+            && (self.is_whole() || !self.standing.is_lost() || self.could_pass_its_log_on())
         {
             self.become_sound();
         }
+    }
+
+    /// The fifth rule of `tenures`.
+    fn could_pass_its_log_on(&self) -> bool {
+        let reaches_it = |peer: Member| {
+            let link = &self.links[peer.0];
+            let logged = link.last.map_or(0, |it| it.position.index);
+            let base = self.raft.store().base().index;
+            link.applied_index.is_some_and(|it| !link.is_hollow && it.max(logged) >= base)
+        };
+        self.is_newcomer()
+            && self.peers().filter(|&it| Some(it) != self.raft.leader()).any(reaches_it)
     }
 
     /// Its lane puts this before the next frame.

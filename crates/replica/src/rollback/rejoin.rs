@@ -44,6 +44,17 @@ pub struct Standing {
     /// All that it has lost is a log which a founder has overruled. See `refounding`.
     is_overruled: bool,
     has_broken_end: bool,
+    /// The tick at which a newcomer last got a piece of its predecessor's files.
+    pub inherited_at: u64,
+}
+
+/// Who asks. See `tenures`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Asker {
+    Member,
+    Newcomer,
+    /// A newcomer that could still inherit its predecessor's files, which it gives up by joining.
+    Legatee,
 }
 
 /// What a start has found out about the disk.
@@ -139,6 +150,8 @@ struct RejoinRound {
     /// The highest heard, in any of a suspect's rounds, or else in this round.
     term: u64,
     floor: Position,
+    /// The lowest floor that a legatee could have taken so far.
+    least_floor: Option<Position>,
 }
 
 impl RejoinRound {
@@ -173,6 +186,17 @@ impl RejoinRound {
         let least = if has_heard_all && bad <= minority { Worth::Exposed } else { verified };
         worths.filter(|&it| it >= least).count() > minority
     }
+
+    /// For a last round that has enough answers: a floor that a majority has on whole disks, if there is one yet.
+    /// The round stays open meanwhile. Each member's latest answer counts, as if its others had been lost.
+    fn floor_that_a_majority_has(&mut self, members: usize) -> Option<Position> {
+        let answers = self.answers.iter().flatten().map(|(answer, _)| answer);
+        let reach = answers.clone().map(|it| it.end.max(it.floor)).max()?;
+        let floor = *self.least_floor.insert(self.least_floor.map_or(reach, |it| it.min(reach)));
+        let holders =
+            answers.filter(|it| it.worth >= Worth::Floor && it.is_whole && it.end >= floor);
+        (holders.count() > members / 2).then_some(floor)
+    }
 }
 
 impl Standing {
@@ -184,7 +208,7 @@ impl Standing {
             let (behind, rejoin_round) = (provenance == Provenance::Behind, RejoinRound::new(rng));
             Phase::Suspect { lost: lost || behind, unused: unused && !behind, rejoin_round }
         };
-        Self { phase, is_exposed, is_overruled, has_broken_end }
+        Self { phase, is_exposed, is_overruled, has_broken_end, inherited_at: 0 }
     }
 
     pub fn is_suspect(&self) -> bool {
@@ -347,10 +371,10 @@ impl Standing {
         nonce: u64,
         answer: Answer,
         members: usize,
-        is_newcomer: bool,
+        asker: Asker,
         rng: &mut fastrand::Rng,
     ) -> Option<AfterRound> {
-        let lost = self.is_bad();
+        let (lost, is_newcomer) = (self.is_bad(), asker != Asker::Member);
         let (rejoin_round, floor, verified, reach) = match &mut self.phase {
             Phase::Suspect { rejoin_round, .. } => {
                 (rejoin_round, None, Worth::Floor, answer.end.max(answer.floor))
@@ -375,6 +399,9 @@ impl Standing {
             return None;
         }
         let is_last = rejoin_round.suffices(true, verified, lost, members);
+        if is_last && asker == Asker::Legatee && rejoin_round.has_claimed {
+            rejoin_round.floor = rejoin_round.floor_that_a_majority_has(members)?;
+        }
         let is_informed = is_newcomer
             || rejoin_round.worths(true).filter(|&it| it >= verified).count() > members / 2;
         rejoin_round.next_round(rng);
@@ -437,6 +464,7 @@ impl Standing {
             is_exposed: false,
             is_overruled: false,
             has_broken_end: false,
+            inherited_at: 0,
         };
     }
 }

@@ -10,7 +10,16 @@
 //!    until it has that floor, and helps nobody to lower a floor until it has reached its own.
 //!
 //! By the third rule a newcomer's empty disk is not one of the bad disks that a group can survive.
-//! `testing/models/old-disks.rs` models that rule. Change it first.
+//!
+//! Two more keep a move from taking a copy away:
+//!
+//! 4. A newcomer joins only once a majority of the group, without it, has its floor on whole disks. Until then it has
+//!    promised nothing, so it can inherit its predecessor's files instead. It goes on without either only once
+//!    its predecessor has given it nothing for as long as any holder may be silent.
+//! 5. A newcomer that has reached its floor is sound while it still copies its table, if some member other than
+//!    its leader could continue from its own log into the newcomer's. So it can stand, and pass that log on.
+//!
+//! `testing/models/old-disks.rs` models the third and fourth rules. Change it first.
 
 use ledgerline_model::{Group, Membership, Timestamp};
 use serde::{Deserialize, Serialize};

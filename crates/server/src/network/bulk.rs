@@ -20,22 +20,23 @@ pub const PIECE_BYTES: usize = 64 << 10;
 
 pub fn is_bulk(message: &Message) -> bool {
     use protocol::Message::{Coordinator, Shard};
-    matches!(
-        message.protocol(),
-        Some(
-            Shard(ToShard::Read(_))
-                | Coordinator(
-                    ToCoordinator::Readings { .. }
-                        | ToCoordinator::RelayRead(..)
-                        | ToCoordinator::Timers(_)
-                        | ToCoordinator::RelayedReadings { .. }
-                )
-                | protocol::Message::Request(_, Request::Commit(_), _)
-                | protocol::Message::Response(_, protocol::Response::Lent(_))
-                | protocol::Message::Succession(..)
-                | protocol::Message::Detour(Detour { is_bulk: true, .. })
+    matches!(message, Message::Bequest(..))
+        || matches!(
+            message.protocol(),
+            Some(
+                Shard(ToShard::Read(_))
+                    | Coordinator(
+                        ToCoordinator::Readings { .. }
+                            | ToCoordinator::RelayRead(..)
+                            | ToCoordinator::Timers(_)
+                            | ToCoordinator::RelayedReadings { .. }
+                    )
+                    | protocol::Message::Request(_, Request::Commit(_), _)
+                    | protocol::Message::Response(_, protocol::Response::Lent(_))
+                    | protocol::Message::Succession(..)
+                    | protocol::Message::Detour(Detour { is_bulk: true, .. })
+            )
         )
-    )
 }
 
 #[derive(Default)]

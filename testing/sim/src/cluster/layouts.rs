@@ -82,6 +82,13 @@ impl Cluster {
                     Err(fault) => return self.stop(node, Some(fault)),
                 }
             }
+            Some(Chore::Visit(visit)) => {
+                let disk = mount(visit.group);
+                match visit.run(&disk) {
+                    Ok(visited) => process.handle_visited(visited),
+                    Err(fault) => return self.stop(node, Some(fault)),
+                }
+            }
             Some(Chore::Tidy(mut groups)) => {
                 groups.retain(|group| host.drive.state().directories.contains_key(&group.id));
                 let ended =

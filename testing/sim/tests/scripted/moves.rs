@@ -1,14 +1,14 @@
 //! A planned move meets one lost disk, at each of its stages.
 
 use anyhow::{Context, Result, ensure};
-use ledgerline_model::{GroupId, NodeId, Topology};
+use ledgerline_model::{GroupId, NodeId, Topology, TxnId};
 use ledgerline_node::Message;
-use ledgerline_protocol as protocol;
+use ledgerline_protocol::{self as protocol, Admin};
 use ledgerline_sim::cluster::platter::Directory;
 use ledgerline_sim::healing::{is_whole_without, removal};
-use ledgerline_sim::{Setup, Shape, ms};
+use ledgerline_sim::{clients::ops, ms};
 
-use crate::{C0, C1, LOST_TRACK, SEATS, Script};
+use crate::{C0, C1, LOST_TRACK, SEATS, Script, forgetful};
 
 const DECISION: GroupId = GroupId(1);
 const SHARD: GroupId = GroupId(2);
@@ -24,7 +24,7 @@ struct Move {
 
 impl Move {
     fn of(group: GroupId) -> Result<Self> {
-        let mut script = Script::with(Setup::steady(Shape::default()).with_spares(1, 1));
+        let mut script = Script::with(forgetful(3_600).with_spares(1, 1));
         script.sell_seat("0")?;
         script.run_for(ms(3_000));
         let (leader, members) =
@@ -51,6 +51,36 @@ impl Move {
 
     fn has_begun(&self) -> bool {
         !self.script.cluster.topology.group(self.group).members.contains(&self.leaving)
+    }
+
+    /// Stops when the planner has its reports. Runs are deterministic, so a rehearsal says when that is.
+    fn about_to_begin(group: GroupId) -> Result<Self> {
+        let [mut rehearsal, mut it] = [Self::of(group)?, Self::of(group)?];
+        rehearsal.order();
+        rehearsal.await_the_beginning()?;
+        it.order();
+        let left = rehearsal.script.now() - it.script.now();
+        it.script.run_for(left - ms(150));
+        Ok(it)
+    }
+
+    fn await_the_beginning(&mut self) -> Result<()> {
+        let Self { group, leaving, .. } = *self;
+        self.script.until(self.script.now() + ms(5_000), "the member has moved", |it| {
+            !it.cluster.topology.group(group).members.contains(&leaving)
+        })
+    }
+
+    fn spare(&self) -> NodeId {
+        NodeId(if self.group == SHARD { 12 } else { 13 })
+    }
+
+    /// Only the leader and the node that leaves have the sale when the move begins.
+    fn sell_at_the_last_moment(&mut self) -> Result<TxnId> {
+        self.cut_off_the_third(Vec::new());
+        let sale = self.script.sell_seat("1")?;
+        ensure!(!self.has_begun(), "{LOST_TRACK}");
+        self.await_the_beginning().map(|()| sale)
     }
 
     fn wipe(&mut self, node: NodeId) {
@@ -103,4 +133,124 @@ fn nor_while_one_hears_its_leader_but_gets_no_entries() -> Result<()> {
     ensure!(!it.has_begun(), "the shard has given up one of two copies");
     it.script.lose_held();
     it.ends_unaided(&["0", "1"])
+}
+
+#[test]
+fn a_disk_that_is_lost_before_the_newcomer_has_joined_stops_no_group() -> Result<()> {
+    for group in [Topology::CATALOG, DECISION, SHARD] {
+        let mut it = Move::about_to_begin(group)?;
+        let spare = it.spare();
+        it.script.cluster.pause(spare);
+        it.await_the_beginning()?;
+        it.script.run_for(ms(100));
+        it.wipe(it.leader);
+        it.script.cluster.resume(spare, ms(0));
+        it.ends_unaided(&["0"]).with_context(|| format!("group {group}"))?;
+    }
+    Ok(())
+}
+
+/// The newcomer's files are then as after a reboot, for which a decision group needs an operator's word.
+#[test]
+fn a_sale_that_only_the_former_holder_still_has_is_kept() -> Result<()> {
+    for group in [DECISION, SHARD] {
+        for wiped_after in [0, 100, 600, 3_000] {
+            let mut it = Move::about_to_begin(group)?;
+            let (sale, spare) = (it.sell_at_the_last_moment()?, it.spare());
+            it.script.run_for(ms(wiped_after));
+            it.wipe(it.leader);
+            it.script.restart(&[it.leaving]);
+            it.script.lose_held();
+            it.script.run_for(ms(4_000));
+            it.script.cluster.admin(spare, Admin::VouchRebooted(DECISION));
+            it.script.denies_no_sale(sale)?;
+            let case = format!("group {group}, wiped after {wiped_after} ms");
+            it.ends_unaided(&["0", "1"]).context(case)?;
+        }
+    }
+    Ok(())
+}
+
+/// The third replica answers the newcomer, but gets no entries. No table arrives before the leader's is lost.
+#[test]
+fn a_newcomer_does_not_give_those_files_up_by_joining() -> Result<()> {
+    let mut it = Move::about_to_begin(SHARD)?;
+    it.sell_at_the_last_moment()?;
+    let third = it.third;
+    it.script.hold(move |(_, to), message| {
+        message.contains("Chunk") || to == third && message.contains("Raft(")
+    });
+    it.script.run_for(ms(300));
+    it.wipe(it.leader);
+    it.script.lose_held();
+    it.ends_unaided(&["0", "1"])
+}
+
+#[test]
+fn they_outlast_both_other_disks() -> Result<()> {
+    let mut it = Move::about_to_begin(SHARD)?;
+    it.sell_at_the_last_moment()?;
+    [it.leader, it.third].into_iter().for_each(|node| it.wipe(node));
+    it.script.lose_held();
+    it.ends_unaided(&["0", "1"])
+}
+
+#[test]
+fn files_for_which_no_witness_speaks_are_not_believed() -> Result<()> {
+    let mut it = Move::about_to_begin(DECISION)?;
+    let backups = [it.leader, it.leaving]
+        .map(|node| (node, it.script.cluster.host(node).drive.state().directory(DECISION).copy()));
+    let sale = it.sell_at_the_last_moment()?;
+    it.script.run_for(ms(100));
+    for (node, files) in backups {
+        let layout = it.script.cluster.host(node).layout.clone();
+        it.script.cluster.cut_power(node);
+        it.script.cluster.swap_files(node, DECISION, files);
+        it.script.cluster.host(node).layout = layout;
+        it.script.cluster.start(node);
+    }
+    it.script.lose_held();
+    it.script.run_for(ms(5_000));
+    let spare = it.spare();
+    let replica = it.script.cluster.replica(spare, DECISION).context(LOST_TRACK)?;
+    ensure!(replica.last_index > 0 && replica.storage.has_lost_data, "it has {replica:?}");
+    it.script.denies_no_sale(sale)
+}
+
+#[test]
+fn a_newcomer_without_a_table_passes_on_the_entries_that_only_it_has() -> Result<()> {
+    for group in [DECISION, SHARD] {
+        let mut it = Move::about_to_begin(group)?;
+        let third = it.third;
+        it.script.hold(|_, message| message.contains("Chunk"));
+        it.await_the_beginning()?;
+        it.script.run_for(ms(1_000));
+        let of_the_group = format!("Replica({group:?}");
+        it.script.hold(move |(_, to), message| {
+            let has_entries = message.contains(&of_the_group) && message.contains("MsgAppend");
+            message.contains("Chunk") || to == third && has_entries
+        });
+        it.script.sell_seat("1")?;
+        it.wipe(it.leader);
+        it.script.lose_held();
+        it.ends_unaided(&["0", "1"]).with_context(|| format!("group {group}"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_newcomer_waits_for_no_entry_that_only_a_lost_disk_had() -> Result<()> {
+    let mut it = Move::about_to_begin(DECISION)?;
+    it.script.run_for(ms(100));
+    let of_the_group = format!("Replica({DECISION:?}");
+    it.script.hold(move |_, message| {
+        message.contains(&of_the_group)
+            && ["MsgAppend", "MsgSnapshot"].iter().any(|it| message.contains(it))
+    });
+    it.script.begin(C0, vec![ops::take("block", "1", "ann")]);
+    it.await_the_beginning()?;
+    it.script.run_for(ms(200));
+    it.wipe(it.leader);
+    it.script.lose_held();
+    it.ends_unaided(&["0"])
 }

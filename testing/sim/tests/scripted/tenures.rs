@@ -42,6 +42,8 @@ impl Script {
         layout.version = Timestamp(layout.version.0 + 1);
         let member = self.cluster.topology.group(DECISION).member_of(from).unwrap();
         layout.reseat(DECISION, member, to, layout.version);
+        // These rules must hold without the former holder's files. `moves` has the newcomer inherit them.
+        layout.group_mut(DECISION).tenures[member].follows = None;
         layout
     }
 

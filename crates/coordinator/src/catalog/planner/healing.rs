@@ -1,6 +1,6 @@
 //! Keeping every group whole: which member changes hands next, and when a change is over.
 //!
-//! No move can lose a commit, whatever the census says: the replicas see to that. But a move shuts the
+//! No move takes a copy of a commit away, whatever the census says: the replicas see to that. But a move shuts the
 //! former holder out, and its successor needs a verified majority to begin. So a member is moved only while its
 //! group serves and has such a majority without it. Otherwise the silent holder may be the group's best hope.
 

@@ -70,7 +70,7 @@ fn round(
         let synced = Position { term, index: 10 * term };
         let own = Answerer { term, synced, is_whole: true, ..Answerer::default() };
         let answer = peers[term as usize - 1].answer(own).unwrap();
-        asker.hear((Member(term as usize), 1), nonce, answer, 3, false, rng)
+        asker.hear((Member(term as usize), 1), nonce, answer, 3, Asker::Member, rng)
     });
     assert_eq!(first, None, "one answer is never enough");
     second
