@@ -8,4 +8,4 @@
 
 **Fix.** The orders wait while the block is fetched, as questions about dates do.
 
-**Test.** `orders::a_pin_waits_for_a_cold_calendar`.
+**Test.** Only the script. A simulated test with an evicting cache passed without the fix too, and was dropped.

@@ -392,6 +392,10 @@ impl Catalog {
                 }
                 found => found?.map_or(fresh, Beginning::at_the_latest),
             };
+            // The calendar knows no age for a timestamp without a date.
+            let safe_age = Duration::from_secs(start_s - safe_s);
+            let oldest_safe =
+                oldest_safe.min(reign.orders.issued_within(safe_age, shared.clock.now));
             return Ok(Some(reign.pinning.propose(
                 &self.pins,
                 Present { unix_s, start_s, fresh, oldest_safe },

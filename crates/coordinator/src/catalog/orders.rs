@@ -111,6 +111,11 @@ impl Orders {
         Some((Ticket { caller, number, deadline, is_late }, request))
     }
 
+    /// No timestamp from this one on is older than that.
+    pub fn issued_within(&self, age: Duration, now: Moment) -> Timestamp {
+        self.samples.iter().find(|it| now - it.1 <= age).map_or(Timestamp::MAX, |it| it.0)
+    }
+
     pub fn has_led_for(&self, duration: Duration, now: Moment) -> bool {
         self.samples.front().is_some_and(|it| now - it.1 >= duration)
     }

@@ -3,8 +3,7 @@
 use anyhow::{Result, bail, ensure};
 use ledgerline_model::{AppId, NodeId, Timestamp, Topology};
 use ledgerline_protocol::{PinOrder, Request, RequestId, Response};
-use ledgerline_sim::cluster::page_cache::PageCache;
-use ledgerline_sim::{Dice, Setup, Shape, healing::removal, ms};
+use ledgerline_sim::{Setup, Shape, healing::removal, ms};
 
 use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
 
@@ -134,9 +133,10 @@ fn a_backlog_of_orders_holds_up_no_tokens_and_expires() -> Result<()> {
 }
 
 #[test]
-fn a_pin_waits_for_a_cold_calendar() -> Result<()> {
-    let mut script = Script::forgetful(100);
-    script.cluster.host(C0).drive.state().page_cache = Some(PageCache::new(ms(200), Dice::new(0)));
+fn a_new_snapshot_can_be_pinned_while_commits_go_undated() -> Result<()> {
+    let mut script = Script::new();
+    script.cluster.host(C1).clocks.jump_ms = -2_000;
+    script.cluster.crash(C0);
     for _ in 0..40 {
         let (_, at) = crate::dates::commit(&mut script)?;
         let order =
