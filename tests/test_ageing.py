@@ -5,7 +5,10 @@ import subprocess
 from contextlib import suppress
 from pathlib import Path
 
-from harness import BINARY, dev, eventually
+import httpx
+
+from harness import BINARY, PATIENCE, dev, eventually
+from known_issues import StillBroken, known_issue
 
 
 def remains_of(node, group):
@@ -24,3 +27,18 @@ def test_a_retired_shard_leaves_no_thread_and_no_open_witness(tmp_path):
         assert len(remains_of(node, parent)) == 2
         subprocess.run([BINARY, "shard", "split", "seats-0"], env=cluster.env, check=True)
         eventually("their end", lambda: not remains_of(node, parent))
+
+
+@known_issue("layout-keeps-retired-shards")
+def test_a_split_that_is_merged_again_leaves_the_layout_no_larger(tmp_path):
+    with dev(tmp_path, "--spares", "9") as cluster:
+
+        def groups():
+            return len(httpx.get(f"{cluster.urls[0]}/v1/layout", timeout=PATIENCE).json()["groups"])
+
+        before = groups()
+        for words in (["split", "seats-0"], ["merge", "seats-1", "seats-2"]):
+            subprocess.run([BINARY, "shard", *words], env=cluster.env, check=True)
+        if groups() == before + 3:
+            raise StillBroken("it has three retired shards")
+        assert groups() == before

@@ -11,7 +11,7 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from harness import BINARY, PATIENCE, dev, eventually, orders, payments, running, seats
+from harness import BINARY, PATIENCE, ROOT, dev, eventually, orders, payments, running, seats
 from known_issues import StillBroken, known_issue
 from ledgerline import AsyncClient, Client, Rejected, Unavailable, new_id
 
@@ -187,3 +187,18 @@ def test_one_of_two_machines_that_run_the_same_node_gives_way_for_good(cluster, 
                 client.commit(seats.add("A", "sold", 1))
                 if log.read_text().count("has taken this replica's place") > 4:
                     raise StillBroken("each keeps taking the other's place")
+
+
+@known_issue("bench-writes-to-real-data")
+def test_a_benchmark_asks_before_it_loads_a_cluster_that_has_gone_live(cluster, client):
+    # Only nodes dial this address. In the benchmark's copy it says that the cluster is not local.
+    text, file = (cluster.directory / "cluster.toml").read_text(), cluster.directory / "far.toml"
+    file.write_text(re.sub(r'peer = "[^:]+', 'peer = "db1.invalid', text, count=1))
+    words = [BINARY, "bench", ROOT / "workloads/smoke.toml", "--cluster", file]
+    words += ["--accounts", "100", "--time-scale", "0.05", "--rate-scale", "0.05"]
+    subprocess.run(words, env=cluster.env, check=True, capture_output=True)
+    client.commit(payments.open("a real buyer"))
+    second = subprocess.run(words, env=cluster.env, capture_output=True, text=True)
+    if second.returncode == 0:
+        raise StillBroken("it ran")
+    assert "may hold real data" in second.stderr

@@ -1,11 +1,11 @@
 # A pinned scan times out behind later keys
 
-**Open. Found by** an independent check of a box office under stress.
+**This is open.** No fix has been tried yet.
 
-**Seen.** A page of 10 rows at a pin takes 2.8 s behind 1,000,000 later keys of its partition, and gets 504 behind 2,000,000.
+**Found** by an independent check of a box office under stress.
 
-**Cause.** A scan searches the versions of each later key, and those count towards no limit.
+**How it shows.** A scan at a pin gets 504 once its partition has about two million later keys.
 
-**Not tried.** The page could end early with a cursor. But an interactive transaction's check compares a page at two snapshots, and relies on its end depending on visible rows alone.
+**Cause.** Each later key costs a search for an older version, which counts towards no limit. So the page never ends early with a cursor.
 
-**Test.** `testing/defects/pinned-scan-times-out-behind-later-keys.py` is expected to fail.
+**Expected to fail:** [`pinned-scan-times-out-behind-later-keys.py`](../../testing/defects/pinned-scan-times-out-behind-later-keys.py).
