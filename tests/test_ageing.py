@@ -1,13 +1,12 @@
 """What a node keeps does not grow with the shards that it has held."""
 
 import os
+import re
 import subprocess
 from contextlib import suppress
 from pathlib import Path
 
-import httpx
-
-from harness import BINARY, PATIENCE, dev, eventually
+from harness import BINARY, dev, eventually
 from known_issues import StillBroken, known_issue
 
 
@@ -32,13 +31,12 @@ def test_a_retired_shard_leaves_no_thread_and_no_open_witness(tmp_path):
 @known_issue("layout-keeps-retired-shards")
 def test_a_split_that_is_merged_again_leaves_the_layout_no_larger(tmp_path):
     with dev(tmp_path, "--spares", "9") as cluster:
-
-        def groups():
-            return len(httpx.get(f"{cluster.urls[0]}/v1/layout", timeout=PATIENCE).json()["groups"])
-
-        before = groups()
-        for words in (["split", "seats-0"], ["merge", "seats-1", "seats-2"]):
-            subprocess.run([BINARY, "shard", *words], env=cluster.env, check=True)
-        if groups() == before + 3:
-            raise StillBroken("it has three retired shards")
-        assert groups() == before
+        kept, sizes = Path(cluster.nodes["coordinator-0"]["data_dir"], "layout"), []
+        for shard in (0, 3):
+            whole, *halves = (f"seats-{shard + it}" for it in range(3))
+            for words in (["split", whole], ["merge", *halves]):
+                subprocess.run([BINARY, "shard", *words], env=cluster.env, check=True)
+            sizes.append(len(set(re.findall(rb"seats-\d+", kept.read_bytes()))))
+        assert sizes[0] > 0
+        if sizes[1] > sizes[0]:
+            raise StillBroken(f"it has {sizes[0]} shards of seats, and then {sizes[1]}")
