@@ -26,6 +26,7 @@ type Page struct {
 // Feed is how far the reader that follows the whole feed has come.
 type Feed struct {
 	through atomic.Uint64
+	newest  atomic.Uint64 // the last recorded commit that it has read
 	mu      sync.Mutex
 	marks   []string // a recorded commit's timestamp from each page
 }
@@ -72,6 +73,7 @@ func (w *Workload) follow() {
 		after = call.Page.Through
 		w.feed.through.Store(stamp(after))
 		if ours := call.Page.Transactions; len(ours) > 0 {
+			w.feed.newest.Store(stamp(ours[len(ours)-1].Timestamp))
 			w.feed.mu.Lock()
 			defer w.feed.mu.Unlock()
 			w.feed.marks = append(w.feed.marks, pick(ours).Timestamp)

@@ -32,6 +32,22 @@ func inPage(what, name, tag string, doctor func(j *Judge, page *Page, at int)) p
 	}}
 }
 
+// lapsedCart adds a restore to just before a cart's payment, in which the cart has lapsed.
+func lapsedCart(what, from string, isListed bool) plant {
+	return plant{what, "restored", func(j *Judge, c *Call, more *[]*Call) bool {
+		if !lone(j, c, "cart-paid") || !c.committed() {
+			return false
+		}
+		at := fmt.Sprintf("%016x", stamp(c.Ans.Timestamp)-1)
+		if isListed {
+			*more = append(*more, &Call{Kind: "undone", Tag: c.Ref, Ref: at, End: c.End})
+		}
+		lapsed := &Call{Kind: "read", Status: 200, Req: Request{Reads: viewCart(c.Ref)}, Ans: Answer{Results: make([]Result, 4)}}
+		*more = append(*more, &Call{Kind: "restored", Tag: from, Ref: at, End: c.End, Inner: lapsed})
+		return true
+	}}
+}
+
 // inRestore adds an answer of a cluster that was restored to some instant, made from a call of the original.
 func inRestore(what, name string, answer func(j *Judge, c *Call) (at string, suits bool)) plant {
 	return plant{what, name, func(j *Judge, c *Call, more *[]*Call) bool {
@@ -119,15 +135,8 @@ var changePlants = []plant{
 		}
 		return c.Ans.Snapshot, suits
 	}),
-	{"a restore let a cart lapse whose payment it had", "restored", func(j *Judge, c *Call, more *[]*Call) bool {
-		if !lone(j, c, "cart-paid") || !c.committed() {
-			return false
-		}
-		at := fmt.Sprintf("%016x", stamp(c.Ans.Timestamp)-1)
-		lapsed := &Call{Kind: "read", Status: 200, Req: Request{Reads: viewCart(c.Ref)}, Ans: Answer{Results: make([]Result, 4)}}
-		*more = append(*more, &Call{Kind: "undone", Tag: c.Ref, Ref: at, End: c.End}, &Call{Kind: "restored", Ref: at, End: c.End, Inner: lapsed})
-		return true
-	}},
+	lapsedCart("a restore let a cart lapse whose payment it had", "backup", true),
+	lapsedCart("a restore forgot a payment, and let its cart lapse", "archive", false),
 	inRestore("a restore called a later commit cancelled", "restored-ids", func(j *Judge, c *Call) (string, bool) {
 		suits := lone(j, c, "checkout") && c.committed()
 		c.Kind, c.Ans = "resolve", Answer{Outcome: "aborted", Reason: "cancelled"}

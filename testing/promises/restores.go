@@ -26,6 +26,7 @@ func (c *Cluster) logFile(name string) *os.File {
 }
 
 // archive keeps an archiver running, and kills it every so often. Stopping it chooses a late instant to restore.
+// The clients have ended by then, and the archive must come to have all their commits.
 func (w *Workload) archive() (stop func()) {
 	c, ended := w.cluster, make(chan bool)
 	all, cancel := context.WithCancel(context.Background())
@@ -43,9 +44,17 @@ func (w *Workload) archive() (stop func()) {
 	return func() {
 		at := w.feed.mark(10)
 		w.copies = append(w.copies, Copy{"archive", at, []string{"--at", at}})
+		c.await("backs-up", "the archive's reaching the feed's end", now(), func() bool { return c.archiveReaches(w.feed.newest.Load()) })
 		cancel()
 		<-ended
 	}
+}
+
+// archiveReaches only says when to stop the archiver. The judge takes no word of the archive's for what it must have.
+func (c *Cluster) archiveReaches(at uint64) bool {
+	out, _ := exec.Command(c.binary, "archive", "verify", c.work+"/archive").Output()
+	reaches := regexp.MustCompile(`from \w+ to (\w+)`).FindAllStringSubmatch(string(out), -1)
+	return len(reaches) > 0 && stamp(reaches[len(reaches)-1][1]) >= at
 }
 
 // backUp begins a backup, and gives a function that waits for it.
@@ -149,6 +158,7 @@ func (w *Workload) auditRestored(from Copy, coordinators []*Node) {
 
 // restores wants a restored cluster to be the replay at its instant, with every open cart lapsed, and to be truthful about ids.
 // But an open cart whose later payment is in the archive must keep all that it holds, and its timer must have failed.
+// The archiver outlasts every payment. A backup promises nothing after its instant, so only there does `undone.jsonl` decide.
 func (j *Judge) restores() {
 	filled, paid, undone := map[string]uint64{}, map[string]uint64{}, map[[2]string]bool{}
 	begun := map[string]time.Duration{} // for an instant, a moment before which every outcome must have been kept
@@ -194,8 +204,11 @@ func (j *Judge) restores() {
 				till = *results[3].Balance
 			}
 			kept, state := when != 0 && when <= at, ""
-			if filled[cart] <= at && at < when && undone[[2]string{c.Ref, cart}] {
+			if filled[cart] <= at && at < when && (c.Tag == "archive" || undone[[2]string{c.Ref, cart}]) {
 				kept, state = true, "failed"
+			}
+			if c.Tag == "archive" && at < when {
+				j.expect("restored", undone[[2]string{c.Ref, cart}], "its later payment is not in undone.jsonl", c)
 			}
 			j.expect("restored", results[0].State == state && (results[1].Version != "") == kept && (results[2].Version != "") == kept &&
 				till == map[bool]int64{true: price}[kept], "paid for:", kept, c)
