@@ -12,11 +12,13 @@ import os
 import random
 import re
 import shutil
+import ssl
 import subprocess
 import sys
 import tempfile
 import time
-from contextlib import suppress
+from contextlib import closing, suppress
+from http.client import HTTPSConnection
 from pathlib import Path
 from typing import Any
 
@@ -25,6 +27,14 @@ PHASE_S = 10
 STARTS_WITHIN_S = 30
 WHOLE_WITHIN_S = 120
 MISSED = "MISSED: "
+
+
+def is_alive(address: str, trust: ssl.SSLContext) -> bool:
+    connection = HTTPSConnection(address, timeout=1, context=trust)
+    with suppress(OSError), closing(connection):
+        connection.request("GET", "/healthz")
+        return connection.getresponse().status == 200
+    return False
 
 
 class Cluster:
@@ -42,6 +52,17 @@ class Cluster:
 
     def run(self, *words: str) -> str:
         return subprocess.check_output([self.binary, *words], cwd=self.directory, text=True)
+
+    def bootstrap(self) -> None:
+        """Once every node has started, the first try must succeed."""
+        deadline = time.monotonic() + STARTS_WITHIN_S
+        trust = ssl.create_default_context(cafile=self.directory / "keys/ca.crt")
+        for address in re.findall('api = "(.*)"', (self.directory / "cluster.toml").read_text()):
+            while not is_alive(address, trust):
+                if time.monotonic() > deadline:
+                    sys.exit(f"The node at {address} has not started.")
+                time.sleep(0.1)
+        self.run("bootstrap")
 
     def insist(self, command: str) -> None:
         """For a command that fails until every node has started."""
@@ -133,7 +154,7 @@ def drill(cluster: Cluster, binary: Path, rate: int) -> dict[str, Any]:
     # Applications keep the file that they were given.
     shutil.copy(cluster.directory / "cluster.toml", cluster.directory / "first.toml")
     cluster.start()
-    cluster.insist("bootstrap")
+    cluster.bootstrap()
     if maker != binary:
         cluster.bench(maker, rate, 1, True).wait()
         cluster.kill(list(cluster.children))

@@ -87,7 +87,7 @@ def found(cluster: Cluster, binary: Path, rate: int, layout: list[str]) -> None:
     cluster.run("init", *layout)
     shutil.copy(cluster.directory / "cluster.toml", cluster.directory / "first.toml")
     cluster.start()
-    cluster.insist("bootstrap")
+    cluster.bootstrap()
     if cluster.binary != binary:
         cluster.bench(cluster.binary, rate, 1, True).wait()
         cluster.kill(list(cluster.children))

@@ -28,7 +28,7 @@ def drill(cluster: Cluster, binary: Path, rate: int) -> dict[str, Any]:
     cluster.run("init", "--hosts", ",".join(hosts), *stores)
     shutil.copy(cluster.directory / "cluster.toml", cluster.directory / "first.toml")
     cluster.start()
-    cluster.insist("bootstrap")
+    cluster.bootstrap()
     if maker != binary:
         cluster.bench(maker, rate, 1, True).wait()
         cluster.kill(list(cluster.children))

@@ -80,7 +80,7 @@ def drill(cluster: Cluster, old: Path, new: Path, rate: int) -> None:
     cluster.run("init", "--hosts", ",".join(hosts), *stores)
     shutil.copy(cluster.directory / "cluster.toml", cluster.directory / "first.toml")
     cluster.start()
-    cluster.insist("bootstrap")
+    cluster.bootstrap()
     if cluster.binary != old:
         cluster.bench(cluster.binary, rate, 1, True).wait()
         upgrade_all_at_once(cluster, old)
