@@ -5,6 +5,8 @@ use serde::Deserialize;
 
 use super::scratch::{SWITCH, Scratch};
 
+const SIM: &str = "--package ledgerline-sim";
+
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Catcher {
@@ -18,6 +20,8 @@ pub enum Catcher {
     AttritionSeeds(u64),
     /// The simulator's scripted test of this name.
     Test(String),
+    /// That package's unit test of this name.
+    Unit(String, String),
     /// The opening of the cluster of this name in `testing/saved`, such as `f7c2f21-killed`.
     Saved(String),
     /// The one run that caught a mistake, such as `17 --story storm`.
@@ -35,10 +39,14 @@ impl Catcher {
     /// Runs with that mistake switched on. Code that does not build is an error, not a failure.
     pub fn run(&self, scratch: &Scratch, mistake: &str) -> Result<Option<Failure>> {
         let seeds = |words: String| {
+            let words = format!("{SIM} {words}");
             let failure = simulate(scratch, mistake, "run", &words, ["\nseed ", "\n\n"])?;
             let Some(how) = failure else { return Ok(None) };
             let (run, _) = how.split_once(" FAILED").context(how.clone())?;
             Ok(Some(Failure { how: format!("seed {how}"), control: Self::Seed(run.into()) }))
+        };
+        let test = |words: String| {
+            simulate(scratch, mistake, "test", &words, [" stdout ----", "\nfailures:"])
         };
         let first = |count| format!("-- --first 0 --seeds {count} --failures 1");
         let (name, failure) = match self {
@@ -47,9 +55,9 @@ impl Catcher {
             Self::ArchiveSeeds(count) => return seeds(first(count) + " --story archive"),
             Self::AttritionSeeds(count) => return seeds(first(count) + " --story attrition"),
             Self::Seed(run) => return seeds(format!("-- --seed {run}")),
-            Self::Test(name) => {
-                let words = format!("--test scripted -- --exact {name}");
-                (name, simulate(scratch, mistake, "test", &words, [" stdout ----", "\nfailures:"])?)
+            Self::Test(name) => (name, test(format!("{SIM} --test scripted -- --exact {name}"))?),
+            Self::Unit(package, name) => {
+                (name, test(format!("--package {package} --lib -- --exact {name}"))?)
             }
             Self::Saved(name) => (name, open_saved(scratch, name)?),
         };
@@ -57,7 +65,7 @@ impl Catcher {
     }
 }
 
-/// How the simulator failed, if it did: what it printed between `start` and `end`.
+/// How the simulator or the test failed, if it did: what it printed between `start` and `end`.
 fn simulate(
     scratch: &Scratch,
     mistake: &str,
@@ -65,7 +73,7 @@ fn simulate(
     words: &str,
     [start, end]: [&str; 2],
 ) -> Result<Option<String>> {
-    let words = format!("--profile sim --package ledgerline-sim {words}");
+    let words = format!("--profile sim {words}");
     let output = scratch.cargo(verb, &words).env(SWITCH, mistake).output()?;
     let printed = String::from_utf8_lossy(&output.stdout);
     let failure = printed.split_once(start).and_then(|(_, rest)| rest.split(end).next());

@@ -95,8 +95,9 @@ fn on_every_core<T: Sync>(
     catcher: impl Fn(&T) -> &Catcher,
     work: impl Fn(&T) -> Result<()> + Sync,
 ) -> Result<()> {
-    let (tests, others): (Vec<_>, Vec<_>) =
-        items.into_iter().partition(|item| matches!(catcher(item), Catcher::Test(_)));
+    let (tests, others): (Vec<_>, Vec<_>) = items
+        .into_iter()
+        .partition(|item| matches!(catcher(item), Catcher::Test(_) | Catcher::Unit(..)));
     let tests = Mutex::new(tests.into_iter());
     let worker = || std::iter::from_fn(|| tests.lock().unwrap().next()).try_for_each(&work);
     let cores = thread::available_parallelism()?.get();

@@ -17,6 +17,7 @@ use ledgerline_storage::{Archive, Table};
 use crate::basics::{Member, Position};
 use crate::catch_up::archiving::Batch;
 use crate::catch_up::pacing::{ABANDON_TICKS, Pace, REPEAT_TICKS, SILENCE_TICKS};
+use crate::consensus::raft::Raft;
 
 #[derive(Default)]
 pub struct Gap {
@@ -41,6 +42,13 @@ pub struct FarSide {
     pub base: Position,
     /// `None` while the log lacks the entry of a founder that may overrule it.
     pub era: Option<Term>,
+}
+
+impl FarSide {
+    pub fn of(raft: &Raft, era_of: impl Fn(u64) -> Term) -> Self {
+        let (log, era) = (raft.store(), era_of(raft.term()));
+        Self { base: log.base(), era: (era_of(log.end().term) == era).then_some(era) }
+    }
 }
 
 /// What a hollow replica should do next.
@@ -184,6 +192,7 @@ mod tests {
     use ledgerline_storage::MemoryDisk;
 
     use super::*;
+    use crate::{consensus::entries::Entries, fixtures::entry};
 
     /// Entries 5 and 6 are of term 2, and 7 is of term 3.
     fn file() -> Vec<u8> {
@@ -218,6 +227,21 @@ mod tests {
             applied
         });
         assert_eq!(applied, [3, 2, 2, 0]);
+    }
+
+    #[test]
+    fn nothing_is_applied_between_a_founders_term_and_its_entry() {
+        let is_applied = [4, 1_000_000].map(|term| {
+            let mut log = Entries::default();
+            log.put(entry(3, 1, b""), 1);
+            (log.recovered.term, log.group_size) = (term, 3);
+            let raft = Raft::new(Member(0), 0, log);
+            let era = FarSide::of(&raft, |term| Term(term).era()).era;
+            let mut gap = Gap { file: file(), era: Some(Term(0)), ..Gap::default() };
+            gap.open_batch(Position { term: 1, index: 4 });
+            gap.next_entry(FarSide { base: Position { term: 3, index: 7 }, era }).is_some()
+        });
+        assert_eq!(is_applied, [true, false]);
     }
 
     #[test]

@@ -99,8 +99,7 @@ impl Replica {
     }
 
     pub(super) fn far_side(&self) -> FarSide {
-        let (log, era) = (self.raft.store(), self.era_of(self.raft.term()));
-        FarSide { base: log.base(), era: (self.era_of(log.end().term) == era).then_some(era) }
+        FarSide::of(&self.raft, |term| self.era_of(term))
     }
 
     /// Only a shard is refounded.

@@ -136,6 +136,18 @@ fn of_two_entries_at_one_position_a_mark_or_a_later_leader_shows_the_true_one() 
     assert_eq!(replicated.is_sent(&other[2], 2), Some(Finding::Disagreement));
 }
 
+/// Either can know more than the other to be replicated.
+#[test]
+fn the_log_and_the_outline_each_contradict_a_founders_entry_of_any_other_term() {
+    let follower = Follower::new(&log(&[(1, "a"), (3, "b")]), 2);
+    for (term, is_other) in [(2, true), (3, false), (4, true)] {
+        let entry = EntryId::of(&log(&[(1, "a"), (term, "b")])[1]);
+        assert_eq!(follower.log().contradicts(entry), is_other, "the log, for term {term}");
+        let is_ruled_out = follower.detector.history().rules_out(entry.position);
+        assert_eq!(is_ruled_out, is_other, "the outline, for term {term}");
+    }
+}
+
 #[test]
 fn an_entry_must_follow_the_very_one_that_was_applied() {
     let follower = Follower::new(&ending_in("c"), 3);
