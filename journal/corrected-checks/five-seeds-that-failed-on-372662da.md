@@ -11,4 +11,8 @@ Each was traced on the nodes of `372662da`. Four are mistakes of the simulator, 
 The fifth, `heal` 903437050225, is the nodes' fault. At 7.98 s the planner took a decision group's member from its holder, although a second member was 53 entries behind and had to copy a table.
 At 8.08 s a bit flipped in the third's table. The former holder had the only whole one, and could not give it. That is the kind of `move-drops-the-second-copy`.
 
-Nobody else has reviewed these changes yet.
+**An independent check** read the three changes, and ran their scenes and seeds on later nodes. It did not replay the seeds on `372662da`. Each old check was wrong, and each new one is as strict.
+
+- The returning machine has no files of a group that it never held, so that is a harmed disk. Its return can now be put off, but only by the limit that every other harm has.
+- A replica still sets its files aside only once for each refounding. Any stop for that reason ends the excuse of each of the node's replicas that had begun to give way.
+- A shard without slots has nothing to serve. It stays among the excused groups of that demand, which let any timer keep its keys for five seconds. [That has ended](excuses-that-hid-violations.md).

@@ -35,4 +35,16 @@ In a finished run a missing receipt still fails the last read.
 `test_recorder` excused `durable`, `digests` and `catch-up` if the cluster never recovered, and skipped if the recorder crashed or ran out of time. All of these now fail.
 The recorder only logged replicas that never stood at one index. That now fails `digests`. It tries 30 times in ten seconds instead of ten, because the catalog logs an entry each second.
 
-Nobody else has reviewed these changes yet.
+## Review
+
+**An independent check** read these changes, and planted violations against them. Each old check was wrong, and each new one is stricter. The recorder's 30 tries take the same ten seconds.
+Four violations still got through, and are now caught. Their tests are in `unfinished_runs.rs` and `false_excuses.rs`.
+
+| what still passed | now |
+|---|---|
+| A wrong answer in a story that returned an error before its last read, without a panic. It was reported as that error alone. | Every run that fails has its record checked. |
+| An abort for a false reason in an unfinished run, although no commit could be missing from the record. | Such a record gets the whole check. With an open id or a timer, reasons are still not judged. |
+| A decision group that was only between two leaders when it was asked. None of its ids was resolved. | It is let off only if it has given no outcome for five seconds, and has no leader then. Why it has none is not judged. |
+| The same gap in the middle of every member's trail. Only the files after a member's last gap were compared. | The comparison starts from the first file too, and after each gap. |
+
+If every member loses the *beginning* of its trail, only a consumer notices. With healing, `split` demands the five seconds with every node up, and `split-alone` demands them of a majority on the same seeds.

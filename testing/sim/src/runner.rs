@@ -11,7 +11,7 @@ use anyhow::{Result, anyhow, ensure};
 use ledgerline_model::Outcome;
 use ledgerline_protocol::{Response, probe};
 
-use crate::sim::check_wreck;
+use crate::sim::{WRONG_ANSWER, check_wreck, forget_wreck};
 use crate::{Sim, Story, Time, both};
 
 /// One seed in this many is run twice, to show that nothing but the seed decides a run.
@@ -88,7 +88,7 @@ fn run_caught(seed: u64, story: Story) -> Result<Sim> {
     })
 }
 
-/// Turns a panic into a failure, which also says whether a client had been told anything false by then.
+/// Turns a panic into a failure. Every failure also says whether a client had been told anything false by then.
 pub fn caught<T>(run: impl FnOnce() -> Result<T> + panic::UnwindSafe) -> Result<T> {
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {
@@ -102,7 +102,13 @@ pub fn caught<T>(run: impl FnOnce() -> Result<T> + panic::UnwindSafe) -> Result<
         }));
     });
     PANIC.set(Some(String::new()));
+    forget_wreck();
     let result = panic::catch_unwind(run);
     let message = PANIC.take().unwrap_or_default();
-    result.unwrap_or_else(|_| both(Err(anyhow!(message)), check_wreck()))
+    match result.unwrap_or_else(|_| Err(anyhow!(message))) {
+        Err(error) if !format!("{error:#}").contains(WRONG_ANSWER) => {
+            both(Err(error), check_wreck())
+        }
+        result => result,
+    }
 }

@@ -34,26 +34,31 @@ pub struct Sim {
     dice: Dice,
 }
 
+pub(crate) const WRONG_ANSWER: &str = "A WRONG ANSWER";
+
 thread_local! {
-    /// What the clients had been told in this thread's last run that panicked.
+    /// What the clients had been told in this thread's last run, unless all of that was checked.
     static WRECK: Cell<Option<(Terms, History)>> = const { Cell::new(None) };
 }
 
 impl Drop for Sim {
     fn drop(&mut self) {
-        if std::thread::panicking() {
-            WRECK.set(Some((self.terms(), std::mem::take(&mut self.history))));
-        }
+        let is_owed = !self.is_wholly_checked;
+        WRECK.set(is_owed.then(|| (self.terms(), std::mem::take(&mut self.history))));
     }
 }
 
-/// For whoever has caught a run's panic.
+pub(crate) fn forget_wreck() {
+    WRECK.set(None);
+}
+
+/// For whoever has seen a run fail or panic.
 pub(crate) fn check_wreck() -> Result<()> {
     WRECK.take().map_or(Ok(()), |(terms, history)| check_answers(&terms, &history))
 }
 
 fn check_answers(terms: &Terms, history: &History) -> Result<()> {
-    check::unfinished(terms, history).context("A WRONG ANSWER")
+    check::unfinished(terms, history).context(WRONG_ANSWER)
 }
 
 impl Sim {

@@ -27,7 +27,7 @@ use self::exporter::Exporter;
 pub use self::restoring::{at_once, restore, restore_and_check};
 pub use self::shelf::Shelf;
 pub use self::tasks::{Tasks, World};
-pub use self::trails::check_trails;
+pub use self::trails::{check_trails, check_trails_with};
 use crate::{Dice, Sim, ms};
 
 pub struct Readers {

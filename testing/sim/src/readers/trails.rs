@@ -1,6 +1,6 @@
 //! Once the faults are over, every member of a group must lend the same old log, however it came by its place.
 
-use std::ops::Range;
+use std::{ops::Range, rc::Rc};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
@@ -14,18 +14,26 @@ use ledgerline_storage::{directory::TRAIL, unseal};
 use super::World;
 use crate::{Sim, ms, recovery};
 
+/// Picks the reads that count as refused, whatever the member says.
+type Refuses = Rc<dyn Fn(NodeId, LogCursor) -> bool>;
+
 /// Readers must want all of that group's log.
 pub fn check_trails(sim: &mut Sim, group: GroupId) -> Result<()> {
+    check_trails_with(sim, group, Rc::new(|_, _| false))
+}
+
+/// The same with planted refusals, which test the check itself.
+pub fn check_trails_with(sim: &mut Sim, group: GroupId, refuses: Refuses) -> Result<()> {
     // A member that has refused is asked again after a minute.
     sim.wait(2 * recovery::PATIENCE, |sim| {
         let group = sim.cluster.topology.group(group).clone();
-        compare(sim, &group).inspect_err(|_| sim.run_for(ms(1_000)))
+        compare(sim, &group, &refuses).inspect_err(|_| sim.run_for(ms(1_000)))
     })?
 }
 
 /// The outer error may pass, and the inner will not.
-fn compare(sim: &mut Sim, group: &Group) -> Result<Result<()>> {
-    let starts = group.members.into_iter().filter_map(|node| start_of_files(sim, node, group.id));
+fn compare(sim: &mut Sim, group: &Group, refuses: &Refuses) -> Result<Result<()>> {
+    let starts = group.members.into_iter().flat_map(|node| starts_of_files(sim, node, group.id));
     let mut starts = Vec::from_iter(starts);
     starts.sort_by_key(|it| it.index);
     starts.dedup();
@@ -36,7 +44,8 @@ fn compare(sim: &mut Sim, group: &Group) -> Result<Result<()>> {
             let end =
                 sim.cluster.replica(node, group.id).context("a member is down")?.applied_index;
             let damaged = damaged_files(sim, node, group.id);
-            reads.push(read_log(sim.tasks().world.clone(), (node, group.id), start, end, damaged));
+            let (world, member) = (sim.tasks().world.clone(), (node, group.id));
+            reads.push(read_log(world, member, start, end, damaged, refuses.clone()));
         }
         let logs = sim.complete(try_join_all(reads))??;
         let logs = Vec::from_iter(group.members.into_iter().zip(logs));
@@ -60,16 +69,15 @@ fn compare(sim: &mut Sim, group: &Group) -> Result<Result<()>> {
     Ok(Ok(()))
 }
 
-/// Where the latest of its files that follow on from each other begin.
-fn start_of_files(sim: &mut Sim, node: NodeId, group: GroupId) -> Option<LogCursor> {
+/// Where its files begin, and begin again after each gap.
+fn starts_of_files(sim: &mut Sim, node: NodeId, group: GroupId) -> Vec<LogCursor> {
     let mut drive = sim.cluster.host(node).drive.state();
     let files = drive.directory(group).files.iter().filter(|(name, _)| name.starts_with(TRAIL));
     let mut stretches: Vec<Stretch> =
         files.filter_map(|(_, it)| codec::decode(unseal(&it.content().bytes)?).ok()).collect();
     stretches.sort_by_key(|it| it.after.index);
-    let mut runs =
-        stretches.chunk_by(|a, b| a.after.index + a.entries.len() as u64 >= b.after.index);
-    runs.next_back().map(|it| it[0].after)
+    let runs = stretches.chunk_by(|a, b| a.after.index + a.entries.len() as u64 >= b.after.index);
+    runs.map(|it| it[0].after).collect()
 }
 
 /// For each, the cursors from which a read would need it. Its name begins with their bounds.
@@ -91,19 +99,27 @@ async fn read_log(
     mut after: LogCursor,
     end: u64,
     mut damaged: Vec<Range<u64>>,
+    refuses: Refuses,
 ) -> Result<Option<Vec<Vec<u8>>>> {
+    let borrow = async |after| {
+        let is_refused = refuses(node, after);
+        anyhow::Ok(match world.borrow(node, group, Borrow::Log { after }).await? {
+            Lent::Log(stretch) if !is_refused => Some(stretch),
+            _ => None,
+        })
+    };
     let mut log = Vec::new();
     while after.index < end {
-        let mut lent = world.borrow(node, group, Borrow::Log { after }).await?;
-        if !matches!(lent, Lent::Log(_))
+        let mut lent = borrow(after).await?;
+        if lent.is_none()
             && let Some(at) = damaged.iter().position(|it| it.contains(&after.index))
         {
             damaged.remove(at);
             // This very read may have found the file damaged, and it is fetched again only now.
             world.sleep(ms(1_000)).await;
-            lent = world.borrow(node, group, Borrow::Log { after }).await?;
+            lent = borrow(after).await?;
         }
-        let Lent::Log(stretch) = lent else { return Ok(None) };
+        let Some(stretch) = lent else { return Ok(None) };
         after = cursor_after(&stretch, stretch.entries.len());
         log.extend(stretch.entries.iter().map(codec::encode));
     }

@@ -17,7 +17,10 @@ use ledgerline_protocol::{Admin, CommitPlan, RequestId, Response};
 use ledgerline_storage::Lane;
 
 use super::awaiting_a_vouch;
+use super::refusals::may_be_refused;
+use super::tries::Tries;
 use crate::clients::{self, ops};
+use crate::cluster::Doubt;
 use crate::{Sim, Time, ms};
 
 pub const BOUND: Duration = ms(5_000);
@@ -64,6 +67,7 @@ pub struct Demand {
     returning: BTreeSet<GroupId>,
     /// Keys that were excused at the deadline, and when their own five seconds end.
     reprieved: BTreeSet<(Time, GroupId, TxnId)>,
+    tries: Tries,
 }
 
 /// Who holds a shard's keys. The ages that a leader reports begin again at its election, so an id
@@ -103,6 +107,7 @@ impl Demand {
             holdings: sim.setup.topology.shards().iter().map(|it| (it.id, unseen())).collect(),
             returning: BTreeSet::new(),
             reprieved: BTreeSet::new(),
+            tries: Tries::default(),
         }
     }
 
@@ -175,10 +180,17 @@ impl Demand {
     /// At the deadline: the new transaction, and the keys.
     fn judge(&mut self, sim: &mut Sim) -> Result<()> {
         self.stuck = stuck_groups(sim);
+        let waiting = self.stuck.clone();
         let mut beheaded = sim.cluster.beheaded.clone();
         beheaded
             .retain(|&group, _| sim.cluster.leader(group).is_none() && self.stuck.insert(group));
         self.beheaded = beheaded;
+        for &shard in waiting.iter().filter(|it| self.holdings.contains_key(it)) {
+            ensure!(
+                self.may_await_a_group(sim, shard) || has_a_hollow_replica(sim, shard),
+                "shard {shard} waits for an operator, though no decision group has cause to refuse it"
+            );
+        }
         self.note_shards_between_bids(sim);
         let canary = *self.canaries.last().expect("it is tried at once");
         let is_excused = self.is_undecidable(sim, canary) || self.cannot_commit(sim, canary);
@@ -217,10 +229,13 @@ impl Demand {
             let is_held_up = self.cannot_commit(sim, id) || is_behind_stuck || is_retried;
             let since =
                 self.holdings[shard].since(id).min(sim.now().saturating_sub(ms(lock.age_ms)));
-            // But for its queue of questions, this demand would have been met before that timer fired.
+            // But for its queue of questions, or a stuck group, this demand would have been met before that timer fired.
             let is_firing = !sim.history.contents.contains_key(&id) && !is_retried;
-            if is_firing && self.is_throttled && self.has_cleared {
-                ensure!(since + ONE_ATTEMPT > sim.now(), "shard {shard} has {lock:?}");
+            if is_firing && (self.is_throttled && self.has_cleared || !self.stuck.is_empty()) {
+                ensure!(
+                    since + ONE_ATTEMPT > sim.now(),
+                    "shard {shard} has {lock:?} of a timer that nothing holds up"
+                );
                 self.reprieved.insert((since + ONE_ATTEMPT, *shard, id));
                 continue;
             }
@@ -235,17 +250,31 @@ impl Demand {
         Ok(())
     }
 
+    /// By the faults, whatever its replicas say.
+    fn may_await_a_group(&self, sim: &mut Sim, shard: GroupId) -> bool {
+        sim.setup.topology.coordinator_groups().iter().any(|it| self.stuck.contains(&it.id))
+            || may_be_refused(sim, shard, &self.coordinators)
+    }
+
     /// A shard says that it awaits a decision group only while a replica bids to refound it, and a peer's
-    /// restart interrupts that. This asks no node anything, since a question would change the run.
+    /// restart interrupts that. The faults must already have given it cause to wait.
+    /// This asks no node anything, since a question would change the run.
     fn note_shards_between_bids(&mut self, sim: &mut Sim) {
         for (&shard, _) in self.holdings.iter().filter(|(_, seen)| seen.leader.is_none()) {
-            let (mut due, mut is_led) = (Time::ZERO, false);
+            let (mut due, mut is_led, mut is_rebooted) = (Time::ZERO, false, false);
             for node in sim.setup.topology.group(shard).members {
                 let host = sim.cluster.host(node);
                 due = due.max(host.started_at + BIDS_RESUME);
                 is_led |= host.is_up() && host.led.contains(&shard);
+                is_rebooted |= host.doubts.get(&shard) == Some(&Doubt::Rebooted);
             }
-            if due > sim.now() && !is_led && self.stuck.insert(shard) {
+            let needs_a_founder =
+                !is_led && is_rebooted && sim.cluster.harmed_groups.contains(&shard);
+            if due > sim.now()
+                && needs_a_founder
+                && self.may_await_a_group(sim, shard)
+                && self.stuck.insert(shard)
+            {
                 self.unproven.insert((due, shard));
             }
         }
@@ -374,9 +403,18 @@ impl Demand {
         self.stuck.contains(&sim.setup.topology.decision_group_of(id))
     }
 
-    /// No client has sent it, so it fires a timer. That is tried again and again while it needs a stuck group.
+    /// No client has sent it, so it fires a timer. That is tried again and again while it needs a stuck
+    /// group, or queues behind something that does.
     fn may_be_a_stuck_timer(&self, sim: &Sim, id: TxnId) -> bool {
-        !self.stuck.is_empty() && !sim.history.contents.contains_key(&id)
+        let is_timer = |id| !sim.history.contents.contains_key(&id);
+        let needs_one = |id| {
+            self.is_undecidable(sim, id)
+                || self.cannot_commit(sim, id)
+                || is_timer(id) && self.tries.may_touch(sim, id, &self.stuck)
+        };
+        !self.stuck.is_empty()
+            && is_timer(id)
+            && self.tries.chain_from(id).into_iter().any(needs_one)
     }
 
     /// A commit also needs the catalog, and the shards that it touches.
@@ -402,6 +440,7 @@ impl Demand {
         for (&shard, holdings) in self.holdings.iter_mut().filter(|it| !self.stuck.contains(it.0)) {
             match leader_and_locks_of(sim, shard) {
                 Ok((leader, mut locks)) => {
+                    self.tries.note(shard, &locks);
                     // Only the catalog can reopen a group that the shard has parked.
                     if self.stuck.contains(&Topology::CATALOG)
                         && let Some(Work::Shard(stats)) =
@@ -470,6 +509,14 @@ fn stuck_groups(sim: &mut Sim) -> BTreeSet<GroupId> {
     let in_doubt = BTreeSet::from_iter(in_doubt.map(|group| group.id));
     leaderless.retain(|it| awaits_only(sim, it.id, &in_doubt));
     leaderless.iter().map(|group| group.id).chain(in_doubt).collect()
+}
+
+fn has_a_hollow_replica(sim: &mut Sim, shard: GroupId) -> bool {
+    let mut members = sim.setup.topology.group(shard).members.into_iter();
+    members.any(|node| {
+        let replica = sim.cluster.replica(node, shard);
+        replica.is_some_and(|it| it.storage.is_hollow && !it.storage.has_lost_data)
+    })
 }
 
 /// Its slots have gone to other shards, and with them all that it owed.

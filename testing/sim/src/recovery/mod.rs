@@ -1,6 +1,8 @@
 //! What the cluster owes its clients after the faults.
 
 mod demand;
+mod refusals;
+mod tries;
 mod under_load;
 mod waiting;
 

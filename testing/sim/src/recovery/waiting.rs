@@ -7,7 +7,7 @@ use ledgerline_history::Ask;
 use ledgerline_model::{GroupId, ReadRequest};
 use ledgerline_protocol::Response;
 
-use super::PATIENCE;
+use super::{BOUND, PATIENCE};
 use crate::clients::ops;
 use crate::{Sim, both, ms};
 
@@ -26,11 +26,15 @@ fn resolve_everything(sim: &mut Sim) -> Result<()> {
         if waiting.contains(&group) {
             continue;
         }
+        // Until then it may only be between two leaders.
+        let due = sim.now() + BOUND;
         sim.wait(PATIENCE, |sim| {
             let via = sim.cluster.topology.coordinators()[0];
             match sim.call(via, Ask::Resolve(id), ms(1_000)) {
                 Some(Response::Decided(_) | Response::Rejected(_)) => {}
-                _ if sim.cluster.leader(group).is_none() => _ = waiting.insert(group),
+                _ if sim.now() > due && sim.cluster.leader(group).is_none() => {
+                    waiting.insert(group);
+                }
                 other => bail!("{id} gets {other:?}, though its group serves"),
             }
             Ok(())

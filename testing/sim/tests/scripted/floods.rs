@@ -126,11 +126,8 @@ fn overloaded_groups_of_twelve_hold_no_key_for_long() -> Result<()> {
     script.finish()
 }
 
-/// As after an outage, buyers come faster than the two shards of `payments` can debit them. Each has
-/// a partition to itself in one shard, and pays the one payee of the other.
 #[test]
 fn a_backlog_of_debits_does_not_starve_their_credits() -> Result<()> {
-    const BUYERS: usize = 4_000;
     let shape = Shape { coordinators: COORDINATORS, shards: [1, 2, 1], ..Shape::default() };
     let mut setup = Setup::steady(shape);
     setup.pace.slowdown = 64;
@@ -138,7 +135,19 @@ fn a_backlog_of_debits_does_not_starve_their_credits() -> Result<()> {
     // A debit must fit in one slice, or all would wait in the one line for long branches.
     setup.tuning.slice_work /= 2;
     // The limits are not in proportion. Starved attempts would fill a smaller leader, and so stop the debits.
-    let mut script = Script::with(setup);
+    sells_from_a_backlog(Script::with(setup), 2_000)
+}
+
+/// This sets no jam, but has so little to spare that it notices a shard that has become costlier.
+#[test]
+fn the_slowest_shards_serve_a_quarter_of_a_backlog() -> Result<()> {
+    sells_from_a_backlog(Script::slow(Shape { shards: [1, 2, 1], ..Shape::default() }), 1_000)
+}
+
+/// As after an outage, buyers come faster than the two shards of `payments` can debit them. Each has
+/// a partition to itself in one shard, and pays the one payee of the other.
+fn sells_from_a_backlog(mut script: Script, more_than: usize) -> Result<()> {
+    const BUYERS: usize = 4_000;
     let topology = script.setup.topology.clone();
     let payments = topology.store_named("payments").expect("the shape has it");
     let account = |shard: usize, name: String| ops::partition_in(payments, shard % 2, &name);
@@ -163,7 +172,7 @@ fn a_backlog_of_debits_does_not_starve_their_credits() -> Result<()> {
     }));
     let sold = outcomes.iter().filter(|it| matches!(it, Outcome::Committed(_))).count();
     let aborted = outcomes.len() - sold;
-    ensure!(aborted == 0 && sold > BUYERS / 2, "{sold} were sold, and {aborted} begun in vain");
+    ensure!(aborted == 0 && sold > more_than, "{sold} were sold, and {aborted} begun in vain");
     ensure!(sold < BUYERS, "{LOST_TRACK}: the shards kept up");
     script.finish()
 }
