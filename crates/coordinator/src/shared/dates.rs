@@ -184,7 +184,8 @@ impl Dates {
     /// The date that has been reached, run on by no more than the time between two readings.
     pub fn present_ms(&self) -> Option<u64> {
         let most_ms = self.reached_ms? + crate::gossip::REMINDER_PERIOD.as_millis() as u64;
-        Some(most_ms.min(self.date_of(self.bounds_by(self.quorum())?.0)))
+        // Two clocks' milliseconds do not begin together, so a reading that is run on can gain one.
+        Some(most_ms.min(self.date_of(self.bounds_by(self.quorum())?.0 - 1)))
     }
 
     /// The true date is no later than this.
