@@ -30,6 +30,8 @@ impl ClusterVersion {
     pub const BACKFILL: Self = Self(14);
     /// The offsets at which heirs' feeds begin [wrap around](crate::layout::Succession::wraps).
     pub const WRAPPING: Self = Self(15);
+    /// A transaction's scan holds no key from its `before` on, and a parked intent says so.
+    pub const BOUNDED_CHECKS: Self = Self(15);
     /// An added host's [authority](crate::layout::Authority) names its nodes, and ends with them.
     pub const AUTHORITIES_END: Self = Self(15);
     /// A decision group's log shows where it went on from a loss, and replicas tell archivers of their losses.

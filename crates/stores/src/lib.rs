@@ -54,7 +54,10 @@ fn text(bytes: impl AsRef<[u8]>) -> Text {
 /// Of a scan by keys' names, or else of the one key that the query gets.
 fn span_of(query: &Query, key_of: impl FnOnce(&Query) -> Key) -> Span {
     match query.as_scan() {
-        Some(scan) => Span::From(Key::after(scan.partition, scan.after)),
+        Some(scan) => {
+            let end = scan.before.map(|it| Key::new(scan.partition, it.as_bytes()));
+            Span::From(Key::after(scan.partition, scan.after), end)
+        }
         None => Span::Only(key_of(query)),
     }
 }

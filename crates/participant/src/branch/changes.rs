@@ -25,8 +25,8 @@ const TOUCH_BYTES: usize = 48;
 pub struct Changes {
     owner: Owner,
     touched: FewKeys<Touch>,
-    /// The starts of the checked ranges, and whether each is claimed.
-    ranges: BTreeMap<Key, bool>,
+    /// The starts and ends of the checked ranges, and whether each is claimed.
+    ranges: BTreeMap<(Key, Option<Key>), bool>,
     /// Encoded effects.
     appends: Vec<u8>,
     /// As in its [`Vote`](ledgerline_protocol::Vote).
@@ -63,7 +63,7 @@ impl Touch {
         is_check_needed.then_some(Kind::Check).into_iter().chain(change)
     }
 
-    fn claims(&self) -> impl Iterator<Item = Claim> {
+    fn claims(&self) -> impl Iterator<Item = Claim<'_>> {
         self.effects().filter_map(|kind| kind.claim())
     }
 
@@ -113,9 +113,9 @@ impl Changes {
         self.touched.entry(key).is_checked = true;
     }
 
-    /// Checks the key and all the later ones of its partition.
-    pub fn check_from(&mut self, start: Key) {
-        self.ranges.entry(start).or_default();
+    /// Checks the key and the later ones of its partition, up to `end`.
+    pub fn check_from(&mut self, start: Key, end: Option<Key>) {
+        self.ranges.entry((start, end)).or_default();
     }
 
     /// The key must have been [reopened](Self::reopen) in this slice.
@@ -136,17 +136,17 @@ impl Changes {
     pub fn claim(&mut self, locks: &mut Locks) -> Result<(), Obstacle> {
         work::charge(TOUCH_WORK * (self.touched.len() + self.ranges.len()) as Work);
         let is_reserved = |(key, touch): &&(Key, Touch)| {
-            !touch.is_claimed && locks.queues.is_reserved(key, self.owner.ticket)
+            !touch.is_claimed && locks.is_reserved(key, touch.mode(), self.owner.ticket)
         };
         if let Some((key, touch)) = self.touched.iter().find(is_reserved) {
             probe!("a free key is left for an earlier waiter");
             return Err(Obstacle { key: key.clone(), mode: touch.mode() });
         }
-        // A scan's answer may depend on few keys, but its claim shuts out writers of all the later ones.
+        // A scan's answer may depend on few keys, but its claim shuts out writers of its whole range.
         let mut new_ranges = self.ranges.iter().filter(|(_, is_claimed)| !**is_claimed);
-        if let Some(key) =
-            new_ranges.find_map(|(start, _)| locks.queues.first_reserved(start, self.owner.ticket))
-        {
+        if let Some(key) = new_ranges.find_map(|((start, end), _)| {
+            locks.queues.first_reserved(start, end.as_deref(), self.owner.ticket)
+        }) {
             return Err(Obstacle { key: key.clone(), mode: LockMode::Confirm });
         }
         for (key, touch) in self.touched.iter_mut().filter(|(_, touch)| !touch.is_claimed) {
@@ -154,9 +154,14 @@ impl Changes {
             touch.claims().for_each(|claim| locks.claim(self.owner, key, claim, counter));
             touch.is_claimed = true;
         }
-        for (start, is_claimed) in &mut self.ranges {
+        for ((start, end), is_claimed) in &mut self.ranges {
             if !std::mem::replace(is_claimed, true) {
-                locks.claim(self.owner, start, Claim::CheckFrom, Counter::default());
+                locks.claim(
+                    self.owner,
+                    start,
+                    Claim::CheckFrom(end.as_deref()),
+                    Counter::default(),
+                );
             }
         }
         Ok(())
@@ -169,9 +174,9 @@ impl Changes {
                 touch.claims().for_each(|claim| locks.withdraw(self.owner, key, claim));
             }
         }
-        for (start, is_claimed) in &mut self.ranges {
+        for ((start, end), is_claimed) in &mut self.ranges {
             if std::mem::take(is_claimed) {
-                locks.withdraw(self.owner, start, Claim::CheckFrom);
+                locks.withdraw(self.owner, start, Claim::CheckFrom(end.as_deref()));
             }
         }
     }
@@ -207,8 +212,8 @@ impl Changes {
     pub fn take_effects(&mut self) -> Vec<u8> {
         let mut effects = std::mem::take(&mut self.appends);
         effects.reserve_exact(self.bytes());
-        for start in self.ranges.keys() {
-            push(&mut effects, start, Kind::CheckFrom);
+        for (start, end) in self.ranges.keys() {
+            push(&mut effects, start, end.as_deref().map_or(Kind::CheckFrom, Kind::CheckUntil));
         }
         for (key, touch) in self.touched.iter() {
             touch.effects().for_each(|kind| push(&mut effects, key, kind));

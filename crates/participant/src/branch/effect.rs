@@ -62,13 +62,16 @@ pub enum Kind<'a> {
     Add(Reservation),
     /// A new row, under the key extended by the commit's timestamp and this number.
     Append(u16, #[serde(with = "serde_bytes")] &'a [u8]),
+    /// As `CheckFrom`, but only up to that key.
+    CheckUntil(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
-impl Kind<'_> {
-    pub fn claim(&self) -> Option<Claim> {
+impl<'a> Kind<'a> {
+    pub fn claim(&self) -> Option<Claim<'a>> {
         match self {
             Self::Check => Some(Claim::Check),
-            Self::CheckFrom => Some(Claim::CheckFrom),
+            Self::CheckFrom => Some(Claim::CheckFrom(None)),
+            Self::CheckUntil(end) => Some(Claim::CheckFrom(Some(end))),
             Self::Write(_) => Some(Claim::Write),
             Self::Add(reservation) => Some(Claim::Add(*reservation)),
             Self::Append(..) => None,
@@ -118,7 +121,7 @@ impl Intent {
                 }
             };
             match kind {
-                Kind::Check | Kind::CheckFrom => {}
+                Kind::Check | Kind::CheckFrom | Kind::CheckUntil(_) => {}
                 Kind::Write(None) => mix(b"d", &[]),
                 Kind::Write(Some(Value::Blob(bytes))) => mix(b"b", &bytes),
                 Kind::Write(Some(Value::Counter { total, tag })) => {
@@ -146,7 +149,10 @@ impl Intent {
             work::charge(VERSION_WORK);
             match kind {
                 Kind::Check => locks.release(self.owner, key, Claim::Check),
-                Kind::CheckFrom => locks.release(self.owner, key, Claim::CheckFrom),
+                Kind::CheckFrom => locks.release(self.owner, key, Claim::CheckFrom(None)),
+                Kind::CheckUntil(end) => {
+                    locks.release(self.owner, key, Claim::CheckFrom(Some(end)))
+                }
                 Kind::Write(value) => {
                     locks.release(self.owner, key, Claim::Write);
                     totals.note_write(key);
@@ -173,7 +179,7 @@ impl Intent {
             match kind {
                 // A key that is both read and written has only the write.
                 Kind::Check | Kind::Write(_) => observers.note_key(key, now),
-                Kind::CheckFrom => observers.note_range(now),
+                Kind::CheckFrom | Kind::CheckUntil(_) => observers.note_range(now),
                 Kind::Add(_) | Kind::Append(..) => {}
             }
         }

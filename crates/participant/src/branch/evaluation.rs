@@ -162,8 +162,8 @@ impl Evaluation {
         locks: &mut Locks,
     ) -> Result<(), Stop> {
         while let Some(query) = reads.get(self.reads_confirmed) {
-            let (store, changes) = (view.setup.store, &mut self.changes);
-            let begin = || Box::new(Confirmation::new(store, query, snapshot, changes, locks));
+            let (setup, changes) = (view.setup, &mut self.changes);
+            let begin = || Box::new(Confirmation::new(setup, query, snapshot, changes, locks));
             let confirming = self.confirming.get_or_insert_with(begin);
             match confirming.resume(query, view, &mut self.reads_tally, changes, locks) {
                 Ok(Finding::Untouched) => {}

@@ -5,14 +5,14 @@
 //! difference is a conflict only if it remains however they end. Nearly always it does, and the
 //! reader of a busy key hears of that at once. Otherwise the branch waits for them.
 
-use ledgerline_model::{Query, Reason, Timestamp};
+use ledgerline_model::{Query, Reason, Timestamp, layout::ClusterVersion};
 use ledgerline_protocol::probe;
 
 use crate::branch::changes::Changes;
 use crate::locks::{Changer, LockMode, Locks, Obstacle};
 use crate::mvcc::view::{Tally, View};
 use crate::read::query::Comparison;
-use crate::{Key, Span, Stop, Store};
+use crate::{Key, Setup, Span, Stop};
 
 pub struct Confirmation {
     snapshot: Timestamp,
@@ -43,18 +43,23 @@ pub enum Finding {
 
 impl Confirmation {
     pub fn new(
-        store: &dyn Store,
+        setup: &Setup,
         query: &Query,
         snapshot: Timestamp,
         changes: &mut Changes,
         locks: &Locks,
     ) -> Self {
-        let span = store.span(query);
+        let mut span = setup.store.span(query);
+        if let Span::From(_, end) = &mut span {
+            end.take_if(|_| {
+                setup.topology.layout().versions.active < ClusterVersion::BOUNDED_CHECKS
+            });
+        }
         let (held, unsettled) = check(&span, changes, locks);
         Self {
             snapshot,
             span,
-            comparison: Comparison::new(store, query, snapshot),
+            comparison: Comparison::new(setup.store, query, snapshot),
             unsearched: held.clone(),
             held,
             unsettled,
@@ -93,7 +98,7 @@ impl Confirmation {
                 let is_rewritten = self.comparison.saw_newer();
                 return Ok(if is_rewritten { Finding::Rewritten } else { Finding::Untouched });
             }
-            let mut again = Self::new(view.setup.store, query, self.snapshot, changes, locks);
+            let mut again = Self::new(view.setup, query, self.snapshot, changes, locks);
             if self.depends_on(&again.unsettled)
                 && let Some(key) = again.unsettled.take()
             {
@@ -132,10 +137,10 @@ impl Confirmation {
 
     fn differs_however_holders_end(&self, locks: &Locks) -> bool {
         match &self.span {
-            Span::From(_) if !self.depends_on(&self.held) => true,
+            Span::From(..) if !self.depends_on(&self.held) => true,
             _ if self.is_snapshot_open => false,
             _ if self.has_new_row => true,
-            Span::From(_) => false,
+            Span::From(..) => false,
             Span::Only(key) => match locks.changer(key) {
                 None => true,
                 Some(Changer::Writer(_)) => false,
@@ -169,10 +174,10 @@ fn check(span: &Span, changes: &mut Changes, locks: &Locks) -> (Option<Key>, Opt
             changes.check(key);
             (None, None)
         }
-        Span::From(start) => {
-            let held = locks.changers_from(start).next().map(|(key, _)| key);
-            let wanted = locks.queues.first_reserved(start, ticket);
-            changes.check_from(start.clone());
+        Span::From(start, end) => {
+            let held = locks.changers_from(start, end.as_deref()).next().map(|(key, _)| key);
+            let wanted = locks.queues.first_reserved(start, end.as_deref(), ticket);
+            changes.check_from(start.clone(), end.clone());
             (held.cloned(), held.into_iter().chain(wanted).min().cloned())
         }
     }

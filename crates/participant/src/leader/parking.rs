@@ -114,6 +114,7 @@ impl Leader {
             self.drop_branch(ticket, now);
         }
         self.parked.closings.insert(group, closing);
+        self.keys.locks.parked_through = Some(self.next_ticket);
     }
 
     pub(super) fn ask_for_parked_groups(&mut self, cx: &mut Context) {

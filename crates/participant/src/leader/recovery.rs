@@ -41,10 +41,10 @@ impl Leader {
     fn begin_to_adopt(&mut self, skipped: BTreeMap<GroupId, Timestamp>, cx: &Context) {
         let mut adoption = Box::<Adoption>::default();
         for (group, closing) in skipped {
-            self.shut_out(group, closing, cx.now);
             for parked in cx.state.parkings.get(&group).into_iter().flat_map(|it| &it.intents) {
                 adoption.push(parked.attempt, parked.revive(self.take_ticket()));
             }
+            self.shut_out(group, closing, cx.now);
         }
         self.phase = Phase::Adopting(adoption);
     }

@@ -64,6 +64,10 @@ impl Escrow {
         self.pending.is_empty()
     }
 
+    pub fn oldest(&self) -> Owner {
+        *self.pending.first_key().expect("some addition is pending")
+    }
+
     /// The lowest and the highest total that the pending additions could lead to.
     pub fn extremes(&self) -> (i128, i128) {
         let total = i128::from(self.committed.total());

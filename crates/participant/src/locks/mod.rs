@@ -18,7 +18,7 @@ pub use self::escrow::{Escrow, Reservation};
 use self::key_map::KeyMap;
 pub use self::observers::Observers;
 pub use self::queues::{LockMode, Obstacle, Urgency, WaitQueues};
-use crate::mvcc::key::{Key, Span, partition_prefix};
+use crate::mvcc::key::{Key, Span, is_before, partition_prefix};
 use crate::mvcc::version::Counter;
 
 /// The estimated cost of taking or releasing a lock, and of looking at one on the way to another.
@@ -47,11 +47,11 @@ impl Owner {
 }
 
 #[derive(Clone, Copy)]
-pub enum Claim {
+pub enum Claim<'a> {
     /// The key must not change.
     Check,
-    /// No key from this one to the end of its partition may change or appear.
-    CheckFrom,
+    /// No key from this one up to that one, or else to the end of its partition, may change or appear.
+    CheckFrom(Option<&'a [u8]>),
     Write,
     Add(Reservation),
 }
@@ -73,12 +73,16 @@ impl Changer {
     }
 }
 
+type CheckedRange = (Key, Ticket, Option<Key>);
+
 #[derive(Default)]
 pub struct Locks {
     changers: KeyMap<Changer>,
     checkers: KeyMap<u32>,
-    /// The starts of the checked ranges, with their owners' tickets.
-    ranges: BTreeSet<(Key, Ticket)>,
+    /// The starts of the checked ranges, with their owners' tickets and their ends.
+    ranges: BTreeSet<CheckedRange>,
+    /// A branch up to this one that still holds keys is parked, or else is about to end.
+    pub parked_through: Option<Ticket>,
     pub queues: WaitQueues,
     pub observers: Observers,
 }
@@ -97,12 +101,14 @@ impl Locks {
         });
     }
 
-    /// From `start` to the end of its partition.
+    /// From `start` up to `end`, or else to the end of its partition.
     pub fn changers_from<'a>(
         &'a self,
         start: &'a [u8],
+        end: Option<&'a [u8]>,
     ) -> impl Iterator<Item = (&'a Key, &'a Changer)> {
-        self.changers.iter_from(start).inspect(|_| work::charge(GLANCE_WORK))
+        let changers = self.changers.iter_from(start).take_while(move |it| is_before(it.0, end));
+        changers.inspect(|_| work::charge(GLANCE_WORK))
     }
 
     /// A branch that holds a key of the span and might commit at or before `at`. Of a range it looks
@@ -115,8 +121,8 @@ impl Locks {
     ) -> (Option<Owner>, Option<Key>) {
         match span {
             Span::Only(key) => (self.changer(key).and_then(|it| it.last_owner_before(at)), None),
-            Span::From(start) => {
-                let mut all = self.changers_from(from.unwrap_or(start));
+            Span::From(start, end) => {
+                let mut all = self.changers_from(from.unwrap_or(start), end.as_deref());
                 let some = all.by_ref().take(LOCKS_AT_A_TIME);
                 let owner = some.filter_map(|(_, it)| it.last_owner_before(at)).max();
                 (owner, all.next().map(|(key, _)| key.clone()))
@@ -146,7 +152,19 @@ impl Locks {
     /// Whether some branch needs the key to stay as it is. `asker`'s own ranges do not count.
     pub fn is_checked(&self, key: &Key, asker: Owner) -> bool {
         self.checkers.get(key).is_some()
-            || self.range_starts(key).any(|(_, ticket)| *ticket != asker.ticket)
+            || self
+                .ranges_up_to(key)
+                .any(|(_, ticket, end)| *ticket != asker.ticket && is_before(key, end.as_deref()))
+    }
+
+    /// Whether a branch that could have the key now must leave it to those who wait. Beside a parked addition they may
+    /// wait for as long as its group is down, so other additions pass them.
+    pub fn is_reserved(&self, key: &Key, mode: LockMode, ticket: Ticket) -> bool {
+        let may_pass = || {
+            mode != LockMode::Exclusive
+                && matches!(self.changer(key), Some(Changer::Adders(it)) if Some(it.oldest().ticket) <= self.parked_through)
+        };
+        self.queues.is_reserved(key, ticket) && !may_pass()
     }
 
     /// The caller has made sure that nobody else's claim is in the way. `counter` is what the key
@@ -155,7 +173,9 @@ impl Locks {
         work::charge(LOCK_WORK);
         match claim {
             Claim::Check => *self.checkers.get_or_insert_with(key, || 0) += 1,
-            Claim::CheckFrom => drop(self.ranges.insert((Key::from_bytes(key), owner.ticket))),
+            Claim::CheckFrom(end) => {
+                self.ranges.insert((Key::from_bytes(key), owner.ticket, end.map(Key::from_bytes)));
+            }
             Claim::Write => {
                 let changer = self.changers.get_or_insert_with(key, || Changer::Writer(owner));
                 assert!(matches!(changer, Changer::Writer(writer) if *writer == owner));
@@ -200,7 +220,7 @@ impl Locks {
     fn remove(&mut self, owner: Owner, key: &[u8], claim: Claim, urgency: Urgency) {
         work::charge(LOCK_WORK);
         match claim {
-            Claim::CheckFrom => return self.remove_range(owner, Key::from_bytes(key), urgency),
+            Claim::CheckFrom(end) => return self.remove_range(owner, key, end, urgency),
             Claim::Check => self.checkers.update(key, |checkers| {
                 *checkers -= 1;
                 *checkers > 0
@@ -218,18 +238,24 @@ impl Locks {
         self.queues.wake(key, urgency);
     }
 
-    /// Wakes the waiters for those keys that no other range covers.
-    fn remove_range(&mut self, owner: Owner, start: Key, urgency: Urgency) {
-        self.ranges.remove(&(start.clone(), owner.ticket));
-        let prefix = partition_prefix(&start);
-        let next = self.ranges.range((Key::from_bytes(prefix), 0)..).next();
-        let covered_from = next.map(|(key, _)| &key[..]).filter(|key| key.starts_with(prefix));
-        self.queues.wake_range(&start, covered_from, urgency);
+    /// Wakes the waiters for its keys, but for those that the partition's first range still covers.
+    fn remove_range(&mut self, owner: Owner, start: &[u8], end: Option<&[u8]>, urgency: Urgency) {
+        self.ranges.remove(&(Key::from_bytes(start), owner.ticket, end.map(Key::from_bytes)));
+        let prefix = partition_prefix(start);
+        let next = self.ranges.range((Key::from_bytes(prefix), 0, None)..).next();
+        let covers_the_rest = |(from, _, to): &&CheckedRange| {
+            from.starts_with(prefix)
+                && is_before(from, end)
+                && (to.is_none() || to.as_deref() == end)
+        };
+        let covered_from = next.filter(covers_the_rest).map(|it| &it.0[..]);
+        self.queues.wake_range(start, covered_from.or(end), urgency);
     }
 
-    /// The ranges that include the key.
-    fn range_starts(&self, key: &Key) -> impl Iterator<Item = &(Key, Ticket)> {
-        let bounds = || (Key::from_bytes(partition_prefix(key)), 0)..=(key.clone(), Ticket::MAX);
+    /// The ranges of the key's partition that begin with it or before it.
+    fn ranges_up_to(&self, key: &Key) -> impl Iterator<Item = &CheckedRange> {
+        let bounds =
+            || (Key::from_bytes(partition_prefix(key)), 0, None)..=(key.clone(), Ticket::MAX, None);
         let starts = (!self.ranges.is_empty()).then(|| self.ranges.range(bounds()));
         starts.into_iter().flatten().inspect(|_| work::charge(GLANCE_WORK))
     }
@@ -251,7 +277,7 @@ mod tests {
     #[test]
     fn a_range_covers_the_rest_of_its_own_partition_for_everyone_else() {
         let mut locks = Locks::default();
-        locks.claim(owner(1), &Key::new("block", "m"), Claim::CheckFrom, Counter::default());
+        locks.claim(owner(1), &Key::new("block", "m"), Claim::CheckFrom(None), Counter::default());
         let is_checked =
             |partition, name, asker| locks.is_checked(&Key::new(partition, name), owner(asker));
         assert!(is_checked("block", "m", 2) && is_checked("block", "z", 2));
@@ -263,15 +289,15 @@ mod tests {
     fn releasing_a_range_wakes_only_the_waiters_that_it_uncovers() {
         let mut locks = Locks::default();
         let [first, second] = ["a", "m"].map(|start| Key::new("block", start));
-        locks.claim(owner(1), &first, Claim::CheckFrom, Counter::default());
-        locks.claim(owner(2), &second, Claim::CheckFrom, Counter::default());
+        locks.claim(owner(1), &first, Claim::CheckFrom(None), Counter::default());
+        locks.claim(owner(2), &second, Claim::CheckFrom(None), Counter::default());
         for (ticket, name) in [(3, "f"), (4, "s")] {
             let obstacle = Obstacle { key: Key::new("block", name), mode: LockMode::Exclusive };
             locks.queues.join(&obstacle, ticket);
         }
-        locks.release(owner(1), &first, Claim::CheckFrom);
+        locks.release(owner(1), &first, Claim::CheckFrom(None));
         assert_eq!([locks.queues.next_to_try(), locks.queues.next_to_try()], [Some(3), None]);
-        locks.release(owner(2), &second, Claim::CheckFrom);
+        locks.release(owner(2), &second, Claim::CheckFrom(None));
         assert_eq!(locks.queues.next_to_try(), Some(4));
     }
 

@@ -16,7 +16,7 @@ use std::ops::Bound;
 use ledgerline_protocol::{probe, work};
 
 use super::Ticket;
-use crate::mvcc::key::{Key, partition_prefix};
+use crate::mvcc::key::{Key, is_before, partition_prefix};
 
 /// The estimated cost of looking at one queue.
 const QUEUE_WORK: work::Work = 50;
@@ -162,7 +162,7 @@ impl WaitQueues {
     /// The same for the keys from `start` up to `end`, or else to the end of its partition.
     pub fn wake_range(&mut self, start: &[u8], end: Option<&[u8]>, urgency: Urgency) {
         let keys = self.iter_from(start).map(|(key, _)| key);
-        let keys = keys.take_while(|key| end.is_none_or(|end| &key[..] < end));
+        let keys = keys.take_while(|key| is_before(key, end));
         keys.cloned().collect::<Vec<_>>().iter().for_each(|key| self.wake(key, urgency));
     }
 
@@ -199,9 +199,15 @@ impl WaitQueues {
         self.queues.get(key).is_some_and(|queue| queue.is_ahead_of(ticket))
     }
 
-    /// The first such key from `start` to the end of its partition.
-    pub fn first_reserved<'a>(&'a self, start: &'a [u8], ticket: Ticket) -> Option<&'a Key> {
-        self.iter_from(start).find(|(_, queue)| queue.is_ahead_of(ticket)).map(|(key, _)| key)
+    /// The first such key from `start` up to `end`, or else to the end of its partition.
+    pub fn first_reserved<'a>(
+        &'a self,
+        start: &'a [u8],
+        end: Option<&[u8]>,
+        ticket: Ticket,
+    ) -> Option<&'a Key> {
+        let mut queues = self.iter_from(start).take_while(|(key, _)| is_before(key, end));
+        queues.find(|(_, queue)| queue.is_ahead_of(ticket)).map(|(key, _)| key)
     }
 
     fn keep_awake(&mut self, key: &[u8]) {

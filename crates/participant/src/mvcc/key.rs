@@ -158,8 +158,12 @@ pub fn partition_prefix(key: &[u8]) -> &[u8] {
 #[derive(Clone, Debug)]
 pub enum Span {
     Only(Key),
-    /// This key and all the later ones of its partition.
-    From(Key),
+    /// This key and the later ones of its partition, up to an end that is left out, if it has one.
+    From(Key, Option<Key>),
+}
+
+pub fn is_before(key: &[u8], end: Option<&[u8]>) -> bool {
+    end.is_none_or(|end| key < end)
 }
 
 /// An ordered map that needs one allocation for a usual branch, and is still quick for the largest.

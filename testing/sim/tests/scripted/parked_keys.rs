@@ -1,0 +1,74 @@
+//! A transaction whose decision group is down holds up only those that depend on it.
+
+use anyhow::{Context, Result, bail, ensure};
+use ledgerline_history::Ask;
+use ledgerline_model::{Basis, Outcome, Query, Read, ReadRequest, Scan, Transaction, kv};
+use ledgerline_protocol::Response;
+use ledgerline_sim::{clients::ops, ms};
+
+use crate::{C0, C2, LOST_TRACK, Script};
+
+fn row(name: &str) -> Result<Vec<Read>> {
+    let after = Some(name.into());
+    let rest = Query::Kv(kv::Query::Scan { partition: "block".into(), after, limit: 100 });
+    let rest = rest.as_scan().context(LOST_TRACK)?.cloned();
+    Ok(vec![ops::read(Scan { before: Some(format!("{name}~").into()), ..rest }.into())])
+}
+
+impl Script {
+    fn leave_in_doubt(&mut self, ask: Ask) -> Result<()> {
+        self.hold(|_, message| message.carries_a_finish());
+        self.decide(C2, ask)?;
+        self.close_the_group();
+        self.lose_held();
+        Ok(())
+    }
+
+    fn look_at_row(&mut self, name: &str) -> Result<Basis> {
+        let reads = row(name)?;
+        let ask = Ask::Read(ReadRequest { snapshot: None, reads: reads.clone() });
+        match self.call(C0, ask, ms(500)) {
+            Some(Response::Read(it)) => {
+                Ok(Basis { snapshot: it.snapshot, reads, conditions_first: false })
+            }
+            other => bail!("a scan of row {name} got {other:?}"),
+        }
+    }
+}
+
+#[test]
+fn a_scan_holds_no_key_and_waits_for_none_beyond_its_end() -> Result<()> {
+    let mut script = Script::with_two_decision_groups();
+    let (id, basis) = (script.id_led_by(C2), Some(script.look_at_row("B")?));
+    let sale = Transaction { id, ops: vec![ops::take("block", "B1", "ann")], basis };
+    let sale = script.history.add(sale);
+    script.leave_in_doubt(sale)?;
+    for beyond in ["B~", "C1"] {
+        ensure!(script.is_committed_in(C0, ops::take("block", beyond, "bob")), "{beyond} is held");
+        ensure!(!script.is_committed_in(C0, ops::take("block", "B2", "bob")), "its row is free");
+        script.look_at_row("A")?;
+        ensure!(script.look_at_row("B").is_err(), "a scan misses the sale");
+        script.change_the_leader_of_seats()?;
+    }
+    script.finish()
+}
+
+#[test]
+fn a_credit_passes_a_debit_that_waits_for_a_parked_one() -> Result<()> {
+    let mut script = Script::with_two_decision_groups();
+    let add = |delta| ops::add("gala", "takings", delta, Some(0), None);
+    let credit = script.led_by(C2, vec![add(100)]);
+    script.leave_in_doubt(credit)?;
+    for _ in ["the leader that parked it", "one that adopted it"] {
+        let refund = script.led_by(C0, vec![add(-100)]);
+        let refund = script.send(C0, refund, ms(5_000));
+        script.run_for(ms(100));
+        ensure!(script.response(refund).is_none(), "{LOST_TRACK}");
+        ensure!(script.is_committed_in(C0, add(100)), "the credit waits");
+        script.run_for(ms(100));
+        let outcome = script.response(refund);
+        ensure!(matches!(outcome, Some(Response::Decided(Outcome::Committed(_)))), "{outcome:?}");
+        script.change_the_leader_of_seats()?;
+    }
+    script.finish()
+}
