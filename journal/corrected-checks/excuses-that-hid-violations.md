@@ -27,3 +27,5 @@ The simulator's are in `false_excuses.rs`, and the recorder's in `plant_changes.
 | `missed-log-outlasts-its-era` does too | `fetched-batch-outlasts-its-era` already removed the first. `missed-log-ignores-a-founders-term` removes the second. |
 
 Those three planted bugs are caught by unit tests. They show that each rule holds, but not that a cluster needs it while the other stands.
+
+Nobody else has reviewed these changes yet.
