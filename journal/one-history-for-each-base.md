@@ -18,7 +18,7 @@ These were decided by argument. Only the chosen ones were built.
 
 | choice | instead of | why |
 |---|---|---|
-| Finding a shard's loss in the decision logs | A new chain when the archiver hears of it | An archiver that is behind would drop the only copy of the lost sales. The fences are exact, and old archives have them. |
+| Finding a shard's loss in the decision logs | A new chain when the archiver hears of it | An archiver that is behind would drop the only copy of the lost sales. Old archives have the fences too. |
 | A cursor stays a timestamp, and the log says where it is whole from | A history's id in each cursor | Any commit's timestamp and any pin's snapshot is a cursor. |
 | The feed goes on across a shard's loss | 410 | It still has every commit, and is how an operator finds what the store lacks. |
 | A restore audits as it replays, and begins again if its default instant is beyond the end | Auditing first | That would read all of the log twice in every restore. |
@@ -26,5 +26,6 @@ These were decided by argument. Only the chosen ones were built.
 ## Costs and limits
 
 - A base reads back the log that was written while it was taken, and is taken again if a loss is accepted meanwhile. After a decision group's loss, each shard may note one at its first commit, so there can be several bases.
+- [An election hides a shard's loss](bugs/election-hides-a-loss-from-the-audit.md), if it comes before the next commit.
 - The audit runs no branch. One that writes something else when it is run again, by a bug, is found only by `restore`.
 - A decision group that serves from old disks before anybody notices has its break where the operator vouches, which is too late.

@@ -35,6 +35,7 @@ const WATCH_PERIOD: Duration = Duration::from_secs(2);
 /// A hold that stands still lapses after a day.
 const LONGEST_STANDSTILL: Duration = Duration::from_secs(12 * 3_600);
 const OUTRUN: &str = "another base was quicker";
+const GAP: &str = "the log has a gap, so the base must be taken again";
 
 pub struct Archiver<'a, S, P> {
     source: &'a S,
@@ -53,6 +54,8 @@ pub struct Archiver<'a, S, P> {
     /// The same for the catalog's log.
     owed_index: Cell<u64>,
     stored_layout: RefCell<Option<Arc<Layout>>>,
+    /// How often it has looked for a base's files.
+    looks: Cell<usize>,
     /// When it failed to take a base that it lacks, and the tail then. Its holds stay there, which raises the alert.
     standstill: RefCell<Option<(Duration, Summary)>>,
 }
@@ -150,6 +153,7 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
             owed,
             owed_index,
             stored_layout,
+            looks: Cell::new(0),
             standstill,
         })
     }
@@ -233,7 +237,7 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
         self.tail.borrow().as_ref().is_some_and(|tail| tail.chain == base.chain)
     }
 
-    /// Whether the cluster is known to have gone on from a loss since, or the base has gone.
+    /// Whether the cluster is known to have gone on from a loss since, or the newest base has lost files.
     async fn is_overtaken(&self, base: &Base) -> bool {
         let layout = self.stored_layout.borrow().clone();
         if let Some(layout) = layout
@@ -241,7 +245,19 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
         {
             return true;
         }
-        self.archive.newest_base_number().await.is_ok_and(|it| it < Some(base.number))
+        self.has_lost_files(base).await.unwrap_or(false)
+    }
+
+    async fn has_lost_files(&self, base: &Base) -> Result<bool> {
+        let turn = self.looks.replace(self.looks.get() + 1);
+        match self.archive.newest_base_number().await? {
+            Some(it) if it == base.number => self.archive.lacks_a_sample_of(base, turn).await,
+            // Another writer has added one, so this one may have been pruned.
+            Some(it) if it > base.number => {
+                self.archive.lacks_a_sample_of(&self.archive.base(it).await?, turn).await
+            }
+            _ => Ok(true),
+        }
     }
 
     async fn persist<T>(&self, attempt: impl AsyncFn() -> Result<T>) -> T {
@@ -310,10 +326,17 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
         let taker =
             BaseTaker::new(source, archive, report, (self.reader(), number), earlier, checked)
                 .await?;
-        let mut base = taker.take(&start).await?;
+        // A group whose log has gone back may never reach the index that the base waits for.
+        let gap = async {
+            while self.tail.borrow().as_ref().is_some_and(|it| it.chain == start.chain) {
+                source.sleep(PERIOD).await;
+            }
+            bail!(GAP)
+        };
+        let mut base = select(pin!(taker.take(&start)), pin!(gap)).await.factor_first().0?;
         // The log then reaches every checkpoint, and shows that it is of the same history.
         let end = self.caught_up().await;
-        ensure!(end.chain == start.chain, "the log has a gap, so the base must be taken again");
+        ensure!(end.chain == start.chain, GAP);
         ensure!(base.losses.are_among(&losses), "a group went on from a loss during the base");
         report(Progress::Step("Checking the log", end.number + 1 - start.number));
         archive.demand(&base, end.resolved, end.number + 1, |_| report(Progress::Done(1))).await?;

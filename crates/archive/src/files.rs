@@ -22,7 +22,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, stream};
 use ledgerline_model::layout::{ClusterVersion, Layout};
-use ledgerline_model::{GroupId, Timestamp, cluster::Retention};
+use ledgerline_model::{GroupId, Timestamp, Topology, cluster::Retention};
 use ledgerline_protocol::codec;
 use ledgerline_protocol::lending::{LogCursor, Stretch};
 use ledgerline_replica::lending::image::Image;
@@ -41,6 +41,7 @@ pub const HEAD: &str = "head";
 pub const PIECE_BYTES: u64 = 8 << 20;
 /// How many files are read at once.
 pub const READ_AHEAD: usize = 8;
+const SAMPLED_PIECES: usize = 4;
 
 pub struct Archive<P> {
     pub(crate) place: P,
@@ -206,6 +207,11 @@ impl Base {
             base.losses = losses;
         }
         Ok(base)
+    }
+
+    pub fn catalog(&self) -> Result<&Image> {
+        let part = self.parts.iter().find(|it| it.group == Topology::CATALOG);
+        Ok(&part.context("a base has no catalog")?.image)
     }
 
     pub fn pieces(&self) -> impl Iterator<Item = String> {
@@ -394,6 +400,18 @@ impl<P: Place> Archive<P> {
             Err(error) if error.is::<Damaged>() => Ok(None),
             base => base.map(Some),
         }
+    }
+
+    /// Looks for the base's layout, its first segment and a few of its pieces. Each `turn` has other pieces.
+    pub(crate) async fn lacks_a_sample_of(&self, base: &Base, turn: usize) -> Result<bool> {
+        let step = base.pieces().count().div_ceil(SAMPLED_PIECES).max(1);
+        let pieces = base.pieces().skip(turn % step).step_by(step);
+        for name in pieces.chain([layout_name(base.layout), segment_name(base.segment)]) {
+            if !self.place.has(&name).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     pub(crate) async fn summary(&self, number: u64) -> Result<Summary> {

@@ -1,6 +1,6 @@
 //! The losses that the cluster's groups have gone on from. Each calls for a new base, which records it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::future::join_all;
 use ledgerline_model::GroupId;
@@ -36,6 +36,10 @@ impl Losses {
 
     pub fn are_among(&self, others: &Self) -> bool {
         self.0.keys().all(|it| others.0.contains_key(it))
+    }
+
+    pub fn ids_of(&self, group: GroupId) -> BTreeSet<u32> {
+        self.0.keys().filter(|it| it.0 == group).map(|it| it.1).collect()
     }
 
     /// Those that no operator had cleared.

@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result};
 use futures_util::TryStreamExt;
 use ledgerline_coordinator::history::RestoredCatalog;
-use ledgerline_model::Topology;
 
 use crate::Place;
 use crate::files::{Archive, Base, Summary, base_number, floor_name, floor_number};
@@ -72,8 +71,7 @@ impl<P: Place> Archive<P> {
 
     /// Whether every instant from this date on is one that the base is early enough for.
     async fn begins_by(&self, base: &Base, unix_ms: u64, end: u64) -> Result<bool> {
-        let catalog = base.parts.iter().find(|it| it.group == Topology::CATALOG);
-        let catalog = RestoredCatalog::new(&catalog.context("a base has no catalog")?.image.state)?;
+        let catalog = RestoredCatalog::new(&base.catalog()?.state)?;
         let is_over = |second: u64| second < unix_ms / 1_000;
         if !is_over(catalog.latest_second()) {
             return Ok(false);

@@ -105,7 +105,7 @@ pub fn facts_in(entry: &AppliedEntry) -> Result<Vec<Fact>, Malformed> {
                 Fact::Succeeded(parents)
             }
             Record::Break(Break::Begins(_)) => Fact::Broken,
-            Record::Break(Break::Ends(_))
+            Record::Break(Break::Ends(_) | Break::Waived(_))
             | Record::Expire(_)
             | Record::Probe(_)
             | Record::Watermark(_)

@@ -158,6 +158,12 @@ impl<'a> Audit<'a> {
         self.limit.as_ref()
     }
 
+    /// Later commits may be of another history. It is no later than the last [`limit`](Self::limit).
+    pub fn in_doubt_after(&self) -> Option<Timestamp> {
+        let halt = self.takeovers.first_after_a_halt().map(just_before);
+        self.limit.iter().map(|it| it.latest).chain(halt).min()
+    }
+
     fn end_for_a_loss(&mut self, latest: Timestamp, group: GroupId, layout: &Layout) {
         self.end_at(latest, format!("{} then went on from a loss", name_of(group, layout)));
     }

@@ -66,6 +66,14 @@ impl Takeovers {
     pub fn first_after_a_loss(&self) -> Option<(Timestamp, GroupId)> {
         self.lacking.iter().filter_map(|it| Some((*self.first_commits.get(it)?, it.0))).min()
     }
+
+    /// The first commit since a leader lacked some. If it is a successor's, the log does not show whether that leader
+    /// had been vouched for, or the right disks were put back.
+    pub fn first_after_a_halt(&self) -> Option<Timestamp> {
+        let since =
+            |&(shard, term)| self.first_commits.range((shard, term)..=(shard, Term::RETIRED));
+        self.lacking.iter().flat_map(since).map(|(_, &at)| at).min()
+    }
 }
 
 #[cfg(test)]

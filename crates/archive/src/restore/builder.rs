@@ -23,6 +23,9 @@ pub enum Item {
     /// A commit after the instant. These follow all the others.
     Undone(Commit),
     Outcome(Decision),
+    /// An entry of the catalog's log, for its dates alone.
+    Dates(AppliedEntry),
+    /// One for its changes to the registry.
     CatalogEntry(AppliedEntry),
     /// One from beyond a gap. Only its revocations count.
     StrayCatalogEntry(AppliedEntry),
@@ -36,7 +39,9 @@ impl Item {
     fn detach(&mut self) -> usize {
         let content = match self {
             Self::Commit(commit) | Self::Undone(commit) => &mut commit.body,
-            Self::CatalogEntry(entry) | Self::StrayCatalogEntry(entry) => &mut entry.data,
+            Self::Dates(entry) | Self::CatalogEntry(entry) | Self::StrayCatalogEntry(entry) => {
+                &mut entry.data
+            }
             Self::Outcome(_) | Self::End => return size_of::<Self>(),
         };
         *content = Bytes::copy_from_slice(content);
@@ -49,8 +54,9 @@ pub struct Order {
     pub group: Group,
     pub site: Site,
     pub stock: Stock,
-    /// That of the old catalog's checkpoint, if the group is the catalog.
-    pub state: Bytes,
+    /// The state of the old catalog's checkpoint that gives this, like the next.
+    pub registry: Bytes,
+    pub dates: Bytes,
     pub through: Timestamp,
     /// The new cluster's timestamps are above this.
     pub floor: Timestamp,
@@ -116,7 +122,8 @@ enum Owner {
 impl Owner {
     fn apply(&mut self, item: Item, through: Timestamp, table: &mut Table) -> Result<()> {
         match (self, item) {
-            (Self::Catalog(catalog), Item::CatalogEntry(entry)) => catalog.apply(&entry, table)?,
+            (Self::Catalog(it), Item::Dates(entry)) => it.apply_dates(&entry, table)?,
+            (Self::Catalog(it), Item::CatalogEntry(entry)) => it.apply_changes(&entry)?,
             (Self::Catalog(it), Item::StrayCatalogEntry(entry)) => it.apply_removals(&entry)?,
             (Self::Decisions, Item::Outcome(decision)) => decision.restore(through, table),
             (Self::Shard(shard), Item::Commit(commit)) => ensure!(
@@ -134,11 +141,24 @@ impl Owner {
 }
 
 fn build(order: Order, mut items: impl Iterator<Item = Item>) -> Result<()> {
-    let Order { topology, group, site, stock, state, through, floor, unix_ms, losses, disks } =
-        order;
+    let Order {
+        topology,
+        group,
+        site,
+        stock,
+        registry,
+        dates,
+        through,
+        floor,
+        unix_ms,
+        losses,
+        disks,
+    } = order;
     let mut workshop = Workshop::open(site, stock)?;
     let mut owner = match group.kind {
-        GroupKind::Catalog => Owner::Catalog(RestoredCatalog::new(&state)?),
+        GroupKind::Catalog => {
+            Owner::Catalog(RestoredCatalog::new(&registry)?.with_dates_of(&dates)?)
+        }
         GroupKind::Decision => Owner::Decisions,
         GroupKind::Shard { store, .. } => {
             let store = ledgerline_stores::store_of(topology.stores()[store].kind);

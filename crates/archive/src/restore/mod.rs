@@ -46,6 +46,8 @@ pub trait Destination {
     fn note_undone(&mut self, commit: &LoggedCommit, layout: &Layout) -> io::Result<()>;
     /// Some commits after this timestamp may be missing from those. It may be said of several.
     fn note_gap(&mut self, after: Timestamp);
+    /// Commits after this timestamp may have run on other data than the earlier ones left. It is told before they are.
+    fn note_loss(&mut self, after: Timestamp);
 }
 
 pub struct Restore<'a, P> {
@@ -106,7 +108,8 @@ impl<P: Place> Restore<'_, P> {
             let disks = group.members.into_iter();
             let disks = disks.map(|node| Ok((destination.replica(group, node)?, rng.u64(..))));
             let disks = disks.collect::<io::Result<_>>()?;
-            let state = parts.first().map(|it| it.image.state.clone()).unwrap_or_default();
+            let registry = point.newest_base.catalog()?.state.clone();
+            let dates = point.dating_base.catalog()?.state.clone();
             let (topology, group, through) = (topology.clone(), group.clone(), point.through);
             let (id, unix_ms) = (group.id, self.unix_ms.max(point.newest_unix_ms));
             let losses = losses::inherited_by(&group, &point.base, &layout, &topology);
@@ -115,7 +118,8 @@ impl<P: Place> Restore<'_, P> {
                 group,
                 site,
                 stock,
-                state,
+                registry,
+                dates,
                 through,
                 floor,
                 unix_ms,
@@ -167,7 +171,7 @@ impl<P: Place> Restore<'_, P> {
         let (parts, catalog) = (self.point.base.parts.iter(), Topology::CATALOG);
         match group.kind {
             GroupKind::Catalog => (
-                self.point.newest_base.parts.iter().filter(|it| it.group == catalog).collect(),
+                self.point.dating_base.parts.iter().filter(|it| it.group == catalog).collect(),
                 false,
             ),
             GroupKind::Decision => {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
-use ledgerline_model::{Timestamp, layout::Layout};
+use ledgerline_model::{Timestamp, Topology, layout::Layout};
 
 use crate::audit::{Layouts, merged};
 use crate::files::{
@@ -30,6 +30,8 @@ pub struct Point {
     pub(super) base: Base,
     /// Tokens are restored as the archive last had them, or revoked ones would return.
     pub(super) newest_base: Base,
+    /// The dates are this one's: the newest whose catalog has gone on from no loss since `base`.
+    pub(super) dating_base: Base,
     /// Those beyond `through` are read for their outcomes.
     pub(super) segments: Range<u64>,
     pub(super) is_cut_short: bool,
@@ -64,8 +66,11 @@ impl Point {
         // From the newest back, so that no damage to older files can stand in the way.
         let (mut reaches, mut chain_end) = (Vec::new(), None);
         let newest_base = numbers.last().copied().unwrap_or_default();
+        let mut catalog_losses = Vec::new();
         while let Some(number) = numbers.pop() {
             let base = archive.base(number).await?;
+            let own_losses = base.losses.ids_of(Topology::CATALOG);
+            catalog_losses.push((number, own_losses.clone()));
             let Base { chain, segment, earliest, .. } = base;
             if segment >= end {
                 continue;
@@ -88,7 +93,9 @@ impl Point {
                 Instant::Second(second) => timestamp_at(archive, second, segment..end).await?,
             };
             if let Some(through) = through.filter(|it| (earliest..=latest).contains(it)) {
-                let mut point = Self::at(archive, through, base, newest_base, end).await?;
+                let dating = catalog_losses.iter().find(|it| it.1.is_subset(&own_losses));
+                let later = [newest_base, dating.map_or(number, |it| it.0)];
+                let mut point = Self::at(archive, through, base, later, end).await?;
                 point.is_cut_short = end < head.segments;
                 point.strays.extend(end.max(point.newest_base.segment)..head.segments);
                 point.strays.retain(|&it| !without.contains(&segment_name(it)));
@@ -118,7 +125,7 @@ impl Point {
         archive: &Archive<impl Place>,
         through: Timestamp,
         base: Base,
-        newest_base: u64,
+        [newest_base, dating_base]: [u64; 2],
         end: u64,
     ) -> Result<Self> {
         let segment = base.segment;
@@ -136,6 +143,7 @@ impl Point {
             layout: layouts.current,
             base,
             newest_base,
+            dating_base: archive.base(dating_base).await?,
             is_cut_short: false,
             strays: Vec::new(),
             segments: segment..end,

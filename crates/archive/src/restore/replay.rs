@@ -12,7 +12,7 @@ use ledgerline_protocol::{Commit, changes::LoggedCommit};
 
 use super::{Builders, Destination, Point, Restore, builder::Item};
 use crate::audit::{Audit, Layouts, Logged, merged};
-use crate::files::{READ_AHEAD, Segment, Summary, segment_name};
+use crate::files::{Base, READ_AHEAD, Segment, Summary, segment_name};
 use crate::{Place, Progress};
 
 /// Raise it if the builders get their items in another order, so that no unfinished restore is resumed by its count.
@@ -23,8 +23,6 @@ pub struct Replay<'a, P, D> {
     layouts: Layouts<'a, P>,
     builders: &'a mut Builders,
     destination: &'a mut D,
-    /// The last entry that the catalog's checkpoint has.
-    catalog_index: u64,
     audit: Audit<'a>,
     /// The archive's resolved timestamp so far, and the chain that it is in.
     resolved: (Timestamp, u64),
@@ -46,8 +44,6 @@ impl<'a, P: Place, D: Destination> Replay<'a, P, D> {
         destination: &'a mut D,
     ) -> Result<Self> {
         let audit = Audit::new(&restore.point.base, &layout, restore.point.through)?;
-        let (catalog, _) = restore.parts_for(restore.topology.group(Topology::CATALOG), &layout);
-        let (catalog_index, undone) = (catalog[0].image.index, Vec::new());
         let layouts = Layouts::new(restore.archive, layout);
         let (resolved, marks) = ((Timestamp(0), restore.point.base.chain), ByGroup::default());
         Ok(Self {
@@ -57,9 +53,8 @@ impl<'a, P: Place, D: Destination> Replay<'a, P, D> {
             layouts,
             builders,
             destination,
-            catalog_index,
             audit,
-            undone,
+            undone: Vec::new(),
         })
     }
 
@@ -96,10 +91,10 @@ impl<'a, P: Place, D: Destination> Replay<'a, P, D> {
             }
             report(Progress::Done(1));
         }
-        self.hand_out_undone(Timestamp::MAX)?;
         if self.restore.point.is_cut_short {
             self.destination.note_gap(self.resolved.0);
         }
+        self.hand_out_undone(Timestamp::MAX)?;
         let strays = stream::iter(strays).map(|&it| archive.segment_if_intact(it));
         let mut strays = pin!(strays.buffered(READ_AHEAD));
         while let Some(segment) = strays.try_next().await? {
@@ -114,12 +109,15 @@ impl<'a, P: Place, D: Destination> Replay<'a, P, D> {
     }
 
     fn take_in_catalog(&mut self, logged: Logged, summary: &Summary) -> Result<()> {
-        let Point { newest_base, segments, .. } = self.restore.point;
-        if (summary.chain, logged.index) <= (newest_base.chain, self.catalog_index) {
+        let Point { newest_base, dating_base, segments, .. } = self.restore.point;
+        let follows = |it: &Base| summary.chain == it.chain && segments.contains(&summary.number);
+        if follows(dating_base) && logged.index > dating_base.catalog()?.index {
+            give(self.builders, logged.group, Item::Dates(logged.entry.clone()))?;
+        }
+        if (summary.chain, logged.index) <= (newest_base.chain, newest_base.catalog()?.index) {
             return Ok(());
         }
-        let follows_on = summary.chain == newest_base.chain && segments.contains(&summary.number);
-        let item = if follows_on { Item::CatalogEntry } else { Item::StrayCatalogEntry };
+        let item = if follows(newest_base) { Item::CatalogEntry } else { Item::StrayCatalogEntry };
         give(self.builders, logged.group, item(logged.entry))
     }
 
@@ -157,6 +155,9 @@ impl<'a, P: Place, D: Destination> Replay<'a, P, D> {
         let (layout, through) = (&self.layouts.current, self.restore.point.through);
         if let Some(limit) = self.audit.limit(resolved, layout).filter(|it| it.latest < through) {
             return Err(limit.clone().into());
+        }
+        if let Some(after) = self.audit.in_doubt_after() {
+            self.destination.note_loss(after);
         }
         for (shard, commit) in self.audit.missing.take_through(resolved) {
             let unknown = || format!("{file} has a shard that its layout lacks");

@@ -99,6 +99,11 @@ impl Destination for Directories {
     fn note_gap(&mut self, after: Timestamp) {
         self.undone.tally.gap.get_or_insert(after);
     }
+
+    fn note_loss(&mut self, after: Timestamp) {
+        let loss = self.undone.tally.loss.get_or_insert(after);
+        *loss = after.min(*loss);
+    }
 }
 
 impl Disk for PlainDisk {

@@ -184,16 +184,17 @@ async fn build_at(
     drop(narrator);
     directories.note_mark()?;
     cluster::save(topology.file(), file)?;
-    let (undone::Tally { count, unchecked, gap }, took) =
+    let (undone::Tally { count, unchecked, gap, loss }, took) =
         (directories.finish()?, began.elapsed().unwrap_or_default());
     note!("Restored every commit up to {}, in {took:.1?}", point.through);
     if count > 0 {
         note!("The archive has {count} later ones, listed in {}", dir.join(UNDONE).display());
     }
     if unchecked > 0 {
-        note!(
-            "{unchecked} of them are marked `unchecked`: they read what an earlier one had changed"
-        );
+        note!("{unchecked} of them are marked `unchecked`: what they read may differ now");
+    }
+    if let Some(after) = loss {
+        note!("warning: the commits after {after} may follow a loss, and contradict earlier ones");
     }
     if let Some(after) = gap {
         note!("warning: the log has a gap, so {UNDONE} may lack any commit after {after}");

@@ -3,6 +3,7 @@
 //! The operator leaves out the bad ones, and an interactive transaction may have read what one of those wrote.
 //! So a line begins with a check for each key that it read and that an earlier line had written. Where no check can
 //! say what it found, the line names the place as `unchecked`, and cannot be sent until somebody removes that field.
+//! That goes for every read after a gap or a loss, and for those whose checks would not fit in a request.
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
@@ -10,7 +11,9 @@ use std::io::{self, Write};
 
 use ledgerline_api::json::Change;
 use ledgerline_model::layout::Layout;
-use ledgerline_model::{Action, Committed, Condition, Json, Op, Query, Text, Timestamp, doc, kv};
+use ledgerline_model::{
+    Action, Committed, Condition, Json, Op, Query, Text, Timestamp, doc, kv, limits,
+};
 use ledgerline_protocol::{BranchBody, changes::LoggedCommit, codec};
 
 const MOST_BYTES: usize = 64 << 20;
@@ -30,6 +33,8 @@ pub struct Tally {
     pub unchecked: u64,
     /// The list is whole only up to here.
     pub gap: Option<Timestamp>,
+    /// It is of one history only up to here.
+    pub loss: Option<Timestamp>,
 }
 
 #[derive(serde::Serialize)]
@@ -61,7 +66,7 @@ impl<W: Write> Undone<W> {
     }
 
     pub fn add(&mut self, commit: &LoggedCommit, layout: &Layout) -> io::Result<()> {
-        let Some(mut whole) = commit.assemble(layout, |_| true) else {
+        let Some(whole) = commit.assemble(layout, |_| true) else {
             self.tally.gap.get_or_insert(Timestamp(commit.at.0 - 1));
             return Ok(());
         };
@@ -75,35 +80,56 @@ impl<W: Write> Undone<W> {
             let (store, _) = layout.slots_of(shard).expect("it has been assembled");
             reads.extend(body.reads.into_iter().map(|it| (&*store.name, it)));
         }
-        let unchecked = self.written.guard(&mut whole, &reads);
+        self.write(whole, &reads)
+    }
+
+    fn write(&mut self, whole: Committed, reads: &[(&str, Query)]) -> io::Result<()> {
+        let is_known =
+            [self.tally.gap, self.tally.loss].iter().flatten().all(|&it| whole.timestamp <= it);
+        let guarded = is_known.then(|| self.written.guard(whole.clone(), reads)).flatten();
+        whole.ops.iter().for_each(|op| self.written.take_in(op));
+        let line = guarded.unwrap_or_else(|| Line {
+            change: whole.into(),
+            unchecked: reads.iter().map(|(store, query)| place_of(store, query)).collect(),
+        });
         self.tally.count += 1;
-        self.tally.unchecked += u64::from(!unchecked.is_empty());
-        serde_json::to_writer(&mut self.lines, &Line { change: whole.into(), unchecked })?;
+        self.tally.unchecked += u64::from(!line.unchecked.is_empty());
+        serde_json::to_writer(&mut self.lines, &line)?;
         writeln!(self.lines)
     }
 }
 
+fn key_of(query: &Query) -> Option<&str> {
+    match query {
+        Query::Kv(kv::Query::Get { key, .. }) | Query::Doc(doc::Query::Get { key, .. }) => {
+            Some(key.as_str())
+        }
+        _ => None,
+    }
+}
+
+fn place_of(store: &str, query: &Query) -> String {
+    [store, query.partition(), key_of(query).unwrap_or("")].join("/")
+}
+
 impl Written {
-    /// Gives the transaction its checks, and takes in its writes. Returns the places that are left unchecked.
-    fn guard(&mut self, transaction: &mut Committed, reads: &[(&str, Query)]) -> Vec<String> {
+    /// The transaction with its checks, unless that is too large to send.
+    fn guard(&self, mut transaction: Committed, reads: &[(&str, Query)]) -> Option<Line> {
         let (mut checks, mut unchecked) = (Vec::new(), Vec::new());
         for &(store, ref query) in reads {
-            let key = match query {
-                Query::Kv(kv::Query::Get { key, .. }) | Query::Doc(doc::Query::Get { key, .. }) => {
-                    Some(key.as_str())
-                }
-                _ => None,
+            let Some(left) = self.left_at(store, query.partition(), key_of(query)) else {
+                continue;
             };
-            let Some(left) = self.left_at(store, query.partition(), key) else { continue };
             match left.check_for(query) {
                 Some(action) => checks.push(Op { store: store.into(), action }),
-                None => unchecked.push([store, query.partition(), key.unwrap_or("")].join("/")),
+                None => unchecked.push(place_of(store, query)),
             }
         }
         transaction.ops.iter_mut().for_each(|op| self.replace_version(op));
-        transaction.ops.iter().for_each(|op| self.take_in(op));
         transaction.ops.splice(..0, checks);
-        unchecked
+        let (ops, line) = (transaction.ops.len(), Line { change: transaction.into(), unchecked });
+        let bytes = serde_json::to_vec(&line.change).ok()?.len();
+        (ops <= limits::OPS && bytes <= limits::REQUEST_BYTES).then_some(line)
     }
 
     /// An earlier line gets another timestamp when it is sent again, so its value must stand for its version.
@@ -216,5 +242,56 @@ impl Left {
                 Self::Document(it) => it.0.len(),
                 Self::Nothing | Self::Unknown => 0,
             }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_model::TxnId;
+
+    use super::*;
+
+    /// One line fills a thousand seats. The next reads them, and has so many operations. Returns how many checks that
+    /// one is given, and how many places it leaves unchecked.
+    fn second_line(tally: Tally, value: &str, ops: usize) -> (usize, usize) {
+        let mut undone = Undone { tally, ..Undone::new(Vec::new()) };
+        let commit = |at, count, change: kv::Change| {
+            let op = |key: usize| {
+                let (partition, key, change) =
+                    ("gala".into(), key.to_string().into(), change.clone());
+                let action = Action::Kv(kv::Op { partition, key, change, condition: None });
+                Op { store: "seats".into(), action }
+            };
+            Committed {
+                id: TxnId::generate(),
+                timestamp: Timestamp(at),
+                ops: (0..count).map(op).collect(),
+            }
+        };
+        let get =
+            |key: usize| kv::Query::Get { partition: "gala".into(), key: key.to_string().into() };
+        let reads = Vec::from_iter((0..1_000).map(|key| ("seats", Query::Kv(get(key)))));
+        undone.write(commit(1, 1_000, kv::Change::Put(value.into())), &[]).unwrap();
+        undone.lines.clear();
+        undone.write(commit(2, ops, kv::Change::Delete), &reads).unwrap();
+        let line: serde_json::Value = serde_json::from_slice(&undone.lines).unwrap();
+        let count = |field: &str| line[field].as_array().map_or(0, Vec::len);
+        (count("ops") - ops, count("unchecked"))
+    }
+
+    #[test]
+    fn every_read_after_a_loss_or_a_gap_is_unchecked() {
+        for (after, expected) in [(2, (1_000, 0)), (1, (0, 1_000))] {
+            let after = Some(Timestamp(after));
+            assert_eq!(second_line(Tally { loss: after, ..Tally::default() }, "ann", 1), expected);
+            assert_eq!(second_line(Tally { gap: after, ..Tally::default() }, "ann", 1), expected);
+        }
+    }
+
+    #[test]
+    fn checks_make_no_line_too_large_to_send() {
+        assert_eq!(second_line(Tally::default(), "ann", limits::OPS - 1_000), (1_000, 0));
+        assert_eq!(second_line(Tally::default(), "ann", limits::OPS - 999), (0, 1_000));
+        assert_eq!(second_line(Tally::default(), &"\"".repeat(VALUE_BYTES), 1), (0, 1_000));
     }
 }

@@ -22,11 +22,25 @@ impl RestoredCatalog {
         Ok(Self { state, calendar: tail.into_iter().find_map(calendar).unwrap_or_default() })
     }
 
-    pub fn apply(&mut self, entry: &AppliedEntry, table: &mut Table) -> Result<(), Malformed> {
+    /// With the calendar of another checkpoint, whose table it must then be given.
+    pub fn with_dates_of(self, state: &[u8]) -> Result<Self, Malformed> {
+        Ok(Self { calendar: Self::new(state)?.calendar, ..self })
+    }
+
+    pub fn apply_changes(&mut self, entry: &AppliedEntry) -> Result<(), Malformed> {
         let Some(content) = content_of(entry) else { return Ok(()) };
-        let (Entry { changes, .. }, tail) = decode(&content)?;
+        let (Entry { changes, .. }, _) = decode(&content)?;
         changes.into_iter().for_each(|change| drop(change.apply(&mut self.state.registry)));
-        for part in tail {
+        Ok(())
+    }
+
+    pub fn apply_dates(
+        &mut self,
+        entry: &AppliedEntry,
+        table: &mut Table,
+    ) -> Result<(), Malformed> {
+        let Some(content) = content_of(entry) else { return Ok(()) };
+        for part in decode::<Entry>(&content)?.1 {
             if let Tail::Date(mark) = part {
                 self.calendar.apply(mark, table);
             }

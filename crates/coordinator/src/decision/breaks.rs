@@ -3,6 +3,9 @@
 //! A loss is accepted while there is no leader, as a note beside the log. The next leader logs a break for it at once,
 //! and then a timestamp that is above every lost commit. No replica lends changes from before that, nor any at all
 //! until it has both records.
+//!
+//! Nothing shows where a loss from before cluster version 15 was. One that still stands gets its break when the upgrade
+//! is finished. One that an operator had cleared by then gets none.
 
 use std::collections::BTreeSet;
 
@@ -23,14 +26,19 @@ pub enum Break {
     Begins(u32),
     /// No lost commit is above this.
     Ends(Timestamp),
+    /// This loss needs none: it was cleared before the log could have any.
+    Waived(u32),
 }
 
 impl Breaks {
     pub fn apply(&mut self, record: Break) {
-        self.is_open = matches!(record, Break::Begins(_));
         match record {
-            Break::Begins(loss) => drop(self.losses.insert(loss)),
-            Break::Ends(at) => self.last_end = self.last_end.max(at),
+            Break::Begins(loss) => {
+                self.losses.insert(loss);
+                self.is_open = true;
+            }
+            Break::Ends(at) => (self.last_end, self.is_open) = (self.last_end.max(at), false),
+            Break::Waived(loss) => drop(self.losses.insert(loss)),
         }
     }
 
@@ -44,7 +52,7 @@ impl Breaks {
 
     /// A loss that the replica has heard of, and that has no break yet.
     pub fn unlogged(&self, replica: &Replica) -> Option<u32> {
-        replica.loss_ids().find(|it| !self.losses.contains(it))
+        replica.accepted_losses().map(|it| it.loss.id).find(|it| !self.losses.contains(it))
     }
 
     /// The log has every commit above this.

@@ -1,6 +1,7 @@
 //! Accepts losses, and sets aside or deletes the files that they concern. See [`crate::rollback::quarantine`].
 
 use ledgerline_model::loss::Cause;
+use ledgerline_protocol::lending::AcceptedLoss;
 
 use super::Replica;
 
@@ -16,8 +17,8 @@ impl Replica {
     }
 
     /// Of every loss that the group has gone on from, cleared or not.
-    pub fn loss_ids(&self) -> impl Iterator<Item = u32> {
-        self.losses.all().map(|it| it.loss.id)
+    pub fn accepted_losses(&self) -> impl Iterator<Item = AcceptedLoss> {
+        self.losses.all()
     }
 
     pub fn clear_loss(&mut self, id: u32) {

@@ -24,7 +24,7 @@ use ledgerline_protocol::probe;
 
 pub use self::consumer::Consumer;
 use self::exporter::Exporter;
-pub use self::restoring::{at_once, restore, restore_and_check};
+pub use self::restoring::{at_once, restore, restore_and_check, undone_after_a_loss};
 pub use self::shelf::Shelf;
 pub use self::tasks::{Tasks, World};
 pub use self::trails::{check_trails, check_trails_with};

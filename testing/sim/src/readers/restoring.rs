@@ -24,6 +24,9 @@ struct Disks {
     replicas: BTreeMap<(NodeId, GroupId), Arc<MemoryDisk>>,
     undone: Vec<Timestamp>,
     gaps: Vec<Timestamp>,
+    loss: Option<Timestamp>,
+    /// The undone commits that were known to follow a loss when they were listed.
+    after_a_loss: Vec<Timestamp>,
 }
 
 impl Destination for Disks {
@@ -37,11 +40,16 @@ impl Destination for Disks {
 
     fn note_undone(&mut self, commit: &LoggedCommit, _: &Layout) -> io::Result<()> {
         self.undone.push(commit.at);
+        self.after_a_loss.extend(self.loss.filter(|&it| it < commit.at).map(|_| commit.at));
         Ok(())
     }
 
     fn note_gap(&mut self, after: Timestamp) {
         self.gaps.push(after);
+    }
+
+    fn note_loss(&mut self, after: Timestamp) {
+        self.loss = Some(after);
     }
 }
 
@@ -94,6 +102,17 @@ pub fn restore(
     };
     let through = at_once(restore)?;
     Ok((start(setup, disks, old, dice.fork()), through))
+}
+
+/// The commits that a restore lists as undone, and as following a loss.
+pub fn undone_after_a_loss(old: &Sim, shelf: &Shelf, instant: Instant) -> Result<Vec<Timestamp>> {
+    at_once(async {
+        let (archive, mut disks) = (&shelf.archive().await?, Disks::default());
+        let point = &Point::find(archive, instant, &[]).await?;
+        let (topology, tuning) = (old.setup.topology.clone(), old.setup.tuning.clone());
+        let restore = Restore { archive, point, topology, tuning, unix_ms: 0, report: &|_| () };
+        restore.run(&mut disks, 1).await.map(|()| disks.after_a_loss)
+    })
 }
 
 /// Each commit from `through` to the `end` must be listed once, in order, unless the restore has told of a gap.

@@ -34,13 +34,13 @@ fn prune(shelf: &Shelf, before_ms: u64) -> Result<usize> {
 }
 
 impl Script {
-    fn with_a_shelf() -> (Self, Shelf) {
+    pub fn with_a_shelf() -> (Self, Shelf) {
         let mut script = Self::new();
         let shelf = Shelf::new(script.tasks().world.clone());
         (script, shelf)
     }
 
-    fn sale_of(&mut self, seat: &str) -> Result<Timestamp> {
+    pub fn sale_of(&mut self, seat: &str) -> Result<Timestamp> {
         let ask = self.transaction(vec![ops::take("block", seat, "ann")]);
         let response = self.call(C0, ask, ms(5_000));
         self.run_for(ms(500));
@@ -51,7 +51,7 @@ impl Script {
     }
 
     /// Vouches for the group on these disks, and then for each leader that halts.
-    fn go_on_from(&mut self, group: GroupId, disks: [Directory; 3]) {
+    pub fn go_on_from(&mut self, group: GroupId, disks: [Directory; 3]) {
         self.swap(group, disks, Cluster::crash);
         self.run_for(ms(100));
         self.vouch(group);
@@ -61,7 +61,7 @@ impl Script {
     }
 
     /// As `ledgerline archive`.
-    fn run_an_archiver(&mut self, shelf: &Shelf) {
+    pub fn run_an_archiver(&mut self, shelf: &Shelf) {
         let shelf = shelf.clone();
         self.tasks().spawn(async move {
             let archiving = shelf.archive_during(async |archiver| {
@@ -75,7 +75,7 @@ impl Script {
         self.run_for(ms(5_000));
     }
 
-    fn add_a_base(&mut self, shelf: &Shelf) -> Result<Timestamp> {
+    pub fn add_a_base(&mut self, shelf: &Shelf) -> Result<Timestamp> {
         let shelf = shelf.clone();
         self.complete(async move { shelf.archive_during(async |it| it.take_base().await).await })?
     }
@@ -90,18 +90,18 @@ impl Script {
         })?
     }
 
-    fn answer_to(&mut self, request: Request) -> Result<Response> {
+    pub fn answer_to(&mut self, request: Request) -> Result<Response> {
         let world = self.tasks().world.clone();
         self.complete(async move { world.call(C0, request).await })?.context("no answer")
     }
 
-    fn restored_from(&self, shelf: &Shelf, instant: Instant, seed: u64) -> Result<Self> {
+    pub fn restored_from(&self, shelf: &Shelf, instant: Instant, seed: u64) -> Result<Self> {
         let (mut new, _) = restore(self, shelf, instant, Shape::default(), &mut Dice::new(seed))?;
         new.run_for(ms(5_000));
         Ok(Self(new))
     }
 
-    fn neither_lists_nor_restores(&self, shelf: &Shelf, at: Timestamp) -> Result<()> {
+    pub fn neither_lists_nor_restores(&self, shelf: &Shelf, at: Timestamp) -> Result<()> {
         ensure!(!lists(shelf, at)?, "it lists an instant of another history");
         let refusal =
             self.restored_from(shelf, Instant::At(at), 1).err().context("it mixes them")?;

@@ -12,21 +12,26 @@ pub struct Breaking {
     breaks: Breaks,
     /// The batch of timestamps that will end the open one.
     batch: Option<u64>,
+    /// The losses that this leader knew to be cleared before the upgrade was finished.
+    settled: Vec<u32>,
 }
 
 impl Breaking {
     pub fn new(logged: &Breaks) -> Self {
-        Self { breaks: logged.clone(), batch: None }
+        Self { breaks: logged.clone(), batch: None, settled: Vec::new() }
     }
 }
 
 impl DecisionLeader {
     pub(super) fn log_breaks(&mut self, cx: &mut Context) {
         if cx.shared.topology.layout().versions.active < ClusterVersion::BREAKS {
+            let cleared = cx.replica.accepted_losses().filter(|it| it.is_cleared);
+            self.breaking.settled = cleared.map(|it| it.loss.id).collect();
             return;
         }
         while let Some(loss) = self.breaking.breaks.unlogged(cx.replica) {
-            self.propose_break(Break::Begins(loss));
+            let is_settled = self.breaking.settled.contains(&loss);
+            self.propose_break(if is_settled { Break::Waived(loss) } else { Break::Begins(loss) });
         }
         if self.breaking.breaks.is_open() {
             let timestamp_client = &mut cx.shared.timestamp_client;

@@ -1,0 +1,204 @@
+//! Losses that an election, an upgrade or a later base could hide from an archive or the feed.
+
+use std::{cell::Cell, rc::Rc};
+
+use anyhow::{Result, ensure};
+use ledgerline_archive::{Archiver, Progress, restore::Instant};
+use ledgerline_model::layout::{Change, ClusterVersion, Versions};
+use ledgerline_model::{GroupId, Topology};
+use ledgerline_protocol::{Admin, DateQuestion, Request, Response};
+use ledgerline_sim::readers::{Consumer, Shelf, at_once, undone_after_a_loss};
+use ledgerline_sim::{Setup, Shape, cluster::Cluster, ms};
+
+use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
+
+const DECISIONS: GroupId = GroupId(1);
+
+impl Script {
+    /// Returns how often the consumer's cursor has expired so far.
+    fn expiries_of(&mut self, consumer: &Consumer) -> usize {
+        let world = self.tasks().world.clone();
+        self.tasks().spawn(consumer.clone().follow(world));
+        self.run_for(ms(5_000));
+        self.tasks().kill_all();
+        consumer.expiries() as _
+    }
+
+    fn before_breaks() -> Self {
+        Self::with(Setup::steady(Shape::default()).with_first_version(ClusterVersion::BACKFILL))
+    }
+
+    fn restart_the_seats_leader(&mut self) -> Result<()> {
+        self.run_for(ms(1_000));
+        let leader = self.await_leader(self.group_of(SEATS[0]))?;
+        self.restart(&[leader]);
+        self.run_for(ms(3_000));
+        Ok(())
+    }
+
+    fn refuses_a_second_sale_after_an_election(&mut self, shelf: &Shelf) -> Result<()> {
+        self.restart_the_seats_leader()?;
+        let again = self.sale_of("1")?;
+        self.archive_to(shelf)?;
+        self.neither_lists_nor_restores(shelf, again)
+    }
+}
+
+// Known issue: election-hides-a-loss-from-the-audit
+#[test]
+#[should_panic(expected = "it lists an instant of another history")]
+fn an_election_does_not_hide_that_a_shard_went_on_empty() {
+    let (mut script, shelf) = Script::with_a_shelf();
+    script.archive_to(&shelf).unwrap();
+    script.sale_of("1").unwrap();
+    script.go_on_from(script.group_of(SEATS[0]), Default::default());
+    script.refuses_a_second_sale_after_an_election(&shelf).unwrap();
+}
+
+// Known issue: election-hides-a-loss-from-the-audit
+#[test]
+#[should_panic(expected = "it lists an instant of another history")]
+fn nor_that_it_went_on_from_old_disks_which_a_reboot_had_hidden() {
+    let (mut script, shelf) = Script::with_a_shelf();
+    let seats = script.group_of(SEATS[0]);
+    script.archive_to(&shelf).unwrap();
+    let old = script.back_up(seats);
+    script.sale_of("1").unwrap();
+    script.swap(seats, old, Cluster::cut_power);
+    script.vouch_once_halted(seats).unwrap();
+    script.refuses_a_second_sale_after_an_election(&shelf).unwrap();
+}
+
+#[test]
+fn a_base_outlasts_a_halt_that_the_right_disks_have_ended() -> Result<()> {
+    let (mut script, shelf) = Script::with_a_shelf();
+    let seats = script.group_of(SEATS[0]);
+    script.archive_to(&shelf)?;
+    let old = script.back_up(seats);
+    script.sale_of("1")?;
+    let right = script.swap(seats, old, Cluster::cut_power);
+    script.await_halt()?;
+    script.swap(seats, right, Cluster::cut_power);
+    script.run_for(ms(3_000));
+    let sale = script.sale_of("2")?;
+    script.archive_to(&shelf)?;
+    script.restored_from(&shelf, Instant::At(sale), 1)?.finds_sold(&["1", "2"])
+}
+
+#[test]
+fn a_restore_tells_which_undone_commits_follow_a_shards_loss() -> Result<()> {
+    for has_an_election in [false, true] {
+        let (mut script, shelf) = Script::with_a_shelf();
+        let instant = script.archive_to(&shelf)?;
+        script.sale_of("1")?;
+        script.go_on_from(script.group_of(SEATS[0]), Default::default());
+        if has_an_election {
+            script.restart_the_seats_leader()?;
+        }
+        let again = script.sale_of("1")?;
+        script.archive_to(&shelf)?;
+        ensure!(undone_after_a_loss(&script, &shelf, Instant::At(instant))? == [again]);
+    }
+    Ok(())
+}
+
+#[test]
+fn an_instant_before_the_catalogs_loss_has_its_own_dates_and_the_latest_tokens() -> Result<()> {
+    let (mut script, shelf) = Script::with_a_shelf();
+    script.archive_to(&shelf)?;
+    script.run_for(ms(3_000));
+    let sale = script.sale_of("1")?;
+    script.run_for(ms(60_000));
+    script.archive_to(&shelf)?;
+    let question = Request::Date(DateQuestion::DatesOf(vec![sale]));
+    let was = script.answer_to(question.clone())?;
+    script.go_on_from(Topology::CATALOG, Default::default());
+    let (name, value) = ("token".to_owned(), Some("grant".into()));
+    script.answer_to(Request::Register { name, value, removals: 0, by: None })?;
+    script.add_a_base(&shelf)?;
+    let mut new = script.restored_from(&shelf, Instant::At(sale), 1)?;
+    let is = new.answer_to(question)?;
+    let is_same = matches!((&was, &is), (Response::Dates(a), Response::Dates(b)) if a == b);
+    ensure!(is_same, "{was:?} became {is:?}");
+    let registry = new.answer_to(Request::Registry)?;
+    ensure!(matches!(registry, Response::Registry(it) if it.contains_key("token")));
+    Ok(())
+}
+
+#[test]
+fn a_base_does_not_wait_for_an_emptied_catalog_to_reach_its_old_index() -> Result<()> {
+    let (mut script, shelf) = Script::with_a_shelf();
+    script.run_for(ms(120_000));
+    let (world, archive) = (script.tasks().world.clone(), at_once(shelf.archive())?);
+    let is_copying = Rc::new(Cell::new(false));
+    let seen = is_copying.clone();
+    script.tasks().spawn(async move {
+        let report = |it: Progress| {
+            seen.update(|was| was || matches!(it, Progress::Step("Copying each group's files", _)));
+        };
+        let archiver = Archiver::new(&world, &archive, true, &report).await.expect("nothing fails");
+        archiver.copy_logs_during(archiver.take_base()).await;
+    });
+    script.until(script.now() + ms(5_000), "it copies", |_| is_copying.get())?;
+    let deadline = script.now() + ms(20_000);
+    script.swap(Topology::CATALOG, Default::default(), Cluster::crash);
+    script.run_for(ms(100));
+    script.vouch(Topology::CATALOG);
+    _ = script.vouch_once_halted(Topology::CATALOG);
+    script.until(deadline, "it has a base", |_| shelf.files.borrow().contains_key("bases/000000"))
+}
+
+#[test]
+fn an_archiver_whose_base_has_lost_files_takes_another() -> Result<()> {
+    for prefix in ["runs/", "log/"] {
+        let (mut script, shelf) = Script::with_a_shelf();
+        script.sale_of("1")?;
+        script.run_an_archiver(&shelf);
+        script.sale_of("2")?;
+        script.run_for(ms(20_000));
+        let last = shelf.files.borrow().keys().rfind(|it| it.starts_with("log/")).cloned();
+        shelf
+            .files
+            .borrow_mut()
+            .retain(|it, _| !it.starts_with(prefix) || Some(it) == last.as_ref());
+        script.sale_of("3")?;
+        script.run_for(ms(10_000));
+        script.restored_from(&shelf, Instant::Latest, 1)?.finds_sold(&["1", "2", "3"])?;
+    }
+    Ok(())
+}
+
+#[test]
+fn finishing_an_upgrade_expires_cursors_only_for_a_loss_that_stands() -> Result<()> {
+    for is_cleared in [false, true] {
+        let (mut script, consumer) = (Script::before_breaks(), Consumer::default());
+        script.go_on_from(DECISIONS, Default::default());
+        let losses = script.cluster.replica(C1, DECISIONS).expect(LOST_TRACK).storage.losses;
+        for loss in losses.iter().filter(|_| is_cleared) {
+            script.cluster.admin(C1, Admin::ClearLoss(DECISIONS, loss.id));
+        }
+        ensure!(script.expiries_of(&consumer) == 0, "{LOST_TRACK}");
+        let required = ClusterVersion::NEWEST;
+        for active in [ClusterVersion::BACKFILL, required] {
+            let change = Change::Upgrade(Versions { required, active });
+            script.cluster.ask(C0, Request::Reshape(change.into()));
+            script.run_for(ms(2_000));
+        }
+        script.restart(&[C0, C1, C2]);
+        script.run_for(ms(3_000));
+        ensure!(script.expiries_of(&consumer) == usize::from(!is_cleared), "cleared: {is_cleared}");
+    }
+    Ok(())
+}
+
+// Known issue: feed-hides-a-loss-before-the-upgrade
+#[test]
+#[should_panic(expected = "the feed has passed over a sale")]
+fn a_cursor_from_before_a_lost_log_expires_though_the_upgrade_is_unfinished() {
+    let (mut script, consumer) = (Script::before_breaks(), Consumer::default());
+    assert_eq!(script.expiries_of(&consumer), 0, "{LOST_TRACK}");
+    let old = script.back_up(DECISIONS);
+    script.sale_of("1").unwrap();
+    script.go_on_from(DECISIONS, old);
+    assert_eq!(script.expiries_of(&consumer), 1, "the feed has passed over a sale");
+}
