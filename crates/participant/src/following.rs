@@ -16,6 +16,8 @@ pub struct Following {
     end: (Term, u64),
     /// Its [peers' lives](ledgerline_replica::Replica::peers_lives) when that entry came.
     lives: u64,
+    /// The same in the last turn in which it followed.
+    last_lives: u64,
     /// When it last had reason to think that this leader still led.
     when: Option<Moment>,
     last_turn: Option<Moment>,
@@ -35,7 +37,15 @@ impl Following {
         if end != self.end {
             (self.end, self.lives) = (end, lives);
         }
+        self.last_lives = lives;
         self.when = self.woke.is_none_or(|it| now - it > FAREWELL_LASTS).then_some(now);
+    }
+
+    /// To be called as a farewell is applied. It may have come in one turn with the call to stand.
+    pub fn note_farewell(&mut self, index: u64) {
+        if index > self.end.1 {
+            self.lives = self.last_lives;
+        }
     }
 
     /// The term that this one comes straight after, if that is certain.
@@ -49,6 +59,17 @@ impl Following {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_peers_restart_counts_only_if_it_follows_the_farewell() {
+        let is_sure = [7, 8].map(|farewell| {
+            let (mut following, now) = (Following::default(), Moment::default());
+            [1, 2].into_iter().for_each(|lives| following.note_leader((Term(1), 7), lives, now));
+            following.note_farewell(farewell);
+            following.term_before(Term(2), 2, now).is_some()
+        });
+        assert_eq!(is_sure, [false, true]);
+    }
 
     #[test]
     fn an_entry_that_is_read_just_after_a_stall_may_be_of_any_age() {
