@@ -40,7 +40,8 @@ struct Want {
     asker: NodeId,
     cursor: CopyCursor,
     is_new: bool,
-    /// Where the leader's log ended when this was first looked at.
+    /// The replica's tick when this was first looked at, and where the leader next said that its log ended.
+    tick: Option<u64>,
     leaders_index: Option<u64>,
 }
 
@@ -66,7 +67,7 @@ impl Estate {
 
     pub fn handle_want(&mut self, heir: GroupId, asker: NodeId, cursor: CopyCursor) {
         self.claims.entry(heir).or_default().want =
-            Some(Want { asker, cursor, is_new: true, leaders_index: None });
+            Some(Want { asker, cursor, is_new: true, tick: None, leaders_index: None });
     }
 
     /// With a `seal`, the applied log has all of the parent's commits.
@@ -85,7 +86,7 @@ impl Estate {
         for (&heir, Claim { want: kept, stretch }) in &mut self.claims {
             let Some(want) = kept else { continue };
             // Only the leader can finish a copy, and its trail has no point from before the change began.
-            let is_behind = replica.applied_index() < *want.leaders_index.get_or_insert(end);
+            let is_behind = !want.is_caught_up(replica, end);
             if is_behind && want.cursor.scanned == Scanned::Nothing {
                 continue;
             }
@@ -101,6 +102,14 @@ impl Estate {
             }
             kept.take_if(|_| is_final);
         }
+    }
+}
+
+impl Want {
+    /// A follower that has just been cut off knows of nothing that it lacks.
+    fn is_caught_up(&mut self, replica: &Replica, leaders_index: u64) -> bool {
+        replica.has_leaders_word_since(*self.tick.get_or_insert(replica.ticks()))
+            && replica.applied_index() >= *self.leaders_index.get_or_insert(leaders_index)
     }
 }
 

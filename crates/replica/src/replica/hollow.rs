@@ -51,6 +51,15 @@ impl Replica {
         self.is_trusted_to_lend() && self.is_whole()
     }
 
+    pub fn ticks(&self) -> u64 {
+        self.ticks
+    }
+
+    /// Whether it leads, or has a message that its leader sent after that [tick](Self::ticks).
+    pub fn has_leaders_word_since(&self, tick: u64) -> bool {
+        self.raft.leader().is_some_and(|it| it == self.me || self.links[it.0].answers.echo > tick)
+    }
+
     /// How far the leader's log is known to go. A follower whose disk is full hears of more than it logs.
     pub fn leaders_last_index(&self) -> u64 {
         let heard = self.raft.leader().and_then(|leader| self.links[leader.0].last);

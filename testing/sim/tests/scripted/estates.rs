@@ -129,6 +129,23 @@ fn a_replica_that_takes_no_entries_cancels_no_split() -> Result<()> {
 }
 
 #[test]
+fn nor_does_one_that_has_just_been_cut_off() -> Result<()> {
+    let mut script = Script::with_small_files_and_spares();
+    script.commit_unlogged(C0, put(0, 0))?;
+    script.run_for(ms(70));
+    script.cut(&[FOLLOWER], &SEATS);
+    script.until(script.now() + ms(500), "the follower is behind", |script| {
+        let applied = SEATS.map(|it| script.cluster.replica(it, PARENT).map(|it| it.applied_index));
+        applied[0].min(applied[2]) > applied[1]
+    })?;
+    script.ask_to_replace(&[PARENT], false);
+    script.await_stage("it is copying", |it| it == Stage::Copying)?;
+    let follower = script.cluster.replica(FOLLOWER, PARENT);
+    ensure!(follower.is_some_and(|it| it.leader.is_some()), "{LOST_TRACK}");
+    script.split_without_the_follower()
+}
+
+#[test]
 fn a_parents_loss_stands_through_restarts_and_silence_until_it_is_cleared() -> Result<()> {
     let mut script = Script::with_a_split_that_waits_for_a_loss()?;
     let leader = script.await_leader(PARENT)?;
