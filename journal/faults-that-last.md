@@ -24,3 +24,5 @@ Of the 136 runs of `--first 0 --seeds 100`, none fails on the mended nodes. With
 | `adopted-commit-applied-twice` | 27 | A shard reports lost commits. |
 | `split-loses-a-deleted-table` | 6 | Two histories are not serializable, and four changes are cancelled. |
 | `move-ignores-a-laggard` | 2 | The move never ends. |
+
+These counts are from before a newcomer could inherit its predecessor's files. That alone saves those runs, so the last planted mistake now takes out both defences.
