@@ -7,8 +7,8 @@ M and W called the sale aborted, and the seat was sold again.
 
 **Cause.** Only M's later generation speaks against its first machine. A vouch lets it take that with only A knowing.
 
-**Fix.** Others are told. A decision group's replica that is vouched for leaps 1,000 terms ahead, and every shard's leader hears of each term that serves. A new leader's roll call already asks them for it.
-One that is 500 or more behind is now contradicted, and serves nobody until every member follows it or an operator accepts the loss. No message or file has changed.
+**Fix.** Others are told. A decision group's replica that is vouched for leaps 2,000 to 4,000 terms ahead, at random, and every shard's leader hears of each term that serves. A new leader's roll call already asks them for it.
+If its log lacks that term, and either has leapt, it is contradicted: it serves nobody until a member that knows better returns, or an operator accepts the loss. No message or file has changed.
 A shard needs nothing of the kind: its new leader holds its log against the feeds, and halts.
 
 | option | verdict |
@@ -16,13 +16,16 @@ A shard needs nothing of the kind: its new leader holds its log against the feed
 | A witness expires some seconds after its process | The script's node is away for about three. Any limit turns long restarts into reboots, which stop a group while another member is away. |
 | `vouch` refuses a disk that has moved | It is the only way on for that operator, who would add the flag. |
 | Any later term contradicts a leader | M and W reach the very term that M and A had. |
-| A leap contradicts a leader, whoever follows it | Built first. A store that named false terms then stopped a healthy group, as `a_store_that_keeps_naming_later_terms_deposes_each_coordinator_only_once` showed. |
+| A leap of a fixed 1,000 | Built first. An independent check of the fix vouched for W too, which then reached the same term (`missed-vouch-is-forgiven.py`). |
+| The contradiction ends once every member follows the leader | Built too, so that a lying store could not stop a whole group. The same check started A on an empty disk, and the sale was denied. |
 
-**Cost.** Such a store can hold a new leader up while a member is away. It [could halt it before](lying-store-halts-decisions.md).
+**Cost.** A store that names a false term 1,500 or more ahead, or any false term after a vouch, now holds a new leader up. Before, that cost an election, though it [could halt the leader with another lie](lying-store-halts-decisions.md).
+`a_store_that_keeps_naming_later_terms_deposes_each_coordinator_only_once` lies by 1,000, so it still passes and does not show this.
 
 ## What remains
 
 - No shard's leader that has heard of the term answers within the roll call's second, because all have restarted or are cut off, and no shard that answers has logged a later commit.
+- Two vouches that know nothing of each other reach the same term, about once in 2,000.
 - The catalog has no roll call while it is in use. M and W may then [serve from an old one](../a-whole-group-on-old-disks.md).
 
 **No rule within the group can close it.** Take a second history, in which M and W are merely killed and started again, and A dies. Their disks, witnesses and messages are the same in both, and in the second they are promised to go on.

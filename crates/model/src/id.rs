@@ -57,12 +57,6 @@ impl Term {
         self.era().0.checked_add(Self::PER_ERA).map(Self)
     }
 
-    /// Further on than elections take a group that serves nobody. A decision group's replica that is vouched for
-    /// makes two such leaps, so whoever has missed that stays more than one behind.
-    pub fn after_a_leap(self) -> Self {
-        Self(self.0 + 500)
-    }
-
     /// Nobody leads in such a term. A founder has it logged as a fence, and then leads in the next.
     pub fn opens_an_era(self) -> bool {
         self.0 > 0 && self == self.era()

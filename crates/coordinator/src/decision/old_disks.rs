@@ -98,7 +98,7 @@ impl DecisionReplica {
         self.issued =
             self.issued.max(memory.issued.max(memory.layout.version).min(Timestamp(furthest)));
         let term = memory.group_term.min(Term(nonce.term.0 + BELIEVED_TERMS));
-        let has_leapt = term >= nonce.term.after_a_leap();
+        let has_leapt = self.replica.has_missed_a_vouch(memory.group_term);
         self.roll_call.iter_mut().filter(|_| has_leapt).for_each(|it| it.note_missed_vouch(shard));
         // Until then a shard could hold the group up anyway, by its silence.
         if !self.replica.is_in_use() && term > nonce.term && !has_leapt {

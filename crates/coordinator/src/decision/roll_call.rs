@@ -26,8 +26,7 @@
 //! that it lacks, it stops until it has that layout, or an operator has accepted the loss.
 //!
 //! A replica that is vouched for takes its seat unknown to some members, which would later accept its former machine
-//! and disk. It leaps to a far later term, which the shards' leaders hear of. A leader that is a leap behind is contradicted,
-//! unless every member follows it: one of them would know better.
+//! and disk. It leaps to a far later term, which the shards' leaders hear of. A leader whose log lacks that term is contradicted.
 //!
 //! After a vouch it holds nothing up, but goes on asking. Once no shard is ahead, the vouch has lapsed,
 //! and cannot excuse a later loss.
@@ -309,7 +308,6 @@ impl RollCall {
     pub fn turn(&mut self, feeds: &Feeds, replica: &Replica, shared: &mut Shared) {
         self.is_in_use |= replica.is_in_use();
         self.is_excused = replica.is_excused();
-        self.missed_a_vouch.take_if(|_| replica.is_followed_by_all());
         self.is_listening = shared.listening.has_just_begun();
         self.heed(shared.forgotten, &shared.topology);
         self.unfenced.retain(|&shard, term| *term > feeds.of(shard).fence);

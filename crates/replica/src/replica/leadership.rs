@@ -188,11 +188,6 @@ impl Replica {
         Some(heirs.iter().map(|it| (self.group.members[it.0], self.links[it.0].fitness)).collect())
     }
 
-    /// Whether it leads, and every other member has acknowledged some entry to it.
-    pub fn is_followed_by_all(&self) -> bool {
-        self.is_leader() && self.peers().all(|peer| self.raft.matched(peer) > 0)
-    }
-
     /// Only a leader can tell: a follower does not know what it has missed.
     pub(super) fn lags(&self, peer: Member) -> bool {
         let due = self.leadership.replicated_lately[0].unwrap_or(u64::MAX);

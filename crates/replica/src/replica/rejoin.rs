@@ -33,7 +33,7 @@ impl Replica {
             return false;
         } else if self.standing.is_suspect() {
             if self.group.kind == GroupKind::Decision {
-                self.standing.leap_beyond(self.raft.term());
+                self.standing.leap_beyond(self.raft.term(), &mut self.rng);
             }
             self.end_inquiry(true);
         } else if !self.may_go_unasked() {
@@ -47,6 +47,11 @@ impl Replica {
         tracing::warn!(group = self.group.name, "an operator vouched that this replica rebooted");
         self.standing.note_vouch();
         true
+    }
+
+    /// Whether a term in which the group is known to have served shows that this log parted from another at a vouch.
+    pub fn has_missed_a_vouch(&self, Term(served): Term) -> bool {
+        self.detector.history().has_missed_a_vouch(served)
     }
 
     /// Vouches only if the replica has lost data, every other has answered, and one that has lost none has

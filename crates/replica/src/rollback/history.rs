@@ -6,7 +6,7 @@
 //! Checkpoints have the whole outline, so it travels with a copy of the table. Frames and messages have
 //! an excerpt: the latest terms, and those that the receiver needs to judge its own history by.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,10 @@ use crate::rollback::samples::Samples;
 const TERMS: usize = 1_024;
 /// How many of the latest are in every excerpt.
 const LATEST_TERMS: usize = 8;
+/// A decision group's replica that is vouched for skips so many terms. Two vouches should not reach the same one.
+pub const LEAPS: Range<u64> = 2_000..4_000;
+/// What is left of a leap, at least, to those that have missed it and hold elections of their own.
+const LEAST_LEAP: u64 = 1_500;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History {
@@ -144,6 +148,14 @@ impl History {
         self.first_from(term).is_some_and(|it| it.first <= self.served)
     }
 
+    /// Whether it lacks that term, and a vouch has made it leap or has led to that term.
+    pub fn has_missed_a_vouch(&self, served: u64) -> bool {
+        let terms = self.spans.iter().map(|it| it.term);
+        let lacks_it = terms.clone().any(|it| it < served) && terms.clone().all(|it| it != served);
+        let mut steps = terms.clone().zip(terms.skip(1).chain([served]));
+        lacks_it && steps.any(|(from, to)| to >= from + LEAST_LEAP)
+    }
+
     /// Whether an entry of another term was replicated at this one's index.
     pub fn rules_out(&self, Position { term, index }: Position) -> bool {
         let span = self.spans.get(self.spans.partition_point(|it| it.last < index));
@@ -227,6 +239,13 @@ mod tests {
 
     fn verdicts(one: &History, other: &History) -> [Option<Fork>; 2] {
         [(one, other), (other, one)].map(|(to, from)| to.fork_with(&from.excerpt(to.reach())))
+    }
+
+    #[test]
+    fn a_vouch_is_missed_whether_or_not_the_log_has_one_of_its_own() {
+        let missed = |terms: &[u64], served| history(terms, 0).has_missed_a_vouch(served);
+        assert!(missed(&[1, 2], 2_500) && missed(&[1, 2_400], 2_500) && missed(&[1, 2_600], 2_500));
+        assert!(!missed(&[1, 2_500, 2_501], 2_500) && !missed(&[1, 2_500], 0) && !missed(&[1], 9));
     }
 
     #[test]

@@ -28,13 +28,14 @@
 
 use std::mem;
 
-use ledgerline_model::{Membership, Term};
+use ledgerline_model::Membership;
 use ledgerline_protocol::probe;
 use ledgerline_storage::Provenance;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
 use crate::basics::{Member, Position};
+use crate::rollback::history::LEAPS;
 
 /// How far a replica trusts its own disk.
 pub struct Standing {
@@ -300,9 +301,9 @@ impl Standing {
     }
 
     /// A suspect will adopt a term that shows other groups that it was vouched for.
-    pub fn leap_beyond(&mut self, term: u64) {
+    pub fn leap_beyond(&mut self, term: u64, rng: &mut fastrand::Rng) {
         if let Phase::Suspect { rejoin_round, .. } = &mut self.phase {
-            rejoin_round.term = Term(rejoin_round.term.max(term)).after_a_leap().after_a_leap().0;
+            rejoin_round.term = rejoin_round.term.max(term) + rng.u64(LEAPS);
         }
     }
 

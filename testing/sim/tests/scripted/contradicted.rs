@@ -69,6 +69,26 @@ fn a_machine_that_was_replaced_under_a_vouch_denies_no_sale() -> Result<()> {
     contradicted_leader(&mut script).map(drop)
 }
 
+#[test]
+fn nor_after_a_second_vouch_or_once_the_last_leader_is_back_on_an_empty_disk() -> Result<()> {
+    for is_emptied in [false, true] {
+        let (mut script, sale) = return_to_the_first_machine(&SEATS[1..])?;
+        if is_emptied {
+            script.cluster.swap_files(C2, DECISION, Default::default());
+            script.cluster.start(C2);
+        } else {
+            script.cluster.cut_power(C0);
+            script.cluster.start(C0);
+        }
+        script.run_for(ms(1_000));
+        script.vouch_for_rebooted(&[C0]);
+        script.run_for(ms(1_000));
+        script.denies_no_sale(sale)?;
+        contradicted_leader(&mut script)?;
+    }
+    Ok(())
+}
+
 // Known issue: forgotten-witness-outlasts-a-vouch
 #[test]
 #[should_panic(expected = "it was told Some(Decided(Aborted")]
