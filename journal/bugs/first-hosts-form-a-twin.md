@@ -14,6 +14,7 @@ It did so even while one of those hosts was still a member, and was being called
 | `bootstrap` writes `cluster.formed` beside the file, also on finding a formed cluster, and forms nothing while that names this cluster. | A real cluster that is down | Files that were copied before the first `bootstrap`, or are read-only |
 | A node with the first layout refuses to be told that it is new within 10 s of a call from an unknown node or authority. Coordinators keep calling the catalog's first holder after its removal, and the command waits 1.5 s for that. | Any copy of the files | A real cluster that is down, or cannot reach that address |
 
+After a `rekey` it is the caller that refuses the certificate. An independent check of the fix formed a twin that way (`twin-forms-after-a-rekey.py`), so that counts as a call too.
 One called node is enough: all must run, and the first member of each group is told before any second.
 
 **Not chosen.** A secret that `init` makes and `bootstrap` uses up. An install script would keep its own copy, and an operator who follows the released manual would lack it.

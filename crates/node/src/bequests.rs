@@ -4,7 +4,7 @@
 //! replica that has rebooted. Neither side has a replica on those files meanwhile, so the disk's work is a [`Visit`].
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::{mem, sync::Arc, time::Duration};
+use std::{io, mem, sync::Arc, time::Duration};
 
 use ledgerline_model::layout::Tenure;
 use ledgerline_model::{GroupId, NodeId, Timestamp, Topology};
@@ -83,6 +83,7 @@ impl Visit {
                 tracing::warn!(damage, "a former holder's files cannot be passed on");
                 None
             }
+            Err(Fault::Io(error)) if error.kind() == io::ErrorKind::StorageFull => None,
             result => result?,
         };
         Ok(Visited { group, tenure, result })

@@ -68,12 +68,20 @@ impl Closed {
         !matches!(self, Self::Io(error) if error.kind() != io::ErrorKind::InvalidData)
     }
 
-    /// Whether the other end accepted this node's certificate, and then showed one of an authority that is not known here.
+    /// Whether either end refused the other's certificate for its authority.
     pub fn means_unknown_authority(&self) -> bool {
+        use rustls::AlertDescription::{DecryptError, UnknownCA};
         use rustls::CertificateError::{BadSignature, UnknownIssuer};
+        use rustls::Error::{AlertReceived, InvalidCertificate};
         let Self::Io(error) = self else { return false };
         let cause = error.get_ref().and_then(|it| it.downcast_ref());
-        matches!(cause, Some(rustls::Error::InvalidCertificate(UnknownIssuer | BadSignature)))
+        matches!(
+            cause,
+            Some(
+                InvalidCertificate(UnknownIssuer | BadSignature)
+                    | AlertReceived(UnknownCA | DecryptError)
+            )
+        )
     }
 
     /// Whether nothing listened where a dial went.

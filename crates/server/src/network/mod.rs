@@ -72,7 +72,7 @@ pub enum Arrival<M> {
     GoneBack,
     /// A node that the layout lacks has called, and has this one.
     Forgotten(LayoutMark),
-    /// A caller has a certificate of an unknown authority, as a host that was added has.
+    /// A caller goes by another authority, as a host does that was added or has new keys.
     Stranger,
     /// They have changed, and are to be kept for the next start.
     Tickets(Tickets),
