@@ -17,6 +17,7 @@ A shard needs nothing of the kind: its new leader holds its log against the feed
 | `vouch` refuses a disk that has moved | It is the only way on for that operator, who would add the flag. |
 | Any later term contradicts a leader | M and W reach the very term that M and A had. |
 | A leap of a fixed 1,000 | Built first. An independent check of the fix vouched for W too, which then reached the same term (`missed-vouch-is-forgiven.py`). |
+| Judging by the leader's term, and not by its log | Built first too. A deposed leader adopted the shard's term, and the next seemed current (`election-forgets-a-missed-vouch.py`). |
 | The contradiction ends once every member follows the leader | Built too, so that a lying store could not stop a whole group. The same check started A on an empty disk, and the sale was denied. |
 
 **Cost.** A store that names a false term 1,500 or more ahead, or any false term after a vouch, now holds a new leader up. Before, that cost an election, though it [could halt the leader with another lie](lying-store-halts-decisions.md).

@@ -66,7 +66,14 @@ fn return_to_the_first_machine(restarted: &[NodeId]) -> Result<(Script, TxnId)> 
 fn a_machine_that_was_replaced_under_a_vouch_denies_no_sale() -> Result<()> {
     let (mut script, sale) = return_to_the_first_machine(&SEATS[1..])?;
     script.denies_no_sale(sale)?;
-    contradicted_leader(&mut script).map(drop)
+    for _ in 0..2 {
+        let leader = contradicted_leader(&mut script)?;
+        script.cluster.pause(if leader == C0 { C1 } else { C0 });
+        script.run_for(ms(2_000));
+        [C0, C1].into_iter().for_each(|node| script.cluster.resume(node, ms(0)));
+        script.denies_no_sale(sale)?;
+    }
+    Ok(())
 }
 
 #[test]

@@ -153,3 +153,12 @@ fn a_node_that_the_layout_lacks_is_heard_only_with_its_own_ticket() {
     });
     assert_eq!(is_heard, [true, false, false, false]);
 }
+
+#[test]
+fn a_caller_with_new_keys_is_noticed_though_it_breaks_off_first() {
+    let (file, [a, b, _]) = cluster();
+    let (([of_a, ..], _), ([_, of_b, _], _)) = (certify(&file), certify(&file));
+    let (mut a, mut b) = (end(&file, A, a, &of_a), end(&file, B, b, &of_b));
+    b.network.send(A, &"hello".into());
+    run_until([&mut a, &mut b], |[a, _]| a.arrivals.contains(&Arrival::Stranger));
+}
