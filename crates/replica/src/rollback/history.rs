@@ -148,12 +148,12 @@ impl History {
         self.first_from(term).is_some_and(|it| it.first <= self.served)
     }
 
-    /// Whether it lacks that term, and a vouch has made it leap or has led to that term.
+    /// Whether it lacks that term, which is a leap beyond its end, or beyond where it has leapt from itself.
     pub fn has_missed_a_vouch(&self, served: u64) -> bool {
         let terms = self.spans.iter().map(|it| it.term);
         let lacks_it = terms.clone().any(|it| it < served) && terms.clone().all(|it| it != served);
         let mut steps = terms.clone().zip(terms.skip(1).chain([served]));
-        lacks_it && steps.any(|(from, to)| to >= from + LEAST_LEAP)
+        lacks_it && steps.any(|(from, to)| to.min(served) >= from + LEAST_LEAP)
     }
 
     /// Whether an entry of another term was replicated at this one's index.
