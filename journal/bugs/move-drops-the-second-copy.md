@@ -20,4 +20,4 @@ A replica can still fall behind in the last second. So [the former holder's copy
 
 **Cost.** A removal waits for as long as another replica lags. A member that lags for 30 s on end, and cannot reach the catalog either, is now replaced.
 
-**Tests.** `moves::no_member_moves_while_another_lags` and `moves::nor_while_one_hears_its_leader_but_gets_no_entries`. The rest of `moves` has the last second. [The script](../corrected-checks/a-move-that-is-put-off.md) now goes on although the move is put off.
+**Tests.** `moves::no_member_moves_while_another_lags` and `moves::nor_while_one_hears_its_leader_but_gets_no_entries`. The rest of `moves` has the last second, as on real processes do `former-holder-has-the-last-copy.py` and `move-outruns-a-fresh-cut.py`, with which an independent check got past the guard alone. [The script](../corrected-checks/a-move-that-is-put-off.md) now goes on although the move is put off.

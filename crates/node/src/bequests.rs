@@ -210,7 +210,10 @@ impl Node {
             self.visit(group, tenure, Errand::Discard);
             return false;
         };
-        if let Some(inheritance) = claim.inheritance.take_if(|it| it.is_complete()) {
+        if let Some(mut inheritance) = claim.inheritance.take_if(|it| it.is_complete()) {
+            if replica.may_have_joined() {
+                inheritance.distrust();
+            }
             probe!("a newcomer inherits its predecessor's files");
             let (name, from) = (&self.topology.group(group).name, &self.topology.node(holder).name);
             tracing::warn!(

@@ -88,6 +88,11 @@ impl Inheritance {
         self.place.file == self.will.files.len()
     }
 
+    /// The files are to count as an old disk, whatever their witness says.
+    pub fn distrust(&mut self) {
+        self.will.is_current = false;
+    }
+
     /// The piece must be the next. Without room for it, all is given up.
     pub fn add(mut self, disk: &dyn Disk, piece: &Piece) -> io::Result<Option<Self>> {
         if self.place == Place::default() {

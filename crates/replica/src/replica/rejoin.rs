@@ -84,12 +84,17 @@ impl Replica {
         self.group.tenure(self.me.0).is_new && self.standing.is_lost()
     }
 
-    /// Whether it is a newcomer that has promised nothing, so that its predecessor's files may replace its own.
+    /// Whether it is a newcomer whose disk holds no promise, so that its predecessor's files may replace its own.
     pub fn could_inherit(&self) -> bool {
         self.is_newcomer()
             && self.standing.is_suspect()
             && (self.raft.term(), self.last_index()) == (0, 0)
             && self.group.tenure(self.me.0).testator().is_some()
+    }
+
+    /// Whether its seat has had a generation in this tenure. It may then have promised something on a disk that it has lost.
+    pub fn may_have_joined(&self) -> bool {
+        self.detector.marks().generation_of(self.me) > 0
     }
 
     /// Some more of those files have arrived.
@@ -175,9 +180,13 @@ impl Replica {
     }
 
     /// Another disk has been in this seat. That shows nothing new about one that is suspect anyway: it may
-    /// even be the newer of the two. But it must take a later generation.
+    /// even be the newer of the two. But it must take a later generation. Inherited files, though, are
+    /// older than any generation of their tenure.
     pub(super) fn begin_inquiry_again(&mut self) {
-        if self.standing.is_suspect() {
+        let may_have_inherited = self.group.tenure(self.me.0).testator().is_some();
+        if may_have_inherited && self.standing.is_suspect() && !self.standing.is_lost() {
+            self.doubt_disk("this newcomer may have taken part before, on another disk");
+        } else if self.standing.is_suspect() {
             self.standing.restart_inquiry(&mut self.rng);
             self.begin_new_life();
         }

@@ -188,7 +188,7 @@ impl RejoinRound {
         worths.filter(|&it| it >= least).count() > minority
     }
 
-    /// For a last round that has enough answers: a floor that a majority has on whole disks, if there is one yet.
+    /// For a round that has enough answers: a floor that a majority has on whole disks, if there is one yet.
     /// The round stays open meanwhile. Each member's latest answer counts, as if its others had been lost.
     fn floor_that_a_majority_has(&mut self, members: usize) -> Option<Position> {
         let answers = self.answers.iter().flatten().map(|(answer, _)| answer);
@@ -400,8 +400,10 @@ impl Standing {
             return None;
         }
         let is_last = rejoin_round.suffices(true, verified, lost, members);
-        if is_last && asker == Asker::Legatee && rejoin_round.has_claimed {
+        // Also before it takes a generation, which would count against any files that it inherits.
+        if asker == Asker::Legatee && (is_last || !rejoin_round.has_claimed) {
             rejoin_round.floor = rejoin_round.floor_that_a_majority_has(members)?;
+            rejoin_round.least_floor = None;
         }
         let is_informed = is_newcomer
             || rejoin_round.worths(true).filter(|&it| it >= verified).count() > members / 2;

@@ -254,3 +254,28 @@ fn a_newcomer_waits_for_no_entry_that_only_a_lost_disk_had() -> Result<()> {
     it.script.lose_held();
     it.ends_unaided(&["0"])
 }
+
+/// It hears of its first life from the third replica, before it inherits or only afterwards.
+#[test]
+fn a_newcomer_that_has_joined_and_lost_its_disk_does_not_pass_for_rebooted() -> Result<()> {
+    for hears_late in [false, true] {
+        let mut it = Move::about_to_begin(DECISION)?;
+        let spare = it.spare();
+        it.await_the_beginning()?;
+        it.script.run_for(ms(200));
+        it.cut_off_the_third(vec![spare]);
+        it.script.sell_seat("1")?;
+        it.script.cluster.crash(it.leader);
+        let layout = it.script.cluster.host(spare).layout.clone();
+        it.script.cluster.crash(spare);
+        it.script.cluster.swap_files(spare, DECISION, Directory::default());
+        it.script.cluster.host(spare).layout = layout;
+        it.script.cluster.start(spare);
+        it.script.run_for(ms(if hears_late { 2_000 } else { 0 }));
+        it.script.lose_held();
+        it.script.run_for(ms(3_000));
+        let replica = it.script.cluster.replica(spare, DECISION).context(LOST_TRACK)?;
+        ensure!(replica.last_index > 0 && replica.storage.has_lost_data, "it has {replica:?}");
+    }
+    Ok(())
+}
