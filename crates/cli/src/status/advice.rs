@@ -76,6 +76,27 @@ impl View<'_> {
     }
 
     fn why_no_election(&self, group: &Group) -> String {
+        let why = self.why_its_members_elect_nobody(group);
+        match self.awaited_former_holder(group) {
+            Some(holder) => format!(
+                "its former holder {} may have the last copy of some commits. Start or reconnect \
+                 that, and let its successor fetch its files. Only if they are gone for good: {why}",
+                self.name(holder)
+            ),
+            None => why,
+        }
+    }
+
+    fn awaited_former_holder(&self, group: &Group) -> Option<NodeId> {
+        group.members.into_iter().find_map(|node| {
+            let replica = self.replica(group, node)?;
+            let is_empty =
+                matches!(replica.standing, Standing::Suspect { .. }) && replica.last_index == 0;
+            Some(group.tenure_of(node)?.testator().filter(|_| is_empty)?.0)
+        })
+    }
+
+    fn why_its_members_elect_nobody(&self, group: &Group) -> String {
         let those = |wanted: fn(Option<&Standing>) -> bool| -> Vec<_> {
             let is_wanted = |node: &NodeId| wanted(self.replica(group, *node).map(|r| &r.standing));
             group.members.into_iter().filter(is_wanted).map(|node| self.name(node)).collect()
@@ -329,6 +350,20 @@ mod tests {
 
     fn lost(entries: u64) -> (Standing, u64) {
         (Standing::Suspect { lost: true, silent: Vec::new() }, entries)
+    }
+
+    #[test]
+    fn a_former_holder_comes_before_any_vouch() {
+        let said = advice_in([lost(0), lost(0), (Standing::Sound, 1)], |group| {
+            group.tenures.resize(3, Default::default());
+            let tenure = &mut group.tenures[1];
+            (tenure.is_new, tenure.follows) = (true, Some(Default::default()));
+            tenure.predecessors.push(NodeId(0));
+        });
+        assert!(
+            said.starts_with("its former holder coordinator-0 may have the last copy"),
+            "{said}"
+        );
     }
 
     #[test]
