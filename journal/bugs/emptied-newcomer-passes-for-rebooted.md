@@ -8,6 +8,7 @@
 
 **Fix.** Inherited files count as an old disk if the seat has had a generation in this tenure, whether the newcomer hears of that before or after it opens them. A newcomer joins only once a majority without it has logged its generation.
 It now takes that generation only when a majority has its floor, so one that merely waits has none.
+The first try distrusted all inherited files, because the first messages gave out the former holder's generation as the newcomer's.
 
 **Cost.** If the leader's disk is lost in the tick or two between that generation and the joining, a coordinator's group needs `--accept-loss`, though nothing is lost.
 

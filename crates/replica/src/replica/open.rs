@@ -56,6 +56,10 @@ impl Replica {
         let is_filled = matches!(group.kind, GroupKind::Decision);
         let spec = SegmentSpec { bytes: tuning.segment_bytes, is_filled };
         let mut found = recover(&disk, &owner, &tuning, spec, &mut rng)?;
+        if found.tenures.of(me) < group.tenure(me.0).since {
+            // Inherited files have the former holder's, which the first messages would give out as this tenure's.
+            found.marks.forget_generation(me);
+        }
         let size = group.members.len();
         found.entries.group_size = size;
         found.scrub = found.scrub.slowed_by(tuning.scrub_rests, seed);

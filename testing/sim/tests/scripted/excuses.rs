@@ -48,6 +48,8 @@ fn an_overruled_replica_that_dies_before_it_gives_up_its_files_does_so_later() -
         matches!(it.standing(node), Some(Standing::Suspect { lost: true, .. }))
     })?;
     script.cut(&[node], &SEATS);
+    // What is already on its way must not reach the next life.
+    script.run_for(ms(5));
     script.restart(&[node]);
     script.cluster.stall(node, &[]);
     script.run_for(ms(500));

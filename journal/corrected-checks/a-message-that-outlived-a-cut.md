@@ -1,0 +1,5 @@
+# A message outlived a script's cut
+
+`excuses::an_overruled_replica_that_dies_before_it_gives_up_its_files_does_so_later` cuts a node off and restarts it at the same instant. A message that was already under way could reach the new process, and the script then lost its scene.
+
+**The change.** It waits 5 ms between the two. No assertion has changed.
