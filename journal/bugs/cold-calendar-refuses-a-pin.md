@@ -8,4 +8,4 @@
 
 **Fix.** The orders wait while the block is fetched, as questions about dates do.
 
-**Test.** Only the script. A simulated test with an evicting cache passed without the fix too, and was dropped.
+**Test.** `orders::a_pin_waits_for_a_calendar_that_has_left_the_page_cache`. An earlier one passed without the fix too, and was dropped.

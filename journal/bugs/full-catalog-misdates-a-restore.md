@@ -8,4 +8,4 @@
 
 **Fix.** It logs one [end](../dates.md#a-date-is-true-or-absent) from its reserve, so those seconds are refused.
 
-**Test.** Those of [the same mistake's other triggers](entries-are-misdated.md). Only the script fills the disks.
+**Test.** `undated::timestamps_have_no_date_while_the_catalogs_disks_are_nearly_full`, and those of [the same mistake's other triggers](entries-are-misdated.md).

@@ -11,3 +11,11 @@ up to 3 s after its setter's answer by the fastest clock. An earlier `due` fails
 
 **Planted violations.** `testing/history/tests/dates.rs` has histories with an early date, a late one, two dates and a stranger's `app`. `testing/planted/date-never-ends.toml` restores the old mistake in the nodes.
 On its first run it also found [a real one](../dates.md#a-date-is-true-or-absent).
+
+**An independent check,** by reading, found the old rule too lax, and the new one stricter on dates that are present. It found three weaknesses, which are not mended:
+
+1. A deadline may be late by the most that any one clock has been ahead since the run began. So the checker cannot see [carts that are 2 h late](../bugs/clock-step-stops-carts.md). The clocks during the call should bound it.
+2. Null is accepted everywhere, even without a fault, or for a commit that has a date in another answer. The old rule refused a null after a date.
+3. The 3 s for which readings linger, and the list of voters, copy the nodes' own rules. Since `da709364`, a majority of all coordinators, idle ones included, is an excuse too. That came after the check.
+
+It is also too strict in one case. If exactly half of the clocks are fast, `behind_ms` is negative by their error, and a true date is refused.

@@ -10,3 +10,6 @@ unless the cluster began before version 15.
 
 **Planted violations.** `testing/history/tests/dates.rs` has a timer that fires early while two clocks were ahead one after the other, were ahead only later, or were not ahead by enough.
 The old rule excused all three. `testing/planted/timer-counts-from-its-id.toml` restores the old mistake in the nodes.
+
+**An independent check,** by reading, found the old rule too lax and the new one stricter for the stories. Scripted tests gain the excuse of a majority that is ahead, which the promise allows.
+The 3 s and the list of voters copy the nodes' own rules, so they would excuse a mistake in those. Since `da709364`, a majority of all coordinators, idle ones included, is an excuse too. That came after the check.

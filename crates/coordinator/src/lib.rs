@@ -96,7 +96,7 @@ impl Coordinator {
             shared: Shared {
                 budget: Budget::new(&tuning),
                 cores: Cores::default(),
-                dates: Dates::new(&topology),
+                dates: Dates::new(me, &topology),
                 detours: Detours::new(me),
                 directory: Directory::new(),
                 forgotten: LayoutMark::default(),

@@ -154,3 +154,28 @@ fn unpack(row: &[u8]) -> Vec<DateMark> {
     };
     codec::decode_each(row).scan(DateMark::default(), step).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use ledgerline_storage::MemoryDisk;
+
+    use super::*;
+
+    /// 372662da logged these two marks, and no end, if its clocks failed from second 10 to 20 while sales went on.
+    // Known issue: upgrade-changes-told-dates
+    #[test]
+    #[should_panic(expected = "is placed after every sale of the gap")]
+    fn a_second_in_a_gap_that_an_earlier_build_left_is_not_placed() {
+        let disk = Arc::new(MemoryDisk::default());
+        let mut table = Table::open(disk, &[], &[], &<_>::default()).unwrap();
+        let mut calendar = Calendar::default();
+        for (unix_s, after) in [(10, Timestamp(5)), (20, Timestamp(50))] {
+            calendar.apply(DateMark { unix_s, after }, &mut table);
+        }
+        let found = calendar.beginning_of(15, &table).unwrap();
+        let late = Some(Beginning::At(Timestamp(50)));
+        assert_ne!(found, late, "second 15 is placed after every sale of the gap");
+    }
+}

@@ -33,6 +33,8 @@ const DOUBT_MS: u64 = 1_500;
 const END_AFTER: Duration = Duration::from_millis(750);
 /// If the next second has not begun by now, the clocks have been put back.
 const OVERDUE: Duration = Duration::from_millis(1_250);
+/// A leader that has had no turn for two reminders has been paused. Timestamps then wait as long for fresh ones.
+const PAUSE: Duration = Duration::from_millis(500);
 /// If entries keep taking longer than this, a mark is no longer current by the time that the next is applied.
 const SLOW_ENTRY: Duration = Duration::from_secs(1);
 /// A client's clock may be a little ahead, so a question about the next second waits for it.
@@ -55,6 +57,10 @@ pub struct Dating {
     /// Whether the next mark may take the last one's place. Not if that says where the dates began.
     may_replace: bool,
     undated_since: Option<Moment>,
+    /// When it last looked at the clocks, and the date that they had reached.
+    looked: Option<(Moment, u64)>,
+    /// When its last pause ended, and in which second.
+    woke: Option<(Moment, u64)>,
     asked: VecDeque<Asked>,
     /// Those that wait for the disk, by their tickets.
     cold: BTreeMap<u64, Asked>,
@@ -90,6 +96,7 @@ impl Dating {
         if *issued == 0 {
             (self.opening, *issued) = (Some(Timestamp::new(term, 0)), 1);
         }
+        self.note_any_pause(shared);
         let has_room = !is_refusing && self.unlogged.len() < UNLOGGED_MARKS;
         let present_s = known_second(shared).filter(|_| has_room);
         let last_s = self.last(calendar).map(|it| it.date.unix_s);
@@ -108,10 +115,22 @@ impl Dating {
         }
     }
 
+    fn note_any_pause(&mut self, shared: &Shared) {
+        let now = shared.clock.now;
+        self.woke.take_if(|(at, _)| now - *at > PAUSE);
+        if let Some((at, date_ms)) = self.looked.filter(|(at, _)| now - *at > PAUSE) {
+            self.woke = Some((now, (date_ms + (now - at).as_millis() as u64) / 1_000));
+        }
+        self.looked = shared.dates.present_ms().map(|it| (now, it));
+    }
+
     /// Returns whether timestamps may be issued to commits now, and takes it that they then are.
     pub fn admit_stamps(&mut self, calendar: &Calendar, shared: &Shared) -> bool {
         let logged = [0, self.proposed, self.unlogged.len()];
-        let may = logged.iter().all(|&it| self.is_current(self.last_of(it, calendar), shared));
+        let is_overslept =
+            |it: Mark| !it.is_end && self.woke.is_some_and(|(_, unix_s)| it.date.unix_s < unix_s);
+        let mut marks = logged.into_iter().map(|it| self.last_of(it, calendar));
+        let may = marks.all(|it| self.is_current(it, shared) && !it.is_some_and(is_overslept));
         self.opening.take_if(|_| may);
         may
     }

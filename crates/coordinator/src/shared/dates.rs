@@ -10,6 +10,7 @@
 
 use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
+use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::{Invalid, NodeId, Topology, TxnId, limits};
 use ledgerline_protocol::{Clock, Moment, Response, timing::TIMER_GRACE};
 
@@ -17,6 +18,8 @@ use ledgerline_protocol::{Clock, Moment, Response, timing::TIMER_GRACE};
 const FORGET_AFTER: Duration = Duration::from_secs(2);
 /// This node's two clocks have not moved apart by so much unless one has jumped or stood still.
 const JUMP_MS: i64 = 1_000;
+/// Readings of one clock differ by their time on the way.
+const JITTER_MS: i64 = 250;
 
 /// Within this time, reminders that were held up have all arrived, and a clock that was put right has said so.
 const BACKLOG: Duration = Duration::from_millis(300);
@@ -28,7 +31,16 @@ const LEAST_DOUBT: Duration = Duration::from_secs(60);
 /// A date in milliseconds, less this node's monotonic clock. It stays the same as time passes.
 type Offset = i64;
 
+/// This node's two clocks have moved apart. If the others' offsets stay as they were, the monotonic one has missed
+/// nothing, and what is believed still holds.
+struct Step {
+    others: BTreeMap<NodeId, Offset>,
+    /// Since when they have all been as they were. At first, so are readings that have waited out a suspension.
+    steady_since: Option<Moment>,
+}
+
 pub struct Dates {
+    me: NodeId,
     coordinators: Vec<NodeId>,
     /// Those that hold a replica. One that has been replaced may be gone for good, so only these
     /// count while no majority of all is heard.
@@ -55,8 +67,14 @@ pub struct Dates {
     /// `None` until the bounds have been narrow, here or at a coordinator that has been heard. It is
     /// then kept within them and moves no further, so it stays right while they are wide.
     believed: Option<Offset>,
-    /// Since the clocks last agreed, a jump or a pause may have moved what is believed.
+    /// The belief is only the latest of clocks that have never agreed. Nobody else is told it.
+    is_belief_a_guess: bool,
+    /// Since the clocks last agreed, readings that may have waited out a pause have lowered what is believed.
     is_belief_shaken: bool,
+    /// The first since the clocks last agreed.
+    step: Option<Step>,
+    /// Otherwise a timer counts from the date in its setter's id.
+    are_timers_lengthened: bool,
     /// The latest date that a decision group's log has been heard to have reached.
     logged: Option<Offset>,
     /// What was believed before any jump ahead that is still doubted, and when it last was.
@@ -65,13 +83,14 @@ pub struct Dates {
 }
 
 impl Dates {
-    pub fn new(topology: &Topology) -> Self {
+    pub fn new(me: NodeId, topology: &Topology) -> Self {
         let (now, own, last_jump, heard, sorted, believed, logged, settled) = Default::default();
         let retention = Duration::from_secs(topology.file().retention.outcomes_s);
         let quarter_retention_ms = retention.as_millis() as u64 / 4;
         let narrow_ms = quarter_retention_ms.min(limits::ID_AHEAD.as_millis() as u64);
         let doubt = retention.saturating_mul(DOUBTED_PERIODS).max(LEAST_DOUBT);
         Self {
+            me,
             coordinators: topology.coordinators().to_vec(),
             holders: holders(topology),
             voters: topology.coordinators().len(),
@@ -85,7 +104,10 @@ impl Dates {
             reached_ms: None,
             ceiling: None,
             believed,
+            is_belief_a_guess: false,
             is_belief_shaken: false,
+            step: None,
+            are_timers_lengthened: lengthens_timers(topology),
             logged,
             settled,
             doubt,
@@ -94,6 +116,7 @@ impl Dates {
 
     pub fn set_topology(&mut self, topology: &Topology) {
         (self.coordinators, self.holders) = (topology.coordinators().to_vec(), holders(topology));
+        self.are_timers_lengthened = lengthens_timers(topology);
         self.sort();
     }
 
@@ -101,7 +124,12 @@ impl Dates {
         self.now = clock.now;
         let own = self.offset_of(clock.unix_ms);
         let jump_ms = own - std::mem::replace(&mut self.own, own);
-        self.is_belief_shaken |= jump_ms.abs() > JUMP_MS && self.believed.is_some();
+        if jump_ms.abs() > JUMP_MS && self.believed.is_some() {
+            let heard = self.heard.iter().filter(|(node, _)| **node != self.me);
+            let offsets = || heard.map(|(node, (offset, _))| (*node, *offset)).collect();
+            let others = self.step.take().map_or_else(offsets, |it| it.others);
+            self.step = Some(Step { others, steady_since: Some(self.now) });
+        }
         if jump_ms < -JUMP_MS {
             // If it is the monotonic clock that has leapt, the readings must not run on by that.
             self.sort();
@@ -139,13 +167,22 @@ impl Dates {
     /// and holds the horizon back until its outcome has been kept for the full time.
     pub fn for_a_new_id_ms(&self) -> Option<u64> {
         let (low, high) = self.bounds().unwrap_or((Offset::MIN, Offset::MAX));
-        self.believed.or(self.logged.map(|it| it.clamp(low, high))).map(|it| self.date_of(it))
+        let known =
+            self.believed.filter(|_| !(self.is_belief_a_guess && self.are_timers_lengthened));
+        let logged = self.logged.map(|it| it.clamp(low, high));
+        known.or(logged).or(self.believed).map(|it| self.date_of(it))
     }
 
     /// A date to count a delay from, which must not end early. `None` if that could make it hours late.
     pub fn for_a_deadline_ms(&self) -> Option<u64> {
-        let believed = self.believed.filter(|_| !self.is_belief_shaken).map(|it| it + JUMP_MS);
-        let offset = match (self.bounds_by(self.quorum()), believed) {
+        let has_kept_time = match self.step.as_ref().map(|it| it.steady_since) {
+            Some(Some(since)) if self.now - since <= FORGET_AFTER => return None,
+            Some(None) => false,
+            _ => true,
+        };
+        let believed = self.believed.filter(|_| has_kept_time && !self.is_belief_shaken);
+        let offset = match (self.bounds_by(self.deadline_quorum()), believed.map(|it| it + JUMP_MS))
+        {
             _ if self.is_ceiling_in_doubt() => return None,
             (None, believed) => believed?,
             (Some((earliest, latest)), Some(believed)) => believed.clamp(earliest, latest),
@@ -159,7 +196,7 @@ impl Dates {
     }
 
     fn is_ceiling_in_doubt(&self) -> bool {
-        let both = self.ceiling.zip(self.bounds_by(self.quorum()));
+        let both = self.ceiling.zip(self.bounds_by(self.deadline_quorum()));
         both.is_some_and(|((ceiling, _), (_, latest))| ceiling > latest + JUMP_MS)
     }
 
@@ -195,7 +232,7 @@ impl Dates {
 
     /// It is not good enough for refusing an id.
     pub fn believed_ms(&self) -> Option<u64> {
-        self.believed.map(|it| self.date_of(it))
+        self.believed.filter(|_| !self.is_belief_a_guess).map(|it| self.date_of(it))
     }
 
     /// The outcome of such an id would be kept for too long. That is a lesser harm than to refuse
@@ -208,6 +245,12 @@ impl Dates {
         let Self { heard, coordinators, holders, now, .. } = self;
         heard.retain(|node, (_, at)| *now - *at <= FORGET_AFTER && coordinators.contains(node));
         self.leaps.retain(|node, _| heard.contains_key(node));
+        if let Some(Step { others, steady_since }) = &mut self.step {
+            let moves =
+                others.iter().filter_map(|(node, it)| Some((heard.get(node)?.0 - it).abs()));
+            let is_steady = moves.max().is_some_and(|it| it <= JUMP_MS);
+            *steady_since = is_steady.then(|| steady_since.unwrap_or(*now));
+        }
         let voters = if 2 * heard.len() > coordinators.len() { &*coordinators } else { &*holders };
         let votes = heard.iter().filter(|(node, _)| voters.contains(node));
         self.voters = voters.len();
@@ -221,21 +264,27 @@ impl Dates {
         with_leaps.sort_unstable();
         readings.sort_unstable();
         self.reached_ms = readings.into_iter().nth_back(self.quorum() - 1);
-        if let Some((earliest, _)) = self.bounds_by(self.quorum()) {
-            let latest = with_leaps[self.quorum() - 1];
+        if let Some((earliest, without_leaps)) = self.bounds_by(self.deadline_quorum()) {
+            let latest = with_leaps[self.deadline_quorum() - 1];
             let (ceiling, behind_since) = self.ceiling.get_or_insert((latest, None));
             if latest >= *ceiling - JUMP_MS
                 || self.now - *behind_since.get_or_insert(self.now) >= BACKLOG
             {
                 self.ceiling = Some((latest, None));
-                self.is_belief_shaken &= latest - earliest > JUMP_MS || self.bounds().is_none();
+                if latest - earliest <= JUMP_MS && self.bounds().is_some() {
+                    (self.is_belief_a_guess, self.is_belief_shaken, self.step) =
+                        (false, false, None);
+                }
             } else {
-                self.is_belief_shaken = true;
+                self.is_belief_shaken |=
+                    self.believed.is_none_or(|it| it > without_leaps + JITTER_MS);
             }
         }
         if let Some((earliest, latest)) = self.bounds() {
             // The later, since deadlines are counted from it.
             let first = (latest.abs_diff(earliest) <= self.narrow_ms).then_some(latest);
+            self.is_belief_a_guess |=
+                self.believed.is_none() && first.is_some() && latest - earliest > JUMP_MS;
             self.believed = self.believed.or(first).map(|it| it.clamp(earliest, latest));
         }
         if let Some(believed) = self.believed {
@@ -255,6 +304,16 @@ impl Dates {
         let is_half = 2 * self.sorted.len() == self.voters;
         let will_half_do = is_half && self.believed.or(self.logged).is_some_and(is_near);
         self.voters / 2 + usize::from(!will_half_do)
+    }
+
+    /// Half that start hours ahead of the log have had a long outage, or are all fast. Neither makes a deadline early.
+    fn deadline_quorum(&self) -> usize {
+        let is_ahead = self.logged.zip(self.sorted.first()).is_some_and(|(log, it)| *it > log);
+        if 2 * self.sorted.len() == self.voters && self.believed.is_none() && is_ahead {
+            self.sorted.len()
+        } else {
+            self.quorum()
+        }
     }
 
     fn bounds(&self) -> Option<(Offset, Offset)> {
@@ -277,6 +336,10 @@ impl Dates {
 
 fn holders(topology: &Topology) -> Vec<NodeId> {
     topology.coordinators().iter().copied().filter(|&node| !topology.is_idle(node)).collect()
+}
+
+fn lengthens_timers(topology: &Topology) -> bool {
+    topology.layout().versions.active >= ClusterVersion::LENGTHENED_TIMERS
 }
 
 pub fn from_the_future() -> Response {
@@ -305,7 +368,7 @@ mod tests {
         let store =
             StoreEntry { name: "s".into(), kind: StoreKind::Kv, shards: vec![members("s")] };
         let file = ClusterFile::of_groups(members("c"), vec![members("c")], vec![store]);
-        let mut dates = Dates::new(&Topology::new(file).unwrap());
+        let mut dates = Dates::new(NodeId(0), &Topology::new(file).unwrap());
         dates.set_clock(Clock { unix_ms: WRONG_MS, ..Clock::default() });
         dates.hear(NodeId(0), WRONG_MS, None);
         dates
@@ -325,6 +388,19 @@ mod tests {
         let mut dates = started();
         dates.hear(NodeId(1), RIGHT_MS, Some(RIGHT_MS));
         assert_eq!(dates.believed_ms(), Some(RIGHT_MS));
+    }
+
+    #[test]
+    fn a_reading_that_is_a_little_late_after_a_step_back_shakes_nothing() {
+        let mut dates = started();
+        for tick in 0..60 {
+            let (at_ms, error_ms) = (tick * 250, [0, 2, -4][tick as usize / 20] * 3_600_000);
+            let unix_ms = (WRONG_MS + at_ms).saturating_add_signed(error_ms);
+            dates.set_clock(Clock { now: Moment(at_ms * 1_000), unix_ms, ..Clock::default() });
+            dates.hear(NodeId(0), unix_ms, None);
+            dates.hear(NodeId(1), WRONG_MS + at_ms - tick % 2, None);
+        }
+        assert_eq!(dates.for_a_deadline_ms(), Some(WRONG_MS + 59 * 250 - 1));
     }
 
     #[test]

@@ -61,7 +61,7 @@ impl Script {
     }
 
     /// As if another program had taken the rest.
-    fn leave_free(&mut self, node: NodeId, bytes: u64) {
+    pub fn leave_free(&mut self, node: NodeId, bytes: u64) {
         let space = self.cluster.host(node).drive.state().space();
         self.limit_disks(&[node], space.total_bytes - space.free_bytes + bytes);
     }

@@ -2,8 +2,9 @@
 
 use anyhow::{Result, bail, ensure};
 use ledgerline_model::{AppId, NodeId, Timestamp, Topology};
-use ledgerline_protocol::{PinOrder, Request, RequestId, Response};
-use ledgerline_sim::{Setup, Shape, healing::removal, ms};
+use ledgerline_protocol::{PinOrder, Request, RequestId, Response, Tuning};
+use ledgerline_sim::cluster::page_cache::PageCache;
+use ledgerline_sim::{Dice, Setup, Shape, healing::removal, ms};
 
 use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
 
@@ -145,5 +146,21 @@ fn a_new_snapshot_can_be_pinned_while_commits_go_undated() -> Result<()> {
         ensure!(matches!(response, Some(Response::Read(_))), "{response:?}");
         pin(&mut script, 0)?;
     }
+    script.finish()
+}
+
+/// The snapshot is over a minute old, so only the calendar knows its age.
+#[test]
+fn a_pin_waits_for_a_calendar_that_has_left_the_page_cache() -> Result<()> {
+    let setup = Setup::steady(Shape::default());
+    let tuning = Tuning { checkpoint_table_bytes: 1, ..setup.tuning };
+    let mut script = Script::with(Setup { tuning, ..crate::forgetful(600) });
+    let (_, at) = crate::dates::commit(&mut script)?;
+    (0..70).try_for_each(|_| crate::dates::commit(&mut script).map(drop))?;
+    let cache = PageCache::new(ms(60_000), Dice::new(0));
+    script.cluster.host(C0).drive.state().page_cache = Some(cache);
+    let order = PinOrder { app: AppId::default(), name: "a".into(), ttl_s: 1, snapshot: Some(at) };
+    let response = ask(&mut script, C1, Request::Pin(order.into()), 5_000);
+    ensure!(matches!(response, Some(Response::Read(_))), "{response:?}");
     script.finish()
 }

@@ -1,13 +1,15 @@
 //! A commit's date is true or absent, and a second that cannot be placed is refused.
 
 use anyhow::{Result, bail, ensure};
+use ledgerline_history::Ask;
 use ledgerline_model::layout::ClusterVersion;
-use ledgerline_model::{NodeId, Outcome, Timestamp, Topology};
+use ledgerline_model::{NodeId, Outcome, ReadRequest, Timestamp, Topology};
 use ledgerline_protocol::{DateQuestion, RequestId, Response};
+use ledgerline_sim::cluster::platter::Inode;
 use ledgerline_sim::{Dice, Setup, Shape, Sim, clients::ops, ms, unix_ms};
 
 use crate::dates::{ask, check, commit, dates_of, timestamp_at};
-use crate::{C0, C1, C2, Script};
+use crate::{C0, C1, C2, SEATS, Script};
 
 const HOUR_MS: i64 = 3_600_000;
 
@@ -75,6 +77,27 @@ fn a_sale_at_the_end_of_a_pause_has_the_date_of_that_end() -> Result<()> {
         script.finish()?;
     }
     Ok(())
+}
+
+#[test]
+fn so_has_a_sale_at_the_end_of_a_short_one() -> Result<()> {
+    let mut script = Script::new();
+    commit(&mut script)?;
+    script.run_for(ms(200));
+    [C0, C1, C2].into_iter().for_each(|it| script.cluster.pause(it));
+    script.run_for(ms(1_800));
+    let sales = [C0, C1, C2].map(|via| send_sale(&mut script, via));
+    script.hold(|_, sent| sent.is_reminder());
+    [C0, C1, C2].into_iter().for_each(|it| script.cluster.resume(it, ms(0)));
+    script.run_for(ms(100));
+    script.release();
+    script.run_for(ms(5_000));
+    for (sent_s, call) in sales {
+        let at = committed_at(&script, call)?;
+        let date = dates_of(&mut script, vec![at])?[0];
+        ensure!(date >= Some(sent_s), "sent in {sent_s}, and dated {date:?}");
+    }
+    script.finish()
 }
 
 #[test]
@@ -151,4 +174,25 @@ fn the_history_shows_no_wrong_date_while_the_clocks_go_unheard() -> Result<()> {
     (0..6).try_for_each(|_| commit(&mut script).map(drop))?;
     script.lose_held();
     script.finish()
+}
+
+/// The decision group shares those disks, so a read stands in for a sale.
+#[test]
+fn timestamps_have_no_date_while_the_catalogs_disks_are_nearly_full() -> Result<()> {
+    let (mut script, filler) = (Script::new(), Inode::default());
+    filler.content().bytes = vec![0; 97 << 20];
+    commit(&mut script)?;
+    let elsewhere = script.group_of(SEATS[0]);
+    for node in [C0, C1, C2] {
+        let drive = &script.cluster.host(node).drive;
+        drive.state().directory(elsewhere).files.insert("filler".into(), filler.clone());
+        script.limit_disks(&[node], 400 << 20);
+        script.leave_free(node, 3 << 20);
+    }
+    script.run_for(ms(6_000));
+    let read = Ask::Read(ReadRequest { snapshot: None, reads: vec![ops::get("block", "seat")] });
+    let Some(Response::Read(read)) = script.call(C1, read, ms(5_000)) else { bail!("no read") };
+    let dates = dates_of(&mut script, vec![read.snapshot])?;
+    ensure!(dates == [None], "it is dated {dates:?}");
+    Ok(())
 }

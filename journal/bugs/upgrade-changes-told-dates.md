@@ -1,0 +1,15 @@
+# Wrong dates outlast an upgrade, and return with a rollback
+
+**This is open.**
+
+**Found by** an independent check of the fixes for dates and orders.
+
+**How it shows.** Sales go on while one coordinator is down and another's clock is slow. If that was under 372662da, they are [dated early](entries-are-misdated.md), and stay so after the upgrade.
+If it was under this build, their `time` is null, but 372662da gives them an early date after a rollback, or while it leads the catalog.
+
+**Cause.** 372662da logged nothing when it lost the date, and reads this build's mark for that as a date.
+
+**Why it is open.** The true dates were never recorded, and the released build cannot be changed. The calendar drops idle seconds, so such a gap looks like one busy second and then a quiet time. To refuse every gap,
+as the archive does, would refuse all quiet times. Refusing only those from before the upgrade needs a record of where that was, and has not been tried.
+
+**Expected to fail:** `calendar::tests::a_second_in_a_gap_that_an_earlier_build_left_is_not_placed`. [`upgrade-changes-told-dates.py`](../../testing/defects/upgrade-changes-told-dates.py) shows both cases, but needs a binary of 372662da in `$LEDGERLINE_RELEASED`, so CI does not run it.
