@@ -53,6 +53,8 @@ pub struct Cluster {
     pub harmed_groups: BTreeSet<GroupId>,
     /// Otherwise no shard may ever find that a commit is lost.
     pub has_lost_data: bool,
+    /// For a group whose disks were all full or harmed at once: the last entry that then had a file of the trail.
+    pub trails_lost_through: BTreeMap<GroupId, u64>,
     pub clock_errors: ledgerline_history::Clocks,
     pub urgent_checkpoints: u64,
     /// Whether every turn must keep to [`growth::most_work`]. With tiny files it cannot, because
@@ -122,6 +124,7 @@ impl Cluster {
             silenced: BTreeSet::new(),
             eras: eras::Eras::default(),
             has_lost_data: false,
+            trails_lost_through: BTreeMap::new(),
             clock_errors: Default::default(),
             urgent_checkpoints: 0,
             checks_turns: false,

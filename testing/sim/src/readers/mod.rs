@@ -27,6 +27,7 @@ use self::exporter::Exporter;
 pub use self::restoring::{at_once, restore, restore_and_check, undone_after_a_loss};
 pub use self::shelf::Shelf;
 pub use self::tasks::{Tasks, World};
+pub(crate) use self::trails::note_full_disk;
 pub use self::trails::{check_trails, check_trails_with};
 use crate::{Dice, Sim, ms};
 

@@ -12,6 +12,7 @@ use ledgerline_replica::lending::cursor_after;
 use ledgerline_storage::{directory::TRAIL, unseal};
 
 use super::World;
+use crate::cluster::{Cluster, Doubt};
 use crate::{Sim, ms, recovery};
 
 /// Picks the reads that count as refused, whatever the member says.
@@ -31,12 +32,32 @@ pub fn check_trails_with(sim: &mut Sim, group: GroupId, refuses: Refuses) -> Res
     })?
 }
 
+/// A member with a full disk gives up its files. They are lost if no other member's disk can keep them either.
+pub(crate) fn note_full_disk(cluster: &mut Cluster, node: NodeId) {
+    for group in cluster.topology.clone().groups_of(node) {
+        let (mut is_kept, mut end) = (false, 0);
+        for member in group.members {
+            let host = cluster.host(member);
+            let drive = host.drive.state();
+            is_kept |= !drive.full && host.doubts.get(&group.id) != Some(&Doubt::Harmed);
+            let names = drive.directories.get(&group.id).into_iter().flat_map(|it| it.files.keys());
+            end = names.filter_map(|name| Some(cursors_of(name)?.end)).fold(end, u64::max);
+        }
+        if !is_kept {
+            let lost = cluster.trails_lost_through.entry(group.id).or_default();
+            *lost = end.max(*lost);
+        }
+    }
+}
+
 /// The outer error may pass, and the inner will not.
 fn compare(sim: &mut Sim, group: &Group, refuses: &Refuses) -> Result<Result<()>> {
     let starts = group.members.into_iter().flat_map(|node| starts_of_files(sim, node, group.id));
     let mut starts = Vec::from_iter(starts);
     starts.sort_by_key(|it| it.index);
     starts.dedup();
+    let lost = sim.cluster.trails_lost_through.get(&group.id).copied().unwrap_or(0);
+    let owed_after = starts.iter().map(|it| it.index).rfind(|&it| it <= lost).unwrap_or(0);
     for start in starts {
         // The logs grow meanwhile, so in turns each read would be longer than the last.
         let mut reads = Vec::new();
@@ -48,6 +69,9 @@ fn compare(sim: &mut Sim, group: &Group, refuses: &Refuses) -> Result<Result<()>
             reads.push(read_log(world, member, start, end, damaged, refuses.clone()));
         }
         let logs = sim.complete(try_join_all(reads))??;
+        if start.index < owed_after && logs.iter().all(Option::is_none) {
+            continue;
+        }
         let logs = Vec::from_iter(group.members.into_iter().zip(logs));
         let (name, index) = (&group.name, start.index);
         let whole = logs.iter().filter_map(|(node, log)| Some((node, log.as_ref()?)));
@@ -80,15 +104,17 @@ fn starts_of_files(sim: &mut Sim, node: NodeId, group: GroupId) -> Vec<LogCursor
     runs.map(|it| it[0].after).collect()
 }
 
-/// For each, the cursors from which a read would need it. Its name begins with their bounds.
+/// For each, the cursors from which a read would need it.
 fn damaged_files(sim: &mut Sim, node: NodeId, group: GroupId) -> Vec<Range<u64>> {
     let mut drive = sim.cluster.host(node).drive.state();
     let damaged = drive.directory(group).files.iter().filter(|(_, it)| it.content().is_damaged());
-    let cursors = |name: &str| {
-        let mut numbers = name.strip_prefix(TRAIL)?.split('-').map_while(|it| it.parse().ok());
-        Some(numbers.next()?..numbers.next()?)
-    };
-    damaged.filter_map(|(name, _)| cursors(name)).collect()
+    damaged.filter_map(|(name, _)| cursors_of(name)).collect()
+}
+
+/// The name of a file of the trail begins with their bounds.
+fn cursors_of(name: &str) -> Option<Range<u64>> {
+    let mut numbers = name.strip_prefix(TRAIL)?.split('-').map_while(|it| it.parse().ok());
+    Some(numbers.next()?..numbers.next()?)
 }
 
 /// Each entry from there to its end, encoded. `None` if it lends nothing, or has a gap.

@@ -1,0 +1,21 @@
+# The check demanded a trail that no disk could keep
+
+Seed 2000137 of `archive` failed with "every member lacks some of decision-0's log after 0".
+
+| at | what happened |
+|---|---|
+| 14.39 s | Node 0's disk is full, for over three seconds. It gives up its trail, and at 14.61 s refuses a peer's request for it. |
+| 17.07 s | Node 2 is put back on an old disk. |
+| 17.41 s | Node 1's disk is full too, and it gives up the last whole copy. |
+| by 19.0 s | Each has asked the others for entry 286, and has been refused. All of the log after that entry is kept. |
+
+**That part of the feed is really gone,** so a cursor from before it gets 410. No commit is lost.
+
+**Why the check was wrong.** [The feed](../../docs/backup.md#the-change-feed) is kept only while there is room, and here all three copies were hit at once. Since `4bd49201` the check demanded it of some member whatever the faults.
+What the same rule costs an archive is the known issue [`archive-has-gaps`](../bugs/archive-has-gaps.md). A member gives up its files at once, even for a disk that is full for a moment, and does not ask whether its copy is the last.
+
+**The change.** When a disk becomes full while every other member's is full or harmed, the simulator notes the last entry that has a file. A gap that all members share is excused only if it ends by that entry. No node is asked, so no run changes.
+
+**Is it as strict?** It accepts that one state more. What any member lends, all must. A common gap in later entries still fails, and so does any while one disk was sound and had room.
+
+Nobody else has reviewed this change yet.
