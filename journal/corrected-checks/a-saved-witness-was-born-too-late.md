@@ -8,4 +8,5 @@ So now and then the file was younger than its date, which is just how a copy loo
 
 The test now makes the file first. Nothing that it demands has changed.
 
-Nobody else has reviewed this change yet.
+**An independent check** read the change and the node's rule, and did not reproduce the failure. The old test was wrong: a witness of the release counts as a copy if its file was born at all later than its date, and the test allowed that.
+The new one is as strict. Its records, its 100 ms and its assertions are the same.

@@ -28,4 +28,11 @@ The simulator's are in `false_excuses.rs`, and the recorder's in `plant_changes.
 
 Those three planted bugs are caught by unit tests. They show that each rule holds, but not that a cluster needs it while the other stands.
 
-Nobody else has reviewed these changes yet.
+## Review
+
+**An independent check** read these changes and their planted violations, and ran none. Each old check was wrong, and each new one is stricter: it keeps the old conditions of its excuse, and adds to them.
+A shard's wait is also still excused in three cases that the list above leaves out.
+
+- One of its replicas says that it is hollow and has lost no data. The faults are not consulted then.
+- Any group of coordinators is excused, whether or not the shard needs it.
+- No client has heard of a commit of some decision group on that shard. The group's first start then counts as a restart, so the new rule adds nothing in such a run.

@@ -48,3 +48,5 @@ Four violations still got through, and are now caught. Their tests are in `unfin
 | The same gap in the middle of every member's trail. Only the files after a member's last gap were compared. | The comparison starts from the first file too, and after each gap. |
 
 If every member loses the *beginning* of its trail, only a consumer notices. With healing, `split` demands the five seconds with every node up, and `split-alone` demands them of a majority on the same seeds.
+
+**An independent check,** a second one, read those four mends. Each only adds to what is demanded. But "some member must lend all of it" [demanded too much of full disks](a-trail-that-no-disk-could-keep.md).
