@@ -18,6 +18,6 @@ What the same rule costs an archive is the known issue [`archive-has-gaps`](../b
 
 **Is it as strict?** It accepts that one state more. What any member lends, all must. A common gap in later entries still fails, and so does any while one disk was sound and had room.
 
-The seed was traced on the nodes of `289dac10`, and passes there with this change. It is in `regressions.txt`, but takes another course on later nodes, so it may no longer reach this state. No scripted test does.
+The seed was traced on the nodes of `289dac10`, and passes there with this change. It is in `regressions.txt`. No scripted test reaches this state.
 
 Nobody else has reviewed this change yet.
