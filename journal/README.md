@@ -63,6 +63,7 @@ The code of a design that lost is often a patch beside its page.
 - [A layout in the catalog](a-layout-in-the-catalog.md)
 - [The safest layout, and other warnings that became defaults](the-safest-layout.md)
 - [Healing](healing.md)
+- [Keeping a former holder's copy usable](bequests.md)
 - [What a copy costs buyers](what-a-copy-costs.md)
 - [Splitting a shard](splitting-a-shard.md)
 - [Keeping what a release stored](formats.md)
@@ -71,6 +72,7 @@ The code of a design that lost is often a patch beside its page.
 **Backups and the change feed**
 
 - [An archive from the decision logs](an-archive-from-the-decision-logs.md)
+- [One history for each base](one-history-for-each-base.md)
 - [A feed that keeps up, and what an archive costs](a-feed-that-keeps-up.md)
 - [Backfilling the trail](backfilling-the-trail.md)
 - [A gentle archiver](a-gentle-archiver.md)
@@ -193,6 +195,7 @@ The code of a design that lost is often a patch beside its page.
 
 **Testing**
 
+- [Faults that last, in the simulator](faults-that-last.md)
 - [Simulating the whole cluster](simulating-the-whole-cluster.md)
 - [Why the simulator missed two wrong answers, and what it does now](limits-in-the-simulator.md)
 - [Does each run that waits for an operator need one?](operators-in-the-simulator.md)

@@ -9,7 +9,6 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 
 **Fixed: lost commits**
 
-- [feed-does-not-outlast-its-hosts](feed-does-not-outlast-its-hosts.md): The feed did not outlast its hosts
 - [bootstrap-forms-a-twin](bootstrap-forms-a-twin.md): `bootstrap` took silence for a new cluster
 - [a-copy-of-an-overruled-history](a-copy-of-an-overruled-history.md): A replica installed a copy of an overruled history
 - [missed-log-of-an-overruled-history](missed-log-of-an-overruled-history.md): A replica applied missed entries that a founder had overruled
@@ -21,7 +20,6 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [restored-group-answers-too-soon](restored-group-answers-too-soon.md): A restored decision group answered before the shards had
 - [damaged-last-frame-passes-for-torn](damaged-last-frame-passes-for-torn.md): Damage to the last frame passed for a torn write
 - [short-logs-delete-table](short-logs-delete-table.md): Shortened logs had the last copy of a table deleted
-- [repair-deletes-last-good-copy](repair-deletes-last-good-copy.md): A repair deleted the last good copy
 - [log-is-never-scrubbed](log-is-never-scrubbed.md): The scrub never read the log
 - [scrub-reads-the-cache](scrub-reads-the-cache.md): The scrub read the page cache
 - [swapped-runs-give-old-values](swapped-runs-give-old-values.md): Two table files that changed places gave old values
@@ -34,10 +32,8 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [laggard-answers-before-its-roll-call](laggard-answers-before-its-roll-call.md): A laggard that led two old disks answered before its roll call
 - [vouch-needs-no-flag](vouch-needs-no-flag.md): A vouch could lose commits without a flag
 - [two-histories-share-a-term](two-histories-share-a-term.md): Two histories that began one term at one index were misjudged
-- [resumed-majority-overwrites-a-replica](resumed-majority-overwrites-a-replica.md): A resumed majority overwrote the replica that knew better
 - [restored-group-forgets-a-fence](restored-group-forgets-a-fence.md): A restored decision group took a deposed leader's vote
 - [second-life-wins-an-election](second-life-wins-an-election.md): A resumed leader was elected again on the entries of its second life
-- [unnamed-directory-is-deleted](unnamed-directory-is-deleted.md): A directory that named no owner was taken, and its files deleted
 - [vouched-cluster-hides-partial-sales](vouched-cluster-hides-partial-sales.md): After a restore and its vouches, `status` said "all sound" over partial sales
 - [damaged-directory-is-adopted](damaged-directory-is-adopted.md): Another cluster's directory was taken if its identity was damaged
 - [history-of-the-wrong-era](history-of-the-wrong-era.md): A refounded shard's replica gave way to a history that had been overruled
@@ -46,7 +42,6 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 
 - [slow-start-skips-the-listening](slow-start-skips-the-listening.md): A slow start used up the time for which a coordinator listens
 - [unregistered-timer-never-ends](unregistered-timer-never-ends.md): A timer that was planned before an upgrade could never end
-- [lying-store-fires-a-cancelled-timer](lying-store-fires-a-cancelled-timer.md): A store that lied could fire a timer that was cancelled
 - [forked-client-swaps-answers](forked-client-swaps-answers.md): Forked processes took each other's answers
 - [securing-forgets-ids](securing-forgets-ids.md): Securing a cluster forgot its ids
 - [admin-calls-a-sale-cancelled](admin-calls-a-sale-cancelled.md): An administrator was told that a paid order was cancelled
@@ -154,7 +149,6 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [read-outlives-client](read-outlives-client.md): A read went on after its caller had left
 - [reads-take-no-detour](reads-take-no-detour.md): A coordinator that was cut off from one shard's leader could not read that shard
 - [reboot-waits-for-a-copy](reboot-waits-for-a-copy.md): A rebooted replica waited for another's whole copy
-- [resend-waits-out-a-flood](resend-waits-out-a-flood.md): A client that only resent waited out a flood
 - [resent-commits-jam-a-link](resent-commits-jam-a-link.md): Copies of a large commit jammed a slow link
 - [resolve-flood](resolve-flood.md): A flood of `resolve` calls starved other callers
 - [short-pause-jams-commits](short-pause-jams-commits.md): A short pause of every node jammed commits
@@ -165,7 +159,6 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [starved-winner-keeps-its-groups](starved-winner-keeps-its-groups.md): A starved node that had just been elected kept its groups
 - [takeover-asks-jam-links](takeover-asks-jam-links.md): A shard's new leader jammed a slow link with repeated questions
 - [two-busy-keys-starve](two-busy-keys-starve.md): A transaction that needed two busy keys starved
-- [very-slow-syncs-elect-nobody](very-slow-syncs-elect-nobody.md): Very slow syncs elected nobody, and two followers could split the vote twice
 - [slow-link-gets-no-timestamps](slow-link-gets-no-timestamps.md): A coordinator behind a slow link got no timestamps
 - [no-date-no-new-ids](no-date-no-new-ids.md): Commits without an id got 504 while half of the coordinators were down
 - [restarted-coordinator-is-never-ready](restarted-coordinator-is-never-ready.md): A restarted coordinator was never ready while one shard was down
@@ -177,3 +170,113 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [restarts-are-noticed-late](restarts-are-noticed-late.md): A decision leader noticed restarts late, and a shard waited
 - [idle-shard-returns-to-a-slow-disk](idle-shard-returns-to-a-slow-disk.md): An idle shard went back to a leader with a slow disk
 - [first-offers-are-not-repeated](first-offers-are-not-repeated.md): A timer never fired
+
+**Fixed since `372662da`**
+
+- [added-hosts-outgrow-the-handshake](added-hosts-outgrow-the-handshake.md): Added hosts outgrew the handshake
+- [archiver-misses-a-hole-in-its-log](archiver-misses-a-hole-in-its-log.md): The archiver missed a hole in its log
+- [archiver-misses-an-accepted-loss](archiver-misses-an-accepted-loss.md): The archiver missed an accepted loss
+- [archiver-misses-an-emptied-place](archiver-misses-an-emptied-place.md): The archiver missed an emptied place
+- [archiver-misses-the-loss-of-its-runs](archiver-misses-the-loss-of-its-runs.md): The archiver missed the loss of its runs
+- [backup-from-a-stale-catalog-revives-a-token](backup-from-a-stale-catalog-revives-a-token.md): A backup from a stale catalog revived a token
+- [backup-needs-hard-links](backup-needs-hard-links.md): A backup needed hard links
+- [backup-waits-for-one-cut-off-coordinator](backup-waits-for-one-cut-off-coordinator.md): A backup waited for one cut-off coordinator
+- [blocking-transact-skips-an-async-body](blocking-transact-skips-an-async-body.md): `transact` skipped an async body in a `lambda`
+- [carts-never-lapse-without-a-zone](carts-never-lapse-without-a-zone.md): No cart lapsed while a zone was lost
+- [checks-make-an-undone-line-too-long](checks-make-an-undone-line-too-long.md): Checks made an undone line too long
+- [client-keeps-a-wrong-clock](client-keeps-a-wrong-clock.md): Clients kept a clock that had been wrong
+- [clients-misread-an-authority-with-a-mark](clients-misread-an-authority-with-a-mark.md): Clients misread a `ca.crt` with a byte-order mark
+- [clock-step-stops-carts](clock-step-stops-carts.md): One clock's step stopped or stretched carts
+- [cold-calendar-refuses-a-pin](cold-calendar-refuses-a-pin.md): A new snapshot could not be pinned while the calendar was cold
+- [container-limits-misread](container-limits-misread.md): Two limits of containers were misread
+- [copied-witness-speaks-for-an-old-disk](copied-witness-speaks-for-an-old-disk.md): A witness that was copied and moved back spoke for an old disk
+- [corrected-clock-still-votes](corrected-clock-still-votes.md): Clocks that were wrong in turn made a majority
+- [credits-wait-behind-a-stuck-debit](credits-wait-behind-a-stuck-debit.md): Credits waited behind a debit that could not move
+- [cut-off-replica-breaks-a-pin](cut-off-replica-breaks-a-pin.md): A cut-off replica broke a pin
+- [damaged-head-stops-every-archiver](damaged-head-stops-every-archiver.md): A damaged head stopped every archiver
+- [damaged-log-revives-a-token](damaged-log-revives-a-token.md): A damaged log revived a token
+- [date-runs-a-millisecond-ahead](date-runs-a-millisecond-ahead.md): A commit was dated in a second that had not begun
+- [dead-shard-holds-up-other-carts](dead-shard-holds-up-other-carts.md): Timers for a dead shard held up all others
+- [drained-node-leads-again](drained-node-leads-again.md): A drained node led again
+- [earlier-restart-voids-a-farewell](earlier-restart-voids-a-farewell.md): An earlier restart voided a farewell
+- [election-forgets-a-missed-vouch](election-forgets-a-missed-vouch.md): An election forgot a missed vouch
+- [emptied-newcomer-passes-for-rebooted](emptied-newcomer-passes-for-rebooted.md): A newcomer that had lost its disk passed for rebooted
+- [emptied-replica-cancels-a-split](emptied-replica-cancels-a-split.md): A replica on an empty disk cancelled a split
+- [entries-are-misdated](entries-are-misdated.md): Sales were dated at the beginning of an outage
+- [export-without-a-zone-stops-all-sales](export-without-a-zone-stops-all-sales.md): Failed exports stopped all sales
+- [feed-hides-a-lost-log](feed-hides-a-lost-log.md): The feed hid a lost log
+- [feed-read-keeps-nothing](feed-read-keeps-nothing.md): A read of the feed kept nothing
+- [first-hosts-form-a-twin](first-hosts-form-a-twin.md): A rerun of the install script formed a second cluster
+- [forked-client-hangs-on-dates](forked-client-hangs-on-dates.md): A forked Python client hung on its first date
+- [former-shards-keep-their-threads](former-shards-keep-their-threads.md): Former shards kept their threads
+- [full-archive-cannot-be-pruned](full-archive-cannot-be-pruned.md): A full archive could not be pruned
+- [full-catalog-misdates-a-restore](full-catalog-misdates-a-restore.md): Full disks misdated a restore
+- [go-alters-or-refuses-documents](go-alters-or-refuses-documents.md): The Go client altered documents, or could not write them back
+- [go-still-replaces-bad-text](go-still-replaces-bad-text.md): Two more ways for Go to respell a document
+- [going-back-to-the-copies-serves-nothing](going-back-to-the-copies-serves-nothing.md): Going back from the upgrade served nothing
+- [group-waits-for-a-hollow-newcomer](group-waits-for-a-hollow-newcomer.md): A group waited for entries that only a hollow newcomer had
+- [guides-queue-blames-a-finished-item](guides-queue-blames-a-finished-item.md): The guide's queue blamed an item that a rival had done
+- [guides-queue-jams-in-silence](guides-queue-jams-in-silence.md): The guide's queues jammed in silence
+- [hollow-vouch-gives-up-too-much](hollow-vouch-gives-up-too-much.md): A vouch for the last table gave up commits that another replica had
+- [host-added-during-a-rekey-is-shut-out](host-added-during-a-rekey-is-shut-out.md): A host that was added during a `rekey` was shut out
+- [host-remove-says-unchanged](host-remove-says-unchanged.md): A refused removal was made after all
+- [idle-clocks-have-no-vote](idle-clocks-have-no-vote.md): Three clocks of seven set the date
+- [idle-feed-streams-keep-their-pages](idle-feed-streams-keep-their-pages.md): Idle streams of the feed kept their pages
+- [late-copy-removes-a-kept-host](late-copy-removes-a-kept-host.md): A late copy of an order undid the order after it
+- [mirror-dies-of-the-databases-encoding](mirror-dies-of-the-databases-encoding.md): The mirror died of the database's encoding
+- [missed-vouch-is-forgiven](missed-vouch-is-forgiven.md): A missed vouch was forgiven
+- [move-and-faults-strand-a-group](move-and-faults-strand-a-group.md): A newcomer waited for an entry that nobody had
+- [move-drops-the-second-copy](move-drops-the-second-copy.md): A planned move took away one of two copies
+- [move-outruns-a-fresh-cut](move-outruns-a-fresh-cut.md): A move outran a fresh cut
+- [new-shard-spoils-the-archive](new-shard-spoils-the-archive.md): A new shard spoiled the archive
+- [next-backup-gives-up-while-it-copies](next-backup-gives-up-while-it-copies.md): The next backup gave up while it copied
+- [nul-in-one-order-breaks-the-mirrors-reports](nul-in-one-order-breaks-the-mirrors-reports.md): A NUL in one order broke the mirror's reports
+- [old-id-lapses-a-cart-at-once](old-id-lapses-a-cart-at-once.md): A cart under an old id lapsed at once
+- [old-root-token-outlasts-a-rolling-rekey](old-root-token-outlasts-a-rolling-rekey.md): The old root token outlasted a rolling rekey
+- [one-slow-clock-lapses-a-cart-early](one-slow-clock-lapses-a-cart-early.md): One slow clock made a cart lapse early
+- [outage-backdates-new-ids](outage-backdates-new-ids.md): An outage shortened the carts that were set after it
+- [parked-payment-is-applied-twice](parked-payment-is-applied-twice.md): A parked payment was applied twice
+- [pause-misdates-a-sale](pause-misdates-a-sale.md): A sale at the end of a pause was dated at its beginning
+- [paused-feed-consumers-hang-a-coordinator](paused-feed-consumers-hang-a-coordinator.md): Paused consumers of the feed hung a coordinator
+- [paused-follower-trusts-an-old-farewell](paused-follower-trusts-an-old-farewell.md): A follower that had been paused trusted an old farewell
+- [pin-fails-on-an-empty-small-disk](pin-fails-on-an-empty-small-disk.md): A pin failed on an empty small disk
+- [prune-deletes-last-good-backup](prune-deletes-last-good-backup.md): Pruning deleted the last good backup
+- [prune-trusts-the-archivers-clock](prune-trusts-the-archivers-clock.md): Pruning trusted the archiver's clock
+- [python-client-stays-with-a-dead-coordinator](python-client-stays-with-a-dead-coordinator.md): The Python client stayed with a frozen coordinator
+- [python-misreads-a-joined-authority](python-misreads-a-joined-authority.md): Python and TypeScript misread a joined `ca.crt`
+- [python-returns-to-a-frozen-coordinator](python-returns-to-a-frozen-coordinator.md): The Python client went back to a frozen coordinator
+- [python-sale-ends-in-runtime-error](python-sale-ends-in-runtime-error.md): A sale in Python ended in a `RuntimeError`
+- [replay-after-a-loss-sells-a-seat-twice](replay-after-a-loss-sells-a-seat-twice.md): A replay after a loss sold a seat twice
+- [replay-sells-a-seat-twice-in-silence](replay-sells-a-seat-twice-in-silence.md): A replay sold a seat twice in silence
+- [restart-breaks-a-pin](restart-breaks-a-pin.md): A restart broke a pin
+- [restore-by-date-keeps-later-commits](restore-by-date-keeps-later-commits.md): A restore to a date had later commits
+- [restore-drops-sales-after-a-vouch](restore-drops-sales-after-a-vouch.md): A restore dropped sales after a vouch
+- [restore-from-s3-times-out](restore-from-s3-times-out.md): A restore from S3 timed out
+- [restore-redates-the-last-entries](restore-redates-the-last-entries.md): A restore redated the last entries
+- [restore-takes-the-emptied-catalog](restore-takes-the-emptied-catalog.md): A restore took the emptied catalog
+- [restored-cancellation-is-called-expired](restored-cancellation-is-called-expired.md): A restored cancellation was called expired
+- [s3-refuses-the-usual-variables](s3-refuses-the-usual-variables.md): S3 refused the usual variables
+- [sale-is-dated-after-its-confirmation](sale-is-dated-after-its-confirmation.md): A sale was dated after its confirmation
+- [scan-locks-keys-beyond-its-bound](scan-locks-keys-beyond-its-bound.md): A scan held keys beyond its end
+- [second-restore-takes-old-cursors](second-restore-takes-old-cursors.md): A second restore took the cursors of the first
+- [second-upgrade-counts-as-a-reboot](second-upgrade-counts-as-a-reboot.md): A second upgrade counted as a reboot
+- [short-pause-misdates-a-sale](short-pause-misdates-a-sale.md): A short pause misdated a sale
+- [split-copies-a-deleted-table](split-copies-a-deleted-table.md): A split copied a deleted table
+- [split-forgets-a-loss](split-forgets-a-loss.md): A split forgot a loss
+- [splits-and-merges-overflow-the-feed](splits-and-merges-overflow-the-feed.md): Splits and merges overflowed the feed's offsets
+- [statement-omits-entries-from-before-the-upgrade](statement-omits-entries-from-before-the-upgrade.md): A statement left out the entries from before an upgrade
+- [status-forgets-the-former-holder](status-forgets-the-former-holder.md): `status` advised a loss where starting a node would have done
+- [store-scan-is-never-stale](store-scan-is-never-stale.md): A page of a whole store was never stale
+- [tokens-have-unlisted-limits](tokens-have-unlisted-limits.md): Tokens had limits that no document listed
+- [twin-forms-after-a-rekey](twin-forms-after-a-rekey.md): A twin formed after a `rekey`
+- [typescript-empties-other-objects](typescript-empties-other-objects.md): TypeScript emptied other objects
+- [typescript-respells-big-numbers](typescript-respells-big-numbers.md): The TypeScript client respelled large numbers
+- [undated-answer-has-a-false-id](undated-answer-has-a-false-id.md): A coordinator without a date made up an id
+- [undated-spell-refuses-pins](undated-spell-refuses-pins.md): No snapshot could be pinned while commits went undated
+- [undone-list-hides-a-gap](undone-list-hides-a-gap.md): The undone list hid a gap
+- [undone-list-repeats-payments](undone-list-repeats-payments.md): The undone list repeated payments
+- [unread-health-watch-hangs-readyz](unread-health-watch-hangs-readyz.md): An unread health watch hung `/readyz`
+- [upgrade-takes-an-old-loss-for-new](upgrade-takes-an-old-loss-for-new.md): An upgrade took an old loss for new
+- [vouch-overrides-a-later-layout](vouch-overrides-a-later-layout.md): A vouch for a reboot gave up a later layout
+- [witness-of-the-release-passes-for-an-original](witness-of-the-release-passes-for-an-original.md): A copy of the release's witness passed for an original
+- [woken-leader-lifts-a-closing](woken-leader-lifts-a-closing.md): A leader that woke alone lifted its group's closing

@@ -6,6 +6,6 @@
 
 **Cause.** A coordinator takes any claim to lead for proof that the shard has had a leader since the restarts, and dates it by its arrival.
 
-**Tried.** Demanding a majority's word ended the wrong answer. It is not in this build, because scripted tests of full disks and of slow links then failed, and the second was not traced.
+**Tried.** [Demanding a majority's word](old-majorities.patch) ended the wrong answer. It is not in this build, because scripted tests of full disks and of slow links then failed, and the second was not traced.
 
 **Test.** `testing/defects/late-word-clears-a-restored-group.py`, which is expected to fail.

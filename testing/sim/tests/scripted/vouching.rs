@@ -86,7 +86,7 @@ fn nor_does_one_for_a_lost_replica_while_all_answer() {
 
 impl Script {
     /// Returns the two disks of seats that it took out.
-    fn lose_two_disks_of_seats(&mut self) -> [Directory; 2] {
+    pub fn lose_two_disks_of_seats(&mut self) -> [Directory; 2] {
         let (seats, [lost @ .., _]) = (self.group_of(SEATS[0]), SEATS);
         lost.into_iter().for_each(|node| self.cluster.cut_power(node));
         self.run_for(ms(15));
@@ -117,7 +117,7 @@ impl Script {
         Ok(script)
     }
 
-    fn takes_a_safe_word(&mut self, node: NodeId) -> bool {
+    pub fn takes_a_safe_word(&mut self, node: NodeId) -> bool {
         let word = Admin::VouchIfSafe(self.group_of(node));
         matches!(self.cluster.admin(node, word), Some(Response::Done))
     }

@@ -9,6 +9,7 @@ mod healing;
 mod old_disks;
 mod slowness;
 mod trust;
+mod vouches;
 mod waits;
 
 use std::time::Duration;
