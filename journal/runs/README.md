@@ -30,6 +30,8 @@ Each page records runs as they went, failures included, with the commit and the 
 - [The peak on one machine, after the decision leader was lightened](one-machine-after-the-lighter-leader.md)
 - [The peak and the drills on one machine, after the changes for slow spells](one-machine-after-the-slow-spell.md)
 - [The check of the promises, on `aedfa938` and `fbbd0de3`](promises-at-version-14.md)
+- [Sorting the bugs that were known at `372662da`](sorting-the-known-bugs.md)
+- [The first fixes after `372662da`: their cost, and the leads that are left](first-fixes-after-372662da.md)
 
 Three of their results have not been explained or cured:
 
