@@ -20,4 +20,11 @@ What the same rule costs an archive is the known issue [`archive-has-gaps`](../b
 
 The seed was traced on the nodes of `289dac10`, and passes there with this change. It is in `regressions.txt`. No scripted test reaches this state.
 
-Nobody else has reviewed this change yet.
+**An independent check,** by a model that read the code and ran nothing, found the old check wrong, and the new one slightly looser than it need be. A member without room removes its files, and the feed is promised only within its room. A run in which some disk always stays sound and has room is judged as before, and a gap that ends after the noted entry still fails. The seed's trace was not repeated.
+
+It accepts more than "that one state", though:
+
+- Any harmed disk counts as keeping nothing, even one with a single flipped bit, or an old one that still has the early files. So does a full disk whose node is down and removes nothing. With two disks full and a bit flipped on the third, a bug that dropped the third's good files would pass. The excuse should cover only entries of which no intact file was left.
+- Stretches that survive before an excused gap are not compared between members.
+
+No scripted test holds the excuse to its bounds, and `false_excuses.rs` should have one. If the harm comes after the last disk has filled, nothing is noted, so that order can still fail falsely.
