@@ -1,6 +1,7 @@
 """What the Python client cannot honour, it refuses."""
 
 import asyncio
+from concurrent.futures import Future
 
 import pytest
 
@@ -61,3 +62,39 @@ def test_a_body_that_returns_its_work_undone_commits_nothing(cluster, client, re
         asyncio.run(through_asyncio())
     assert client.read(seats.scan("p")).items == []
     assert list(client.transact(lambda txn: (n for n in range(2)))) == [0, 1]
+
+
+@pytest.mark.parametrize("has_begun", [False, True])
+def test_a_task_that_waits_for_something_else_stops_the_commit_unless_it_is_cancelled(
+    cluster, client, has_begun
+):
+    async def buy(cancels):
+        async def write_the_order(txn):
+            await asyncio.Event().wait()
+            txn.write(seats.put("p", "late", "v"))
+
+        async def body(txn):
+            txn.write(seats.put("p", "early", "v"))
+            task = asyncio.create_task(write_the_order(txn))
+            if has_begun:
+                await asyncio.sleep(0)
+            return [task, cancels and task.cancel()]
+
+        async with AsyncClient(cluster.urls) as it:
+            await it.transact(body)
+
+    with pytest.raises(RuntimeError, match="returned before"):
+        asyncio.run(buy(cancels=False))
+    assert client.read(seats.scan("p")).items == []
+    asyncio.run(buy(cancels=True))
+    assert client.read(seats.get("p", "early"))
+
+
+def test_a_body_that_returns_a_future_of_its_work_commits_nothing(client):
+    def body(txn):
+        txn.write(seats.put("p", "early", "v"))
+        return Future()
+
+    with pytest.raises(RuntimeError, match="returned before"):
+        client.transact(body)
+    assert client.read(seats.scan("p")).items == []

@@ -39,7 +39,6 @@ def listens(node):
         return probe.connect_ex((address.hostname, address.port)) == 0
 
 
-@known_issue("stray-task-commits-part-of-a-body")
 def test_a_body_that_leaves_a_task_running_commits_all_of_its_writes_or_none(cluster, client):
     async def main():
         tasks = []

@@ -1,11 +1,18 @@
-# A body that leaves a task running commits only some of its writes
+# A body that left a task running committed only some of its writes
 
-**Open.** [An independent check](../runs/breaking-the-fixes.md#what-remains) found it.
+**Found** by [an independent check](../runs/breaking-the-fixes.md#what-remains).
 
-**How it shows.** A `transact` body takes a seat, starts a task that reads and then writes the order, and returns without awaiting it. The seat is sold. The late write raises an error that nobody sees.
+**How it showed.** A `transact` body took a seat, started a task that read and then wrote the order, and returned without awaiting it. The seat was sold, and the late write raised an error that nobody saw.
 
-**Cause.** The client commits what has been written when the body returns.
+**Cause.** The client committed what had been written when the body returned.
 
-**Towards a fix.** The TypeScript client refuses to commit while one of the body's reads is unanswered, and Python, Go and Java could too. That misses a task which waits for anything else. Only Python is tested.
+**Fix.** Python, Go and Java now refuse a body that returns while one of its reads is unanswered, as TypeScript did. Python and Java also refuse one that returns an unfinished future, and TypeScript one that is a generator.
+With asyncio the client can see more: it refuses while any other task has the transaction in a variable, even one that has not begun. In Rust a read borrows the transaction, so the compiler refuses.
 
-**Expected to fail:** `test_a_body_that_leaves_a_task_running_commits_all_of_its_writes_or_none` in `tests/test_open_bugs.py`.
+**Not chosen.** To search threads' frames too. A thread that has written, and signalled that it has, may still be in its frame, so a right program would be refused now and then.
+
+**Cost.** A body must await or cancel each task that has its transaction. The tasks are searched only if the transaction's reference count has grown.
+
+**What remains:** [a thread that waits for something else](late-thread-misses-its-commit.md).
+
+**Tests.** `test_a_body_that_returns_before_its_read_is_answered_commits_nothing` in four languages, `test_a_body_that_leaves_a_task_running_commits_all_of_its_writes_or_none`, and `tests/test_client_misuse.py`.

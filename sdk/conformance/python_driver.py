@@ -149,6 +149,8 @@ async def perform(request: Message) -> Message:
                 if any(it.id == id for it in page.transactions):
                     break
             return {"results": heard}
+        case "stray":
+            return await stray(client, request, ops)
         case "count":
             return await count(client, request, ops)
         case _:
@@ -184,6 +186,15 @@ async def count(client: AsyncClient, request: Message, meanwhile: list[Op]) -> M
         return found.value["count"]
 
     return {"outcome": "committed", "value": await client.transact(body, id=request.get("id"))}
+
+
+async def stray(client: AsyncClient, request: Message, ops: list[Op]) -> Message:
+    async def body(transaction: AsyncTransaction) -> Message:
+        transaction.write(*ops)
+        asyncio.gather(transaction.read_all(), return_exceptions=True)
+        return await asyncio.sleep(request["for_ms"] / 1000, {"outcome": "committed"})
+
+    return await client.transact(body)
 
 
 async def sell(client: AsyncClient, request: Message) -> Message:

@@ -69,6 +69,17 @@ def test_cancelled_commits_are_unknown_and_leave_the_client_working(wired, wires
     assert counter(auditor, name) == outcomes.count("committed") + 1
 
 
+def test_a_body_that_returns_before_its_read_is_answered_commits_nothing(
+    language, wired, wires, auditor, name
+):
+    if language == "rust":
+        pytest.skip("a read borrows its transaction, so such a body does not compile")
+    wires.lose_answers()
+    answer = wired.call("stray", ops=[add(name, "n", 1)], for_ms=500, timeout_ms=10_000)
+    assert "the body returned before" in answer["outcome"]
+    assert counter(auditor, name) is None
+
+
 def test_a_client_that_reaches_nobody_says_why(language, cluster, wires, name):
     wires.close()
     with driving(language, cluster, wires.urls) as driver:

@@ -15,8 +15,11 @@ import (
 // It is safe for concurrent use.
 type Tx struct {
 	client *Client
+	// Reads go in turn, so that each has the first one's snapshot.
+	turn sync.Mutex
 
 	mutex           sync.Mutex
+	unansweredReads int
 	snapshot        *uint64
 	reads           []*pb.Read
 	ops             []Op
@@ -25,6 +28,8 @@ type Tx struct {
 	isDoomed bool
 	hasEnded bool
 }
+
+var errUnfinishedBody = errors.New("ledgerline: the body returned before its reads were answered, so nothing was written")
 
 // Transact runs body and commits what it wrote. After a conflict, or another transient abort, it
 // runs body again, until the deadline. An error from body commits nothing, and is returned.
@@ -65,14 +70,20 @@ func (c *Client) run(
 	err := body(tx)
 	tx.mutex.Lock()
 	tx.hasEnded = true
+	// Writes may depend on them, and to commit without those would make half a transaction.
+	if err == nil && tx.unansweredReads > 0 {
+		err = errUnfinishedBody
+	}
 	tx.mutex.Unlock()
 	if err != nil {
 		return Committed{}, err
 	}
+	tx.turn.Lock()
+	defer tx.turn.Unlock()
 	// The cluster takes the same content for a resend, and tells both calls "committed". No two reads
 	// get the same snapshot, so with one this run's content is its own.
 	if tx.snapshot == nil && (origin == savedID || len(tx.ops) == 0) {
-		if _, err := tx.Read(ctx); err != nil {
+		if _, err := tx.read(ctx, nil); err != nil {
 			return Committed{}, err
 		}
 	}
@@ -96,9 +107,23 @@ func (c *Client) run(
 
 // Read implements [Reader]. The first read takes the snapshot. Reads do not see this transaction's
 // own writes. Return its error from the body: that may be a conflict, which starts a new run.
+// A body that returns while a read is under way commits nothing.
 func (tx *Tx) Read(ctx context.Context, reads ...Read) (Timestamp, error) {
+	tx.countReads(1)
+	defer tx.countReads(-1)
+	tx.turn.Lock()
+	defer tx.turn.Unlock()
+	return tx.read(ctx, reads)
+}
+
+func (tx *Tx) countReads(change int) {
 	tx.mutex.Lock()
 	defer tx.mutex.Unlock()
+	tx.unansweredReads += change
+}
+
+// read needs the turn.
+func (tx *Tx) read(ctx context.Context, reads []Read) (Timestamp, error) {
 	response, err := tx.client.read(ctx, tx.snapshot, reads)
 	if response.GetStale() || isRejected(err, KindSnapshotExpired) {
 		return 0, tx.doom()

@@ -1,6 +1,7 @@
 /** The conformance suite's driver of this client. sdk/conformance/README.md has its protocol. */
 
 import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
 import * as ledgerline from "../src/index.js";
 
 type Text =
@@ -176,6 +177,12 @@ async function perform(request: Request): Promise<object> {
       }
       return { results };
     }
+    case "stray":
+      return client.transact((transaction) => {
+        transaction.write(...ops);
+        transaction.readAll([]).catch(() => {});
+        return sleep(request.for_ms, { outcome: "committed" });
+      }, options);
     case "count": {
       const value = await client.transact((it) => count(it, request, ops), { ...options, id });
       return { outcome: "committed", value: value ?? null };

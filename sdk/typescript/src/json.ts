@@ -5,11 +5,18 @@ import json from "core-js-pure/actual/json/index.js";
 export type Json =
   null | boolean | string | number | bigint | ExactNumber | Json[] | { [name: string]: Json };
 
+/** A copy, as by `structuredClone`, loses its class but keeps its fields. This one says what it was. */
+const MARK = "ledgerline.ExactNumber";
+/** Objects that were read with that field. They are written back as objects. */
+const lookalikes = new WeakSet<object>();
+
 /**
  * A number that JavaScript would spell differently, such as 19.90. It is written back with the very
  * digits that it came with. `Number(it)` gives the nearest ordinary number.
  */
 export class ExactNumber {
+  readonly [MARK] = true;
+
   constructor(readonly text: string) {
     if (!/^-?(0|[1-9]\d*)(\.\d+)?([eE][+-]?\d+)?$/.test(text)) {
       throw new SyntaxError(`${text} is not a number in JSON`);
@@ -28,6 +35,7 @@ export class ExactNumber {
 /** An integer beyond 2^53 becomes a `bigint`, and any other inexact number an `ExactNumber`. */
 export function parseJson(text: string): Json {
   return json.parse(text, (_, value, { source }) => {
+    if (isMarked(value)) lookalikes.add(value);
     if (typeof value !== "number") return value;
     if (!Number.isSafeInteger(value) && /^-?\d+$/.test(source)) return BigInt(source);
     return String(value) === source ? value : new ExactNumber(source);
@@ -42,8 +50,8 @@ export function parseJson(text: string): Json {
 export function stringifyJson(document: unknown): string {
   const text = json.stringify(document, function (key, value) {
     // `value` has been through `toJSON`, which many applications give to `BigInt`.
-    const exact = [this[key], value].find(isExact);
-    if (exact !== undefined) return json.rawJSON(String(exact));
+    const digits = digitsOf(this[key]) ?? digitsOf(value);
+    if (digits !== undefined) return json.rawJSON(digits);
     if (typeof value === "number" && !Number.isFinite(value)) {
       throw new RangeError(`JSON has no number ${value}`);
     }
@@ -56,8 +64,13 @@ export function stringifyJson(document: unknown): string {
   return text;
 }
 
-function isExact(value: unknown): boolean {
-  return typeof value === "bigint" || value instanceof ExactNumber;
+function digitsOf(value: unknown): string | undefined {
+  if (typeof value === "bigint") return String(value);
+  return isMarked(value) && !lookalikes.has(value) ? new ExactNumber(value.text).text : undefined;
+}
+
+function isMarked(value: unknown): value is { text: string } {
+  return (value as ExactNumber | null)?.[MARK] === true;
 }
 
 /** `value` is what `toJSON` has made of `given`. */

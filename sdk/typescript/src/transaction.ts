@@ -1,3 +1,4 @@
+import { isGeneratorFunction } from "node:util/types";
 import type { Id } from "./id.js";
 import { AbortedError, isRejected } from "./outcome.js";
 import { itemsOf, type Reads, type Results, resultsOf } from "./reader.js";
@@ -32,6 +33,8 @@ export class Transaction {
     body: Body<T>,
     savedId?: Id,
   ): Promise<{ value: T; hasWritten: boolean }> {
+    if (isGeneratorFunction(body as unknown))
+      throw new TypeError("a body that is a generator would never run");
     const transaction = new Transaction(requests);
     try {
       const value = await body(transaction);

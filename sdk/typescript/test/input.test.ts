@@ -112,3 +112,23 @@ test("an id's date follows a clock that is put back", (context) => {
     assert.equal(Id.generate().bytes.readUIntBE(0, 6), date);
   }
 });
+
+test("a copy of a document keeps its exact numbers", () => {
+  const text = '{"note":{"text":"1.50"},"prices":[19.90,1E+400]}';
+  for (const copy of [structuredClone, (it: unknown) => JSON.parse(JSON.stringify(it))]) {
+    assert.equal(stringifyJson(copy(parseJson(text))), text);
+  }
+  const lookalike = JSON.stringify(new ExactNumber("19.90"));
+  assert.equal(stringifyJson(parseJson(lookalike)), lookalike);
+});
+
+test("a body that is a generator is refused", async () => {
+  const server = createServer((socket) => socket.destroy()).listen(0, "127.0.0.1");
+  await once(server.unref(), "listening");
+  const client = new Client({ urls: `127.0.0.1:${(server.address() as AddressInfo).port}` });
+  client.close();
+  const checkout = client.transact(function* (transaction) {
+    yield transaction.write(payments.transfer("a", "b", 1));
+  });
+  await assert.rejects(checkout, /would never run/);
+});

@@ -178,6 +178,8 @@ func perform(ctx context.Context, client *ledgerline.Client, r request) (answer,
 		return export(ctx, client.At(*r.Snapshot), r.Key, r.Limit)
 	case "changes":
 		return changes(ctx, client, r)
+	case "stray":
+		return stray(ctx, client, r)
 	case "count":
 		return count(ctx, client, r)
 	default:
@@ -365,6 +367,15 @@ func count(ctx context.Context, client *ledgerline.Client, r request) (answer, e
 	said, err := outcome(committed, err)
 	said["value"] = value
 	return said, err
+}
+
+func stray(ctx context.Context, client *ledgerline.Client, r request) (answer, error) {
+	return outcome(client.Transact(ctx, func(tx *ledgerline.Tx) error {
+		tx.Write(ops(r)...)
+		go func() { _, _ = tx.Read(ctx) }()
+		time.Sleep(milliseconds(r.ForMs))
+		return nil
+	}))
 }
 
 func sell(client *ledgerline.Client, r request) answer {

@@ -1,14 +1,17 @@
 """The asyncio client."""
 
 import asyncio
+import inspect
 import os
+import sys
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from datetime import datetime
 from typing import Any, TypeVar, cast, overload
 
-from ._calls import Call, Cluster, Interactive, Pages, Results, Retries
+from ._calls import Call, Cluster, Pages, Results, Retries
 from ._changes import Changes
 from ._connections import AsyncConnections, Local, Sort, import_early, this_process
+from ._interactive import Interactive
 from ._outcomes import Aborted, Committed, Rejected
 from ._stores import Op, Page, Read
 
@@ -116,7 +119,7 @@ class AsyncClient:
         while True:
             transaction = AsyncTransaction(self)
             try:
-                value = transaction._check_done(await body(transaction))
+                value = await transaction._run(body)
                 return value, await self._run(transaction._commit(id), "commit")
             except Aborted as abort:
                 await asyncio.sleep(retries.pause_after(abort))
@@ -162,5 +165,24 @@ class AsyncTransaction(Interactive):
         return cast(T, (await self.read_all(read))[0])
 
     async def read_all(self, *reads: Read[Any]) -> Results:
-        async with self._turn:
-            return await self._client._run(self._read(reads))
+        with self._reading():
+            async with self._turn:
+                return await self._client._run(self._read(reads))
+
+    async def _run(self, body: Callable[["AsyncTransaction"], Awaitable[T]]) -> T:
+        references = sys.getrefcount(self)
+        value = await body(self)
+        # There may be thousands of tasks, so they are searched only if something still has this.
+        tasks = asyncio.all_tasks() if sys.getrefcount(self) > references else set()
+        if strays := list(filter(self._is_used_by, tasks - {asyncio.current_task()})):
+            # One that the body has cancelled needs another turn to end.
+            await asyncio.sleep(0)
+        return self._end(value, not all(it.cancelled() for it in strays))
+
+    def _is_used_by(self, task: "asyncio.Task[Any]") -> bool:
+        awaited: object = task.get_coro()
+        while inspect.iscoroutine(awaited):
+            if self._is_in(awaited.cr_frame):
+                return True
+            awaited = awaited.cr_await
+        return False

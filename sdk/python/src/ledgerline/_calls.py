@@ -3,7 +3,6 @@
 A call is a generator. It yields each `Step` that it wants taken, and is given what came of that.
 """
 
-import inspect
 import math
 import os
 import random
@@ -11,7 +10,7 @@ import time
 from collections.abc import Generator, Sequence
 from dataclasses import dataclass, replace
 from datetime import datetime, timezone
-from typing import Any, Generic, NoReturn, TypeAlias, TypeVar
+from typing import Any, Generic, TypeAlias, TypeVar
 from urllib.parse import quote, urlencode
 
 import httpx
@@ -455,80 +454,3 @@ class Pages(Generic[T]):
         self._read = replace(self._read, json={**self._read.json, bound: page.next})
         self._snapshot, self.more = results.snapshot, page.next is not None
         return page.items
-
-
-class Interactive:
-    """What an interactive transaction has read and means to write. The servers keep nothing."""
-
-    def __init__(self, cluster: Cluster) -> None:
-        self._cluster = cluster
-        self._snapshot: str | None = None
-        self._reads: list[Read[Any]] = []
-        self._ops: list[Op] = []
-        self._options: dict[str, Json] = {}
-        self._doomed = self._has_ended = False
-
-    def write(self, *ops: Op) -> None:
-        """Nothing is sent until the commit, so this transaction's own reads do not see them."""
-        if self._has_ended:
-            raise RuntimeError("the transaction has ended, so this write would never be sent")
-        self._ops += ops
-
-    def put_conditions_first(self) -> None:
-        """Lets the commit blame an operation that fails, even if a read is stale too.
-
-        A buyer whose seat has just gone then hears so at once, and the body is not run again.
-        Ask for this only if the body would write the same whatever it had read.
-        """
-        self._options["conditions_first"] = True
-
-    def _read(self, reads: Sequence[Read[Any]]) -> Call[Results]:
-        try:
-            results = yield from self._cluster.read(reads, self._snapshot)
-        except Rejected as rejection:
-            self._stop_after(rejection)
-        if results.stale:
-            self._stop()
-        self._snapshot = results.snapshot
-        self._reads += reads
-        return results
-
-    def _check_done(self, value: T) -> T:
-        """Refuses a body's value that is itself more of the body, which nobody would run."""
-        frame = getattr(value, "gi_frame", None) or getattr(value, "ag_frame", None)
-        has_this = inspect.isframe(frame) and any(it is self for it in frame.f_locals.values())
-        if not has_this and not inspect.iscoroutine(value):
-            return value
-        if inspect.iscoroutine(value):
-            value.close()
-        self._has_ended = True
-        raise TypeError(
-            "the body returned a coroutine or generator that has not run, so nothing was written"
-        )
-
-    def _commit(self, id: str | None) -> Call[bool]:
-        """Returns whether there was anything to commit."""
-        self._has_ended = True
-        # The body may have caught the abort, and gone on without the answer.
-        if self._doomed:
-            self._stop()
-        if self._ops:
-            # The cluster takes the same content for a resend, and tells both calls "committed".
-            # No two reads get the same snapshot, so with one this run's content is its own.
-            if id is not None and self._snapshot is None:
-                yield from self._read([])
-            basis = {"snapshot": self._snapshot, "reads": [read.json for read in self._reads]}
-            try:
-                yield from self._cluster.commit_once(self._ops, {**basis, **self._options}, id)
-            except Rejected as rejection:
-                self._stop_after(rejection)
-        return bool(self._ops)
-
-    def _stop_after(self, rejection: Rejected) -> NoReturn:
-        if rejection.status == EXPIRED and rejection.field == "snapshot":
-            self._stop()
-        raise rejection
-
-    def _stop(self) -> NoReturn:
-        self._doomed = True
-        raise Aborted(None, "conflict", None)

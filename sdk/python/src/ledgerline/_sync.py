@@ -10,9 +10,10 @@ from contextlib import closing
 from datetime import datetime
 from typing import Any, TypeVar, cast, overload
 
-from ._calls import Call, Cluster, Interactive, Pages, Results, Retries
+from ._calls import Call, Cluster, Pages, Results, Retries
 from ._changes import Changes
 from ._connections import Connections, Local, import_early, this_process
+from ._interactive import Interactive
 from ._outcomes import Aborted, Committed, Rejected
 from ._stores import Op, Page, Read
 
@@ -144,7 +145,7 @@ class Client:
         while True:
             transaction = Transaction(self)
             try:
-                value = transaction._check_done(body(transaction))
+                value = transaction._end(body(transaction))
                 return value, self._run_in_turn(transaction._commit(id))
             except Aborted as abort:
                 time.sleep(retries.pause_after(abort))
@@ -191,5 +192,5 @@ class Transaction(Interactive):
         return cast(T, self.read_all(read)[0])
 
     def read_all(self, *reads: Read[Any]) -> Results:
-        with self._turn:
+        with self._reading(), self._turn:
             return self._client._run(self._read(reads))

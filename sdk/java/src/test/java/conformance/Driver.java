@@ -168,6 +168,7 @@ public final class Driver {
       }
       case "rows" -> rows(client.at(Timestamp.parse(request.snapshot())), request);
       case "changes" -> changes(client, request);
+      case "stray" -> stray(client, request, ops);
       case "count" -> count(client, request, ops);
       default -> new Sale(client, request).run();
     };
@@ -410,6 +411,18 @@ public final class Driver {
             ? client.transact(body)
             : client.transact(request.id(), body).orElse(null));
     return said;
+  }
+
+  private static Map<String, ?> stray(LedgerlineClient client, Request request, List<Op> ops)
+      throws OutcomeUnknownException {
+    return client.transact(
+        transaction -> {
+          ops.forEach(transaction::write);
+          var unused = CompletableFuture.runAsync(() -> transaction.readAll(List.of()));
+          return new CompletableFuture<Map<String, ?>>()
+              .completeOnTimeout(Map.of("outcome", "committed"), request.forMs(), MILLISECONDS)
+              .join();
+        });
   }
 
   private static void commitOnce(LedgerlineClient client, List<Op> ops)

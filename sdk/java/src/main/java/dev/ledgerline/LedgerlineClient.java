@@ -159,7 +159,7 @@ public final class LedgerlineClient extends Reader implements AutoCloseable {
     while (true) {
       try {
         Transaction transaction = new Transaction(this);
-        T value = body.run(transaction);
+        T value = transaction.run(body);
         transaction.commit(Optional.empty());
         return value;
       } catch (AbortedException abort) {
@@ -179,7 +179,7 @@ public final class LedgerlineClient extends Reader implements AutoCloseable {
     Transaction transaction = new Transaction(this);
     T value;
     try {
-      value = body.run(transaction);
+      value = transaction.run(body);
       transaction.commit(Optional.of(id));
     } catch (Exception failure) {
       boolean isOutcome =

@@ -7,6 +7,8 @@ import dev.ledgerline.v1.Rejection;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * One run of an interactive transaction. Its reads share a snapshot, and its commit is aborted if
@@ -26,7 +28,10 @@ public final class Transaction extends Reader {
   /** It stays set even if the body catches the exception of the read that found a conflict. */
   private boolean isDoomed;
 
-  private boolean hasEnded;
+  private volatile boolean hasEnded;
+
+  /** It counts those that wait for their turn too, so it is not under this object's lock. */
+  private final AtomicInteger unansweredReads = new AtomicInteger();
 
   Transaction(LedgerlineClient client) {
     this.client = client;
@@ -34,8 +39,17 @@ public final class Transaction extends Reader {
 
   /** The first read takes the snapshot. Reads do not see this transaction's own writes. */
   @Override
-  public synchronized Results readAll(List<? extends Read<?>> reads) {
-    ensureNotEnded();
+  public Results readAll(List<? extends Read<?>> reads) {
+    unansweredReads.incrementAndGet();
+    try {
+      ensureNotEnded();
+      return readInTurn(reads);
+    } finally {
+      unansweredReads.decrementAndGet();
+    }
+  }
+
+  private synchronized Results readInTurn(List<? extends Read<?>> reads) {
     Results results;
     try {
       results = client.readAt(snapshot, reads);
@@ -67,6 +81,17 @@ public final class Transaction extends Reader {
     request.setConditionsFirst(true);
   }
 
+  /** Refuses a body that has more to do, since that may write. */
+  <T, E extends Exception> T run(Body<T, E> body) throws E {
+    T value = body.run(this);
+    hasEnded = true;
+    if (unansweredReads.get() > 0 || (value instanceof Future<?> rest && !rest.isDone())) {
+      throw new IllegalStateException(
+          "the body returned before its work had ended, so nothing was written");
+    }
+    return value;
+  }
+
   synchronized boolean writes() {
     return request.getOpsCount() > 0;
   }
@@ -75,9 +100,8 @@ public final class Transaction extends Reader {
     // The cluster takes the same content for a resend, and tells both calls "committed". No two
     // reads get the same snapshot, so with one this run's content is its own.
     if (writes() && savedId.isPresent() && snapshot.isEmpty()) {
-      readAll(List.of());
+      readInTurn(List.of());
     }
-    hasEnded = true;
     if (isDoomed) {
       throw doom();
     }
