@@ -6,7 +6,9 @@ import re
 import socket
 import ssl
 import subprocess
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
 import pytest
@@ -58,6 +60,27 @@ def test_a_body_that_leaves_a_task_running_commits_all_of_its_writes_or_none(clu
             await asyncio.gather(*tasks, return_exceptions=True)
 
     asyncio.run(main())
+    seat, order = client.read_all(seats.get("A", "1"), orders.get("ann", "1"))
+    if seat and not order:
+        raise StillBroken("the seat is sold, and has no order")
+    assert bool(seat) == bool(order)
+
+
+@known_issue("late-thread-misses-its-commit")
+def test_a_body_that_leaves_a_thread_waiting_commits_all_of_its_writes_or_none(client):
+    def write_the_order(txn):
+        has_returned.wait(PATIENCE)
+        txn.write(orders.put("ann", "1", {}))
+
+    def body(txn):
+        txn.write(seats.put("A", "1", "ann"))
+        pool.submit(write_the_order, txn)
+
+    has_returned = threading.Event()
+    with ThreadPoolExecutor() as pool:
+        with contextlib.suppress(RuntimeError):
+            client.transact(body)
+        has_returned.set()
     seat, order = client.read_all(seats.get("A", "1"), orders.get("ann", "1"))
     if seat and not order:
         raise StillBroken("the seat is sold, and has no order")

@@ -267,8 +267,10 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [statement-omits-entries-from-before-the-upgrade](statement-omits-entries-from-before-the-upgrade.md): A statement left out the entries from before an upgrade
 - [status-forgets-the-former-holder](status-forgets-the-former-holder.md): `status` advised a loss where starting a node would have done
 - [store-scan-is-never-stale](store-scan-is-never-stale.md): A page of a whole store was never stale
+- [stray-task-commits-part-of-a-body](stray-task-commits-part-of-a-body.md): A body that left a task running committed only some of its writes
 - [tokens-have-unlisted-limits](tokens-have-unlisted-limits.md): Tokens had limits that no document listed
 - [twin-forms-after-a-rekey](twin-forms-after-a-rekey.md): A twin formed after a `rekey`
+- [typescript-copies-lose-exact-numbers](typescript-copies-lose-exact-numbers.md): A copy of a document lost its exact numbers in TypeScript
 - [typescript-empties-other-objects](typescript-empties-other-objects.md): TypeScript emptied other objects
 - [typescript-respells-big-numbers](typescript-respells-big-numbers.md): The TypeScript client respelled large numbers
 - [undated-answer-has-a-false-id](undated-answer-has-a-false-id.md): A coordinator without a date made up an id
