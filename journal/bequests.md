@@ -14,6 +14,7 @@ No rule of the planner can close that, because its reports are old when the layo
 | Once it has joined and reached its floor, it is sound while it still copies its table, if another follower's log reaches its own. | It may stand, and pass on entries that only it and a lost leader had. |
 
 The files must be from the very tenure before, which the layout now names. If no witness speaks for them, or the newcomer [may have joined before](bugs/emptied-newcomer-passes-for-rebooted.md), they count as an old disk, which only a vouch can use.
+To an operator they also count as one [until every peer has answered](bugs/lone-newcomer-passes-for-rebooted.md).
 The former holder first marks its directory, so that no stale layout opens it again. A newcomer that gets nothing from it for 30 s joins as before.
 The messages and the layout's field need cluster version 15. Until an upgrade is finished, only the planner's guard and the third rule apply.
 

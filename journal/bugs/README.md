@@ -223,6 +223,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [idle-clocks-have-no-vote](idle-clocks-have-no-vote.md): Three clocks of seven set the date
 - [idle-feed-streams-keep-their-pages](idle-feed-streams-keep-their-pages.md): Idle streams of the feed kept their pages
 - [late-copy-removes-a-kept-host](late-copy-removes-a-kept-host.md): A late copy of an order undid the order after it
+- [lone-newcomer-passes-for-rebooted](lone-newcomer-passes-for-rebooted.md): A lone newcomer passed for rebooted
 - [mirror-dies-of-the-databases-encoding](mirror-dies-of-the-databases-encoding.md): The mirror died of the database's encoding
 - [missed-vouch-is-forgiven](missed-vouch-is-forgiven.md): A missed vouch was forgiven
 - [move-and-faults-strand-a-group](move-and-faults-strand-a-group.md): A newcomer waited for an entry that nobody had

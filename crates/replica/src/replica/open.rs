@@ -73,7 +73,11 @@ impl Replica {
         archiving.note_checkpoint(me, applied.index);
         let may_fetch_log = applied.index < found.entries.base().index && found.copied.is_empty();
         let source = found.source.unwrap_or(Member((me.0 + 1) % size));
-        let standing = Standing::at_start(found.past, &mut rng);
+        let mut standing = Standing::at_start(found.past, &mut rng);
+        standing.has_only_inherited = group.tenure(me.0).since.0 > 0
+            && standing.is_suspect()
+            && !standing.is_lost()
+            && found.marks.generation_of(me) == 0;
         let is_shard = group.store().is_some();
         let detector =
             Detector::new(me, size, is_shard, found.marks, found.history, found.is_in_use);

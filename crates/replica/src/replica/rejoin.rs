@@ -29,7 +29,7 @@ impl Replica {
     /// or more may then lower its floor on the word of any majority that has lost nothing.
     pub fn vouch_if_rebooted(&mut self) -> bool {
         let has_broken_end = self.standing.has_broken_end();
-        if self.detector.is_forked() || self.standing.is_lost() || self.standing.is_sound() {
+        if self.detector.is_forked() || self.counts_as_lost() || self.standing.is_sound() {
             return false;
         } else if self.standing.is_suspect() {
             if self.group.kind == GroupKind::Decision {
@@ -97,7 +97,17 @@ impl Replica {
         self.detector.marks().generation_of(self.me) > 0
     }
 
-    /// Some more of those files have arrived.
+    /// To an operator, and to other groups. Inherited files lack whatever the newcomer has promised on a disk that
+    /// it has lost, and any one peer may be the only one to know of that. So they count as lost until all have spoken.
+    pub(super) fn counts_as_lost(&self) -> bool {
+        let is_first_life = || {
+            self.group.tenure(self.me.0).is_new
+                && self.standing.has_heard_all(self.peers(), self.group.members.minority())
+        };
+        self.standing.is_lost() || self.standing.has_only_inherited && !is_first_life()
+    }
+
+    /// Some more of its predecessor's files have arrived.
     pub fn note_inheriting(&mut self) {
         self.standing.inherited_at = self.ticks;
     }
@@ -121,7 +131,7 @@ impl Replica {
     /// What a founder has overruled does not count, if any peer that says the same has the founder's log.
     pub fn has_all_it_logged(&self) -> bool {
         let era = Term(self.detector.marks().era()).era();
-        (!self.standing.is_lost() || self.standing.is_dispensable(self.peers(), era.0))
+        (!self.counts_as_lost() || self.standing.is_dispensable(self.peers(), era.0))
             && self.to_restore.is_none()
     }
 
@@ -132,7 +142,7 @@ impl Replica {
         if let Some(cause) = self.cost_of_a_vouch() {
             self.note_loss(cause);
         }
-        if self.standing.is_lost()
+        if self.counts_as_lost()
             || self.detector.is_forked()
             || self.standing.is_sound() && self.lacks_a_marked_entry()
         {
@@ -183,7 +193,8 @@ impl Replica {
     /// even be the newer of the two. But it must take a later generation. Inherited files, though, are
     /// older than any generation of their tenure.
     pub(super) fn begin_inquiry_again(&mut self) {
-        let may_have_inherited = self.group.tenure(self.me.0).testator().is_some();
+        let may_have_inherited =
+            self.standing.has_only_inherited || self.group.tenure(self.me.0).testator().is_some();
         if may_have_inherited && self.standing.is_suspect() && !self.standing.is_lost() {
             self.doubt_disk("this newcomer may have taken part before, on another disk");
         } else if self.standing.is_suspect() {
@@ -294,6 +305,7 @@ impl Replica {
     }
 
     fn take_generation(&mut self) {
+        self.standing.has_only_inherited = false;
         self.detector.claim_generation(self.refounding.accepted(), self.unix_ms);
         self.log_generations();
     }

@@ -37,7 +37,7 @@ impl Replica {
                 disk_short: self.room.is_short(),
                 marks: self.logged_marks(),
                 generation: self.detector.marks().generation_of(self.me),
-                has_lost_data: self.standing.is_lost(),
+                has_lost_data: self.counts_as_lost(),
                 is_forked: self.detector.is_forked(),
                 lacks_a_marked_entry: self.lacks_a_marked_entry(),
                 is_hollow: !self.is_whole(),
@@ -54,7 +54,7 @@ impl Replica {
         if self.standing.is_suspect() {
             let silent = self.peers().filter(|&peer| !self.standing.has_heard(peer));
             let silent = silent.map(|peer| self.group.members[peer.0]).collect();
-            status::Standing::Suspect { lost: self.standing.is_lost(), silent }
+            status::Standing::Suspect { lost: self.counts_as_lost(), silent }
         } else if let Some(floor) = self.standing.floor() {
             status::Standing::CatchingUp { floor_index: floor.index }
         } else if !self.is_witnessed() {

@@ -47,6 +47,8 @@ pub struct Standing {
     has_broken_end: bool,
     /// The tick at which a newcomer last got a piece of its predecessor's files.
     pub inherited_at: u64,
+    /// Its files are a predecessor's, and it has taken no generation on them.
+    pub has_only_inherited: bool,
 }
 
 /// Who asks. See `tenures`.
@@ -209,7 +211,8 @@ impl Standing {
             let (behind, rejoin_round) = (provenance == Provenance::Behind, RejoinRound::new(rng));
             Phase::Suspect { lost: lost || behind, unused: unused && !behind, rejoin_round }
         };
-        Self { phase, is_exposed, is_overruled, has_broken_end, inherited_at: 0 }
+        let (inherited_at, has_only_inherited) = (0, false);
+        Self { phase, is_exposed, is_overruled, has_broken_end, inherited_at, has_only_inherited }
     }
 
     pub fn is_suspect(&self) -> bool {
@@ -427,14 +430,24 @@ impl Standing {
         rejoin_round.answers[peer.0].is_some_and(|(it, _)| it.worth > Worth::Exposed)
     }
 
+    /// Whether it is a suspect that every peer has answered, and at most so many of them from a bad disk.
+    pub fn has_heard_all(&self, peers: impl Iterator<Item = Member>, most_bad: usize) -> bool {
+        self.answers_of(peers).is_some_and(|all| {
+            all.iter().filter(|it| it.worth <= Worth::Exposed).count() <= most_bad
+        })
+    }
+
+    /// `None` unless it is a suspect, and each of them has answered.
+    fn answers_of(&self, peers: impl Iterator<Item = Member>) -> Option<Vec<Answer>> {
+        let Phase::Suspect { rejoin_round, .. } = &self.phase else { return None };
+        peers.map(|it| Some(rejoin_round.answers[it.0].or(rejoin_round.earlier[it.0])?.0)).collect()
+    }
+
     /// Whether it is a suspect that has lost data, every peer has answered, and one that has lost none has all up to that index.
     pub fn is_covered(&self, peers: impl Iterator<Item = Member>, marked_index: u64) -> bool {
-        let Phase::Suspect { lost: true, rejoin_round, .. } = &self.phase else { return false };
-        let answers = peers.map(|it| rejoin_round.answers[it.0].or(rejoin_round.earlier[it.0]));
-        let Some(answers) = answers.collect::<Option<Vec<_>>>() else { return false };
         let has_all =
             |it: &Answer| it.worth > Worth::Exposed && it.is_whole && it.end.index >= marked_index;
-        answers.iter().any(|(it, _)| has_all(it))
+        self.is_lost() && self.answers_of(peers).is_some_and(|it| it.iter().any(has_all))
     }
 
     /// Whether it was overruled, every peer has answered, and each that has lost nothing has a whole log of that era.
@@ -468,6 +481,7 @@ impl Standing {
             is_overruled: false,
             has_broken_end: false,
             inherited_at: 0,
+            has_only_inherited: false,
         };
     }
 }

@@ -1,12 +1,13 @@
 //! A planned move meets one lost disk, at each of its stages.
 
 use anyhow::{Context, Result, ensure};
+use ledgerline_model::status::Standing;
 use ledgerline_model::{GroupId, NodeId, Topology, TxnId};
 use ledgerline_node::Message;
 use ledgerline_protocol::{self as protocol, Admin};
 use ledgerline_sim::cluster::platter::Directory;
 use ledgerline_sim::healing::{is_whole_without, removal};
-use ledgerline_sim::{clients::ops, ms};
+use ledgerline_sim::{Setup, Shape, clients::ops, ms};
 
 use crate::{C0, C1, LOST_TRACK, SEATS, Script, forgetful};
 
@@ -24,7 +25,11 @@ struct Move {
 
 impl Move {
     fn of(group: GroupId) -> Result<Self> {
-        let mut script = Script::with(forgetful(3_600).with_spares(1, 1));
+        Self::among(forgetful(3_600), group)
+    }
+
+    fn among(setup: Setup, group: GroupId) -> Result<Self> {
+        let mut script = Script::with(setup.with_spares(1, 1));
         script.sell_seat("0")?;
         script.run_for(ms(3_000));
         let (leader, members) =
@@ -87,6 +92,28 @@ impl Move {
         self.script.cluster.crash(node);
         self.script.cluster.swap_files(node, self.group, Directory::default());
         self.script.cluster.start(node);
+    }
+
+    /// Its node keeps the layout.
+    fn wipe_only_the_replica(&mut self, node: NodeId) {
+        let layout = self.script.cluster.host(node).layout.clone();
+        self.script.cluster.crash(node);
+        self.script.cluster.swap_files(node, self.group, Directory::default());
+        self.script.cluster.host(node).layout = layout;
+        self.script.cluster.start(node);
+    }
+
+    /// Neither in its status, nor to an operator who vouches that it has only rebooted.
+    fn inherits_without_passing_for_rebooted(&mut self, newcomer: NodeId) -> Result<()> {
+        self.script.run_for(ms(3_000));
+        self.script.cluster.admin(newcomer, Admin::VouchTorn(self.group));
+        self.script.run_for(ms(100));
+        let replica = self.script.cluster.replica(newcomer, self.group).context(LOST_TRACK)?;
+        ensure!(replica.last_index > 0, "{LOST_TRACK}");
+        let standing = replica.standing;
+        ensure!(matches!(standing, Standing::Suspect { lost: true, .. }), "it is {standing:?}");
+        ensure!(replica.storage.has_lost_data, "`vouch --name` would not ask for `--accept-loss`");
+        Ok(())
     }
 
     fn ends_unaided(mut self, sold: &[&str]) -> Result<()> {
@@ -278,4 +305,42 @@ fn a_newcomer_that_has_joined_and_lost_its_disk_does_not_pass_for_rebooted() -> 
         ensure!(replica.last_index > 0 && replica.storage.has_lost_data, "it has {replica:?}");
     }
     Ok(())
+}
+
+#[test]
+fn nor_if_no_peer_can_tell_it_of_its_first_life() -> Result<()> {
+    let five = || Setup::steady(Shape { coordinators: 5, replicas: 5, ..Shape::default() });
+    let of_three = [Topology::CATALOG, DECISION, SHARD].map(|group| (forgetful(3_600), group));
+    for (setup, group) in of_three.into_iter().chain([(five(), DECISION)]) {
+        let mut it = Move::among(setup, group)?;
+        let before = it.script.cluster.topology.group(group).members;
+        it.order();
+        it.await_the_beginning()?;
+        it.script.run_for(ms(300));
+        let members = it.script.cluster.topology.group(group).members;
+        let (peers, new): (Vec<_>, Vec<_>) =
+            members.into_iter().partition(|it| before.contains(it));
+        peers.into_iter().for_each(|peer| it.script.cluster.crash(peer));
+        it.wipe_only_the_replica(new[0]);
+        let case = format!("group {group} of {}", members.len());
+        it.inherits_without_passing_for_rebooted(new[0]).context(case)?;
+    }
+    Ok(())
+}
+
+/// Only the leader knows of that life, and the third replica answers as if there had been none.
+#[test]
+fn nor_if_it_had_joined_by_a_vouch_that_its_only_peer_has_missed() -> Result<()> {
+    let mut it = Move::about_to_begin(DECISION)?;
+    let spare = it.spare();
+    it.cut_off_the_third(vec![spare]);
+    it.await_the_beginning()?;
+    it.script.run_for(ms(2_000));
+    it.script.cluster.admin(spare, Admin::Vouch(DECISION));
+    it.script.run_for(ms(2_000));
+    it.script.sell_seat("1")?;
+    it.script.cluster.crash(it.leader);
+    it.wipe_only_the_replica(spare);
+    it.script.lose_held();
+    it.inherits_without_passing_for_rebooted(spare)
 }

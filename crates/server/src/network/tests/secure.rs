@@ -162,3 +162,16 @@ fn a_caller_with_new_keys_is_noticed_though_it_breaks_off_first() {
     b.network.send(A, &"hello".into());
     run_until([&mut a, &mut b], |[a, _]| a.arrivals.contains(&Arrival::Stranger));
 }
+
+#[test]
+fn a_caller_that_asks_for_no_nodes_name_is_not() {
+    let (file, [a, ..]) = cluster();
+    let mut a = end(&file, A, a, &certify(&file).0[0]);
+    let config = tls::caller(&certify(&file).1).unwrap().into();
+    let session = rustls::ClientConnection::new(config, "localhost".try_into().unwrap()).unwrap();
+    let socket = TcpStream::connect(&file.nodes[0].peer).unwrap();
+    let probe = std::thread::spawn(|| rustls::StreamOwned::new(session, socket).write_all(b"GET"));
+    run_until([&mut a], |[a]| probe.is_finished() && a.has_refused());
+    a.turn();
+    assert!(!a.arrivals.contains(&Arrival::Stranger));
+}
