@@ -1,11 +1,11 @@
-# A TLS probe blocks the first `bootstrap`
+# A TLS probe blocked the first `bootstrap`
 
-**This is open.** It came with [the fix for a twin after a `rekey`](twin-forms-after-a-rekey.md), which we kept since its bug sold a seat twice.
+**Fixed.** It came with [the fix for a twin after a `rekey`](twin-forms-after-a-rekey.md), and was in no release. **Found by** an independent check of the fixes for moves and vouches.
 
-**Found** by an independent check of the fixes for moves and vouches.
+**How it showed.** `bootstrap` refused for 10 s after any TLS client that did not trust the cluster had called a new node's peer port.
 
-**How it shows.** `bootstrap` refuses for 10 s after any TLS client that does not trust the cluster has called a new node's peer port.
+**Cause.** Every handshake that failed for its authority counted as a call from the cluster's other hosts.
 
-**Cause.** `means_unknown_authority` counts anybody's alert. It should count only a caller that asked for a node's name.
+**Fix.** It counts only if the caller asked for a node's name, as every node does. A probe asks for a host, or for nothing.
 
-**Expected to fail:** [`tls-probe-blocks-the-first-bootstrap.py`](../../testing/defects/tls-probe-blocks-the-first-bootstrap.py).
+**Tests.** `secure::a_caller_that_asks_for_no_nodes_name_is_not` in `crates/server`, and [`tls-probe-blocks-the-first-bootstrap.py`](../../testing/defects/tls-probe-blocks-the-first-bootstrap.py).

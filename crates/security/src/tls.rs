@@ -26,6 +26,11 @@ pub fn identity(cluster_id: &str, node: &str) -> String {
     format!("{node}.{cluster_id}{DOMAIN}")
 }
 
+/// Of any node of any cluster.
+pub fn is_identity(name: &str) -> bool {
+    name.ends_with(DOMAIN)
+}
+
 /// Whether a chain that has been verified is that of this identity.
 pub fn is_for(chain: &[CertificateDer], identity: &str) -> bool {
     let leaf = chain.first().and_then(|leaf| ParsedCertificate::try_from(leaf).ok());

@@ -212,6 +212,10 @@ impl Connection {
         Ok(bytes)
     }
 
+    pub fn has_asked_for_a_node(&self) -> bool {
+        self.stream.has_asked_for_a_node()
+    }
+
     pub fn unwritten_bytes(&self) -> usize {
         self.outgoing.len() - self.written
     }

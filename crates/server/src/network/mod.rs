@@ -445,14 +445,14 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
     }
 
     fn close(&mut self, key: usize, why: &Closed) {
+        let is_stranger =
+            why.means_unknown_authority() && self.connections[key].has_asked_for_a_node();
         let Connection { peer, remote, state, .. } = self.connections.remove(key);
         if why.is_refusal() {
             self.warn(format_args!("refused the peer at {remote}: {why}"));
         }
         let Some(node) = peer else {
-            return self
-                .arrivals
-                .extend(why.means_unknown_authority().then_some(Arrival::Stranger));
+            return self.arrivals.extend(is_stranger.then_some(Arrival::Stranger));
         };
         let peer = &mut self.peers[node];
         if peer.dialled.take_if(|dialled| *dialled == key).is_some() && state != State::Greeted {

@@ -87,6 +87,12 @@ impl Stream {
         }
     }
 
+    /// A probe, or a client that has the wrong port, asks for a host.
+    pub fn has_asked_for_a_node(&self) -> bool {
+        let Session::Tls(tls) = &self.session else { return false };
+        matches!(&**tls, rustls::Connection::Server(it) if it.server_name().is_some_and(tls::is_identity))
+    }
+
     /// Returns the bytes put at the start of `buffer`, and whether more may have arrived. That
     /// spares the caller a second read just to hear that nothing has. The end is an error.
     /// No more than `most` bytes are taken from the socket.
