@@ -271,6 +271,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [stray-task-commits-part-of-a-body](stray-task-commits-part-of-a-body.md): A body that left a task running committed only some of its writes
 - [tls-probe-blocks-the-first-bootstrap](tls-probe-blocks-the-first-bootstrap.md): A TLS probe blocked the first `bootstrap`
 - [tokens-have-unlisted-limits](tokens-have-unlisted-limits.md): Tokens had limits that no document listed
+- [torn-vouch-loses-commits](torn-vouch-loses-commits.md): A word for a torn write could give up an acknowledged one
 - [twin-forms-after-a-rekey](twin-forms-after-a-rekey.md): A twin formed after a `rekey`
 - [typescript-copies-lose-exact-numbers](typescript-copies-lose-exact-numbers.md): A copy of a document lost its exact numbers in TypeScript
 - [typescript-empties-other-objects](typescript-empties-other-objects.md): TypeScript emptied other objects

@@ -1,11 +1,13 @@
-# A word for a torn write can give up an acknowledged one
+# A word for a torn write could give up an acknowledged one
 
-**Open.** The documents gave it as a shortfall, and a review of them against the promises counted it as a bug.
+**Found by** a review of the documents against the promises.
 
-**How it shows.** The power fails under load, and a machine stays away. Some log ends in a broken frame, so `vouch --rebooted` asks for `--even-if-torn`. If that frame had been synced and was then damaged, its sales are now called aborted.
+**Seen.** The power failed under load, and a machine stayed away. Some log ended in a broken frame, so `vouch --rebooted` asked for `--even-if-torn`. If that frame had been synced and was then damaged, its sales were now called aborted.
 
-**Cause.** An acknowledged frame can be the last write of its log. [Damage to it](damaged-last-frame-passes-for-torn.md) then leaves the same bytes as a write that the power cut tore. Torn writes are common, so operators come to use the flag as a routine.
+**Cause.** An acknowledged frame could be the last write of its log. [Damage to it](damaged-last-frame-passes-for-torn.md) then left the same bytes as a write that the power cut tore. Torn writes are common, so the flag became a routine.
 
-**Towards a fix.** Not tried: acknowledge a frame only once a later write has been synced. A broken last frame would then never matter. It would put a second sync into each commit.
+**Fix.** Nothing is promised until its frame is [sealed](../sealed-frames.md), so a broken last write holds no promise. From cluster version 16 a tear needs no flag. The flag remains for damage that no tear explains, and for earlier builds' logs.
 
-**Expected to fail:** `open::old_disks::a_word_for_a_torn_write_gives_up_no_acknowledged_frame`.
+**Cost.** A second sync in each commit and each vote.
+
+**Tests.** `open::old_disks::a_word_for_a_torn_write_gives_up_no_acknowledged_frame`, `sealing::a_torn_write_needs_no_word_of_its_own_once_the_upgrade_is_finished`, and those in `crates/storage/src/log/ending.rs`.

@@ -42,9 +42,11 @@ impl ClusterVersion {
     pub const LENGTHENED_TIMERS: Self = Self(15);
     /// A newcomer that cannot join its group inherits its predecessor's files.
     pub const BEQUESTS: Self = Self(15);
+    /// Each frame of a log says that its writer promises nothing on the word of the newest.
+    pub const SEALED_FRAMES: Self = Self(16);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
-    pub const NEWEST: Self = Self(15);
+    pub const NEWEST: Self = Self(16);
 
     pub(crate) fn is_first(&self) -> bool {
         *self == Self::FIRST

@@ -33,6 +33,9 @@ pub enum Record {
     Cut { base: Position, first_frame: u64 },
     /// In every frame, once a member has changed hands.
     Tenures(Tenures),
+    /// In every frame, once earlier builds are shut out. Whoever wrote the next frame promised nothing
+    /// on its word until it was sealed.
+    Sealing,
 }
 
 /// What the log records of a copy that is under way.
@@ -58,7 +61,7 @@ pub struct DurableState {
     pub marks: Marks,
     pub history: History,
     pub is_in_use: bool,
-    /// The next frame overwrites the broken one.
+    /// A start found an end that may have held promises. The next frame overwrites that.
     pub has_broken_end: bool,
 }
 

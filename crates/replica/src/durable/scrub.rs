@@ -26,7 +26,7 @@ const MOST_RESTS: u64 = 4;
 /// A larger table is read faster, so that a pass takes about a day.
 const PASS_TICKS: u64 = 24 * 3_600_000 / TICK.as_millis() as u64;
 /// Progress by this many chunks is worth a write to the log, if nothing else is being written.
-const NOTEWORTHY_CHUNKS: u64 = 16;
+const NOTEWORTHY_CHUNKS: u64 = 8;
 
 /// It goes into every frame of the log, so a restart repeats little more than one run.
 #[derive(Clone, Default, Serialize, Deserialize)]

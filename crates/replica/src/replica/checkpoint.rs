@@ -398,6 +398,7 @@ impl Replica {
         let (frame, entries) = (self.log.open_frame(), self.raft.store());
         if previous.manifest.position.index < entries.base().index {
             self.checkpoints.whole_from_frame = frame;
+            self.log_durable_state();
         }
         self.table.drop_later(previous);
         self.checkpoints.latest_frame = frame;

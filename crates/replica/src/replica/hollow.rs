@@ -42,7 +42,7 @@ impl Replica {
     /// It is not hollow, and would not be after a crash either.
     pub(super) fn is_whole(&self) -> bool {
         self.checkpoints.latest.manifest.position.index >= self.raft.store().base().index
-            && self.checkpoints.whole_from_frame <= self.log.synced_frame()
+            && self.checkpoints.whole_from_frame <= self.log.sealed_frame()
     }
 
     /// Whether its table is known to hold all of the group's history up to the applied entry. Only then may it be

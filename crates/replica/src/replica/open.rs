@@ -82,7 +82,12 @@ impl Replica {
         let detector =
             Detector::new(me, size, is_shard, found.marks, found.history, found.is_in_use);
         let mut replica = Self {
-            persistence: Persistence::new(found.entries.end(), found.marks, standing.is_sound()),
+            persistence: Persistence::new(
+                found.log.synced_frame(),
+                found.entries.end(),
+                found.marks,
+                standing.is_sound(),
+            ),
             raft: Raft::new(me, applied_or_skipped, found.entries),
             own_syncs: OwnSyncs::default(),
             bundling: Bundling::default(),

@@ -1,8 +1,10 @@
 //! What a replica writes to its log, what waits for each sync, and how it reads the log back.
+//!
+//! Every promise waits until its frame is sealed. `testing/models/sealing.py` models that. Change it first.
 
 use std::{collections::VecDeque, time::Duration};
 
-use ledgerline_model::{GroupKind, NodeId};
+use ledgerline_model::{GroupKind, NodeId, layout::ClusterVersion};
 use ledgerline_protocol::{Moment, timing};
 use ledgerline_storage::{Job, Lane, PAGE_BYTES};
 use raft::eraftpb::{self, MessageType};
@@ -15,9 +17,12 @@ use crate::message::Envelope;
 use crate::rollback::marks::Marks;
 use crate::rollback::tenures::Tenures;
 
-/// A log that has been quiet for this long gets one more frame, if that has something to say. It makes
-/// the marks durable. And damage to the last entries then shows as damage, and not as a torn write.
-const SEAL_AFTER: Duration = Duration::from_millis(100);
+/// A log that has been quiet for this long gets one more frame, if the marks have moved.
+const MARKS_AFTER: Duration = Duration::from_millis(100);
+/// A failover waits for four promises in a row. From here on, two syncs for each would put the five seconds at risk.
+const DOUBLE_FROM: Duration = Duration::from_millis(300);
+/// A larger frame is slow for its size, so a seal is quicker than a second copy.
+const MOST_DOUBLED_BYTES: usize = 256 << 10;
 
 pub struct Persistence {
     waiting: VecDeque<Waiting>,
@@ -32,35 +37,41 @@ pub struct Persistence {
     write_began: Moment,
     write_ended: Moment,
     last_write: Duration,
-    /// The marks in the last frame, and whether that brought entries.
-    written_marks: Marks,
-    ends_in_entries: bool,
-    synced_marks: Marks,
-    /// Where the log ends in the frame being written, and in the last one synced.
-    written_end: Position,
-    synced_end: Position,
+    /// As of the frame being written, of the last one synced, and of the last one sealed.
+    written: Logged,
+    synced: Logged,
+    sealed: Logged,
+    /// Of the last frame that was more than a seal.
+    last_batch_bytes: u64,
     /// The first frame after which a restart finds the witness in order.
     witnessed_from: Option<u64>,
 }
 
+#[derive(Clone, Copy)]
+struct Logged {
+    end: Position,
+    marks: Marks,
+}
+
 impl Persistence {
-    pub fn new(end: Position, marks: Marks, is_sound: bool) -> Self {
+    /// Nothing seals the last frame that a start finds, and it may have anything in it.
+    pub fn new(last_frame: u64, end: Position, marks: Marks, is_sound: bool) -> Self {
         let witnessed_from = is_sound.then_some(0);
         let (waiting, write_began, write_ended) = Default::default();
+        let found = Logged { end, marks };
         Self {
             waiting,
-            needed_frame: 0,
+            needed_frame: last_frame,
             vote_frame: 0,
             courtesy_frame: 0,
-            generations_frame: 0,
+            generations_frame: last_frame,
             write_began,
             write_ended,
             last_write: Duration::ZERO,
-            written_marks: marks,
-            synced_marks: marks,
-            ends_in_entries: false,
-            written_end: end,
-            synced_end: end,
+            written: found,
+            synced: found,
+            sealed: found,
+            last_batch_bytes: 0,
             witnessed_from,
         }
     }
@@ -72,7 +83,7 @@ impl Persistence {
     }
 }
 
-/// What may happen once `frame` is synced.
+/// What may happen once `frame` is sealed.
 struct Waiting {
     frame: u64,
     ready_number: u64,
@@ -147,36 +158,49 @@ impl Replica {
     }
 
     pub(super) fn is_logging_generations(&self) -> bool {
-        self.persistence.generations_frame > self.log.synced_frame()
+        self.persistence.generations_frame > self.log.sealed_frame()
     }
 
     /// Whether this is a shard whose last frame had a batch of many commits, so that more are likely to follow.
     pub(super) fn is_streaming(&self) -> bool {
         matches!(self.group.kind, GroupKind::Shard { .. })
-            && self.log.last_frame_bytes() > PAGE_BYTES as u64
+            && self.persistence.last_batch_bytes > PAGE_BYTES as u64
     }
 
     pub(super) fn since_last_write(&self) -> Duration {
         self.now - self.persistence.write_ended
     }
 
-    fn is_seal_due(&self) -> bool {
-        let Persistence { write_ended, written_marks, ends_in_entries, .. } = &self.persistence;
+    fn are_marks_due(&self) -> bool {
+        let Persistence { write_ended, written, .. } = &self.persistence;
         // The others' marks never stop moving, and would fill the disk of a log that cannot be reused.
         let has_room = !self.room.is_short() || !self.log.is_outgrowing_its_file();
-        let has_news = *ends_in_entries || *written_marks != *self.detector.marks() && has_room;
+        let has_news = written.marks != *self.detector.marks() && has_room;
         // A shard's log is not quiet merely because it is between two batches of a stream.
         let usual_gap = if self.is_streaming() { timing::SHARD_LOGS_AFTER } else { Duration::ZERO };
-        self.now >= *write_ended + usual_gap + SEAL_AFTER && has_news
+        self.now >= *write_ended + usual_gap + MARKS_AFTER && has_news
+    }
+
+    fn writes_twice(&self) -> bool {
+        self.persistence.last_write >= DOUBLE_FROM
+            && self.log.open_bytes() <= MOST_DOUBLED_BYTES
+            && self.room.is_ample()
+            && self.active_version >= ClusterVersion::SEALED_FRAMES
     }
 
     pub(super) fn write_frame(&mut self) {
-        let wanted = self.log.has_records()
+        if self.log.is_writing() {
+            return;
+        }
+        let has_news = self.log.has_records()
             || self.persistence.needed_frame == self.log.open_frame()
             || self.persistence.courtesy_frame >= self.log.open_frame()
-            || self.is_seal_due();
-        if !wanted || self.log.is_writing() {
+            || self.are_marks_due();
+        if !has_news && self.persistence.needed_frame <= self.log.sealed_frame() {
             return;
+        }
+        if self.active_version >= ClusterVersion::SEALED_FRAMES {
+            self.log.append(&Record::Sealing);
         }
         if self.tenures != Tenures::default() {
             self.log.append(&Record::Tenures(self.tenures));
@@ -199,12 +223,17 @@ impl Replica {
         if self.standing.is_sound() {
             self.persistence.witnessed_from.get_or_insert(self.log.open_frame());
         }
-        let (bytes, job) = self.log.write(self.standing.is_sound());
+        let (bytes, job) = match has_news && self.writes_twice() {
+            true => self.log.write_twice(self.standing.is_sound()),
+            false => self.log.write(self.standing.is_sound()),
+        };
         self.spawn(job, |()| Finished::Frame);
         self.persistence.write_began = self.now;
-        self.persistence.written_end = self.raft.store().end();
-        self.persistence.written_marks = *self.detector.marks();
-        self.persistence.ends_in_entries = self.persistence.written_end != self.synced_position();
+        self.persistence.written =
+            Logged { end: self.raft.store().end(), marks: *self.detector.marks() };
+        if has_news {
+            self.persistence.last_batch_bytes = bytes;
+        }
         self.stats.log_bytes += bytes;
         self.checkpoints.logged_bytes += bytes;
         self.prepare_segment();
@@ -217,9 +246,12 @@ impl Replica {
     }
 
     pub(super) fn handle_frame_synced(&mut self, took: Option<Duration>) {
+        let was_logging_generations = self.is_logging_generations();
         self.log.handle_synced();
-        self.persistence.synced_end = self.persistence.written_end;
-        self.persistence.synced_marks = self.persistence.written_marks;
+        let Persistence { written, synced, sealed, .. } = &mut self.persistence;
+        *sealed =
+            if self.log.sealed_frame() == self.log.synced_frame() { *written } else { *synced };
+        *synced = *written;
         self.persistence.write_ended = self.now;
         let took = took.unwrap_or(self.now - self.persistence.write_began);
         self.persistence.last_write = took;
@@ -230,7 +262,7 @@ impl Replica {
         self.release_waiting();
         self.release_checkpointed();
         self.watch_log();
-        if self.persistence.generations_frame == self.log.synced_frame() {
+        if was_logging_generations && !self.is_logging_generations() {
             // Whoever has asked meanwhile asks again.
             self.introduce();
             self.tick_rejoin();
@@ -257,7 +289,7 @@ impl Replica {
 
     /// Whether a vote, or a request for votes, waits for the disk.
     pub(super) fn is_syncing_vote(&self) -> bool {
-        self.persistence.vote_frame > self.log.synced_frame()
+        self.persistence.vote_frame > self.log.sealed_frame()
     }
 
     /// The longer of the last write and the one that is under way.
@@ -270,8 +302,9 @@ impl Replica {
         if self.since_last_write() < time { self.persistence.last_write } else { Duration::ZERO }
     }
 
-    /// Has this many syncs made from now on, though no message waits for them. None ends a courtesy.
-    pub(super) fn set_courtesy(&mut self, syncs: u64) {
+    /// Has the syncs of this many votes made from now on, though no message waits for them. None ends a courtesy.
+    pub(super) fn set_courtesy(&mut self, votes: u64) {
+        let syncs = if self.writes_twice() { votes } else { 2 * votes };
         self.persistence.courtesy_frame =
             if syncs == 0 { 0 } else { self.log.open_frame() + syncs - 1 };
     }
@@ -280,23 +313,29 @@ impl Replica {
         self.persistence.courtesy_frame > self.log.synced_frame()
     }
 
-    /// Where the log on the disk ends.
+    /// The last need not be sealed.
+    pub(super) fn has_synced_every_entry(&self) -> bool {
+        let log = self.raft.log();
+        self.persistence.synced.end == Position { term: log.last_term(), index: log.last_index() }
+    }
+
+    /// Where the sealed log ends.
     pub(super) fn synced_position(&self) -> Position {
-        self.persistence.synced_end
+        self.persistence.sealed.end
     }
 
     /// A generation that others knew of, and its own disk did not, would expose that disk after a crash.
     pub(super) fn marks_to_send(&self) -> Marks {
-        self.detector.marks().with_generation_of(self.me, &self.persistence.synced_marks)
+        self.detector.marks().with_generation_of(self.me, &self.persistence.sealed.marks)
     }
 
     pub(super) fn logged_marks(&self) -> Vec<u64> {
-        (0..self.links.len()).map(|it| self.persistence.synced_marks.index_of(Member(it))).collect()
+        (0..self.links.len()).map(|it| self.persistence.synced.marks.index_of(Member(it))).collect()
     }
 
     fn release_waiting(&mut self) {
-        let synced = self.log.synced_frame();
-        while let Some(done) = self.persistence.waiting.pop_front_if(|next| next.frame <= synced) {
+        let sealed = self.log.sealed_frame();
+        while let Some(done) = self.persistence.waiting.pop_front_if(|next| next.frame <= sealed) {
             done.last_entry.into_iter().for_each(|end| self.note_own_sync(end));
             self.raft.on_persist_ready(done.ready_number);
             self.output.messages.extend(done.messages);

@@ -98,9 +98,8 @@ impl Replica {
             && !self.is_log_full()
     }
 
-    /// An entry that would only queue for the disk here had better go on growing.
+    /// An entry that would only queue for the disk here had better go on growing. It may be the last one's seal.
     fn has_room_for_entry(&self) -> bool {
-        let log = self.raft.log();
-        log.last_index() - self.applied.index < WINDOW && log.persisted() == log.last_index()
+        self.last_index() - self.applied.index < WINDOW && self.has_synced_every_entry()
     }
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
-use ledgerline_storage::directory::BALLAST;
+use ledgerline_storage::{PAGE_BYTES, directory::BALLAST};
 
 use crate::Dice;
 
@@ -210,6 +210,13 @@ impl Directory {
         let mut content = file.content();
         let last = content.bytes.iter().rposition(|&byte| byte != 0).expect("it has a frame");
         content.flip_bit(last, 0);
+    }
+
+    /// Leaves no trace of the last write to such a log, which must have been of one page.
+    pub fn erase_end_of_log(&mut self) {
+        let mut content = self.files["log-0"].content();
+        let last = content.bytes.iter().rposition(|&byte| byte != 0).expect("it has a frame");
+        content.bytes[last / PAGE_BYTES * PAGE_BYTES..].fill(0);
     }
 
     /// Whether a flipped bit could still be read, now or after a power loss.

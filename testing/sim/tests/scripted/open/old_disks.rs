@@ -9,9 +9,7 @@ use super::{COORDINATORS, DECISION};
 use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
 
 /// The sale is on the leader, which stays away, and in a last frame that was synced and then damaged.
-// Known issue: torn-vouch-loses-commits
 #[test]
-#[should_panic(expected = "a damaged frame passed for torn, and its sale is now")]
 fn a_word_for_a_torn_write_gives_up_no_acknowledged_frame() {
     let mut script = Script::new();
     script.run_for(ms(500));

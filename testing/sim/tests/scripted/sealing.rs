@@ -1,0 +1,117 @@
+//! Nothing is promised on the word of a log's last write.
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_history::Ask;
+use ledgerline_model::{GroupId, NodeId, Outcome, layout::ClusterVersion};
+use ledgerline_protocol::{Admin, Response};
+use ledgerline_sim::{Setup, Shape, clients::ops, cluster::Doubt, ms};
+use ledgerline_storage::PAGE_BYTES;
+
+use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
+
+const DECISIONS: GroupId = GroupId(1);
+const VERSIONS: [ClusterVersion; 2] = [ClusterVersion::BACKFILL, ClusterVersion::SEALED_FRAMES];
+
+impl Script {
+    fn with_c0_away(version: ClusterVersion) -> Self {
+        let mut script = Self::with(Setup::steady(Shape::default()).with_first_version(version));
+        script.run_for(ms(500));
+        script.cluster.cut_power(C0);
+        script.run_for(ms(1_500));
+        script
+    }
+
+    fn lose_the_last_write(&mut self, node: NodeId) {
+        self.cluster.cut_power(node);
+        self.cluster.host(node).doubt(DECISIONS, Doubt::Harmed);
+        self.cluster.host(node).drive.state().directory(DECISIONS).erase_end_of_log();
+    }
+
+    /// Of those that have the sale, only `C1` returns.
+    fn stands_without_the_last_write(&mut self, sale: &Ask) -> Result<()> {
+        [C2, SEATS[0]].into_iter().for_each(|node| self.cluster.cut_power(node));
+        self.lose_the_last_write(C1);
+        self.cluster.host(C1).disk_delay = ms(0);
+        [C0, C1].into_iter().for_each(|node| self.cluster.start(node));
+        self.run_for(ms(500));
+        self.vouch_for_rebooted(&[C0, C1]);
+        let response = self.call(C0, Ask::Resolve(sale.id().context(LOST_TRACK)?), ms(3_000));
+        ensure!(
+            matches!(response, Some(Response::Decided(Outcome::Committed(_)))),
+            "it was acknowledged, and now it is {response:?}"
+        );
+        Ok(())
+    }
+}
+
+#[test]
+fn a_sale_outlasts_the_last_write_on_any_disk_and_before_the_upgrade_is_finished() -> Result<()> {
+    for (version, sync_ms) in VERSIONS.into_iter().flat_map(|it| [(it, 0), (it, 400)]) {
+        let mut script = Script::with_c0_away(version);
+        script.cluster.host(C1).disk_delay = ms(sync_ms);
+        script.commit_unlogged(C2, vec![ops::take("block", "1", "ann")])?;
+        let sale = script.transaction(vec![ops::take("block", "2", "bob")]);
+        script.decide(C2, sale.clone())?;
+        let stands = script.stands_without_the_last_write(&sale);
+        stands.with_context(|| format!("at version {version}, with syncs of {sync_ms} ms"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_start_seals_the_frame_that_it_finds() -> Result<()> {
+    let mut script = Script::with_c0_away(ClusterVersion::NEWEST);
+    script.cluster.host(C1).disk_delay = ms(30);
+    let sale = script.transaction(vec![ops::take("block", "1", "Annabel")]);
+    script.send(C2, sale.clone(), ms(5_000));
+    script.until(script.now() + ms(1_000), "it has the sale", |it| {
+        let log = it.cluster.host(C1).drive.state().directory(DECISIONS).files["log-0"].clone();
+        log.content().bytes.array_windows().any(|text| text == b"Annabel")
+    })?;
+    script.restart(&[C1]);
+    script.cluster.host(C1).disk_delay = ms(250);
+    script.decide(C2, sale.clone())?;
+    script.stands_without_the_last_write(&sale)
+}
+
+#[test]
+fn a_vote_outlasts_the_last_write() -> Result<()> {
+    let mut script = Script::new();
+    script.run_for(ms(500));
+    script.cluster.crash(C2);
+    script.hold(|_, message| message.contains("MsgAppend,"));
+    let mut winner = None;
+    script.until(script.now() + ms(5_000), "one is elected", |it| {
+        let status = |node| Some((node, it.cluster.replica(node, DECISIONS)?));
+        winner = [C0, C1].into_iter().filter_map(status).find(|it| it.1.leader == Some(it.0));
+        winner.is_some()
+    })?;
+    let (winner, status) = winner.context(LOST_TRACK)?;
+    let voter = if winner == C0 { C1 } else { C0 };
+    script.cluster.crash(winner);
+    script.lose_the_last_write(voter);
+    script.cluster.start(voter);
+    let term = script.cluster.replica(voter, DECISIONS).context(LOST_TRACK)?.term;
+    ensure!(term == status.term, "it voted in {:?}, and is back in {term:?}", status.term);
+    Ok(())
+}
+
+/// Until then, an earlier build may have written that frame, and acknowledged it.
+#[test]
+fn a_torn_write_needs_no_word_of_its_own_once_the_upgrade_is_finished() -> Result<()> {
+    for (version, is_accepted) in VERSIONS.into_iter().zip([false, true]) {
+        let mut script = Script::with_c0_away(version);
+        script.cluster.cut_power(C1);
+        let log = script.cluster.host(C1).drive.state().directory(DECISIONS).files["log-0"].clone();
+        let end = log.content().bytes.iter().rposition(|&it| it != 0).context(LOST_TRACK)?;
+        // Only the third sector has arrived.
+        log.content().bytes[(end + 1).next_multiple_of(PAGE_BYTES) + 1_024..][..512].fill(7);
+        script.cluster.start(C1);
+        script.run_for(ms(500));
+        let response = script.cluster.admin(C1, Admin::VouchRebooted(DECISIONS));
+        ensure!(matches!(response, Some(Response::Done)) == is_accepted, "{version}: {response:?}");
+        let losses = script.cluster.replica(C1, DECISIONS).context(LOST_TRACK)?.storage.losses;
+        ensure!(losses.is_empty(), "it reports {losses:?}");
+    }
+    Ok(())
+}
