@@ -203,6 +203,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [emptied-newcomer-passes-for-rebooted](emptied-newcomer-passes-for-rebooted.md): A newcomer that had lost its disk passed for rebooted
 - [emptied-replica-cancels-a-split](emptied-replica-cancels-a-split.md): A replica on an empty disk cancelled a split
 - [entries-are-misdated](entries-are-misdated.md): Sales were dated at the beginning of an outage
+- [erased-last-frame](erased-last-frame.md): A last frame was erased without a trace, and then vouched for
 - [export-without-a-zone-stops-all-sales](export-without-a-zone-stops-all-sales.md): Failed exports stopped all sales
 - [feed-hides-a-lost-log](feed-hides-a-lost-log.md): The feed hid a lost log
 - [feed-read-keeps-nothing](feed-read-keeps-nothing.md): A read of the feed kept nothing

@@ -1,12 +1,15 @@
-# A last frame that is erased without a trace, and then vouched for
+# A last frame was erased without a trace, and then vouched for
 
-Open, and no fix is possible. A disk acknowledges a commit, the power fails within 100 ms, and the disk then loses that last write entirely, header and all. (In a log file that is being reused, garbage over the header does the same, since old frames leave any bytes there.) The only other replica that has the commit stays away,
-and an operator runs `vouch --rebooted --yes`. The commit is lost, although no flag warned of it.
+**Found by** reading the fix for [a damaged last frame](damaged-last-frame-passes-for-torn.md).
 
-The disk holds the same bytes as one whose write never began, and for that one the command must work. Any record that the write had ended would be another write, which can be lost in the same way.
+**Seen.** A disk acknowledged a commit, the power failed within 100 ms, and the disk then lost that last write entirely. The only other replica with the commit stayed away, and `vouch --rebooted --yes` lost it, although no flag warned of that.
 
-Without the vouch the group waits, and loses nothing. A frame that is [broken but leaves a trace](damaged-last-frame-passes-for-torn.md) needs `--even-if-torn`.
+**Cause.** An acknowledged frame could be the last write of its log, and the disk then held the same bytes as one whose write never began.
 
-Expected to fail: `disks::a_sale_survives_a_vouch_for_a_disk_that_has_lost_its_last_write_without_a_trace`.
+**A wrong argument.** This page said that no fix was possible, since any record of the write would be another write, which can be lost too. But to lose both is a second fault.
 
-**Checked.** There is no fix to break, and no independent check of the argument above is on record.
+**Fix.** Nothing is promised until its frame is [sealed](../sealed-frames.md). A disk that drops two writes without a trace is an old one, and [still must not be vouched for](loss-goes-unreported.md).
+
+**Cost.** A second sync in each commit and each vote.
+
+**Tests.** `disks::a_sale_survives_a_vouch_for_a_disk_that_has_lost_its_last_write_without_a_trace`, which [was corrected](../corrected-checks/one-erased-write.md), and the simulator's `sealing` scripts.

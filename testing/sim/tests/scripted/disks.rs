@@ -238,20 +238,19 @@ fn a_word_for_a_rebooted_replica_does_not_cover_a_broken_last_write() -> Result<
     script.finish()
 }
 
-// Known issue: erased-last-frame
 #[test]
-#[should_panic(expected = "it was acknowledged, and now")]
 fn a_sale_survives_a_vouch_for_a_disk_that_has_lost_its_last_write_without_a_trace() {
     let (mut script, group) = (Script::new(), GroupId(1));
     script.run_for(ms(500));
     script.cluster.cut_power(C0);
     script.run_for(ms(1_500));
-    let before = script.cluster.host(C1).drive.state().directory(group).copy();
     let sale = script.transaction(vec![ops::take("block", "1", "ann")]);
     let id = sale.id().expect("it is a commit");
     script.decide(C2, sale).unwrap();
     [C1, C2, SEATS[0]].into_iter().for_each(|node| script.cluster.cut_power(node));
-    script.cluster.swap_files(C1, group, before);
+    let mut files = script.cluster.host(C1).drive.state().directory(group).copy();
+    files.erase_end_of_log();
+    script.cluster.swap_files(C1, group, files);
     [C0, C1].into_iter().for_each(|node| script.cluster.start(node));
     script.run_for(ms(500));
     script.vouch_for_rebooted(&[C0, C1]);
