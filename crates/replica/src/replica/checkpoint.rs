@@ -267,6 +267,14 @@ impl Replica {
             || self.lacks_room_to_flush()
     }
 
+    /// Each new try at a compaction begins with a checkpoint, which is no progress if it has nothing to flush.
+    pub(super) fn cannot_merge(&self) -> bool {
+        let only_tries = self.checkpoints.compaction == Compaction::AwaitsCheckpoint
+            && self.table.unflushed_bytes() == 0
+            && !self.table.is_merging();
+        only_tries || self.has_merge_left() && !self.is_freeing_room()
+    }
+
     /// What the owner needs of the table that an [`Event::Restore`](crate::Event::Restore) has brought. Otherwise
     /// merges would keep every row until the next checkpoint.
     pub fn retain(&mut self, retention: Retention) {

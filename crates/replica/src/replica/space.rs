@@ -115,8 +115,7 @@ impl Replica {
 
     /// Its way out is a copy, for which the source has room to compact.
     fn note_if_stuck(&mut self) {
-        let cannot_merge = !self.is_freeing_room() && self.has_merge_left();
-        self.room.count_stuck(cannot_merge, self.table.disk_bytes());
+        self.room.count_stuck(self.cannot_merge(), self.table.disk_bytes());
         let leader = self.raft.leader().filter(|&it| it != self.me);
         if let Some(leader) = leader.filter(|_| self.room.is_stuck() && !self.is_hollow()) {
             self.send(leader, Message::WantSkip);
