@@ -1,11 +1,21 @@
-# Healing can copy one team's store to another team's host
+# Healing copied one team's store to another team's host
 
-**Open.** The documents gave it as a shortfall, and a review of them against the promises counted it as a bug.
+**Fixed.** The documents gave it as a shortfall, and a review of them against the promises counted it as a bug.
 
-**How it shows.** A ledger node dies. The only spare is on a host that has nothing but a node of seats. Thirty seconds later that host has the ledger, which it can read and corrupt.
+**How it showed.** A ledger node died. The only spare was on a host that had nothing but a node of seats. Thirty seconds later that host had the ledger, which it could read and corrupt. A split, a merge and `store add` chose their spares as blindly.
 
-**Cause.** A spare belongs to no store, so the planner may give it to any.
+**Cause.** A spare belonged to no store, so any could take it.
 
-**Towards a fix.** Not tried: a node that has given up its replica already stays with its store if its host has no other store. The same rule could hold for spares.
+**Fix** (`crates/model/src/layout/owners.rs`). A host is a store's own if the cluster file has put only that store on it, and it has no coordinator. Its spares go to that store alone.
 
-**Expected to fail:** `open::trust::healing_gives_no_store_to_a_host_that_only_another_store_has_used`.
+| option | verdict |
+|---|---|
+| Go by the stores that a host has now | The first spare to be used would claim a host that was added to replace one with three stores. |
+| Give a store only to hosts that have had it | `init` gives most hosts two stores of three by chance, so a third of the spares would be out of reach. |
+| Let `host add` name a store | A feature. Without it, a host that has only spares is for every store, as the documents say. |
+
+**Cost.** `init` can leave a host with one store by chance, and its spares then heal no other. `status` says when no spare fits.
+
+**Tests.** `homes::healing_gives_no_store_to_a_host_that_only_another_store_has_used`, and `spares_on_one_stores_own_hosts_go_to_its_splits_and_to_no_new_store` in `crates/model`.
+
+The first try took each node of a cluster on one machine for a host, as the rule for spreading replicas does. No former holder could then serve another store, which four seeds and a scripted test showed.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ledgerline_model::cluster::{ClusterFile, NodeEntry};
+use ledgerline_model::cluster::{ClusterFile, NodeEntry, StoreEntry};
 use ledgerline_model::layout::{Change, Layout, NewHost, NewStore, OldShards, SLOTS, Stage};
 use ledgerline_model::{GroupId, Invalid, StoreKind, Topology};
 
@@ -164,4 +164,20 @@ fn every_slot_has_one_owner_and_no_node_is_lost_however_shards_are_split_and_mer
     }
     let merges = topology.layout().successions.iter().filter(|it| it.parents.len() == 2);
     assert!(merges.count() > 5);
+}
+
+#[test]
+fn spares_on_one_stores_own_hosts_go_to_its_splits_and_to_no_new_store() {
+    let mut file = cluster("a b c d e f d e f d e f").file().clone();
+    file.nodes.extend(file.spares.drain(..3));
+    let shards = vec![Vec::from(["n3", "n4", "n5"].map(String::from))];
+    file.stores.push(StoreEntry { name: "seats".into(), kind: StoreKind::Kv, shards });
+    let topology = Topology::new(file).unwrap();
+    let refusal = add_store(&topology, "gifts", 1, 0).unwrap_err();
+    assert!(refusal.to_string().contains("another store's own host"), "{refusal}");
+    let split = Change::Replace(
+        OldShards { shards: vec!["seats-0".into()], cancel: false },
+        topology.spares().collect(),
+    );
+    split.apply(&topology, GroupId(0)).unwrap();
 }

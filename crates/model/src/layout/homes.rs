@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::Pool;
+use super::{Pool, owners::Owners};
 use crate::{ByNode, Group, GroupId, GroupKind, NodeId, Topology};
 
 /// At a time, so that a host's disk and link have room for its other work (guessed).
@@ -40,6 +40,7 @@ pub struct Homes<'a> {
     kept: ByNode<Option<GroupId>>,
     load: ByNode<usize>,
     hosts: BTreeMap<&'a str, Host>,
+    owners: Owners<'a>,
 }
 
 #[derive(Default)]
@@ -59,7 +60,9 @@ impl<'a> Homes<'a> {
         let coordinators = topology.coordinators().iter().copied().filter(is_fit).collect();
         let spares = Vec::from_iter(topology.spares().filter(is_fit));
         let (kept, load, hosts) = Default::default();
-        let mut homes = Self { topology, coordinators, spares: spares.clone(), kept, load, hosts };
+        let owners = Owners::of(topology);
+        let mut homes =
+            Self { topology, coordinators, spares: spares.clone(), kept, load, hosts, owners };
         spares.into_iter().for_each(|node| homes.host(node).spares += 1);
         for group in topology.groups() {
             group.predecessors().for_each(|node| homes.kept[node] = Some(group.id));
@@ -87,7 +90,8 @@ impl<'a> Homes<'a> {
         let pool = if group.store().is_some() { &self.spares } else { &self.coordinators };
         let is_free = |node| {
             group.store().is_none_or(|store| {
-                [Pool::Spare, Pool::Store(store)].contains(&topology.pool_of(node))
+                (self.owners.is_spare_for(node, Some(store))
+                    || topology.pool_of(node) == Pool::Store(store))
                     && self.kept[node].is_none_or(|it| it == group.id)
             })
         };

@@ -10,6 +10,7 @@ mod change;
 mod check;
 mod homes;
 mod lineage;
+mod owners;
 mod spares;
 mod succession;
 mod tenure;

@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::Pool;
+use super::{Pool, owners::Owners};
 use crate::{Group, Invalid, NodeId, Topology};
 
 type Zone<'a> = Option<&'a str>;
@@ -42,7 +42,8 @@ impl<'a> Spares<'a> {
             let apart = if zoning == Zoning::Apart { "in three zones" } else { "on three hosts" };
             let problem = format!(
                 "the change would take {} spares: three for each new shard, {apart}. The {count} that \
-                 answer do not allow that. `ledgerline host add` adds more",
+                 answer do not allow that. `ledgerline host add` adds more. Those on another store's own host do \
+                 not count",
                 3 * shards
             );
             Invalid::new("shards", problem)
@@ -56,12 +57,13 @@ impl<'a> Spares<'a> {
                 && topology.is_idle(node)
                 && !keepers.contains(&node)
         };
+        let owners = Owners::of(topology);
         let zone_of = |node| topology.node(node).zone.as_deref();
         let catalog = topology.group(Topology::CATALOG).members;
         let mut free = BTreeMap::<_, Vec<_>>::new();
         for &node in BTreeSet::from_iter(offered).into_iter().rev() {
             if topology.has_node(node)
-                && (topology.pool_of(node) == Pool::Spare || is_its_own(node))
+                && (owners.is_spare_for(node, store) || is_its_own(node))
                 && !topology.is_leaving(node)
             {
                 free.entry((zone_of(node), topology.host_of(node))).or_default().push(node);

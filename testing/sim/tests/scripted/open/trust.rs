@@ -1,9 +1,7 @@
 //! One team's machine must get no power over another team's store.
 
-use std::sync::Arc;
-
 use ledgerline_model::layout::ClusterVersion;
-use ledgerline_model::{Answer, GroupId, Query, Timestamp, Topology, ledger};
+use ledgerline_model::{Answer, GroupId, Query, Timestamp, ledger};
 use ledgerline_node::Message;
 use ledgerline_protocol::Message::Layout;
 use ledgerline_protocol::{AboutLayout, LayoutMark, Timer, codec};
@@ -11,7 +9,7 @@ use ledgerline_sim::{Setup, Shape, clients::ops, ms};
 
 use super::{COORDINATORS, DECISION};
 use crate::timers::{fire_with_a_false_vote, with_false_votes};
-use crate::{C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script};
+use crate::{C2, LOST_TRACK, ORDERS, Script};
 
 fn balance(script: &mut Script, account: &str) -> Option<i64> {
     let query = Query::Ledger(ledger::Query::Balance { account: account.into() });
@@ -63,29 +61,6 @@ fn a_store_cannot_have_a_lapsed_cart_paid_for_though_its_timer_was_never_registe
     let payment = vec![ops::cancel_timer("ann", "cart"), ops::transfer("ann", "gala", 30, None)];
     with_false_votes(&mut script, |it| _ = it.begin(C2, payment)).unwrap();
     assert!(balance(&mut script, "gala") == Some(0), "a cart that had lapsed has been paid for");
-}
-
-/// Each node has a host of its own, but the spare is on that of a node of seats.
-// Known issue: spare-gets-any-stores-data
-#[test]
-#[should_panic(expected = "the ledger has been given to a host of seats")]
-fn healing_gives_no_store_to_a_host_that_only_another_store_has_used() {
-    let mut setup = Setup::steady(Shape::default()).with_spares(1, 0);
-    let mut file = setup.topology.file().clone();
-    for node in &mut file.nodes {
-        (node.peer, node.api) = (format!("{}:1", node.name), format!("{}:2", node.name));
-    }
-    let (host, spare) = (&setup.topology.node(SEATS[0]).name, &mut file.spares[0]);
-    (spare.peer, spare.api) = (format!("{host}:3"), format!("{host}:4"));
-    setup.topology = Arc::new(Topology::new(file).unwrap());
-    let mut script = Script::with(setup);
-    let ledger = script.group_of(PAYMENTS[0]);
-    script.cluster.crash(PAYMENTS[1]);
-    script.run_for(ms(40_000));
-    let topology = &script.cluster.topology;
-    let mut hosts = topology.group(ledger).members.into_iter().map(|it| topology.host_of(it));
-    let is_shared = hosts.any(|it| it == topology.host_of(SEATS[0]));
-    assert!(!is_shared, "the ledger has been given to a host of seats");
 }
 
 // Known issue: lying-spare-holds-up-decisions
