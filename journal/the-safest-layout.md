@@ -45,4 +45,4 @@ A run can overload a cluster, and its ledger entries stay for ever. But fault te
 | Remember consent in the cluster | The likeliest accident is a cluster that was measured and then went live. |
 | **Ask unless it is on loopback, is empty, or was empty at its first run and has no application's token** | Chosen. |
 
-What remains: a cluster without tokens that was measured when empty, and then given real data, is not recognised.
+That missed a cluster without tokens that was measured when empty, and then given real data. So [its rows are now read too](bugs/bench-writes-to-real-data.md).

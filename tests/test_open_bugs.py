@@ -211,7 +211,6 @@ def test_one_of_two_machines_that_run_the_same_node_gives_way_for_good(cluster, 
                     raise StillBroken("each keeps taking the other's place")
 
 
-@known_issue("bench-writes-to-real-data")
 def test_a_benchmark_asks_before_it_loads_a_cluster_that_has_gone_live(cluster, client):
     # Only nodes dial this address. In the benchmark's copy it says that the cluster is not local.
     text, file = (cluster.directory / "cluster.toml").read_text(), cluster.directory / "far.toml"

@@ -181,6 +181,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [backup-from-a-stale-catalog-revives-a-token](backup-from-a-stale-catalog-revives-a-token.md): A backup from a stale catalog revived a token
 - [backup-needs-hard-links](backup-needs-hard-links.md): A backup needed hard links
 - [backup-waits-for-one-cut-off-coordinator](backup-waits-for-one-cut-off-coordinator.md): A backup waited for one cut-off coordinator
+- [bench-writes-to-real-data](bench-writes-to-real-data.md): `bench` wrote to real data
 - [blocking-transact-skips-an-async-body](blocking-transact-skips-an-async-body.md): `transact` skipped an async body in a `lambda`
 - [carts-never-lapse-without-a-zone](carts-never-lapse-without-a-zone.md): No cart lapsed while a zone was lost
 - [checks-make-an-undone-line-too-long](checks-make-an-undone-line-too-long.md): Checks made an undone line too long

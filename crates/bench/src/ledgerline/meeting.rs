@@ -13,7 +13,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use super::{schema::ORDERS, target::insist};
 use crate::{Part, crew::patiently};
 
-const RUNS: &str = "bench-runs";
+pub const RUNS: &str = "bench-runs";
 const FOUND_EMPTY: &str = "found-empty";
 /// Fits a document once it is in base 64.
 const PIECE_BYTES: usize = limits::VALUE_BYTES / 4 * 3 - 16;
@@ -25,6 +25,16 @@ const PATIENCE: Duration = Duration::from_secs(30 * 60);
 /// False if this part of that run has been here before.
 pub async fn claim(client: &Client, run: &str, part: Part) -> Result<bool> {
     put(client, RUNS, &format!("{run}/{}", part.index), &part.count).await
+}
+
+/// By any of its parts.
+pub async fn is_claimed(client: &Client, run: &str) -> Result<bool> {
+    let prefix = format!("{run}/");
+    let read = || vec![Documents::new(ORDERS).scan(RUNS).after(&*prefix).limit(1).into()];
+    let answer = patiently(|| client.read(read())).await?.results.pop();
+    Ok(
+        matches!(answer, Some(Answer::Documents(page)) if page.items.iter().any(|it| it.key.starts_with(&prefix))),
+    )
 }
 
 /// Records that the cluster was empty when a generator first came to it.

@@ -169,6 +169,12 @@ impl Schema {
     }
 }
 
+/// The run that a partition or an account would be of.
+pub fn run_of(name: &str) -> Option<&str> {
+    let minted = name.strip_prefix(MINT).and_then(|it| it.split_once('-'));
+    Some(minted.map_or(name, |it| it.1).split_once('/')?.0)
+}
+
 pub fn owner(order: Ticket, sale: &Sale) -> Text {
     text(format_args!("{:x}/{}", order.number(), sale.places.count))
 }
