@@ -100,7 +100,6 @@ def test_another_purchase_under_a_used_id_does_not_pass_for_committed(client):
     raise StillBroken("it returned as for an earlier commit, and the seat is unsold")
 
 
-@known_issue("revoked-tokens-timers-fire")
 def test_a_revoked_token_moves_no_money(secure_cluster):
     cluster, keys = secure_cluster, secure_cluster.directory / "keys"
 

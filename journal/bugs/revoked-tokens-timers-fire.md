@@ -1,11 +1,25 @@
-# A revoked token's timers still move money
+# A revoked token's timers still moved money
 
-**Open.** The documents gave it as a shortfall, and a review of them against the promises counted it as a bug.
+**Fixed**, within the limit below. The documents gave it as a shortfall, and a review of them against the promises counted it as a bug.
 
-**How it shows.** A stolen token sets a timer that transfers money, up to ten years ahead. The token is revoked, and its calls get 401. The timer fires all the same.
+**How it showed.** A stolen token set a timer that transferred money, up to ten years ahead. The token was revoked, and its calls got 401. The timer fired all the same.
 
-**Cause.** Permissions are checked when a timer is set, and not when it fires.
+**Cause.** Permissions were checked when a timer was set, and not when it fired.
 
-**Towards a fix.** To drop the timers of every revoked token was [rejected](../timers.md): tokens are replaced as a routine, and open carts would keep their seats. Not tried: fire a timer only while its application has some token that allows it.
+**Fix.** A coordinator fires a timer only if its application's tokens, taken together, still allow its operations. Otherwise the timer fails as `cancelled`, and raises the alert.
+It fires on a list of tokens that is under ten seconds old, as any commit does, and fails only on one under a second old. Otherwise it waits.
 
-**Expected to fail:** `test_a_revoked_token_moves_no_money` in `tests/test_open_bugs.py`.
+A transfer has always named its application. From cluster version 16 any other timer has the application after its encoding, under its seal, so that its shard cannot take that off.
+
+| option | verdict |
+|---|---|
+| Fail the timers of the very token | [Rejected before](../timers.md): each routine replacement of a token would leave every open cart with its seats. |
+| Name the application among the timer's operations | It would change the digest of a transaction that is resent across the upgrade. |
+| A new reason for the failure | Released clients know only the twelve. |
+
+**Limit.** Timers belong to an application, as ids do. To replace a stolen token by one with the same name and rights takes the very commands of a routine replacement, after which carts must lapse. So no rule can stop only the thief's.
+[The steps after a theft](../../docs/security.md#permissions) therefore use a new name. A timer without a transfer that was set before version 16 names nobody, and fires.
+
+**Cost.** Up to ten bytes and one step for a timer without a transfer. A cart that falls due while its application has no token keeps its seats until it is cancelled.
+
+**Tests.** `test_a_revoked_token_moves_no_money`, and `tests/test_revoked_timers.py`.

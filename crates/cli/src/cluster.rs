@@ -5,8 +5,9 @@ use std::{fs, fs::File, io, io::Write, sync::Arc, sync::OnceLock, time::Duration
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_client::{Client, Credentials};
+use ledgerline_model::access::ROOT_APP;
 use ledgerline_model::{Membership, NodeId, Topology, cluster::ClusterFile, status::NodeStatus};
-use ledgerline_security::{Keys, ROOT_APP};
+use ledgerline_security::Keys;
 use ledgerline_text_file as text_file;
 
 /// Operators' commands must work while the coordinators are down.

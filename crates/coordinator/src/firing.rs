@@ -2,7 +2,7 @@
 //!
 //! Each try is an ordinary transaction under a new id, and is safe to lose or repeat: the shard offers a timer
 //! until it is gone, and only one transaction can redeem its pledges. All that is decided here is whether the
-//! deadline has passed.
+//! deadline has passed, and whether its application may still do what it holds.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::{mem, time::Duration};
@@ -172,7 +172,7 @@ impl Firing {
         work::charge(cost::STEP + 2 * offer.timer.len() as u64);
         let topology = &shared.topology;
         let store = &topology.stores()[topology.find_group(shard)?.store()?];
-        let timer = Timer::decode(&offer.timer, topology)?;
+        let (timer, setter) = Timer::decode(&offer.timer, topology)?;
         if store.shard_of(&timer.partition) != shard {
             return None;
         }
@@ -182,11 +182,19 @@ impl Firing {
             self.clearing.1 += bytes_of(offer);
             return None;
         }
-        (shared.dates.reached_ms()? >= timer.due().0).then(|| {
-            let ops = timer.firing(&store.name, seal);
-            let preamble = (ops.len() - timer.ops.len()) as u16;
-            (ops, Try { store: store.name.as_str().into(), seal, timer, preamble })
-        })
+        if shared.dates.reached_ms()? < timer.due().0 {
+            return None;
+        }
+        let allows = |app| shared.tokens.still_allow(app, &timer.ops, shared.clock.now);
+        let is_allowed = setter.map_or(Some(true), allows)?;
+        let ops = timer.firing(&store.name, seal);
+        let preamble = (ops.len() - timer.ops.len()) as u16;
+        let tried = Try { store: store.name.as_str().into(), seal, timer, preamble };
+        if !is_allowed {
+            self.failed.push_back((tried, Failure { reason: Reason::Cancelled, op: None }));
+            return None;
+        }
+        Some((ops, tried))
     }
 
     fn report(&mut self, Try { store, timer, .. }: &Try, failure: Failure, now: Moment) {

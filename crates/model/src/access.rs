@@ -3,8 +3,19 @@
 use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
-use crate::Invalid;
+use crate::{AppId, Invalid};
+
+/// The root token's application.
+pub const ROOT_APP: &str = "root";
+/// In the registry, a token's hash follows this, and the value is its [`Grant`] in JSON.
+pub const REGISTRY_PREFIX: &str = "token/";
+
+/// The space of transaction ids that belongs to the application of this name.
+pub fn app_id(name: &str) -> AppId {
+    AppId(u64::from_be_bytes(*Sha256::digest(name).first_chunk().expect("SHA-256 gives 32 bytes")))
+}
 
 /// Written `read:seats`, `write:seats`, `debit:payments:buyer-`, `metrics`, `monitor` or `admin`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +83,13 @@ pub struct Grant {
     /// An application's tokens share one space of transaction ids, and nobody else's do.
     pub app: String,
     pub permissions: Vec<Permission>,
+}
+
+impl Grant {
+    /// With its token's hash, if that entry of the registry is a token's. One that this version cannot understand allows nothing.
+    pub fn in_entry<'a>(name: &'a str, value: &[u8]) -> Option<(&'a str, Self)> {
+        Some((name.strip_prefix(REGISTRY_PREFIX)?, serde_json::from_slice(value).ok()?))
+    }
 }
 
 /// A token that is in force.

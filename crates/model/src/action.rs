@@ -59,6 +59,9 @@ pub enum TimerChange {
     /// Says by how much a gateway has raised the `after_ms` of the [`Set`](Self::Set) that it goes with, so
     /// that the timer counts from its arrival. Only the change feed needs it, to show what was sent.
     Lengthened(u64),
+    /// Puts the application after the stored timer that this transaction sets, where the seal covers it too.
+    /// A timer with a [signed](Action::Signed) transfer needs none.
+    SetBy(Seal, AppId),
 }
 
 impl Action {

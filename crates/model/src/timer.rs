@@ -63,6 +63,7 @@ impl Operation for Op {
             | Change::Redeem(_)
             | Change::Release(_)
             | Change::Lengthened(_)
+            | Change::SetBy(..)
             | Change::Register(..) => form::name(limits, "partition", &self.partition),
         }
     }
@@ -90,6 +91,9 @@ impl Operation for Op {
             Change::Redeem(seal) => content.add("timer.redeem").bytes(&seal.0),
             Change::Release(seal) => content.add("timer.release").bytes(&seal.0),
             Change::Lengthened(by_ms) => content.add("timer.lengthened").add(&(*by_ms as i64)),
+            Change::SetBy(seal, app) => {
+                content.add("timer.set_by").bytes(&seal.0).add(&(app.0 as i64))
+            }
             Change::Register(name, event) => match event {
                 Event::Set(seal) => content.add("timer.is_set").bytes(&seal.0),
                 Event::Cancelled => content.add("timer.is_cancelled"),
@@ -109,6 +113,7 @@ impl Operation for Op {
             | Change::Redeem(_)
             | Change::Release(_)
             | Change::Lengthened(_)
+            | Change::SetBy(..)
             | Change::Register(..) => Risk::None,
         }
     }

@@ -44,6 +44,8 @@ impl ClusterVersion {
     pub const BEQUESTS: Self = Self(15);
     /// Each frame of a log says that its writer promises nothing on the word of the newest.
     pub const SEALED_FRAMES: Self = Self(16);
+    /// Every timer [names](crate::timer::Change::SetBy) the application that set it.
+    pub const TIMERS_SETTERS: Self = Self(16);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
     pub const NEWEST: Self = Self(16);

@@ -24,6 +24,9 @@ impl CommitPlan {
 
 fn lengthen(steps: &mut Vec<(GroupId, Step)>, topology: &Topology, id: TxnId, by_ms: u64) {
     let (mut new_seals, mut notes) = (BTreeMap::new(), Vec::new());
+    let setters = BTreeMap::from_iter(steps.iter_mut().filter_map(|(_, step)| {
+        if let Change::SetBy(seal, app) = *change_in(step)? { Some((seal, app)) } else { None }
+    }));
     for (shard, Step { op, action, .. }) in &mut *steps {
         if let Action::Timer(timer::Op { partition, key, change }) = action
             && let Change::Set { after_ms, ops, seal } = change
@@ -32,7 +35,8 @@ fn lengthen(steps: &mut Vec<(GroupId, Step)>, topology: &Topology, id: TxnId, by
             let (set_by, partition, key) = ((id, *op), partition.clone(), key.clone());
             let timer =
                 Timer { set_by, partition: &partition, key: &key, after_ms: *after_ms, ops };
-            let new_seal = Seal::of(&store_of(topology, *shard).name, &codec::encode(&timer));
+            let stored = Timer::with_setter(codec::encode(&timer), setters.get(seal).copied());
+            let new_seal = Seal::of(&store_of(topology, *shard).name, &stored);
             new_seals.insert(seal.0, new_seal);
             *seal = new_seal;
             let note = timer::Op { partition, key, change: Change::Lengthened(by_ms) };
@@ -40,7 +44,9 @@ fn lengthen(steps: &mut Vec<(GroupId, Step)>, topology: &Topology, id: TxnId, by
         }
     }
     for (_, step) in &mut *steps {
-        if let Some(Change::Pledge(seal) | Change::Register(_, Event::Set(seal))) = change_in(step)
+        if let Some(
+            Change::Pledge(seal) | Change::SetBy(seal, _) | Change::Register(_, Event::Set(seal)),
+        ) = change_in(step)
         {
             *seal = new_seals[&seal.0];
         }

@@ -6,14 +6,15 @@ use std::{borrow::Cow, collections::BTreeSet};
 
 use bytes::Bytes;
 use ledgerline_model::form::{Checked, length};
+use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::timer::{self, Change, Failure, Seal};
 use ledgerline_model::{Action, AppId, Date, Op, Text, Topology, TxnId, doc, kv, ledger};
 use serde::{Deserialize, Serialize};
 
 use crate::{TxnKey, check, codec};
 
-/// A timer is held to the limit as it was sent. A longer `after_ms` may then take so much more.
-const LENGTHENING_BYTES: usize = 9;
+/// A timer is held to the limit as it was sent. A longer `after_ms` and its setter may then take so much more.
+const ADDED_BYTES: usize = 9 + 10;
 
 /// From a shard's leader to a coordinator, who believes none of it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,12 +53,18 @@ impl<T, Ops> Timer<T, Ops> {
 }
 
 impl Timer {
-    /// `None` unless a client could have set it.
-    pub fn decode(bytes: &[u8], topology: &Topology) -> Option<Self> {
+    /// What a shard stores of an encoded timer, given any [`Change::SetBy`].
+    pub fn with_setter(mut encoded: Vec<u8>, setter: Option<AppId>) -> Vec<u8> {
+        setter.iter().for_each(|app| codec::encode_into(app, &mut encoded));
+        encoded
+    }
+
+    /// With the application that set it, if it names one. `None` unless a client could have set it.
+    pub fn decode(bytes: &[u8], topology: &Topology) -> Option<(Self, Option<AppId>)> {
         let limits = topology.limits();
-        length("ops", bytes.len(), limits.value_bytes + LENGTHENING_BYTES).ok()?;
-        let Timer::<Text, Vec<_>> { set_by, partition, key, after_ms, ops } =
-            codec::decode(bytes).ok()?;
+        length("ops", bytes.len(), limits.value_bytes + ADDED_BYTES).ok()?;
+        let (Timer::<Text, Vec<_>> { set_by, partition, key, after_ms, ops }, rest) =
+            codec::decode_first(bytes).ok()?;
         let ops = Vec::from_iter(ops.into_iter().map(|(store, action)| {
             let action = match action {
                 PlainAction::Kv(op) => Action::Kv(op),
@@ -69,7 +76,8 @@ impl Timer {
         }));
         let is_sound =
             ops.len() < limits.ops && ops.iter().all(|op| check::op(topology, op).is_ok());
-        is_sound.then_some(Self { set_by, partition, key, after_ms, ops })
+        let setter = signer(&ops).or_else(|| codec::decode(rest).ok());
+        is_sound.then_some((Self { set_by, partition, key, after_ms, ops }, setter))
     }
 
     /// The timer's own operations come last. So a shard that lacks a pledge evaluates none of them, and
@@ -130,12 +138,28 @@ fn seal(
             op.action = signed;
         }
     }
+    let (partition, key) = (&*partition, &*key);
     let timer = Timer { set_by: (txn.id, index), partition, key, after_ms: *after_ms, ops: &ops };
     let encoded = codec::encode(&timer);
     length("ops", encoded.len(), topology.limits().value_bytes)?;
-    *seal = Seal::of(&op.store, &encoded);
+    let names_setters = topology.layout().versions.active >= ClusterVersion::TIMERS_SETTERS;
+    let setter =
+        (names_setters && txn.app != AppId::default() && signer(ops).is_none()).then_some(txn.app);
+    *seal = Seal::of(&op.store, &Timer::with_setter(encoded, setter));
     pledges.extend(at_each_partition(ops, Change::Pledge(*seal)));
+    pledges.extend(setter.map(|app| {
+        let note = timer::Op {
+            partition: partition.clone(),
+            key: key.clone(),
+            change: Change::SetBy(*seal, app),
+        };
+        Op { store: op.store.clone(), action: Action::Timer(note) }
+    }));
     Ok(())
+}
+
+fn signer(ops: &[Op]) -> Option<AppId> {
+    ops.iter().find_map(|op| if let Action::Signed(app, _) = op.action { Some(app) } else { None })
 }
 
 fn at_each_partition(ops: &[Op], change: Change) -> impl Iterator<Item = Op> {

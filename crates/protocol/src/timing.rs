@@ -14,6 +14,9 @@ pub const PROMISE: Duration = Duration::from_secs(5);
 
 /// An older copy of the registry lets nobody at data. This bounds how long a revoked token can work.
 pub const TOKEN_LEASE: Duration = Duration::from_secs(10);
+/// A new token is handed out this long after it was registered. So a copy that was asked for more
+/// recently has every token that anyone holds, and only such a copy may call a token unknown.
+pub const TOKEN_SETTLING: Duration = Duration::from_secs(1);
 
 /// A shut window probes its group after this much silence, and a gateway repeats its ping.
 pub const PROBE_AFTER: Duration = Duration::from_millis(100);

@@ -23,4 +23,4 @@ pub use keys::Keys;
 pub use lifetime::{Lifetime, Phase, Position};
 pub use reception::Reception;
 pub use ticket::Ticket;
-pub use token::{APP_HEADER, ROOT_APP, Token, app_id};
+pub use token::{APP_HEADER, Token};

@@ -3,7 +3,7 @@
 use std::{fmt, str::FromStr};
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
-use ledgerline_model::{AppId, Invalid};
+use ledgerline_model::Invalid;
 use ring::digest::{SHA256, digest};
 use ring::{hmac, rand};
 
@@ -54,13 +54,5 @@ impl fmt::Debug for Token {
     }
 }
 
-/// The root token's application.
-pub const ROOT_APP: &str = "root";
 /// The header in which an administrator names the application whose ids it means.
 pub const APP_HEADER: &str = "ledgerline-app";
-
-/// The space of transaction ids that belongs to the application of this name.
-pub fn app_id(name: &str) -> AppId {
-    let hash = digest(&SHA256, name.as_bytes());
-    AppId(u64::from_be_bytes(*hash.as_ref().first_chunk().expect("SHA-256 gives 32 bytes")))
-}

@@ -114,6 +114,17 @@ fn prepare(op: &timer::Op, set_by: (TxnId, u16), draft: &mut Draft) -> Result<()
         Change::Redeem(seal) => require(remove(&pledge(seal), draft)?),
         Change::Release(seal) => remove(&pledge(seal), draft).map(drop),
         Change::Lengthened(_) => Ok(()),
+        Change::SetBy(seal, app) => {
+            let row = draft.get(&key_of(partition, key))?.map(|it| decode::<Row>(&it.value));
+            // The same transaction may have cancelled it.
+            let due = row.filter(|it| it.seal == seal).map(|it| it.state.due);
+            let place = Key::scheduled(due, seal, partition);
+            let Some(Value::Blob(timer)) = draft.get(&place)?.map(|it| it.value) else {
+                return require(false);
+            };
+            let signed = Timer::with_setter(timer.to_vec(), Some(app));
+            draft.write(&place, Some(Value::Blob(signed.into())))
+        }
         Change::Register(name, event) => {
             register(&Key::hidden(partition, REGISTRATION).then(&name.0), event, draft)
         }

@@ -8,12 +8,13 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use axum::http::{HeaderMap, header::AUTHORIZATION};
-use ledgerline_model::access::{Grant, Permission};
+use ledgerline_model::access::{Grant, Permission, REGISTRY_PREFIX, ROOT_APP, app_id};
 use ledgerline_model::{AppId, Invalid, NodeId, Rejection, Text, Topology};
 use ledgerline_protocol::{
-    Credential, EntryTag, Registry, Request, Response, removals, timing::TOKEN_LEASE,
+    Credential, EntryTag, Registry, Request, Response, removals,
+    timing::{TOKEN_LEASE, TOKEN_SETTLING},
 };
-use ledgerline_security::{APP_HEADER, ROOT_APP, Token, app_id};
+use ledgerline_security::{APP_HEADER, Token};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
@@ -22,16 +23,11 @@ use crate::auth::caller::{Caller, Need};
 use crate::auth::denial::Denial;
 use crate::auth::lease::Lease;
 
-/// In the registry, a token's hash follows this, and the value is its [`Grant`] in JSON.
-pub const REGISTRY_PREFIX: &str = "token/";
 /// The name of an application that has had a token revoked follows this. Its ids outlive its tokens.
 pub const APP_PREFIX: &str = "app/";
 
 const FETCH_INTERVAL: Duration = Duration::from_millis(250);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
-/// A new token is handed out this long after it was registered. So a copy that was asked for more
-/// recently has every token that anyone holds, and only such a copy may call a token unknown.
-pub const SETTLING: Duration = Duration::from_secs(1);
 
 pub struct Keyring {
     /// `None` on a cluster without authentication.
@@ -106,7 +102,7 @@ impl Keyring {
         let Some(copy) = self.copy.as_ref().map(watch::Sender::borrow) else { return Ok(()) };
         if copy.apps.contains_key(&app.alias()) || app == app_id(ROOT_APP) {
             Ok(())
-        } else if copy.asked.is_some_and(|asked| asked.elapsed() < SETTLING) {
+        } else if copy.asked.is_some_and(|asked| asked.elapsed() < TOKEN_SETTLING) {
             let problem = "no application of this name is known: see `ledgerline token list`";
             Err(Rejection::Forbidden(Invalid::new("app", problem)).into())
         } else {
@@ -124,7 +120,7 @@ impl Keyring {
         let age = copy.asked.map_or(Duration::MAX, |asked| asked.elapsed());
         match copy.callers.get(hash) {
             Some(caller) => Ok(caller.clone()),
-            None if age < SETTLING => Err(Rejection::Unauthenticated.into()),
+            None if age < TOKEN_SETTLING => Err(Rejection::Unauthenticated.into()),
             None => Err(Denial::Unverified),
         }
     }
@@ -173,11 +169,9 @@ impl Keyring {
     }
 }
 
-/// Each token's hash and grant. One that this version cannot understand allows nothing.
+/// Each token's hash and grant.
 pub fn grants(registry: &Registry) -> impl Iterator<Item = (&str, Grant)> {
-    registry.iter().filter_map(|(name, value)| {
-        Some((name.strip_prefix(REGISTRY_PREFIX)?, serde_json::from_slice(value).ok()?))
-    })
+    registry.iter().filter_map(|(name, value)| Grant::in_entry(name, value))
 }
 
 pub fn former_apps(registry: &Registry) -> impl Iterator<Item = &str> {

@@ -1,8 +1,9 @@
 //! Creating, listing and revoking tokens. The registry holds only their hashes.
 
 use axum::{Extension, Json};
-use ledgerline_model::access::{Grant, TokenEntry};
+use ledgerline_model::access::{Grant, REGISTRY_PREFIX, TokenEntry};
 use ledgerline_model::{Invalid, Rejection, Topology, limits};
+use ledgerline_protocol::timing::TOKEN_SETTLING;
 use ledgerline_protocol::{Registry, Request, Response, Unavailable, removals};
 use ledgerline_security::Token;
 use serde::Serialize;
@@ -13,7 +14,7 @@ use super::decode::{self, Body, Segment};
 use super::operate::{Done, done};
 use crate::Api;
 use crate::auth::caller::Caller;
-use crate::auth::keyring::{APP_PREFIX, REGISTRY_PREFIX, SETTLING, former_apps, grants};
+use crate::auth::keyring::{APP_PREFIX, former_apps, grants};
 use crate::problem::Problem;
 
 /// A token's id is the start of its hash.
@@ -84,7 +85,7 @@ pub async fn create(
         } else {
             let _ = done(response)?;
         }
-        sleep(SETTLING).await;
+        sleep(TOKEN_SETTLING).await;
         return Ok(Json(Created { id: hash[..ID_DIGITS].into(), token: token.reveal() }));
     }
     Err(Response::Unavailable(Unavailable::Overloaded).into())
@@ -117,7 +118,7 @@ pub async fn revoke(
         found.ok_or_else(|| Invalid::new("id", "is not that of a token in force"))?;
     remember(&api, &registry, grant.app).await;
     let done = done(register(&api, &caller, hash, None, &registry).await)?;
-    sleep(SETTLING).await;
+    sleep(TOKEN_SETTLING).await;
     Ok(done)
 }
 

@@ -4,9 +4,11 @@
 //! delays it. So the leader checks again, up to the instant at which it proposes the commit.
 //! The API layer fetches the registry several times a second, and the gateway sees it pass.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use ledgerline_protocol::timing::TOKEN_LEASE;
+use ledgerline_model::access::{Grant, Permission, ROOT_APP, app_id};
+use ledgerline_model::{AppId, Op, Operation, form::require};
+use ledgerline_protocol::timing::{TOKEN_LEASE, TOKEN_SETTLING};
 use ledgerline_protocol::{CommitPlan, Credential, EntryTag, Moment, Registry, removals};
 
 #[derive(Default)]
@@ -15,14 +17,42 @@ pub struct Tokens {
     asked: Moment,
     entries: BTreeSet<EntryTag>,
     removals: u64,
+    /// Of all of an application's tokens together.
+    permissions: BTreeMap<AppId, Vec<Permission>>,
+    is_loaded: bool,
 }
 
 impl Tokens {
     pub fn learn(&mut self, registry: &Registry, asked: Moment) {
-        if asked >= self.asked {
-            let entries = registry.keys().map(|name| EntryTag::of(name)).collect();
-            *self = Self { asked, entries, removals: removals(registry) };
+        if asked < self.asked {
+            return;
         }
+        let entries = registry.keys().map(|name| EntryTag::of(name)).collect();
+        if entries != self.entries {
+            self.permissions.clear();
+            for (_, grant) in registry.iter().filter_map(|(name, it)| Grant::in_entry(name, it)) {
+                self.permissions.entry(app_id(&grant.app)).or_default().extend(grant.permissions);
+            }
+        }
+        (self.asked, self.entries, self.removals) = (asked, entries, removals(registry));
+        self.is_loaded = true;
+    }
+
+    /// Whether the application could still send these, as it could when it put them in a timer.
+    /// `None` while the copy is too old to tell.
+    pub fn still_allow(&self, app: AppId, ops: &[Op], now: Moment) -> Option<bool> {
+        if app == app_id(ROOT_APP) {
+            return Some(true);
+        }
+        let permissions = self.permissions.get(&app).map_or(&[][..], Vec::as_slice);
+        let is_allowed = |op: &Op| {
+            let has =
+                |right, name: &str| permissions.iter().any(|it| it.allows(right, &op.store, name));
+            op.action.needs(|right, name| require(has(right, name), "token", "lacks it")).is_ok()
+        };
+        let allows = self.removals == 0 || ops.iter().all(is_allowed);
+        let oldest = if allows { TOKEN_LEASE } else { TOKEN_SETTLING };
+        (self.is_loaded && now - self.asked < oldest).then_some(allows)
     }
 
     /// Outcomes must be had without the catalog, so a `resolve` is refused only on this evidence.

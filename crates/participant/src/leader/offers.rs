@@ -347,7 +347,7 @@ impl Offers {
 fn shards_of(timer: &[u8], topology: &Topology) -> BTreeSet<GroupId> {
     work::charge(OFFER_WORK + BYTE_WORK * timer.len() as Work);
     let mut shards = BTreeSet::new();
-    for op in Timer::decode(timer, topology).into_iter().flat_map(|it| it.ops) {
+    for op in Timer::decode(timer, topology).into_iter().flat_map(|it| it.0.ops) {
         if let Some(store) = topology.store_named(&op.store) {
             shards.extend(op.action.partitions().map(|it| store.shard_of(it)));
         }
