@@ -1,6 +1,6 @@
 # A store that lied could fire a timer that was cancelled
 
-**Fixed, but for two cases.** It took a store node that had been taken over. No crash, old disk or lost message caused it.
+**Fixed, but for one case.** It took a store node that had been taken over. No crash, old disk or lost message caused it.
 
 **How it showed.** A cart is paid for, and its timer cancelled. The timer's shard never offers the cancellation for clearing, so [its pledges](../timers.md) stay. At the deadline it offers the timer, and votes for the firing.
 The honest ledger finds its pledge, and gives the buyer her money back. She keeps her order.
@@ -26,13 +26,28 @@ These were decided by argument, and only the last was built.
 
 **The price.** One row for each name that was ever used, of about 50 bytes and with none of the user's text. A cancellation needs one more shard. A transaction without timers gains no step and no byte.
 
-**What remains.** Whoever has both a timer's shard and its registrar can still do it. In a cluster that began with one store, a shard with over half of its slots can be both.
+**What remains.** Whoever has both a timer's shard and its registrar can still do it.
 A timer has no row if d786d35b set it, or if a restore made an added store its registrar. It cannot fire once its registrar has seen it cancelled, but a liar can still accept its cancellation after it has fired.
 
 **Tests.** In `timers.rs`, `a_store_node_cannot_fire_a_timer_that_has_been_cancelled` and the three after it.
 
+## A cluster that began with one store
+
+There a shard could be its own timers' registrar, and so refund a paid cart in a ledger that was added later. From cluster version 16 such a timer is registered in the first added store too, once that is open.
+
+To move the registrar would have dropped what the old rows knew. A plan that was made without the second one is marked, and is planned again as at the first upgrade. Otherwise a name that is set again through a gateway with an old layout would count as ended.
+It costs such clusters one more shard and one more row for each timer. The tests are `open::trust::a_store_that_is_its_own_registrar_cannot_fire_a_cancelled_timer_in_another` and the one after it.
+
 ## Still open
 
-Both cases under "What remains" move money in an honest ledger. No fix of either has been tried.
+A liar can accept the cancellation of a timer that has fired, if that timer never had a row.
 
-**Expected to fail:** `open::trust::a_store_that_is_its_own_registrar_cannot_fire_a_cancelled_timer_in_another` and `open::trust::a_store_cannot_have_a_lapsed_cart_paid_for_though_its_timer_was_never_registered`.
+To the registrar, that firing looks exactly like one of a timer that the liar has invented. So whatever it notes for the one, it notes for any number of the others.
+
+| option | verdict |
+|---|---|
+| Write a row for every firing | A liar fills an honest ledger's disk. |
+| The same, up to a quota | All the timers of one partition share a registrar's, so a quota that bounds a liar also stops honest carts from lapsing. |
+| Write it only if the timer has pledges in another store | It bounds the rows, and covers carts that move money. It needs a new operation, and misses a timer that touches only its own store, or fires before the upgrade is finished. Not built. |
+
+**Expected to fail:** `open::trust::a_store_cannot_have_a_lapsed_cart_paid_for_though_its_timer_was_never_registered`.

@@ -16,8 +16,7 @@ impl CommitPlan {
         self.has_timers_to_start = false;
         let (id, age_ms) = (self.key.id, arrival_ms.saturating_sub(self.key.id.unix_ms()));
         if age_ms > TIMER_GRACE.as_millis() as u64 {
-            let is_unregistered = self.is_unregistered();
-            self.revise(topology, is_unregistered, |steps| lengthen(steps, topology, id, age_ms));
+            self.revise(topology, self.omitted(), |steps| lengthen(steps, topology, id, age_ms));
         }
     }
 }

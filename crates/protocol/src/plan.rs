@@ -18,6 +18,15 @@ use crate::{ContentDigest, EntryTag, TxnKey, check, codec, registrar, timer, wor
 /// Marks the branches of a plan that concerns a timer and does not tell its registrar. It is a bit of
 /// [`Branch::risky_partition`], since nodes of cluster version 12 must be able to read such a plan.
 const UNREGISTERED: u16 = 1 << 15;
+/// The same for a second registrar.
+const WITHOUT_SECOND: u16 = 1 << 14;
+
+/// Which of its timers' registrars a plan does not tell.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Omitted {
+    pub first: bool,
+    pub second: bool,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CommitPlan {
@@ -41,7 +50,7 @@ pub struct CommitPlan {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Branch {
     pub shard: GroupId,
-    /// That of its riskiest operation, and a hash of that operation's partition, below [`UNREGISTERED`].
+    /// That of its riskiest operation, and a hash of that operation's partition, below [`WITHOUT_SECOND`].
     pub risk: Risk,
     pub risky_partition: u16,
     /// An encoded [`BranchBody`].
@@ -102,9 +111,9 @@ impl CommitPlan {
         timer::seal_all(topology, key, &mut ops)?;
         // Each has the number of the operation that it goes with, which is blamed if it fails.
         let registrations = Vec::from_iter(
-            (0..)
-                .zip(&*ops)
-                .filter_map(|(index, op)| Some((index, registrar::registration(topology, op)?))),
+            (0..).zip(&*ops).filter(|(_, op)| matches!(op.action, Action::Timer(_))).flat_map(
+                |(index, op)| registrar::registrations(topology, op).map(move |it| (index, it)),
+            ),
         );
 
         let mut bodies = ByShard::new();
@@ -131,9 +140,9 @@ impl CommitPlan {
             riskiest.consider(Risk::Stale, read.query.partition());
         }
 
-        let is_unregistered = !registrar::registers_settings(topology)
-            && ops.iter().any(|op| matches!(op.action, Action::Timer(_)));
-        let branches = encode_together(&bodies.0, is_unregistered);
+        let has_timers = ops.iter().any(|op| matches!(op.action, Action::Timer(_)));
+        let omitted = if has_timers { registrar::omitted(topology) } else { Omitted::default() };
+        let branches = encode_together(&bodies.0, omitted);
         let digest =
             ContentDigest::of(txn.id, &ops[..txn.ops.len()], snapshot, &reads, conditions_first);
         let has_timers_to_start = ops.iter().any(|op| !op.action.later().is_empty());
@@ -154,16 +163,19 @@ impl CommitPlan {
         self.branches.iter().map(|branch| branch.body.len()).sum()
     }
 
-    /// It may be wrongly so if an earlier build made it, whose plans have no registrations either.
-    pub(crate) fn is_unregistered(&self) -> bool {
-        self.branches.first().is_some_and(|it| it.risky_partition & UNREGISTERED != 0)
+    /// It may be wrongly so if an earlier build made it, whose plans have no such registrations either.
+    pub(crate) fn omitted(&self) -> Omitted {
+        let has = |bit: u16| self.branches.first().is_some_and(|it| it.risky_partition & bit != 0);
+        Omitted { first: has(UNREGISTERED), second: has(WITHOUT_SECOND) }
     }
 }
 
 pub(crate) fn encode_together(
     bodies: &[(GroupId, (impl Serialize, Riskiest))],
-    is_unregistered: bool,
+    omitted: Omitted,
 ) -> Arc<[Branch]> {
+    let marks =
+        u16::from(omitted.first) * UNREGISTERED + u16::from(omitted.second) * WITHOUT_SECOND;
     let (mut all, lengths) = codec::encode_shared(|all| {
         let encode = |(_, (body, _)): &(_, (_, _))| {
             let start = all.len();
@@ -175,7 +187,7 @@ pub(crate) fn encode_together(
     let branch = |((shard, (_, riskiest)), &length): (&(_, (_, Riskiest)), _)| Branch {
         shard: *shard,
         risk: riskiest.0,
-        risky_partition: riskiest.partition_hash() | if is_unregistered { UNREGISTERED } else { 0 },
+        risky_partition: riskiest.partition_hash() | marks,
         body: all.split_to(length),
     };
     bodies.iter().zip(&lengths).map(branch).collect()
@@ -194,7 +206,7 @@ impl<'a> Riskiest<'a> {
 
     /// The hash's high bits, since its low ones choose the shard.
     fn partition_hash(&self) -> u16 {
-        (partition_hash(self.1) >> 48) as u16 & !UNREGISTERED
+        (partition_hash(self.1) >> 48) as u16 & !(UNREGISTERED | WITHOUT_SECOND)
     }
 }
 

@@ -6,9 +6,9 @@ use std::sync::LazyLock;
 
 use ledgerline_model::layout::{ClusterVersion, SLOTS};
 use ledgerline_model::timer::{self, Change, Event, Seal};
-use ledgerline_model::{Action, Op, StoreKind, Text, Topology, partition_hash};
+use ledgerline_model::{Action, Op, Store, StoreKind, Text, Topology, partition_hash};
 
-use crate::codec;
+use crate::{codec, plan::Omitted};
 
 /// The slots are divided into so many ranges of equal width.
 const RANGES: usize = 256;
@@ -28,9 +28,38 @@ pub(crate) fn registers_settings(topology: &Topology) -> bool {
     topology.layout().versions.required >= ClusterVersion::REGISTRARS
 }
 
+/// The first two stores, if the cluster began with fewer. Each is then a registrar for the other, unless it is one anyway.
+fn pair(topology: &Topology) -> Option<&[Store]> {
+    let is_due = topology.file().stores.len() < 2
+        && topology.layout().versions.active >= ClusterVersion::SECOND_REGISTRARS;
+    topology.stores().get(..2).filter(|pair| is_due && pair.iter().all(|it| !it.is_forming))
+}
+
+pub(crate) fn has_second_registrars(topology: &Topology) -> bool {
+    pair(topology).is_some()
+}
+
+/// The registrations that a later layout may call for, and this one does not.
+pub(crate) fn omitted(topology: &Topology) -> Omitted {
+    Omitted {
+        first: !registers_settings(topology),
+        second: topology.file().stores.len() < 2 && !has_second_registrars(topology),
+    }
+}
+
 /// What must go with an operation that sets, cancels or fires a timer.
 #[inline]
-pub(crate) fn registration(topology: &Topology, op: &Op) -> Option<Op> {
+pub(crate) fn registrations(topology: &Topology, op: &Op) -> impl Iterator<Item = Op> + use<> {
+    let first = registration(topology, op);
+    let second = first.as_ref().filter(|it| it.store == op.store).and_then(|own| {
+        let other = pair(topology)?.iter().find(|it| *it.name != *op.store)?;
+        Some(Op { store: other.name.as_str().into(), action: own.action.clone() })
+    });
+    first.into_iter().chain(second)
+}
+
+#[inline]
+fn registration(topology: &Topology, op: &Op) -> Option<Op> {
     let Action::Timer(timer::Op { partition, key, change }) = &op.action else { return None };
     let ends = topology.layout().versions.active >= ClusterVersion::REGISTRARS;
     let event = match *change {

@@ -3,9 +3,9 @@
 //!
 //! The id, the digest and the operations' numbers stay, so a client cannot tell which plan was carried out.
 
-use ledgerline_model::{GroupId, Op, Operation, Query, Timestamp, Topology};
+use ledgerline_model::{Action, GroupId, Op, Operation, Query, Timestamp, Topology, timer::Change};
 
-use crate::plan::{ByShard, Riskiest, encode_together};
+use crate::plan::{ByShard, Omitted, Riskiest, encode_together};
 use crate::{
     BranchBody, CommitPlan, ReadPart, ReadPlan, Risk, Step, codec, probe, registrar, work,
 };
@@ -18,12 +18,21 @@ pub(crate) fn store_of(topology: &Topology, shard: GroupId) -> &ledgerline_model
     &topology.stores()[topology.group(shard).store().expect("a shard")]
 }
 
-fn registration(topology: &Topology, shard: GroupId, step: &Step) -> Option<(GroupId, Step)> {
-    let store = store_of(topology, shard).name.as_str().into();
-    let Op { store, action } =
-        registrar::registration(topology, &Op { store, action: step.action.clone() })?;
-    let registrar = topology.store_named(&store)?.shard_of(action.partitions().next()?);
-    Some((registrar, Step { op: step.op, leg: 0, action }))
+/// Replaces any registrations by those that the topology calls for.
+fn register(topology: &Topology, steps: &mut Vec<(GroupId, Step)>) {
+    steps.retain(|(_, it)| !matches!(&it.action, Action::Timer(op) if matches!(op.change, Change::Register(..))));
+    let mut added = Vec::new();
+    for (shard, step) in &*steps {
+        let op = Op {
+            store: store_of(topology, *shard).name.as_str().into(),
+            action: step.action.clone(),
+        };
+        added.extend(registrar::registrations(topology, &op).filter_map(|Op { store, action }| {
+            let registrar = topology.store_named(&store)?.shard_of(action.partitions().next()?);
+            Some((registrar, Step { op: step.op, leg: 0, action }))
+        }));
+    }
+    steps.append(&mut added);
 }
 
 impl CommitPlan {
@@ -34,11 +43,15 @@ impl CommitPlan {
 
     /// `latest` is the version of the latest layout that any node has.
     pub fn may_lack_registrations(&self, topology: &Topology, latest: Timestamp) -> bool {
-        self.is_unregistered() && latest > topology.version() || self.lacks_registrations(topology)
+        let Omitted { first, second } = self.omitted();
+        (first || second && topology.file().stores.len() < 2) && latest > topology.version()
+            || self.lacks_registrations(topology)
     }
 
     fn lacks_registrations(&self, topology: &Topology) -> bool {
-        self.is_unregistered() && registrar::registers_settings(topology)
+        let Omitted { first, second } = self.omitted();
+        first && registrar::registers_settings(topology)
+            || second && registrar::has_second_registrars(topology)
     }
 
     /// Returns whether it has changed. The topology must know each of its shards.
@@ -48,11 +61,10 @@ impl CommitPlan {
         }
         probe!("a commit is planned again for its shards' heirs");
         let is_to_register = self.lacks_registrations(topology);
-        self.revise(topology, self.is_unregistered() && !is_to_register, |steps| {
+        let omitted = if is_to_register { registrar::omitted(topology) } else { self.omitted() };
+        self.revise(topology, omitted, |steps| {
             if is_to_register {
-                let added =
-                    steps.iter().filter_map(|(shard, it)| registration(topology, *shard, it));
-                steps.extend(Vec::from_iter(added));
+                register(topology, steps);
             }
         });
         true
@@ -62,7 +74,7 @@ impl CommitPlan {
     pub(crate) fn revise(
         &mut self,
         topology: &Topology,
-        is_unregistered: bool,
+        omitted: Omitted,
         change: impl FnOnce(&mut Vec<(GroupId, Step)>),
     ) {
         work::charge(4 * self.bytes() as u64);
@@ -92,7 +104,7 @@ impl CommitPlan {
             body.reads.push(query);
             riskiest.consider(Risk::Stale, query.partition());
         }
-        self.branches = encode_together(&bodies.0, is_unregistered);
+        self.branches = encode_together(&bodies.0, omitted);
     }
 }
 

@@ -9,7 +9,7 @@ use ledgerline_sim::{Setup, Shape, clients::ops, ms};
 
 use super::{COORDINATORS, DECISION};
 use crate::timers::{fire_with_a_false_vote, with_false_votes};
-use crate::{C2, LOST_TRACK, ORDERS, Script};
+use crate::{C1, C2, LOST_TRACK, ORDERS, Script};
 
 fn balance(script: &mut Script, account: &str) -> Option<i64> {
     let query = Query::Ledger(ledger::Query::Balance { account: account.into() });
@@ -20,9 +20,7 @@ fn balance(script: &mut Script, account: &str) -> Option<i64> {
 }
 
 /// The cluster began with seats alone, so that is its own timers' registrar.
-// Known issue: lying-store-fires-a-cancelled-timer
 #[test]
-#[should_panic(expected = "the ledger has refunded a cart that was paid for")]
 fn a_store_that_is_its_own_registrar_cannot_fire_a_cancelled_timer_in_another() {
     let mut script = Script::with(Setup::steady(Shape::default()).with_room_to_grow(3));
     script.order_a_ledger();
@@ -44,6 +42,24 @@ fn a_store_that_is_its_own_registrar_cannot_fire_a_cancelled_timer_in_another() 
     fire_with_a_false_vote(&mut script, &timer).unwrap();
     let held = balance(&mut script, "held");
     assert!(held == Some(30), "the ledger has refunded a cart that was paid for");
+}
+
+#[test]
+fn a_name_that_is_set_again_by_a_plan_from_before_the_second_store_can_be_cancelled() {
+    let mut script = Script::with(Setup::steady(Shape::default()).with_room_to_grow(3));
+    let set = || vec![ops::set_timer("ann", "cart", 600_000, vec![], "cart")];
+    let cancel = || vec![ops::cancel_timer("ann", "cart")];
+    script.run_for(ms(3_000));
+    script.hold(|(from, _), sent| from == C1 && sent.contains("CommitPlan"));
+    script.begin(C1, set());
+    script.order_a_ledger();
+    assert!(script.comes_true_within(ms(3_000), Script::has_a_ledger), "{LOST_TRACK}");
+    script.run_for(ms(500));
+    script.commit(C2, set()).unwrap();
+    script.commit(C2, cancel()).unwrap();
+    script.release();
+    script.run_for(ms(500));
+    script.commit(C2, cancel()).unwrap();
 }
 
 // Known issue: lying-store-fires-a-cancelled-timer
