@@ -286,6 +286,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [undone-list-repeats-payments](undone-list-repeats-payments.md): The undone list repeated payments
 - [unread-health-watch-hangs-readyz](unread-health-watch-hangs-readyz.md): An unread health watch hung `/readyz`
 - [upgrade-takes-an-old-loss-for-new](upgrade-takes-an-old-loss-for-new.md): An upgrade took an old loss for new
+- [upgraded-cluster-heals-into-one-zone](upgraded-cluster-heals-into-one-zone.md): An upgraded cluster healed into one zone
 - [vouch-overrides-a-later-layout](vouch-overrides-a-later-layout.md): A vouch for a reboot gave up a later layout
 - [witness-of-the-release-passes-for-an-original](witness-of-the-release-passes-for-an-original.md): A copy of the release's witness passed for an original
 - [woken-leader-lifts-a-closing](woken-leader-lifts-a-closing.md): A leader that woke alone lifted its group's closing

@@ -194,6 +194,7 @@ impl Census {
                 || topology.is_leaving(holder)
                 || group.tenure(member).since > Timestamp::default()
                     && (group.store().is_none()
+                        || Zones::has_strayed(topology, group, member)
                         || !Zones::Sparable.allow(topology, group, member, holder))
         })
     }

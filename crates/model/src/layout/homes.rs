@@ -29,6 +29,31 @@ impl Zones {
             || self == Self::NoWorse && topology.node(from).zone == *zone
             || self == Self::Any
     }
+
+    /// The member's first host, if the cluster may have zones that nobody has named. The first cluster files
+    /// were laid out by zone and recorded none, so their own placing is the only one that is known to be safe.
+    pub fn only_safe_host<'a>(
+        topology: &'a Topology,
+        group: &Group,
+        member: usize,
+    ) -> Option<&'a str> {
+        let file = topology.file();
+        if !file.first_version.is_first() || file.nodes.iter().any(|it| it.zone.is_some()) {
+            return None;
+        }
+        let shards = file.stores.iter().flat_map(|store| &store.shards);
+        let mut groups = [&file.catalog].into_iter().chain(&file.decision_groups).chain(shards);
+        let first = topology.node_named(&groups.nth(group.id.0.into())?[member])?;
+        let host = topology.node(first).host();
+        // One machine is in one zone.
+        (topology.host_of(first) == host && !topology.is_leaving(first)).then_some(host)
+    }
+
+    /// Whether the member has left [that](Self::only_safe_host).
+    pub fn has_strayed(topology: &Topology, group: &Group, member: usize) -> bool {
+        Self::only_safe_host(topology, group, member)
+            .is_some_and(|it| it != topology.host_of(group.members[member]))
+    }
 }
 
 pub struct Homes<'a> {

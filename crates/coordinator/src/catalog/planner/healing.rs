@@ -24,6 +24,8 @@ enum Reason {
     Leaving,
     /// An earlier move has left its zone with more than the group can spare.
     Zone,
+    /// It may have, for all that the cluster knows of its zones.
+    Strayed,
     /// An earlier move may have left a coordinator with more than its share.
     Balance,
 }
@@ -77,11 +79,18 @@ pub fn with_members_moved(view: View) -> Option<Layout> {
             _ if moved.contains(&group.id) => continue,
             Reason::Silent if census.absence(group, member) >= long => Zones::Any,
             Reason::Zone => Zones::Sparable,
+            Reason::Strayed => Zones::Any,
             _ => Zones::NoWorse,
         };
+        let safe_host =
+            Zones::only_safe_host(topology, group, member).filter(|_| reason > Reason::Zone);
+        // A host that has failed only once need not prove itself.
+        let is_first_return =
+            reason == Reason::Strayed && group.tenure(member).follows == Some(Default::default());
         let will_do = |&to: &NodeId| {
             homes.can_copy(to)
-                && (reason <= Reason::Leaving || census.uptime(to) >= long)
+                && safe_host.is_none_or(|it| it == topology.host_of(to))
+                && (reason <= Reason::Leaving || is_first_return || census.uptime(to) >= long)
                 && (reason != Reason::Balance || homes.is_fairer(group, member, to))
         };
         let Some(to) = homes.best_first(group, member, zones).into_iter().find(will_do) else {
@@ -158,6 +167,8 @@ fn reason(view: View, group: &Group, member: usize) -> Option<Reason> {
         Reason::Silent
     } else if is_leaving {
         Reason::Leaving
+    } else if has_moved && Zones::has_strayed(topology, group, member) {
+        Reason::Strayed
     } else if has_moved && !Zones::Sparable.allow(topology, group, member, holder) {
         Reason::Zone
     } else if has_moved && group.store().is_none() {
