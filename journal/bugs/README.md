@@ -173,6 +173,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 
 **Fixed since `372662da`**
 
+- [absent-node-never-gets-the-layout](absent-node-never-gets-the-layout.md): A node that was away never got the layout
 - [added-hosts-outgrow-the-handshake](added-hosts-outgrow-the-handshake.md): Added hosts outgrew the handshake
 - [archiver-misses-a-hole-in-its-log](archiver-misses-a-hole-in-its-log.md): The archiver missed a hole in its log
 - [archiver-misses-an-accepted-loss](archiver-misses-an-accepted-loss.md): The archiver missed an accepted loss

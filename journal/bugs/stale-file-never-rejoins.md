@@ -1,11 +1,14 @@
-# An emptied node with an old cluster file never rejoins
+# An emptied node with an old cluster file never rejoined
 
-**Open.** [A check of the operator's commands](../runs/commands-in-sequence.md) found it.
+**Fixed in part.** [A check of the operator's commands](../runs/commands-in-sequence.md) found it.
 
-**How it shows.** Every coordinator in a host's cluster file has since been removed. The host loses its disk. A node that had been a spare never learns of its replica, though its peers know where it is. With the latest layout it rejoins.
+**How it showed.** Every coordinator in a host's cluster file had since been removed. The host lost its disk. A node that had been a spare never learned of its replica, though its peers knew where it was.
 
-**Cause.** A node takes layouts only from coordinators that it knows of.
+**Cause.** A node took layouts only from coordinators that it knew of.
 
-**Towards a fix.** Not tried. A peer's layout could be taken only with proof that the coordinators made it.
+**Fix.** It [takes the layout on which nodes of every store agree](absent-node-never-gets-the-layout.md).
 
-**Expected to fail:** `open::healing::an_emptied_node_rejoins_though_every_coordinator_in_its_file_has_been_removed`.
+**What remains.** It stays out if it reaches none of the nodes that it knows for some store, or if an upgrade has been finished that it has no note of, since a store node's word raises no cluster version.
+A coordinator takes no layout from store nodes at all. `status` names such a node, and says what to copy.
+
+**Tests.** `open::healing::an_emptied_node_rejoins_though_every_coordinator_in_its_file_has_been_removed`. The one after it is **expected to fail**.

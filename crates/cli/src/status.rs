@@ -4,6 +4,7 @@ mod advice;
 mod backfills;
 mod generation_ids;
 mod hosts;
+mod layouts;
 pub mod losses;
 mod restart;
 
@@ -143,6 +144,7 @@ impl View<'_> {
         lines.push(format!("\n{}", hosts::summary(&self.status.layout)));
         lines.push(format!("\n{}", generation_ids::summary(self.status)));
         lines.extend(backfills::summary(self.status));
+        lines.extend(layouts::summary(self.status));
         lines.extend(crate::upgrade::summary(self.status, self.topology.layout().versions));
         lines.push(format!("{up} of {} nodes answered. In doubt: {in_doubt}.", nodes.len()));
         for (group, status) in self.groups() {

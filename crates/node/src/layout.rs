@@ -50,6 +50,7 @@ impl Node {
     /// Somebody has called who may be such a node, but cannot prove it.
     pub fn handle_stranger(&mut self) {
         self.stranger_called = Some(self.now);
+        self.layout_news.second_hand.note_call(self.now);
     }
 
     /// Whether its cluster seems to run elsewhere, on hosts that this node has never heard of.

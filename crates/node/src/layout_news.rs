@@ -2,16 +2,20 @@
 //!
 //! The catalog's replicas take it from their logs. Coordinators take turns at telling each node which version
 //! they have, and a node that is behind fetches it from the one that told it. That needs no leader and no
-//! majority. Nobody takes a layout from a store node. A cluster that has never changed sends nothing.
+//! majority. Nobody takes one store node's word for a layout: see `second_hand`. A cluster that has never changed sends nothing.
 //!
 //! Coordinators on old disks tell nothing to the nodes that they have forgotten, whose commits they would report as
 //! aborted. So an added node that hears nothing calls on them, and they pass that on until they have its layout.
+
+mod second_hand;
 
 use std::{cell::LazyCell, sync::Arc, time::Duration};
 
 use ledgerline_model::layout::Layout;
 use ledgerline_model::{NodeId, Timestamp, Topology};
 use ledgerline_protocol::{AboutLayout, EncodedLayout, Every, LayoutMark, Message, Moment, Outbox};
+
+use self::second_hand::SecondHand;
 
 /// Each node is told this often, by one coordinator.
 const ROUND: Duration = Duration::from_millis(250);
@@ -46,6 +50,7 @@ pub struct LayoutNews {
     calls_at: Moment,
     /// On a coordinator, the latest layout of any node that it has forgotten.
     forgotten: LayoutMark,
+    pub second_hand: SecondHand,
 }
 
 impl LayoutNews {
@@ -63,6 +68,7 @@ impl LayoutNews {
             offered,
             calls_at: now,
             forgotten,
+            second_hand: SecondHand::default(),
         }
     }
 
@@ -82,14 +88,22 @@ impl LayoutNews {
         if matches!(message, AboutLayout::Have(it) if it >= self.forgotten.version)
             && topology.is_coordinator(from)
         {
-            self.calls_at = now + SILENCE;
+            (self.calls_at, self.second_hand) = (now + SILENCE, SecondHand::default());
         }
         match message {
-            AboutLayout::WantAfter(theirs) if theirs < own && topology.is_coordinator(self.me) => {
+            AboutLayout::WantAfter(theirs) if theirs < own => {
                 if self.encoded.version != own {
                     self.encoded = topology.layout().into();
                 }
                 return Some(AboutLayout::Here(self.encoded.clone()));
+            }
+            AboutLayout::Have(theirs) if theirs > own && !topology.has_node(from) => {
+                self.second_hand.note_call(now);
+            }
+            AboutLayout::Here(layout) if !topology.is_coordinator(from) => {
+                if self.second_hand.hear(from, &layout, topology, now) {
+                    self.offer(&layout, topology);
+                }
             }
             _ if !topology.is_coordinator(from) => {}
             AboutLayout::Have(theirs)
@@ -158,6 +172,7 @@ impl LayoutNews {
 
     pub fn tell(&mut self, topology: &Topology, now: Moment, out: &mut Outbox) {
         self.call(topology, now, out);
+        self.second_hand.ask(self.me, topology, now, out);
         let version = topology.version();
         let is_news = std::mem::replace(&mut self.announced, version) < version;
         if version == Timestamp::default() || !(is_news || self.rounds.is_due(now)) {

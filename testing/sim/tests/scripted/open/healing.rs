@@ -1,7 +1,7 @@
 //! The cluster has all that it needs to become whole, and waits for a person.
 
 use ledgerline_model::layout::{Change, NewStore};
-use ledgerline_model::{StoreKind, status::Standing};
+use ledgerline_model::{NodeId, StoreKind, status::Standing};
 use ledgerline_protocol::Request;
 use ledgerline_sim::healing::{is_whole_without, removal};
 use ledgerline_sim::{PAYMENTS, Setup, Shape, ms};
@@ -58,10 +58,19 @@ fn a_store_is_added_though_one_of_its_nodes_dies_before_it_has_formed() {
 }
 
 /// Its file lists it as a spare. Its peers and the new coordinators all know where it is.
+#[test]
+fn an_emptied_node_rejoins_though_every_coordinator_in_its_file_has_been_removed() {
+    rejoins_with_the_first_file(&[]);
+}
+
 // Known issue: stale-file-never-rejoins
 #[test]
 #[should_panic(expected = "with the first cluster file it stays out")]
-fn an_emptied_node_rejoins_though_every_coordinator_in_its_file_has_been_removed() {
+fn and_though_it_reaches_none_of_the_nodes_that_its_file_has_for_some_store() {
+    rejoins_with_the_first_file(&crate::ORDERS);
+}
+
+fn rejoins_with_the_first_file(out_of_reach: &[NodeId]) {
     // The simulator cannot add coordinators. It begins with them, and the old file leaves them out.
     let setup = Setup::steady(Shape::default());
     let old_file = setup.clone().with_spares(1, 0).topology;
@@ -75,6 +84,7 @@ fn an_emptied_node_rejoins_though_every_coordinator_in_its_file_has_been_removed
         |it: &mut Script| !COORDINATORS.iter().any(|&old| it.cluster.topology.has_node(old));
     assert!(script.comes_true_within(ms(20_000), are_gone), "{LOST_TRACK}");
 
+    script.cut(&[emptied], out_of_reach);
     let latest = script.cluster.topology.clone();
     let mut rejoins_with = |layout| {
         script.cluster.cut_power(emptied);
