@@ -1,6 +1,7 @@
 """The Debian package and the Helm chart, as far as they can be run without installing them."""
 
 import os
+import re
 import socket
 import subprocess
 from contextlib import ExitStack, suppress
@@ -10,7 +11,7 @@ import httpx
 import pytest
 import yaml
 
-from harness import BINARY, ROOT, eventually, running, tool
+from harness import BINARY, ROOT, dev, eventually, running, tool
 
 HOSTS = "db1.shop.svc@a,db2.shop.svc@b,db3.shop.svc@c"
 
@@ -31,9 +32,13 @@ def test_the_debian_packages_unit_runs_its_program(tmp_path):
 def render(directory, *options, namespace="shop"):
     init = [BINARY, "init", "--hosts", HOSTS, "--store", "gift_cards:kv:2", "--spares", "1"]
     plan = subprocess.check_output([*init, *options], cwd=directory, text=True)
+    return plan, render_file(directory, namespace)
+
+
+def render_file(directory, namespace="shop"):
     helm = [tool("helm"), "template", "tickets", ROOT / "packaging/helm", "--namespace", namespace]
     helm += ["--set", "image=ledgerline", "--set-file", "cluster=cluster.toml"]
-    return plan, subprocess.run(helm, cwd=directory, capture_output=True, text=True)
+    return subprocess.run(helm, cwd=directory, capture_output=True, text=True)
 
 
 def of_kind(kind, rendered):
@@ -71,6 +76,21 @@ def test_the_chart_refuses_hosts_that_its_services_would_not_answer_for(tmp_path
     _, rendered = render(tmp_path, namespace="other")
     assert rendered.returncode == 1
     assert "Give `init` hosts like db1.other.svc" in rendered.stderr
+
+
+def test_the_chart_leaves_out_a_removed_host_even_after_another_has_been_added(tmp_path):
+    with dev(tmp_path / "cluster", "--spares", "2") as cluster:
+        for words in ("remove spare-0", "add 127.0.74.9 --spares 1 --coordinators 0"):
+            subprocess.run([BINARY, "host", *words.split()], env=cluster.env, check=True)
+        text = (cluster.directory / "cluster.toml").read_text()
+    # Each node gets a host of its own.
+    text = re.sub(r'(name = "(.*)"\npeer = ")[^:]*', r"\1\2.shop.svc", text)
+    (tmp_path / "cluster.toml").write_text(text)
+    rendered = render_file(tmp_path)
+    pods = of_kind("StatefulSet", rendered)
+    assert [it for it in pods if it.startswith("spare")] == ["spare-1", "spare-2"]
+    budget = of_kind("PodDisruptionBudget", rendered)["tickets"]["spec"]
+    assert budget["minAvailable"] == len(pods) - 1
 
 
 def free_address():

@@ -185,6 +185,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [bench-writes-to-real-data](bench-writes-to-real-data.md): `bench` wrote to real data
 - [blocking-transact-skips-an-async-body](blocking-transact-skips-an-async-body.md): `transact` skipped an async body in a `lambda`
 - [carts-never-lapse-without-a-zone](carts-never-lapse-without-a-zone.md): No cart lapsed while a zone was lost
+- [chart-runs-removed-hosts](chart-runs-removed-hosts.md): The chart ran removed hosts
 - [checks-make-an-undone-line-too-long](checks-make-an-undone-line-too-long.md): Checks made an undone line too long
 - [client-keeps-a-wrong-clock](client-keeps-a-wrong-clock.md): Clients kept a clock that had been wrong
 - [clients-misread-an-authority-with-a-mark](clients-misread-an-authority-with-a-mark.md): Clients misread a `ca.crt` with a byte-order mark

@@ -1,11 +1,12 @@
-# The chart runs removed hosts
+# The chart ran removed hosts
 
-**This is open.** No fix has been tried yet.
+**Fixed.** **Found by** an independent check of public bug reports and outside documentation.
 
-**Found** by an independent check of public bug reports and outside documentation.
+**How it showed.** After `host remove`, the Helm chart still rendered that host's pods, and its disruption budget then allowed no eviction.
 
-**How it shows.** After `host remove`, the Helm chart still renders that host's pods, and its disruption budget then allows no eviction.
+**Cause.** The chart rendered every host in the cluster file, and nothing there said that one had gone.
 
-**Cause.** The chart renders every host in the cluster file, and neither the file nor a value says that one has gone.
+**Fix.** `host remove` ends by adding `# Removed: NAME` to the file for each node. Later commands keep those lines, and the chart leaves those nodes out.
+It is a comment because released nodes and Rust clients refuse a field that they do not know. The entries cannot go, since the fingerprint covers the first nodes.
 
-**Expected to fail:** [`chart-runs-removed-hosts.py`](../../testing/defects/chart-runs-removed-hosts.py).
+**Tests.** `test_the_chart_leaves_out_a_removed_host_even_after_another_has_been_added`, and [`chart-runs-removed-hosts.py`](../../testing/defects/chart-runs-removed-hosts.py).

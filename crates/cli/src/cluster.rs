@@ -135,7 +135,20 @@ pub fn lock(path: &Path) -> Result<File> {
 pub fn save(file: &ClusterFile, path: &Path) -> Result<()> {
     let refusal = || format!("{} would be invalid, so it has not been written", path.display());
     Topology::new(file.clone()).with_context(refusal)?;
-    replace(path, &file.to_toml())
+    let old = fs::read_to_string(path).unwrap_or_default();
+    let removals = old.lines().filter(|it| it.starts_with(REMOVED));
+    replace(path, &removals.fold(file.to_toml(), |text, line| text + line + "\n"))
+}
+
+/// Begins a comment that names a node, for the Helm chart. Earlier builds would refuse a new field.
+pub const REMOVED: &str = "# Removed: ";
+
+pub fn note_removals(names: &[String], path: &Path) -> Result<()> {
+    let _turn = lock(path)?;
+    let old = fs::read_to_string(path)?;
+    let lines = names.iter().map(|name| format!("{REMOVED}{name}"));
+    let new = lines.filter(|line| old.lines().all(|it| it != line));
+    replace(path, &new.fold(format!("{}\n", old.trim_end()), |text, line| text + &line + "\n"))
 }
 
 pub fn replace(path: &Path, text: &str) -> Result<()> {

@@ -5,6 +5,7 @@
 
 {{- $hosts := dict }}
 {{- range concat $file.node (default list $file.spare) }}
+  {{- if regexMatch (printf "(?m)^# Removed: %s\\s*$" .name) $.Values.cluster }}{{ continue }}{{ end }}
   {{- $pattern := printf "^[a-z]([-a-z0-9]*[a-z0-9])?\\.%s\\.svc(\\..+)?:[0-9]+$" $.Release.Namespace }}
   {{- if not (regexMatch $pattern .peer) }}
     {{- fail (printf "%s is at %s. Give `init` hosts like db1.%s.svc" .name .peer $.Release.Namespace) }}

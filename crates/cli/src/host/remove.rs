@@ -9,7 +9,7 @@ use ledgerline_model::layout::{OldHost, Pool};
 use ledgerline_model::overview::ClusterStatus;
 use ledgerline_model::{NodeId, Topology};
 
-use crate::cluster::ClusterArg;
+use crate::cluster::{ClusterArg, REMOVED, note_removals};
 
 const POLL: Duration = Duration::from_millis(500);
 
@@ -42,11 +42,19 @@ impl Remove {
             say!("The nodes that {} still has will stay.", host.host);
             return Ok(());
         }
-        watch(client, &host, Duration::from_secs(self.timeout_s)).await
+        let names = watch(client, &host, Duration::from_secs(self.timeout_s)).await?;
+        if let Err(error) = note_removals(&names, self.cluster.path()) {
+            note!(
+                "If the Helm chart runs the cluster, add a line `{REMOVED}NAME` to its file for each node: {error:#}"
+            );
+        }
+        say!("{} has been removed. Do not start its nodes again: {}", host.host, names.join(" "));
+        Ok(())
     }
 }
 
-async fn watch(mut client: Client, host: &OldHost, patience: Duration) -> Result<()> {
+/// Returns the names of the nodes that have gone.
+async fn watch(mut client: Client, host: &OldHost, patience: Duration) -> Result<Vec<String>> {
     let (mut told, mut told_at) = (String::new(), Instant::now());
     loop {
         client = client.refreshed().await;
@@ -54,9 +62,7 @@ async fn watch(mut client: Client, host: &OldHost, patience: Duration) -> Result
         let (removed, left): (Vec<_>, Vec<_>) =
             host.nodes(topology.layout()).into_iter().partition(|it| it.pool == Pool::Removed);
         if left.is_empty() {
-            let names = Vec::from_iter(removed.iter().map(|it| &*it.name)).join(" ");
-            say!("{} has been removed. Do not start its nodes again: {names}", host.host);
-            return Ok(());
+            return Ok(removed.iter().map(|it| it.name.clone()).collect());
         }
         if let Ok(status) = client.status().await.context("asking for the status") {
             let progress =
