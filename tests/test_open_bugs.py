@@ -169,7 +169,6 @@ def test_a_client_in_use_outlasts_the_coordinator_that_it_was_given(tmp_path):
                 raise StillBroken("five coordinators serve, and the client reaches none")
 
 
-@known_issue("removed-node-runs-on")
 def test_a_node_that_was_removed_while_it_was_down_exits_when_it_returns(tmp_path):
     with dev(tmp_path / "cluster", "--spares", "1") as cluster:
         cluster.kill("spare-0")

@@ -251,6 +251,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [python-misreads-a-joined-authority](python-misreads-a-joined-authority.md): Python and TypeScript misread a joined `ca.crt`
 - [python-returns-to-a-frozen-coordinator](python-returns-to-a-frozen-coordinator.md): The Python client went back to a frozen coordinator
 - [python-sale-ends-in-runtime-error](python-sale-ends-in-runtime-error.md): A sale in Python ended in a `RuntimeError`
+- [removed-node-runs-on](removed-node-runs-on.md): A node that was removed while it was down ran on
 - [replay-after-a-loss-sells-a-seat-twice](replay-after-a-loss-sells-a-seat-twice.md): A replay after a loss sold a seat twice
 - [replay-sells-a-seat-twice-in-silence](replay-sells-a-seat-twice-in-silence.md): A replay sold a seat twice in silence
 - [restart-breaks-a-pin](restart-breaks-a-pin.md): A restart broke a pin

@@ -80,6 +80,7 @@ impl CoreThread {
                 Arrival::Gone(peer) => node.handle_peer_gone(peer),
                 Arrival::Forgotten(layout) => node.handle_forgotten_node(layout),
                 Arrival::Stranger => node.handle_stranger(),
+                Arrival::Removed => return Err(site::Removed.into()),
                 Arrival::Tickets(tickets) => site.keep_tickets(&tickets),
                 Arrival::GoneBack => return Err(node.handle_gone_back().into()),
             }

@@ -44,3 +44,14 @@ pub fn layout_of(
     let has_ticket = tls.zip(hello.ticket).is_some_and(|(tls, it)| tls.has_given(&it, &identity));
     (has_ticket || stream.may_be(&identity)).then_some(hello.layout)
 }
+
+/// Whether a refused hello is from a node that has missed its removal.
+pub fn is_of_a_removed_node(
+    (payload, newest): (&[u8], ClusterVersion),
+    stream: &Stream,
+    topology: &Topology,
+) -> bool {
+    let is_its_own = |name| stream.may_be(&tls::identity(&topology.file().id, name));
+    let Ok(hello) = Hello::decode(payload, newest) else { return false };
+    hello.removed_sender(topology).is_some_and(is_its_own)
+}

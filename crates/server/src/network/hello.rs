@@ -82,6 +82,12 @@ impl Hello {
         (is_ours && !is_known).then_some(&self.from)
     }
 
+    /// The same, if the topology has removed it.
+    pub fn removed_sender(&self, topology: &Topology) -> Option<&str> {
+        let is_ours = self.fingerprint == topology.fingerprint();
+        (is_ours && topology.has_removed(&self.from)).then_some(&self.from)
+    }
+
     /// Returns the sender if this hello fits `ours`, and otherwise what an operator should hear.
     pub fn check(&self, ours: &Self, topology: &Topology) -> Result<NodeId, String> {
         let Self { cluster_id, from, .. } = self;

@@ -74,6 +74,8 @@ pub enum Arrival<M> {
     Forgotten(LayoutMark),
     /// A caller goes by another authority, as a host does that was added or has new keys.
     Stranger,
+    /// A coordinator says that this node is no longer part of the cluster.
+    Removed,
     /// They have changed, and are to be kept for the next start.
     Tickets(Tickets),
 }
@@ -337,6 +339,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
             connection.write()?;
         }
         let (mut peer, mut chain, mut greeting) = (connection.peer, connection.chain, None);
+        let mut is_removed = false;
         let result =
             connection.read(&mut self.scratch, intake, |content, stream, payload, intake| {
                 let malformed = |error| Closed::Refused(format!("malformed message: {error}"));
@@ -357,6 +360,9 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
                         {
                             arrivals.push(Arrival::Tickets(self.tickets.clone()));
                         }
+                        if matches!(note, Note::Removed) && topology.is_coordinator(from) {
+                            arrivals.push(Arrival::Removed);
+                        }
                         let checked = peers[from].receipts.check(note, &mut chain);
                         if checked == Err(GoneBack::Me) {
                             arrivals.push(Arrival::GoneBack);
@@ -375,6 +381,11 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
                                 topology,
                             );
                             arrivals.extend(layout.map(Arrival::Forgotten));
+                            is_removed = forgotten::is_of_a_removed_node(
+                                (payload, self.newest),
+                                stream,
+                                topology,
+                            );
                         }
                         let (node, theirs) = sender.map_err(Closed::Refused)?;
                         if theirs.required() > self.required {
@@ -392,6 +403,10 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
                     frame::PAYLOAD_BYTES
                 })
             });
+        if is_removed && topology.is_coordinator(self.me) {
+            connection.queue(&mut frame::note(&Note::Removed));
+            connection.write()?;
+        }
         if chain.is_cleared && !connection.chain.is_cleared {
             self.to_flush.extend(peer);
         }

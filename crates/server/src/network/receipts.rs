@@ -32,6 +32,8 @@ pub enum Note {
     Write { follows: Option<[u8; 4]>, serial: Serial, heard: Option<Serial> },
     /// For a node that the sender could forget.
     Ticket(ledgerline_security::Ticket),
+    /// A coordinator's last word to a node that has been removed. An earlier build cannot decode it, and hangs up too.
+    Removed,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -93,7 +95,7 @@ impl Receipts {
     pub fn check(&mut self, note: Note, chain: &mut Chain) -> Result<(), GoneBack> {
         let (quoted, is_receipt) = match &note {
             Note::Receipt(serials) => (&serials[..], true),
-            Note::WantReceipt | Note::Ticket(_) => (&[][..], false),
+            Note::WantReceipt | Note::Ticket(_) | Note::Removed => (&[][..], false),
             Note::Write { heard, .. } => (heard.as_slice(), false),
         };
         if quoted.iter().any(|serial| self.has_forgotten(serial)) {
