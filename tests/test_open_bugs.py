@@ -182,7 +182,6 @@ def test_a_node_that_was_removed_while_it_was_down_exits_when_it_returns(tmp_pat
                 raise StillBroken("it runs on") from None
 
 
-@known_issue("twins-displace-each-other", always=False)
 def test_one_of_two_machines_that_run_the_same_node_gives_way_for_good(cluster, client):
     name, log = "seats-0b", cluster.directory / LOG
     file, edited = cluster.directory / "cluster.toml", cluster.directory / "edited.toml"

@@ -280,6 +280,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [tokens-have-unlisted-limits](tokens-have-unlisted-limits.md): Tokens had limits that no document listed
 - [torn-vouch-loses-commits](torn-vouch-loses-commits.md): A word for a torn write could give up an acknowledged one
 - [twin-forms-after-a-rekey](twin-forms-after-a-rekey.md): A twin formed after a `rekey`
+- [twins-displace-each-other](twins-displace-each-other.md): Two machines that ran one node kept displacing each other
 - [typescript-copies-lose-exact-numbers](typescript-copies-lose-exact-numbers.md): A copy of a document lost its exact numbers in TypeScript
 - [typescript-empties-other-objects](typescript-empties-other-objects.md): TypeScript emptied other objects
 - [typescript-respells-big-numbers](typescript-respells-big-numbers.md): The TypeScript client respelled large numbers

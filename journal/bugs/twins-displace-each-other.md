@@ -1,11 +1,15 @@
-# Two machines that run one node keep displacing each other
+# Two machines that ran one node kept displacing each other
 
-**Open.** The documents gave it as a shortfall, and a review of them against the promises counted it as a bug.
+**Fixed.** The documents gave it as a shortfall, and a review of them against the promises counted it as a bug.
 
-**How it shows.** A node is replaced at a new address, and the old machine starts again. Each logs `another machine or disk has taken this replica's place`, catches up, and takes the place back, up to several times a second. The group sells meanwhile, with that replica often missing.
+**How it showed.** A node was replaced at a new address, and the old machine started again. Each logged `another machine or disk has taken this replica's place`, caught up, and took the place back, up to several times a second. The group sold meanwhile, with that replica often missing.
 
 **Cause.** A machine that hears of [a later generation](replaced-machine-returns.md) rejoins as after any loss of data, and so takes the next one.
 
-**Towards a fix.** Not tried: a node that is displaced twice while it runs exits.
+**Fix.** A node that is displaced twice within a minute says why, and exits with 3, which the unit does not restart. Once proves nothing, since its successor may have gone.
+The first to be displaced is the first to go. That is the old machine, unless it has rebooted. Either is safe, since the other catches up.
+To have only the replica stand back would not do: the two processes also take each other's connections.
 
-**Expected to fail:** `test_one_of_two_machines_that_run_the_same_node_gives_way_for_good` in `tests/test_open_bugs.py`.
+**Cost.** An operator who then switches off the one that stayed must start the other, or wait for healing.
+
+**Test.** `test_one_of_two_machines_that_run_the_same_node_gives_way_for_good`.

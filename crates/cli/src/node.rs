@@ -11,7 +11,7 @@ use std::{env, num::NonZeroU32, panic, path::PathBuf, process, thread, time::Dur
 use anyhow::{Context, Result, ensure};
 use ledgerline_model::layout::{ClusterVersion, Pool};
 use ledgerline_security::Keys;
-use ledgerline_server::{Config, Fault, OtherLayout, Removed};
+use ledgerline_server::{Config, Fault, OtherLayout, Removed, Twin};
 
 use self::generation_id::GenerationIdArgs;
 use crate::cluster::{load, node_named};
@@ -115,8 +115,10 @@ fn serve(args: Args) -> Result<ExitCode> {
     })
     .map(|()| ExitCode::SUCCESS);
     match result.as_ref().err().and_then(|error| error.downcast_ref()) {
-        None if result.as_ref().is_err_and(|error| error.is::<Removed>()) => {
-            tracing::warn!("stopping, because {Removed}");
+        None if let Err(error) = &result
+            && (error.is::<Removed>() || error.is::<Twin>()) =>
+        {
+            tracing::warn!("stopping, because {error}");
             Ok(REMOVED.into())
         }
         // Only the supervisor can grant the capabilities again.

@@ -53,6 +53,11 @@ impl Node {
         self.layout_news.second_hand.note_call(self.now);
     }
 
+    /// Whether another machine runs this node too. The two would displace each other for as long as both ran.
+    pub fn has_a_living_twin(&mut self) -> bool {
+        self.role.replicas().any(|it| it.has_a_living_twin())
+    }
+
     /// Whether its cluster seems to run elsewhere, on hosts that this node has never heard of.
     pub(crate) fn may_have_successors(&self) -> bool {
         self.topology.version() == Timestamp::default()

@@ -5,7 +5,7 @@
 
 use std::mem;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use ledgerline_node::{Done, Message, Node, Output};
 use ledgerline_protocol::Moment;
 use ledgerline_storage::Fault;
@@ -85,6 +85,7 @@ impl CoreThread {
                 Arrival::GoneBack => return Err(node.handle_gone_back().into()),
             }
         }
+        ensure!(!node.has_a_living_twin(), site::Twin);
         let mut taken = 0;
         for (id, request, timeout) in edge.inbox.drain() {
             node.handle_request(id, request, timeout)?;

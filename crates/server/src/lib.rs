@@ -45,7 +45,7 @@ pub use layout_file::LayoutFile;
 pub use ledgerline_node::HypervisorWatch;
 pub use ledgerline_storage::Fault;
 pub use os::{give_up_raw_access, write_back};
-pub use site::{OtherLayout, Removed};
+pub use site::{OtherLayout, Removed, Twin};
 
 use crate::network::listen::{listen, local_address};
 use crate::site::{Settings, Site};

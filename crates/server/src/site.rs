@@ -19,6 +19,10 @@ pub const OPENING_POLL: Duration = Duration::from_millis(2);
 #[error("this node has been removed from its cluster")]
 pub struct Removed;
 
+#[derive(Debug, thiserror::Error)]
+#[error("another machine is running this node too. Keep one of them, and wipe the other")]
+pub struct Twin;
+
 /// The node has been given a layout that does not follow from its own, and has kept it for its next start.
 #[derive(Debug, thiserror::Error)]
 #[error("the cluster's layout has changed in a way that takes a restart")]

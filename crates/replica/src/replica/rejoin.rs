@@ -13,6 +13,9 @@ use crate::consensus::election::LEASE_TICKS;
 use crate::message::Message;
 use crate::rollback::rejoin::{AfterRound, Answer, Answerer, Asker};
 
+/// A minute.
+const TWIN_TICKS: u64 = 2_400;
+
 impl Replica {
     /// Declares that an empty disk is new rather than lost. It still asks the others, so a
     /// mistaken call on one replica of a living group does no harm.
@@ -200,7 +203,14 @@ impl Replica {
         } else if self.standing.is_suspect() {
             self.standing.restart_inquiry(&mut self.rng);
             self.begin_new_life();
+        } else {
+            self.standing.displaced_at = [self.standing.displaced_at[1], Some(self.ticks)];
         }
+    }
+
+    /// It has taken its seat back and promptly lost it again, so another machine is running this node right now.
+    pub fn has_a_living_twin(&self) -> bool {
+        matches!(self.standing.displaced_at, [Some(first), Some(second)] if second - first < TWIN_TICKS)
     }
 
     /// The process is about to stop, and its next start must take the disk for an old one.

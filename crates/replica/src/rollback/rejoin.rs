@@ -49,6 +49,8 @@ pub struct Standing {
     pub inherited_at: u64,
     /// Its files are a predecessor's, and it has taken no generation on them.
     pub has_only_inherited: bool,
+    /// The last two ticks at which another disk took its seat while it was taking part.
+    pub displaced_at: [Option<u64>; 2],
 }
 
 /// Who asks. See `tenures`.
@@ -211,8 +213,16 @@ impl Standing {
             let (behind, rejoin_round) = (provenance == Provenance::Behind, RejoinRound::new(rng));
             Phase::Suspect { lost: lost || behind, unused: unused && !behind, rejoin_round }
         };
-        let (inherited_at, has_only_inherited) = (0, false);
-        Self { phase, is_exposed, is_overruled, has_broken_end, inherited_at, has_only_inherited }
+        let (inherited_at, has_only_inherited, displaced_at) = Default::default();
+        Self {
+            phase,
+            is_exposed,
+            is_overruled,
+            has_broken_end,
+            inherited_at,
+            has_only_inherited,
+            displaced_at,
+        }
     }
 
     pub fn is_suspect(&self) -> bool {
@@ -482,6 +492,7 @@ impl Standing {
             has_broken_end: false,
             inherited_at: 0,
             has_only_inherited: false,
+            displaced_at: self.displaced_at,
         };
     }
 }
