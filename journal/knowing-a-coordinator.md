@@ -11,4 +11,4 @@ and collect the token of any client that has no cluster file. The documents only
 | **Check the host, and then refuse a node's name that is not a coordinator's** | Chosen. `init` has always named them `coordinator-N`, so it protects released clusters as they are. It needs a hook after the handshake in each language. |
 
 Every new coordinator's certificate also has a second name, `coordinator`. That serves those that were named by hand, and nginx, which checks one name for a whole upstream. No store node is given such a name.
-`curl`, browsers and generated clients still check only the host, unless they are told that name.
+`curl`, browsers and generated clients still check only the host, unless they are told that name. So store nodes later got [an authority of their own](bugs/store-node-poses-as-coordinator.md).

@@ -132,7 +132,6 @@ def test_a_revoked_token_moves_no_money(secure_cluster):
             raise StillBroken("its application has no token left, and its timer has paid out")
 
 
-@known_issue("store-node-poses-as-coordinator")
 def test_a_store_nodes_certificate_is_not_good_for_a_coordinators_url(secure_cluster):
     """As `curl` checks it. A certificate names no port, so its key can serve on any."""
     coordinator = urlsplit(secure_cluster.urls[0])

@@ -13,7 +13,7 @@ use ledgerline_local::{Host, note, say};
 use ledgerline_model::cluster::{ClusterFile, NodeEntry};
 use ledgerline_model::layout::{Change, NewHost, NodeRecord, Pool};
 use ledgerline_model::{GroupId, Topology};
-use ledgerline_security::{Keys, Signer, Token, issue_for_added};
+use ledgerline_security::{Keys, Signer, Token, authorities::for_clients, issue_for_added};
 
 use crate::cluster::{ClusterArg, lock, replace, save};
 
@@ -178,7 +178,8 @@ impl Add {
                 }
                 host.authority = Some(authorities.concat()).filter(|it| !it.is_empty());
             }
-            replace(&keys.authority(), &security.authority)?;
+            replace(&keys.authority(), &for_clients(&security.authority))?;
+            replace(&keys.nodes_authority(), &security.authority)?;
         }
         save(&file, self.cluster.path())?;
         for (pool, host) in &parts {
@@ -201,7 +202,7 @@ impl Add {
         }
         if is_secure {
             say!(
-                "Give each its NAME.crt and NAME.key from {}/. Prometheus needs the new ca.crt.",
+                "Give each its NAME.crt and NAME.key from {}/. Prometheus needs the new nodes-ca.crt.",
                 keys.display()
             );
         }

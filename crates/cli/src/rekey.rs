@@ -81,7 +81,7 @@ impl AuthorityArg {
         Ok(format!(
             "{signing}Give each node only its own NAME.crt and NAME.key from {dir}/, in keys/ beside \
              its cluster file.\nroot.token can do anything, so keep it off those hosts. Clients need \
-             ca.crt and a token from\n`ledgerline token create`; Prometheus needs ca.crt and \
+             ca.crt and a token from\n`ledgerline token create`; Prometheus needs nodes-ca.crt and \
              metrics.token."
         ))
     }

@@ -6,7 +6,7 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use http::{HeaderMap, HeaderName, HeaderValue, header::AUTHORIZATION};
 use ledgerline_model::{Invalid, NodeId, Rejection, Topology};
 use ledgerline_proto::{FRAME_BYTES, WINDOW_BYTES};
-use ledgerline_security::{APP_HEADER, Token, tls};
+use ledgerline_security::{APP_HEADER, Token, authorities, tls};
 use tokio::time::{sleep, timeout};
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 use tonic::{Code, Status, metadata::MetadataMap};
@@ -75,6 +75,11 @@ impl Dialler {
                 .authority
                 .as_deref()
                 .map(|it| topology.with_added_authorities(without_marks(it)));
+            // `ca.crt` leaves those out.
+            let given = given.map(|it| match topology.is_coordinator(node) {
+                true => it,
+                false => format!("{it}\n{}", authorities::of_stores(&authority)),
+            });
             let config = trusting(&given.unwrap_or(authority));
             let shown = |token: &Token| match topology.is_coordinator(node) {
                 true => token.clone(),

@@ -18,7 +18,12 @@ impl Keys {
         Self(cluster_file.with_file_name("keys"))
     }
 
-    /// A copy of the cluster file's, for clients that have no cluster file.
+    /// A copy of the cluster file's, for whoever calls store nodes without that.
+    pub fn nodes_authority(&self) -> PathBuf {
+        self.0.join("nodes-ca.crt")
+    }
+
+    /// The coordinators' part of it, for clients.
     pub fn authority(&self) -> PathBuf {
         self.0.join("ca.crt")
     }

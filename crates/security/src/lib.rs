@@ -4,6 +4,7 @@
 //! and the hashes of the first tokens. The secrets are in a directory of [`Keys`]. A node proves
 //! who it is with a certificate for its [`tls::identity`], and a caller with a [`Token`].
 
+pub mod authorities;
 mod chain;
 mod coordinator;
 #[cfg(feature = "issue")]

@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use ledgerline_model::cluster::{ClusterFile, NodeEntry};
 
 use super::{create, new_authority, params_with_role, write_key};
-use crate::Keys;
+use crate::{Keys, authorities::FOR_STORES};
 
 /// Who signs the new nodes' certificates.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,16 +34,20 @@ pub fn issue_for_added(
             .with_context(|| format!("syncing {}", path.display()))
     };
     let write = |path: &Path, text: &str| create(path, text).and_then(|()| sync(path));
-    // Some clients try only the first authority of each name.
-    let subject = format!("Ledgerline {} {}", file.id, nodes.first().context("no nodes")?.name);
-    let issuer = (signer == Signer::NewAuthority).then(|| new_authority(&subject)).transpose()?;
     DirBuilder::new().mode(0o700).recursive(true).create(&keys.0)?;
-    for node in nodes {
-        let params =
-            params_with_role(&file.id, node, file.spare_coordinators.contains(&node.name))?;
-        write_key(keys, &node.name, params, issuer.as_ref(), write)?;
-        if let Some(issuer) = &issuer {
-            write(&keys.authority_of(&node.name), &issuer.pem())?;
+    let is_coordinator = |node: &NodeEntry| file.spare_coordinators.contains(&node.name);
+    for alike in nodes.chunk_by(|one, next| is_coordinator(one) == is_coordinator(next)) {
+        let role = if is_coordinator(&alike[0]) { "" } else { FOR_STORES };
+        // Some clients try only the first authority of each name.
+        let subject = format!("Ledgerline {} {}{role}", file.id, alike[0].name);
+        let issuer =
+            (signer == Signer::NewAuthority).then(|| new_authority(&subject)).transpose()?;
+        for node in alike {
+            let params = params_with_role(&file.id, node, is_coordinator(node))?;
+            write_key(keys, &node.name, params, issuer.as_ref(), write)?;
+            if let Some(issuer) = &issuer {
+                write(&keys.authority_of(&node.name), &issuer.pem())?;
+            }
         }
     }
     sync(&keys.0)

@@ -15,6 +15,7 @@ use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, 
 use rustls::pki_types::ServerName;
 use time::{Duration, OffsetDateTime};
 
+use crate::authorities::{self, FOR_STORES};
 use crate::{Keys, Token, coordinator, tls};
 
 const LIFETIME: Duration = Duration::days(3650);
@@ -24,7 +25,7 @@ const BACKDATED: Duration = Duration::days(7);
 /// Fills `keys`, which must not exist yet, and returns what the cluster file should say.
 ///
 /// Given the operator's own `authority`, it writes a signing request in place of each certificate.
-/// Otherwise it makes an authority, whose key is never written down, and so can never be stolen.
+/// Otherwise it makes [two authorities](authorities), whose keys are never written down, and so can never be stolen.
 ///
 /// Nothing can make the keys again, so they are durable before the cluster file can name them.
 pub fn issue(topology: &Topology, keys: &Keys, authority: Option<String>) -> Result<Security> {
@@ -47,21 +48,24 @@ fn issue_with(
         params_with_role(&topology.file().id, topology.node(node), topology.is_coordinator(node))
     });
     let wanted = wanted.collect::<Result<Vec<_>>>()?;
-    let (authority, issuer) = match authority {
+    let (authority, issuers) = match authority {
         Some(theirs) => {
             tls::check_authority(&theirs)?;
             (theirs, None)
         }
         None => {
-            let issuer = new_authority(&format!("Ledgerline {id}"))?;
-            (issuer.pem(), Some(issuer))
+            let coordinators = new_authority(&format!("Ledgerline {id}"))?;
+            let stores = new_authority(&format!("Ledgerline {id}{FOR_STORES}"))?;
+            (coordinators.pem() + &stores.pem(), Some([stores, coordinators]))
         }
     };
 
     DirBuilder::new().mode(0o700).create(&keys.0).with_context(|| format!("{:?}", keys.0))?;
-    write(&keys.authority(), &authority)?;
-    for (NodeEntry { name, .. }, params) in nodes.into_iter().zip(wanted) {
-        write_key(keys, name, params, issuer.as_ref(), write)?;
+    write(&keys.authority(), &authorities::for_clients(&authority))?;
+    write(&keys.nodes_authority(), &authority)?;
+    for (node, params) in topology.nodes().zip(wanted) {
+        let issuer = issuers.as_ref().map(|it| &it[usize::from(topology.is_coordinator(node))]);
+        write_key(keys, &topology.node(node).name, params, issuer, write)?;
     }
 
     let (root, metrics) = (Token::generate(), Token::generate());

@@ -145,3 +145,17 @@ fn of_the_nodes_on_one_host_only_coordinators_pass_for_one_whatever_their_names(
     };
     assert_eq!([("c0", "host"), ("s0", "host"), ("c0", "other")].map(passes), [true, false, false]);
 }
+
+#[test]
+fn clients_are_given_the_authority_of_an_added_hosts_coordinator_and_not_that_of_its_spare() {
+    let dir = tempfile::tempdir().unwrap();
+    let (keys, mut file) = (Keys(dir.path().join("keys")), topology().file().clone());
+    let nodes =
+        ["c3", "spare"].map(|name| NodeEntry { name: name.into(), ..file.nodes[0].clone() });
+    file.spare_coordinators.push("c3".into());
+    added::issue_for_added(&file, &nodes, &keys, added::Signer::NewAuthority).unwrap();
+    let made = nodes.map(|it| fs::read_to_string(keys.authority_of(&it.name)).unwrap());
+    let parts = [authorities::for_clients, authorities::of_stores].map(|it| it(&made.concat()));
+    assert_eq!(parts, made);
+    assert!(NodeTls::load(&parts[0], "test", "spare", &keys).is_err());
+}
