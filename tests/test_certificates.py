@@ -20,7 +20,11 @@ SALE = seats.put("A", "1", "ann")
 
 def credentials(cluster):
     keys = cluster.directory / "keys"
-    return {"token": (keys / "root.token").read_text(), "ca_file": keys / "ca.crt", "timeout": 2}
+    return {
+        "token": (keys / "root.token").read_text(),
+        "ca_file": keys / "nodes-ca.crt",
+        "timeout": 2,
+    }
 
 
 def test_a_store_node_does_not_pass_for_a_coordinator_on_its_host(secure_cluster):

@@ -16,8 +16,8 @@ def test_a_refused_token_is_not_taken_for_a_lost_majority(secure_cluster):
     # The first round of a change of keys has reached one node.
     old_keys = keys.rename(keys.with_name("old-keys"))
     subprocess.run([BINARY, "rekey"], env=cluster.env, check=True, capture_output=True)
-    both = (old_keys / "ca.crt").read_text() + (keys / "ca.crt").read_text()
-    file.write_text(file.read_text().replace((keys / "ca.crt").read_text(), both))
+    both = (old_keys / "nodes-ca.crt").read_text() + (keys / "nodes-ca.crt").read_text()
+    file.write_text(file.read_text().replace((keys / "nodes-ca.crt").read_text(), both))
     (keys / "ca.crt").write_text(both)
     cluster.env["LEDGERLINE_TOKEN"] = (keys / "root.token").read_text().strip()
     cluster.kill(name)

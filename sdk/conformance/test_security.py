@@ -105,7 +105,12 @@ def test_a_certificate_for_another_host_is_refused(language, secure_cluster):
 
 def test_a_store_node_on_a_coordinators_host_is_refused(language, secure_cluster):
     urls = [it["http"] for it in secure_cluster.nodes.values() if it["role"] == "store"][:3]
-    with closing(Wires(urls)) as wires, driving(language, secure_cluster, wires.urls) as driver:
+    # With it, only the client's own check of the name stands in the way.
+    both = str(secure_cluster.directory / "keys/nodes-ca.crt")
+    with (
+        closing(Wires(urls)) as wires,
+        driving(language, secure_cluster, wires.urls, CA=both) as driver,
+    ):
         eventually("the certificate's error", lambda: blames_the_certificate(driver))
 
 

@@ -40,7 +40,7 @@ def joins(is_during_the_round):
 
         os.rename(keys, site.dir / "old-keys")
         site.must("rekey", "--cluster", file)
-        old, new = ((it / "ca.crt").read_text() for it in (site.dir / "old-keys", keys))
+        old, new = ((it / "nodes-ca.crt").read_text() for it in (site.dir / "old-keys", keys))
         file.write_text(file.read_text().replace(new, new + old))
         (keys / "ca.crt").write_text(new + old)
         shutil.copytree(keys, desk / "keys")

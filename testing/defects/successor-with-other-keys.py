@@ -44,7 +44,7 @@ def new_keys(cluster, first):
     file.parent.mkdir()
     shutil.copy(cluster.dir / "cluster.toml", file)
     require(command("rekey", "--cluster", file).returncode == 0, "rekey failed")
-    both = (cluster.dir / "keys/ca.crt").read_text() + (file.parent / "keys/ca.crt").read_text()
+    both = (cluster.dir / "keys/nodes-ca.crt").read_text() + (file.parent / "keys/nodes-ca.crt").read_text()
     line = f"authority = {json.dumps(both)}"
     text = re.sub(r'authority = """.*?"""', lambda _: line, file.read_text(), flags=re.S)
     for entry in tomllib.loads(text)["node"]:
@@ -65,7 +65,7 @@ def started(cluster, file, node, data, keys):
 
 def speak_to(cluster, coordinator, keys):
     cluster.coordinator, cluster.token = coordinator, (keys / "root.token").read_text().strip()
-    cluster.tls = ssl.create_default_context(cafile=keys / "ca.crt")
+    cluster.tls = ssl.create_default_context(cafile=keys / "nodes-ca.crt")
 
 
 def check():

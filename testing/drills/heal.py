@@ -56,7 +56,7 @@ class Cluster:
     def bootstrap(self) -> None:
         """Once every node has started, the first try must succeed."""
         deadline = time.monotonic() + STARTS_WITHIN_S
-        trust = ssl.create_default_context(cafile=self.directory / "keys/ca.crt")
+        trust = ssl.create_default_context(cafile=self.directory / "keys/nodes-ca.crt")
         for address in re.findall('api = "(.*)"', (self.directory / "cluster.toml").read_text()):
             while not is_alive(address, trust):
                 if time.monotonic() > deadline:

@@ -133,7 +133,7 @@ class Cluster:
             self.nodes[entry["name"]] = Node(entry, log, self.witnesses)
         self.all = list(self.nodes.values())
         self.coordinators = [node for node in self.all if node.role == "coordinator"]
-        self.ca_file = directory / "keys/ca.crt" if secure else None
+        self.ca_file = directory / "keys/nodes-ca.crt" if secure else None
         self.token = (directory / "keys/root.token").read_text().strip() if secure else None
         self.metrics_token = (
             (directory / "keys/metrics.token").read_text().strip() if secure else None

@@ -85,7 +85,7 @@ class Cluster:
         self.nodes = {n["name"]: n for n in json.loads((self.dir / "nodes.json").read_text())}
         self.url = self.nodes["coordinator-0"]["http"]
         self.root = (self.dir / "keys/root.token").read_text().strip() if self.secure else None
-        self.tls = ssl.create_default_context(cafile=self.dir / "keys/ca.crt") if self.secure else None
+        self.tls = ssl.create_default_context(cafile=self.dir / "keys/nodes-ca.crt") if self.secure else None
 
     def stop(self):
         self.dev.terminate()

@@ -364,7 +364,7 @@ fn a_node_does_not_start_exposed_or_with_the_wrong_keys() {
     assert!(run(&format!("{node} --insecure")).contains("chmod 600"));
 
     fs::rename(&keys.0, dir.path().join("old")).unwrap();
-    assert_eq!(run("rekey --cluster cluster.toml --authority old/ca.crt"), "");
+    assert_eq!(run("rekey --cluster cluster.toml --authority old/nodes-ca.crt"), "");
     assert!(keys.0.join("s-0a.csr").exists() && !keys.certificate("s-0a").exists());
     assert!(run(&format!("{} --keys old", node.replace("s-0a", "s-0b"))).contains(passed));
     fs::remove_dir_all(&keys.0).unwrap();

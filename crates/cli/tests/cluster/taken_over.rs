@@ -159,7 +159,7 @@ async fn a_client_with_no_cluster_file_shows_its_token_to_no_store_node() {
     let cluster = Cluster::secure().await;
     let credentials = Credentials {
         token: cluster.keys().read_root_token().ok(),
-        authority: std::fs::read_to_string(cluster.keys().authority()).ok(),
+        authority: std::fs::read_to_string(cluster.keys().nodes_authority()).ok(),
         app: None,
     };
     let impostor = cluster.url(cluster.group("orders-0").members[0]);

@@ -33,7 +33,7 @@ fn every_key_and_every_name_on_the_way_to_it_survives_a_power_cut() {
     };
     issue_with(&topology(), &keys, None, sync).unwrap();
     let files: Vec<PathBuf> = list(&keys.0).collect();
-    assert!(files.len() == 15 && names.borrow().contains(&keys.0));
+    assert!(files.len() == 16 && names.borrow().contains(&keys.0));
     for file in files {
         assert!(names.borrow().contains(&file), "{file:?}");
         assert!(contents.borrow().contains(&(file.clone(), fs::read(file).unwrap())));
