@@ -95,3 +95,18 @@ def test_a_child_reads_dates_though_it_was_forked_while_a_thread_parsed_one(clie
             finally:
                 os._exit(2)
     assert os.waitpid(child, 0)[1] == 0
+
+
+def test_a_connection_is_not_used_again_after_a_timeout_at_its_coordinator(client, monkeypatch):
+    """Through a balancer, it would go on reaching a coordinator that is cut off."""
+    send, connections = httpx.Client.send, []
+
+    def first_is_cut_off(connection, request, **options):
+        connections.append(connection)
+        if connection is connections[0]:
+            return httpx.Response(504, json={"detail": "no answer in time"})
+        return send(connection, request, **options)
+
+    monkeypatch.setattr(httpx.Client, "send", first_is_cut_off)
+    assert client.read(seats.get("p", "n")) is None
+    assert connections.count(connections[0]) == 1

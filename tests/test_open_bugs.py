@@ -148,7 +148,6 @@ def test_a_store_nodes_certificate_is_not_good_for_a_coordinators_url(secure_clu
         raise StillBroken("a caller would now send its token to orders-0a")
 
 
-@known_issue("clients-outlive-their-coordinators")
 def test_a_client_in_use_outlasts_the_coordinator_that_it_was_given(tmp_path):
     with dev(tmp_path / "cluster", "--shape", "coordinators=6,groups=1") as cluster:
         with Client(cluster.nodes["coordinator-5"]["http"], timeout=SETTLED_S) as client:
@@ -166,6 +165,18 @@ def test_a_client_in_use_outlasts_the_coordinator_that_it_was_given(tmp_path):
             eventually("its exit", lambda: not listens(cluster.nodes["coordinator-5"]))
             if not is_served():
                 raise StillBroken("five coordinators serve, and the client reaches none")
+
+
+@known_issue("idle-client-misses-new-coordinators")
+def test_an_idle_client_outlasts_the_coordinator_that_it_was_given(tmp_path):
+    with dev(tmp_path / "cluster", "--shape", "coordinators=6,groups=1") as cluster:
+        with Client(cluster.nodes["coordinator-5"]["http"], timeout=SETTLED_S) as client:
+            command(cluster, "host", "remove", "coordinator-5")
+            eventually("its exit", lambda: not listens(cluster.nodes["coordinator-5"]))
+            try:
+                assert client.read(seats.get("A", "1")) is None
+            except Unavailable:
+                raise StillBroken("five coordinators serve, and the client reaches none") from None
 
 
 def test_a_node_that_was_removed_while_it_was_down_exits_when_it_returns(tmp_path):

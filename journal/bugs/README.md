@@ -189,6 +189,8 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [checks-make-an-undone-line-too-long](checks-make-an-undone-line-too-long.md): Checks made an undone line too long
 - [client-keeps-a-wrong-clock](client-keeps-a-wrong-clock.md): Clients kept a clock that had been wrong
 - [clients-misread-an-authority-with-a-mark](clients-misread-an-authority-with-a-mark.md): Clients misread a `ca.crt` with a byte-order mark
+- [clients-outlive-their-coordinators](clients-outlive-their-coordinators.md): Most clients never learnt of other coordinators
+- [clients-refuse-an-authority-in-utf-16](clients-refuse-an-authority-in-utf-16.md): Clients refused a `ca.crt` in UTF-16
 - [clock-step-stops-carts](clock-step-stops-carts.md): One clock's step stopped or stretched carts
 - [cold-calendar-refuses-a-pin](cold-calendar-refuses-a-pin.md): A new snapshot could not be pinned while the calendar was cold
 - [container-limits-misread](container-limits-misread.md): Two limits of containers were misread
@@ -209,6 +211,8 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [erased-last-frame](erased-last-frame.md): A last frame was erased without a trace, and then vouched for
 - [export-without-a-zone-stops-all-sales](export-without-a-zone-stops-all-sales.md): Failed exports stopped all sales
 - [feed-hides-a-lost-log](feed-hides-a-lost-log.md): The feed hid a lost log
+- [feed-never-passes-a-slow-link](feed-never-passes-a-slow-link.md): The feed never passed a slow link
+- [feed-never-passes-the-first-coordinator](feed-never-passes-the-first-coordinator.md): The feed never passed a frozen first coordinator
 - [feed-read-keeps-nothing](feed-read-keeps-nothing.md): A read of the feed kept nothing
 - [first-hosts-form-a-twin](first-hosts-form-a-twin.md): A rerun of the install script formed a second cluster
 - [forked-client-hangs-on-dates](forked-client-hangs-on-dates.md): A forked Python client hung on its first date
@@ -226,6 +230,8 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [host-remove-says-unchanged](host-remove-says-unchanged.md): A refused removal was made after all
 - [idle-clocks-have-no-vote](idle-clocks-have-no-vote.md): Three clocks of seven set the date
 - [idle-feed-streams-keep-their-pages](idle-feed-streams-keep-their-pages.md): Idle streams of the feed kept their pages
+- [java-client-refuses-host-names](java-client-refuses-host-names.md): The Java client refused some host names
+- [java-client-stops-for-good](java-client-stops-for-good.md): The Java client stopped for good
 - [late-copy-removes-a-kept-host](late-copy-removes-a-kept-host.md): A late copy of an order undid the order after it
 - [lone-newcomer-passes-for-rebooted](lone-newcomer-passes-for-rebooted.md): A lone newcomer passed for rebooted
 - [mirror-dies-of-the-databases-encoding](mirror-dies-of-the-databases-encoding.md): The mirror died of the database's encoding
@@ -278,12 +284,14 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [store-scan-is-never-stale](store-scan-is-never-stale.md): A page of a whole store was never stale
 - [stray-task-commits-part-of-a-body](stray-task-commits-part-of-a-body.md): A body that left a task running committed only some of its writes
 - [tls-probe-blocks-the-first-bootstrap](tls-probe-blocks-the-first-bootstrap.md): A TLS probe blocked the first `bootstrap`
+- [stream-stays-with-a-cut-off-coordinator](stream-stays-with-a-cut-off-coordinator.md): A stream stayed with a coordinator that was cut off
 - [tokens-have-unlisted-limits](tokens-have-unlisted-limits.md): Tokens had limits that no document listed
 - [torn-vouch-loses-commits](torn-vouch-loses-commits.md): A word for a torn write could give up an acknowledged one
 - [twin-forms-after-a-rekey](twin-forms-after-a-rekey.md): A twin formed after a `rekey`
 - [twins-displace-each-other](twins-displace-each-other.md): Two machines that ran one node kept displacing each other
 - [typescript-copies-lose-exact-numbers](typescript-copies-lose-exact-numbers.md): A copy of a document lost its exact numbers in TypeScript
 - [typescript-empties-other-objects](typescript-empties-other-objects.md): TypeScript emptied other objects
+- [typescript-outlives-close](typescript-outlives-close.md): A TypeScript process outlived `close()`
 - [typescript-respells-big-numbers](typescript-respells-big-numbers.md): The TypeScript client respelled large numbers
 - [undated-answer-has-a-false-id](undated-answer-has-a-false-id.md): A coordinator without a date made up an id
 - [undated-spell-refuses-pins](undated-spell-refuses-pins.md): No snapshot could be pinned while commits went undated

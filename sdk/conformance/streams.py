@@ -23,6 +23,8 @@ class StreamRelay:
         # If set, this is what the client is told of the decision groups' leaders.
         self.places: list[int] | None = None
         self.open_groups = 0
+        # It knows no leader of the catalog, and answers no read.
+        self.is_cut_off = False
         # So many of the next commits are answered with OVERLOADED.
         self.to_turn_away = 0
         # The ids of the commits in each message that had any, and how many probes were answered.
@@ -90,6 +92,8 @@ class StreamRelay:
                 if self.places is not None:
                     leaders.decision_groups[:] = self.places
                     leaders.open_groups = self.open_groups
+                if self.is_cut_off:
+                    leaders.nodes[0] = -1
                 self.probes += 1
             yield message
 
@@ -104,6 +108,6 @@ class StreamRelay:
                 back.put(pb.Replies(replies=[refusal]))
             elif call.HasField("commit") and self._held is not None:
                 self._held.append((onward, call))
-            else:
+            elif not (call.HasField("read") and self.is_cut_off):
                 passed.append(call)
         onward.put(pb.Calls(calls=passed))

@@ -1,8 +1,11 @@
 """The change feed. A driver's `changes` follows it from `snapshot` until it hears of `id`."""
 
+import socket
+
 from drivers import driving, finish
 from harness import seats
 from ledgerline import Equals
+from steps import on_key
 
 
 def test_the_feed_has_each_commit_once_though_its_connections_fall_silent(
@@ -20,6 +23,32 @@ def test_the_feed_has_each_commit_once_though_its_connections_fall_silent(
         auditor.commit(seats.add(name, "n", 1), seats.delete(name, "start"), id=last)
         heard = finish(feed)["results"]
     assert heard == [[it.id, 1] for it in commits] + [[last, 2]]
+
+
+def test_a_page_and_a_read_pass_a_link_on_which_each_takes_four_seconds(
+    language, cluster, wires, auditor, name
+):
+    keys, start = "abcdefgh", auditor.read_all().snapshot
+    large = auditor.commit(*(seats.put(name, key, "x" * 250_000) for key in keys))
+    wires.narrow(500_000)
+    with driving(language, cluster, wires.urls) as driver:
+        feed = driver.start("changes", snapshot=start, id=large.id, timeout_ms=30_000)
+        items = driver.read(*(on_key("kv.get", name, key) for key in keys), timeout_ms=30_000)
+        assert [len(it["text"]) for it in items] == [250_000] * 8
+        assert finish(feed)["results"][0] == [large.id, 8]
+
+
+def test_a_feed_with_a_short_timeout_passes_a_silent_coordinator(language, cluster, auditor, name):
+    start, sale = auditor.read_all().snapshot, auditor.commit(seats.add(name, "n", 1))
+    # Nobody accepts its connections, which is how a frozen process looks.
+    with socket.create_server(("127.0.0.1", 0)) as frozen:
+        # Rust's feed begins at the last.
+        urls, silent = cluster.urls.copy(), -1 if language == "rust" else 0
+        urls[silent] = f"http://127.0.0.1:{frozen.getsockname()[1]}"
+        with driving(language, cluster, urls) as driver:
+            driver.read()
+            answer = driver.call("changes", snapshot=start, id=sale.id, timeout_ms=2_900)
+    assert answer["results"][0] == [sale.id, 1]
 
 
 def test_a_cursor_that_was_never_issued_is_rejected(driver):

@@ -1,5 +1,6 @@
 """What every client does when answers are lost, callers leave and coordinators fail."""
 
+import socket
 import uuid
 
 import pytest
@@ -94,6 +95,18 @@ def test_a_client_that_reaches_nobody_says_why(language, cluster, wires, name):
             "unavailable",
             "unknown",
         )
+
+
+def test_closing_lets_the_process_exit_despite_a_feed_and_a_frozen_coordinator(
+    language, secure_cluster
+):
+    """`driving` waits for the exit."""
+    with socket.create_server(("127.0.0.1", 0)) as frozen:
+        urls = [*secure_cluster.urls[:2], f"https://127.0.0.1:{frozen.getsockname()[1]}"]
+        with driving(language, secure_cluster, urls) as driver:
+            now = driver.call("read", reads=[])["snapshot"]
+            driver.start("changes", snapshot=now, id=driver.new_id())
+            assert driver.read() == []
 
 
 def test_a_sale_outlives_a_frozen_coordinator_and_then_a_killed_one(language, tmp_path):

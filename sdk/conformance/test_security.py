@@ -153,3 +153,13 @@ def test_an_authority_that_was_saved_with_a_byte_order_mark_is_trusted(
     saved.write_text(marked, "utf-8", newline="\r\n")
     with driving(language, secure_cluster, TOKEN=token, CA=str(saved)) as driver:
         assert driver.commit(add(name, "n", 1))["outcome"] == "committed"
+
+
+def test_an_authority_that_was_saved_in_utf_16_is_trusted(language, secure_cluster, tmp_path):
+    if language == "rust":
+        pytest.skip("it takes the authority's text, and not its file")
+    saved = tmp_path / "ca.crt"
+    text = Path(secure_cluster.env["LEDGERLINE_CA"]).read_text()
+    saved.write_text(text, "utf-16", newline="\r\n")
+    with driving(language, secure_cluster, CA=str(saved)) as driver:
+        assert driver.read() == []

@@ -12,6 +12,7 @@ from drivers import driving, finish
 from harness import eventually, seats
 from steps import add
 from streams import StreamRelay, pb, services
+from wires import Wires
 
 # A call that has waited this long no longer counts against the window.
 STUCK = 0.5
@@ -134,6 +135,29 @@ def test_new_ids_keep_to_as_many_groups_as_are_open(language, relayed, relays, n
     eventually("the first two groups with leaders to be used", lambda: groups_used() == {1, 2})
     relays[0].open_groups = 3
     eventually("the highest count to be followed", lambda: groups_used() == {1, 2, 3})
+
+
+def test_reads_leave_coordinators_that_are_cut_off(relayed, relays):
+    let_it_hear(relayed, relays)
+    for spared in relays[:2]:
+        for relay in relays:
+            relay.is_cut_off = relay is not spared
+        reads = [relayed.start("read", reads=[], timeout_ms=10_000) for _ in range(10)]
+        assert not [it for it in map(finish, reads) if "results" not in it]
+
+
+def test_a_balancer_is_asked_for_another_coordinator_than_one_that_is_cut_off(
+    language, cluster, relays
+):
+    if language == "rust":
+        pytest.skip("it calls the coordinators' own addresses")
+    with (
+        closing(Wires([relays[0].url])) as balancer,
+        driving(language, cluster, URLS=balancer.urls[0]) as driver,
+    ):
+        driver.read()
+        relays[0].is_cut_off, balancer.targets[0] = True, relays[1].url
+        eventually("a read", lambda: "results" in driver.call("read", reads=[], timeout_ms=300))
 
 
 def test_each_decision_group_is_said_to_be_here_by_its_leader_alone(cluster):

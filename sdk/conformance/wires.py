@@ -1,7 +1,8 @@
-"""A relay of bytes in front of each coordinator, which can lose or alter answers."""
+"""A relay of bytes in front of each coordinator, which can lose, slow or alter answers."""
 
 import socket
 import threading
+import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from urllib.parse import urlsplit
@@ -14,13 +15,22 @@ class Wires:
         self.alter_answers: Callable[[bytes], bytes] = bytes
         self._listeners: list[socket.socket] = []
         self._sockets: list[socket.socket] = []
-        for url in map(urlsplit, urls):
+        # Where each relay's new connections go.
+        self.targets = list(urls)
+        for index, url in enumerate(map(urlsplit, urls)):
             self._listeners.append(listener := socket.create_server((host, 0)))
             self.urls.append(f"{url.scheme}://{host}:{listener.getsockname()[1]}")
-            _spawn(self._accept, listener, (url.hostname, url.port))
+            _spawn(self._accept, listener, index)
 
     def lose_answers(self) -> None:
         self.alter_answers = lambda _: b""
+
+    def narrow(self, bytes_per_second: int) -> None:
+        def pass_slowly(data: bytes) -> bytes:
+            time.sleep(len(data) / bytes_per_second)
+            return data
+
+        self.alter_answers = pass_slowly
 
     def mend(self) -> None:
         """Breaks every connection, and lets new ones work."""
@@ -32,10 +42,11 @@ class Wires:
         """From now on connections are refused."""
         _shut(*self._listeners, *self._sockets)
 
-    def _accept(self, listener: socket.socket, address: tuple[str, int]) -> None:
+    def _accept(self, listener: socket.socket, index: int) -> None:
         with suppress(OSError), listener:
             while True:
-                client, server = listener.accept()[0], socket.create_connection(address)
+                client, url = listener.accept()[0], urlsplit(self.targets[index])
+                server = socket.create_connection((url.hostname, url.port or 0))
                 self._sockets += [client, server]
                 _spawn(_pump, client, server, self._hear)
                 _spawn(_pump, server, client, lambda data: self.alter_answers(data))

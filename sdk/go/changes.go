@@ -34,24 +34,31 @@ type Changes struct {
 
 // Changes yields pages of the transactions that commit after the timestamp, which is 0 for the
 // cluster's beginning. Without stores it has all that the token may read. It goes on through another
-// coordinator if one fails, and ends only with an error.
+// coordinator if one fails, and ends only with an error, as when the client is closed.
 func (c *Client) Changes(ctx context.Context, after Timestamp, stores ...string) iter.Seq2[Changes, error] {
 	return func(yield func(Changes, error) bool) {
-		request, heard := &pb.ChangesRequest{After: uint64(after), Stores: stores}, time.Now()
+		ctx, end := context.WithCancelCause(ctx)
+		defer end(nil)
+		defer context.AfterFunc(c.dispatcher.lifetime, func() { end(ErrClosed) })()
+		request, heard, failed := &pb.ChangesRequest{After: uint64(after), Stores: stores}, time.Now(), ""
 		take := func(page *pb.ChangePage) bool {
 			isWanted := yield(changesIn(page), nil)
-			request.After, heard = page.GetThrough(), time.Now()
+			request.After, heard, failed = page.GetThrough(), time.Now(), ""
 			return isWanted
 		}
-		for tries, links := 0, c.dispatcher.links; ; tries++ {
-			err := links[tries%len(links)].follow(ctx, request, take)
+		for {
+			source := c.dispatcher.feedSource(failed)
+			err := source.follow(ctx, request, take)
+			// However short the timeout, one coordinator's silence does not end the feed.
+			isLate := failed != "" && time.Since(heard) > c.timeout
+			failed = source.address
 			if err == nil {
 				return
 			} else if rejection := feedRejectionIn(status.Convert(err)); rejection != nil {
 				yield(Changes{}, rejectedError(rejection))
 				return
-			} else if time.Since(heard) > c.timeout || !sleep(ctx, reconnectInterval) {
-				yield(Changes{}, &UnavailableError{errors.Join(ctx.Err(), err)})
+			} else if isLate || !sleep(ctx, reconnectInterval) {
+				yield(Changes{}, &UnavailableError{errors.Join(context.Cause(ctx), err)})
 				return
 			}
 		}
@@ -62,9 +69,21 @@ func (c *Client) Changes(ctx context.Context, after Timestamp, stores ...string)
 func (e endpoint) follow(ctx context.Context, request *pb.ChangesRequest, take func(*pb.ChangePage) bool) error {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
-	silence := time.AfterFunc(feedSilence, hangUp)
-	defer silence.Stop()
-	ctx, service, err := e.connect(ctx)
+	var flow inflow
+	silence, ended := time.NewTicker(feedSilence), ctx.Done()
+	go func() {
+		for {
+			select {
+			case <-ended:
+				return
+			case <-silence.C:
+				if !flow.take() {
+					hangUp()
+				}
+			}
+		}
+	}()
+	ctx, service, err := e.connect(ctx, &flow)
 	if err != nil {
 		return err
 	}
@@ -78,6 +97,7 @@ func (e endpoint) follow(ctx context.Context, request *pb.ChangesRequest, take f
 		if err != nil || !take(page) {
 			return err
 		}
+		flow.reset()
 		silence.Reset(feedSilence)
 	}
 }

@@ -1,7 +1,6 @@
 package ledgerline
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -42,9 +41,26 @@ type Config struct {
 
 // An endpoint is one coordinator, and how to call it.
 type endpoint struct {
-	address   string
-	transport credentials.TransportCredentials
-	token     string
+	address string
+	usesTLS bool
+	// authorities is nil for the system's.
+	authorities *x509.CertPool
+	token       string
+	// learntFrom is nil if the address was given.
+	learntFrom *pb.Coordinators
+}
+
+// trusted has the authorities of added hosts too, if the cluster has told of this coordinator.
+func (e endpoint) trusted() *x509.CertPool {
+	pool, added := e.authorities, e.learntFrom.GetAuthorities()
+	if added == "" {
+		return pool
+	} else if pool == nil {
+		pool, _ = x509.SystemCertPool()
+	}
+	pool = cmp.Or(pool, x509.NewCertPool()).Clone()
+	pool.AppendCertsFromPEM([]byte(added))
+	return pool
 }
 
 func (c Config) endpoints() ([]endpoint, error) {
@@ -61,7 +77,7 @@ func (c Config) endpoints() ([]endpoint, error) {
 		return nil, errors.New("the token has characters that no token has")
 	}
 	caFile := cmp.Or(c.CAFile, os.Getenv("LEDGERLINE_CA"))
-	secure, err := trusting(caFile)
+	authorities, err := authoritiesIn(caFile)
 	if err != nil {
 		return nil, err
 	}
@@ -72,11 +88,7 @@ func (c Config) endpoints() ([]endpoint, error) {
 		if err != nil {
 			return nil, err
 		}
-		transport := insecure.NewCredentials()
-		if usesTLS {
-			transport = secure
-		}
-		endpoints = append(endpoints, endpoint{address, transport, token})
+		endpoints = append(endpoints, endpoint{address: address, usesTLS: usesTLS, authorities: authorities, token: token})
 	}
 	return endpoints, nil
 }
@@ -101,20 +113,20 @@ func parseURL(given string, hasCredentials bool) (address string, usesTLS bool, 
 	return net.JoinHostPort(parsed.Hostname(), port), parsed.Scheme == "https", nil
 }
 
-func trusting(caFile string) (credentials.TransportCredentials, error) {
-	config := &tls.Config{VerifyConnection: refuseStoreNode}
-	if caFile != "" {
-		pem, err := os.ReadFile(caFile)
-		if err != nil {
-			return nil, err
-		}
-		config.RootCAs = x509.NewCertPool()
-		// A byte-order mark would hide the certificate that follows it.
-		if !config.RootCAs.AppendCertsFromPEM(bytes.ReplaceAll(pem, []byte("\ufeff"), nil)) {
-			return nil, fmt.Errorf("there is no certificate in %s", caFile)
-		}
+func authoritiesIn(caFile string) (*x509.CertPool, error) {
+	if caFile == "" {
+		return nil, nil
 	}
-	return credentials.NewTLS(config), nil
+	saved, err := os.ReadFile(caFile)
+	if err != nil {
+		return nil, err
+	}
+	// PEM is ASCII. This drops byte-order marks, and the zeros of UTF-16.
+	pem, pool := slices.DeleteFunc(saved, func(b byte) bool { return b == 0 || b > '~' }), x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(pem) {
+		return nil, fmt.Errorf("there is no certificate in %s", caFile)
+	}
+	return pool, nil
 }
 
 var (
@@ -135,8 +147,8 @@ func refuseStoreNode(state tls.ConnectionState) error {
 
 // open starts a stream on a connection of its own, which lasts until ctx ends. A connection that
 // has fallen silent may be dead without a word, so none is ever used for a second stream.
-func (e endpoint) open(ctx context.Context) (pb.Ledgerline_StreamClient, error) {
-	ctx, service, err := e.connect(ctx)
+func (e endpoint) open(ctx context.Context, flow *inflow) (pb.Ledgerline_StreamClient, error) {
+	ctx, service, err := e.connect(ctx, flow)
 	if err != nil {
 		return nil, err
 	}
@@ -144,15 +156,23 @@ func (e endpoint) open(ctx context.Context) (pb.Ledgerline_StreamClient, error) 
 }
 
 // connect makes a connection that lasts as long as ctx, and a context that bears the token.
-func (e endpoint) connect(ctx context.Context) (context.Context, pb.LedgerlineClient, error) {
+func (e endpoint) connect(ctx context.Context, flow *inflow) (context.Context, pb.LedgerlineClient, error) {
+	transport := insecure.NewCredentials()
+	if e.usesTLS {
+		transport = credentials.NewTLS(&tls.Config{RootCAs: e.trusted(), VerifyConnection: refuseStoreNode})
+	}
 	connection, err := grpc.NewClient("passthrough:///"+e.address,
-		grpc.WithTransportCredentials(e.transport), grpc.WithNoProxy(), grpc.WithDisableRetry())
+		grpc.WithTransportCredentials(transport), grpc.WithContextDialer(flow.dial),
+		grpc.WithNoProxy(), grpc.WithDisableRetry())
 	if err != nil {
 		return nil, nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
 	if e.token != "" {
 		ctx = metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+e.token)
+	}
+	if e.learntFrom != nil {
+		ctx = metadata.AppendToOutgoingContext(ctx, "expected-cluster", e.learntFrom.GetCluster())
 	}
 	return ctx, pb.NewLedgerlineClient(connection), nil
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,12 +30,14 @@ var errNoRoom = errors.New("too many calls are in flight")
 // window has room. Deadlines, resends and noticing a dead coordinator happen in a periodic sweep,
 // so no call needs a timer. Sending a call twice is always safe, because an id has one outcome.
 type dispatcher struct {
-	routes  atomic.Pointer[routes]
-	stop    context.CancelFunc
-	running sync.WaitGroup
+	routes   atomic.Pointer[routes]
+	lifetime context.Context
+	stop     context.CancelFunc
+	running  sync.WaitGroup
 
 	mutex    sync.Mutex
 	links    []*link
+	told     *pb.Coordinators
 	calls    map[uint64]*call
 	lastTag  uint64
 	isClosed bool
@@ -43,17 +45,12 @@ type dispatcher struct {
 
 func startDispatcher(endpoints []endpoint) *dispatcher {
 	ctx, stop := context.WithCancel(context.Background())
-	d := &dispatcher{stop: stop, calls: map[uint64]*call{}}
+	d := &dispatcher{lifetime: ctx, stop: stop, calls: map[uint64]*call{}}
 	d.routes.Store(&routes{})
-	// The first link wins ties, so the order differs from client to client.
-	for _, index := range rand.Perm(len(endpoints)) {
-		d.links = append(d.links, &link{
-			endpoint: endpoints[index], failure: errConnecting,
-			hangUp: func(error) {}, wake: make(chan struct{}, 1),
-		})
-	}
-	for _, l := range d.links {
-		d.running.Go(func() { keepStreamOpen(ctx, d, l) })
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, given := range endpoints {
+		d.addLink(given)
 	}
 	d.running.Go(func() {
 		for sleep(ctx, sweepInterval) {
@@ -175,10 +172,13 @@ func (d *dispatcher) takeReplies(l *link, replies *pb.Replies) {
 	defer d.mutex.Unlock()
 	now, health, leaders := time.Now(), l.health, l.leaders
 	openGroups := l.openGroups
-	l.window = max(1, int(replies.GetWindow()))
+	l.window, l.hasSpoken = max(1, int(replies.GetWindow())), true
 	for _, reply := range replies.GetReplies() {
 		if reply.GetTag() == probeTag {
 			l.probeAnswered(reply.GetLeaders(), now)
+			if told := reply.GetLeaders().GetCoordinators(); told != nil {
+				d.learn(l, told)
+			}
 		} else if c := d.calls[reply.GetTag()]; c != nil {
 			if cause := c.whyNotAnsweredBy(reply); cause == nil {
 				d.end(c, reply)
@@ -202,10 +202,11 @@ func (d *dispatcher) takeReplies(l *link, replies *pb.Replies) {
 	}
 }
 
-func (d *dispatcher) streamOpening(l *link, hangUp context.CancelCauseFunc) {
+func (d *dispatcher) streamOpening(l *link, hangUp context.CancelCauseFunc) endpoint {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	l.opening(hangUp)
+	return l.endpoint
 }
 
 func (d *dispatcher) streamEnded(l *link, failure error, rejection *pb.Rejection) {
@@ -234,9 +235,14 @@ func (d *dispatcher) sweep() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	var rejection *pb.Rejection
+	leastLack := math.MaxInt
+	for _, l := range d.routes.Load().usable {
+		leastLack = min(leastLack, l.lack)
+	}
 	for _, l := range d.links {
-		health := l.health
-		if l.sweep(len(d.calls) == 0); health != l.health {
+		health, wasCutOff := l.health, l.isCutOff()
+		l.compare(leastLack)
+		if l.sweep(len(d.calls) == 0); health != l.health || wasCutOff != l.isCutOff() {
 			d.routes.Store(chooseRoutes(d.links))
 		}
 		if !slices.Contains(d.routes.Load().usable, l) {

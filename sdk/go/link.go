@@ -22,11 +22,19 @@ const (
 	slowUpload   = 100_000
 	// A window is about what its coordinator serves in this time.
 	windowSpan = 250 * time.Millisecond
+	// A coordinator is cut off once it has lacked more leaders than another for so long.
+	cutOffAfter = 500 * time.Millisecond
+	// Nothing is served without the catalog, so its leader counts for more than all the others.
+	catalogWeight = 1 << 16
+	// Behind a proxy, a coordinator that has lacked a leader for so long is exchanged for another.
+	// The time doubles while that does not help.
+	redialAfter = time.Second
 )
 
 var (
 	errConnecting = errors.New("no answer yet")
 	errSilent     = errors.New("it does not answer")
+	errLacking    = errors.New("it is out of touch with a part of the cluster")
 )
 
 // A link is what the client knows of one coordinator. The dispatcher's mutex guards it.
@@ -35,6 +43,10 @@ var (
 // in sweeps and not by the clock, so a client that was itself paused does not blame the coordinator.
 type link struct {
 	endpoint
+	// isDirect says that the address is known to be the coordinator's own.
+	isDirect bool
+	// drop ends the link for good.
+	drop   context.CancelFunc
 	health health
 	// failure is why the link is not trusted. rejection is set too if that was the token.
 	failure   error
@@ -47,6 +59,15 @@ type link struct {
 	window          int
 	leaders         []pb.Leaders_Place
 	openGroups      int
+
+	// lack weighs the leaders that the coordinator does not know. behindFor is how long it has been
+	// above another's, and lackingFor how long above zero on this stream.
+	lack                            int
+	behindFor, lackingFor, patience time.Duration
+
+	inflow inflow
+	// hasSpoken says that a whole message has come since the last sweep.
+	hasSpoken bool
 
 	probe               probeState
 	probeSent           time.Time
@@ -117,6 +138,14 @@ func (l *link) probeAnswered(leaders *pb.Leaders, now time.Time) {
 		return
 	}
 	l.leaders, l.openGroups = leaders.GetDecisionGroups(), int(leaders.GetOpenGroups())
+	lack := int(leaders.GetLeaderless())
+	if nodes := leaders.GetNodes(); len(nodes) > 0 && nodes[0] < 0 {
+		lack += catalogWeight
+	}
+	if lack > l.lack {
+		l.patience = redialAfter
+	}
+	l.lack = lack
 	// A stream's first probe also waits for the token to be checked, so it is not timed.
 	if took := now.Sub(l.probeSent); l.health != down && (l.roundTrip == 0 || took < l.roundTrip) {
 		l.roundTrip = took
@@ -127,6 +156,23 @@ func (l *link) heard() {
 	l.health, l.silence, l.failure, l.rejection = trusted, 0, nil, nil
 }
 
+func (l *link) isCutOff() bool { return l.behindFor >= cutOffAfter }
+
+// compare is a part of each sweep.
+func (l *link) compare(leastLack int) {
+	l.behindFor += sweepInterval
+	if l.lack <= leastLack {
+		l.behindFor = 0
+	}
+	l.lackingFor += sweepInterval
+	if l.lack == 0 || l.isDirect || l.health == down {
+		l.lackingFor = 0
+	} else if l.lackingFor >= l.patience {
+		l.lackingFor, l.patience = 0, 2*l.patience
+		l.hangUp(errLacking)
+	}
+}
+
 func (l *link) sweep(isIdle bool) {
 	interval := probeInterval
 	if isIdle {
@@ -134,6 +180,12 @@ func (l *link) sweep(isIdle bool) {
 	}
 	if l.sinceProbe += sweepInterval; l.probe == probeAnswered && l.sinceProbe >= interval {
 		l.probe = probeDue
+	}
+	if l.hasSpoken {
+		l.hasSpoken = false
+		l.inflow.reset()
+	} else if l.inflow.take() {
+		l.silence = 0
 	}
 	if l.probe != probeAnswered || l.silence > 0 {
 		l.silence += sweepInterval

@@ -15,7 +15,7 @@ import (
 type routes struct {
 	// usable has the healthiest of the links that are up.
 	usable []*link
-	// informed has those of them that know of a leader, if any does. The others may be cut off.
+	// informed has those of them that know of a leader and are not cut off, if there are any.
 	informed []*link
 	// groups is indexed by decision group.
 	groups []route
@@ -52,7 +52,7 @@ func chooseRoutes(links []*link) *routes {
 	}
 	r.informed = slices.DeleteFunc(slices.Clone(r.usable), func(l *link) bool {
 		isLed := func(place pb.Leaders_Place) bool { return place != pb.Leaders_PLACE_NOWHERE }
-		return !slices.ContainsFunc(l.leaders, isLed)
+		return l.isCutOff() || !slices.ContainsFunc(l.leaders, isLed)
 	})
 	if len(r.informed) == 0 {
 		r.informed = r.usable
@@ -70,6 +70,12 @@ func chooseRoutes(links []*link) *routes {
 			chosen = route{links: here, nearness: direct}
 		} else if len(elsewhere) > 0 {
 			chosen = route{links: elsewhere, nearness: forwarded}
+		}
+		// Through one that is cut off, an id may still be resolved, but a new one would not commit.
+		if well := slices.DeleteFunc(slices.Clone(chosen.links), (*link).isCutOff); len(well) > 0 {
+			chosen.links = well
+		} else {
+			chosen.nearness = leaderless
 		}
 		r.groups, r.best = append(r.groups, chosen), max(r.best, chosen.nearness)
 	}

@@ -28,8 +28,7 @@ func keepStreamOpen(ctx context.Context, d *dispatcher, l *link) {
 func runStream(ctx context.Context, d *dispatcher, l *link) error {
 	var writer sync.WaitGroup
 	ctx, hangUp := context.WithCancelCause(ctx)
-	d.streamOpening(l, hangUp)
-	stream, err := l.open(ctx)
+	stream, err := d.streamOpening(l, hangUp).open(ctx, &l.inflow)
 	if err == nil {
 		writer.Go(func() { write(ctx, d, l, stream) })
 	}

@@ -14,11 +14,12 @@ use ledgerline_model::{Invalid, TxnId};
 use ledgerline_security::APP_HEADER;
 
 use crate::auth::guard;
+use crate::coordinators::EXPECTED_CLUSTER;
 use crate::problem::Problem;
 
 const ID_HEADER: &str = "idempotency-key";
 /// All that the guards and the routes look at, each with whether a second value would make it ambiguous.
-const KEPT_HEADERS: [(&str, bool); 9] = [
+const KEPT_HEADERS: [(&str, bool); 10] = [
     ("accept", false),
     ("authorization", true),
     ("content-type", false),
@@ -27,6 +28,7 @@ const KEPT_HEADERS: [(&str, bool); 9] = [
     ("sec-fetch-dest", false),
     ("sec-fetch-site", false),
     (APP_HEADER, true),
+    (EXPECTED_CLUSTER, true),
     (ID_HEADER, true),
 ];
 

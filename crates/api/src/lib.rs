@@ -15,6 +15,7 @@
 mod auth;
 mod changes;
 mod channel;
+mod coordinators;
 mod grpc;
 mod http;
 mod ids;

@@ -9,6 +9,7 @@ use axum::{Router, response::Response, routing::MethodRouter};
 use crate::Api;
 use crate::auth::caller::Need;
 use crate::auth::guard;
+use crate::coordinators::{LAYOUT_HEADER, is_for_another_cluster, layout_tag};
 use crate::inputs::{self, Takes};
 use crate::limits::uploads::Framing;
 
@@ -68,7 +69,12 @@ impl Gate {
     async fn pass(State(gate): State<Arc<Self>>, mut request: Request, next: Next) -> Response {
         let response = match gate.refusal(&mut request).await {
             Some(refusal) => refusal,
-            None => next.run(request).await,
+            None if gate.need.is_none() || guard::is_grpc(&request) => next.run(request).await,
+            None => {
+                let mut response = next.run(request).await;
+                response.headers_mut().insert(LAYOUT_HEADER, layout_tag(&gate.api.topology()));
+                response
+            }
         };
         // A handler can answer without the node, as after a timeout, and name an id that it has drawn. On a
         // resumed machine that id is from the snapshot's dice, so another transaction may have had it since.
@@ -79,6 +85,9 @@ impl Gate {
     async fn refusal(&self, request: &mut Request) -> Option<Response> {
         if let Err(denial) = guard::check_origin(&self.api, request) {
             return Some(guard::deny(request, denial));
+        }
+        if is_for_another_cluster(&self.api.first_topology, request.headers()) {
+            return Some(guard::turn_away(request, "this node belongs to another cluster"));
         }
         let admission = match self.need {
             Some(need) => guard::admit(&self.api, need, self.framing, request),

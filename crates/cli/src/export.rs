@@ -168,10 +168,10 @@ impl Export {
         at: Timestamp,
         mut scan: StoreScan,
     ) -> Result<()> {
-        let mut since = Instant::now();
+        // On a slow link, a page that was asked for again would only come behind its first copy.
+        let (client, mut since) = (self.client.with_timeout(PIN), Instant::now());
         loop {
-            let Page { items, next } = match self.client.scan_store(&store, at, scan.clone()).await
-            {
+            let Page { items, next } = match client.scan_store(&store, at, scan.clone()).await {
                 Err(Error::Unavailable(_)) if since.elapsed() < PIN => {
                     sleep(RETRY_AFTER).await;
                     continue;

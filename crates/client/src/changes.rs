@@ -1,17 +1,17 @@
 //! Following the change feed.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use futures_util::FutureExt;
 use ledgerline_model::{Changes, Invalid, NodeId, Rejection, Timestamp, Topology, layout::Layout};
 use ledgerline_proto::change::ChangePage;
-use ledgerline_proto::pb::{self, ledgerline_client::LedgerlineClient};
+use ledgerline_proto::pb;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::{Code, Status, Streaming};
 
 use crate::dial::{self, Dialler};
-use crate::{Client, Error, layout};
+use crate::{Client, Error, inflow::Inflow, layout};
 
 /// A coordinator that is well sends a page every second, if only an empty one.
 const SILENCE: Duration = Duration::from_secs(3);
@@ -26,8 +26,9 @@ pub struct Feed {
     stream: Option<(NodeId, Streaming<ChangePage>)>,
     topology: Arc<Topology>,
     next_layout: Option<JoinHandle<Option<Layout>>>,
-    /// How many coordinators have failed it.
-    passed_over: usize,
+    inflow: Inflow,
+    /// The coordinators whose streams have failed it, the latest last.
+    failed: Vec<NodeId>,
 }
 
 impl Client {
@@ -35,8 +36,16 @@ impl Client {
     /// `through`. The default timestamp stands for the cluster's beginning.
     pub fn changes(&self, after: Timestamp) -> Feed {
         let request = pb::ChangesRequest { after: after.0, ..Default::default() };
-        let (client, topology) = (self.clone(), self.topology().clone());
-        Feed { client, request, stream: None, topology, next_layout: None, passed_over: 0 }
+        let (client, topology) = (self.clone(), self.shared.guide.borrow().topology.clone());
+        Feed {
+            client,
+            request,
+            stream: None,
+            topology,
+            next_layout: None,
+            inflow: Inflow::default(),
+            failed: Vec::new(),
+        }
     }
 }
 
@@ -49,13 +58,16 @@ impl Feed {
 
     /// The next page, which may be empty. After [`Error::Unavailable`] it may be called again.
     pub async fn next(&mut self) -> Result<Changes, Error> {
-        let deadline = Instant::now() + self.client.timeout;
+        let (deadline, mut is_first) = (Instant::now() + self.client.timeout, true);
         loop {
-            let page = timeout(SILENCE, self.receive()).await;
-            match page.unwrap_or_else(|_| Err(Error::unavailable("the change feed is stalled"))) {
+            match self.receive().await {
                 Err(error @ Error::Unavailable(_)) => {
-                    (self.stream, self.passed_over) = (None, self.passed_over + 1);
-                    if Instant::now() >= deadline {
+                    if let Some((source, _)) = self.stream.take() {
+                        self.failed.retain(|&it| it != source);
+                        self.failed.push(source);
+                    }
+                    // However short the timeout, one coordinator's silence does not end the feed.
+                    if !std::mem::take(&mut is_first) && Instant::now() >= deadline {
                         return Err(error);
                     }
                     sleep(RETRY_AFTER).await;
@@ -74,33 +86,51 @@ impl Feed {
             self.topology = Arc::new(later);
         }
         let mut pause = LAYOUT_EVERY;
-        let (client, topology) = (&self.client, &self.topology);
+        let (client, topology, request, inflow) =
+            (&self.client, &self.topology, &self.request, &self.inflow);
         let dialler = |node| Dialler::node(topology, node, &client.shared.credentials);
-        let (source, stream) = match &mut self.stream {
-            Some(stream) => stream,
-            none => {
-                (self.next_layout, pause) = (None, Duration::ZERO);
-                let nodes = topology.coordinators();
-                // The first decision groups are the busy ones. This node is the likeliest to follow them all.
-                let best = topology.decision_groups()[0].members.into_iter().next_back();
-                let first = nodes.iter().position(|&it| Some(it) == best).unwrap_or(0);
-                let source = client.via.unwrap_or(nodes[(first + self.passed_over) % nodes.len()]);
+        if self.stream.is_none() {
+            let open = |source| async move {
                 let dialler = dialler(source);
-                let node = LedgerlineClient::new(dialler.connect().await?);
-                let mut node = node.max_decoding_message_size(usize::MAX);
-                let stream = node.changes(dialler.request(self.request.clone())).await;
-                none.insert((source, stream.map_err(error_of)?.into_inner()))
-            }
-        };
+                let mut node = inflow.clone().watching(dialler.connect().await?);
+                let stream = node.changes(dialler.request(request.clone())).await;
+                Ok((source, stream.map_err(error_of)?.into_inner()))
+            };
+            let tries = self.sources().into_iter().map(open).collect();
+            self.stream = Some(dial::first_answer(tries, SILENCE.max(client.timeout)).await?);
+            (self.next_layout, pause) = (None, Duration::ZERO);
+        }
+        let (source, stream) = self.stream.as_mut().expect("it has been opened");
         self.next_layout.get_or_insert_with(|| {
             let fetch = layout::fetch(dialler(*source));
             tokio::spawn(sleep(pause).then(|()| fetch))
         });
-        let page = stream.message().await.map_err(error_of)?;
+        let mut page = pin!(stream.message());
+        inflow.take();
+        let page = loop {
+            match timeout(SILENCE, &mut page).await {
+                Ok(page) => break page.map_err(error_of)?,
+                Err(_) if inflow.take() => {}
+                Err(_) => return Err(Error::unavailable("the change feed is stalled")),
+            }
+        };
         let page = page.ok_or_else(|| Error::unavailable("the coordinator has left"))?;
         let page = Changes::try_from(page).map_err(Rejection::from)?;
         self.request.after = page.through.0;
         Ok(page)
+    }
+
+    /// In the order in which they are tried.
+    fn sources(&self) -> Vec<NodeId> {
+        let mut nodes = self.topology.coordinators().to_vec();
+        // Neighbours tend to be cut off together.
+        fastrand::shuffle(&mut nodes);
+        // The first decision groups are the busy ones. This node is the likeliest to follow them all.
+        let best = self.topology.decision_groups()[0].members.into_iter().next_back();
+        nodes.sort_by_key(|&node| {
+            (self.failed.iter().position(|&it| it == node), Some(node) != best)
+        });
+        self.client.via.map_or(nodes, |only| vec![only])
     }
 }
 

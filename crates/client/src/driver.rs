@@ -232,8 +232,7 @@ impl Driver {
     fn take_reply(&mut self, from: usize, pb::Reply { tag, response }: pb::Reply) {
         if let Some(Response::Leaders(leaders)) = response {
             self.connection_error.send_replace(None);
-            self.routes.set_needed(from, leaders.open_groups as usize);
-            return self.routes.set_view(from, leaders.into());
+            return self.routes.hear(from, leaders);
         }
         let Some(flight) = self.flights.get(tag) else { return };
         match response {
@@ -264,6 +263,7 @@ impl Driver {
             self.routes.set_trusted(index, link.is_trusted());
             self.routes.set_lag(index, link.lag());
         }
+        self.routes.sweep();
 
         if let Some(resting) = self.laggards.poll(self.routes.needed().unwrap_or(0), self.now) {
             self.routes.set_resting(resting);

@@ -102,7 +102,7 @@ impl Flights {
             self.has_slow_call |= waited >= SLOW;
             let is_due = flight.stream.is_none()
                 || flight.stream != link.stream()
-                || waited >= SLOW && routes.target(flight.call.route) != flight.link;
+                || waited >= SLOW && routes.target_of(&flight.call) != flight.link;
             if flight.call.deadline <= now || is_due && flight.call.caller.is_closed() {
                 over.push((flight.tag, None));
             } else if is_due {
@@ -130,7 +130,7 @@ impl Flight {
             request: Some(self.call.request.clone()),
         };
         self.leave_window(in_window);
-        (self.link, self.sent_at, self.is_in_window) = (routes.target(self.call.route), now, true);
+        (self.link, self.sent_at, self.is_in_window) = (routes.target_of(&self.call), now, true);
         in_window[self.link].add(self.call.kind(), self.age);
         self.stream = links[self.link].send(call);
         self.call.ending.sends += u32::from(self.stream.is_some());

@@ -9,13 +9,14 @@ use std::time::Duration;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
 use ledgerline_model::Rejection;
-use ledgerline_proto::pb::{self, ledgerline_client::LedgerlineClient, reply::Response};
+use ledgerline_proto::pb::{self, reply::Response};
 use ledgerline_proto::{BATCH_BYTES, BATCH_CALLS, Call, Encoded};
 use prost::Message;
 use tokio::{sync::mpsc, time::Instant};
 
 use crate::Error;
 use crate::dial::{self, Dialler};
+use crate::inflow::Inflow;
 
 /// Calls that may wait for room in the socket.
 const QUEUED_CALLS: usize = 65_536;
@@ -43,6 +44,9 @@ pub struct Link {
     /// Counts the streams opened, so that a call knows whether its own is still there.
     opened: u32,
     trusted: bool,
+    inflow: Inflow,
+    /// A whole message has come since the last sweep.
+    has_spoken: bool,
     /// How many calls the coordinator asks for at once.
     window: usize,
     /// The last stream that was rejected as it opened, and so had none of its calls read.
@@ -76,6 +80,8 @@ impl Link {
             stream: None,
             opened: 0,
             trusted: true,
+            inflow: Inflow::default(),
+            has_spoken: false,
             window: FIRST_WINDOW,
             sweeps_since_probe: PROBE_SWEEPS,
             silent_sweeps: None,
@@ -133,7 +139,9 @@ impl Link {
         }
         let hurry = worried && self.stream.is_some();
         let between_probes = if hurry { WORRIED_PROBE_SWEEPS } else { PROBE_SWEEPS };
+        let is_in_a_long_message = self.inflow.take() & !std::mem::take(&mut self.has_spoken);
         match &mut self.silent_sweeps {
+            Some(sweeps) if is_in_a_long_message => *sweeps = 0,
             Some(CLOSE_SWEEPS) => self.close(),
             Some(sweeps) => {
                 *sweeps += 1;
@@ -161,7 +169,7 @@ impl Link {
             self.close();
             return Poll::Ready(None);
         };
-        self.window = window.max(1) as usize;
+        (self.window, self.has_spoken) = (window.max(1) as usize, true);
         // The API's threads can turn calls away even while the node's own thread is stuck.
         let is_from_the_node = |reply: &pb::Reply| {
             !matches!(reply.response, Some(Response::Unavailable(_) | Response::Rejected(_)))
@@ -183,7 +191,7 @@ impl Link {
 
     fn probe(&mut self, now: Instant) {
         if self.stream.is_none() {
-            self.stream = Some(Stream::open(self.dialler.clone()));
+            self.stream = Some(Stream::open(self.dialler.clone(), self.inflow.clone()));
             self.opened = self.opened.wrapping_add(1);
         }
         // One at a time, because they all have the same tag.
@@ -216,12 +224,11 @@ impl Link {
 
 impl Stream {
     /// Takes calls at once. It connects as its replies are polled.
-    fn open(dialler: Dialler) -> Self {
+    fn open(dialler: Dialler, inflow: Inflow) -> Self {
         let (calls, mut queue) = mpsc::channel(QUEUED_CALLS);
         let batches = stream::poll_fn(move |context| poll_batch(&mut queue, context));
         let connect = async move {
-            let node = LedgerlineClient::new(dialler.connect().await?);
-            let mut node = node.max_decoding_message_size(usize::MAX);
+            let mut node = inflow.watching(dialler.connect().await?);
             let replies =
                 node.stream(dialler.request(batches)).await.map_err(dial::error_of)?.into_inner();
             Ok::<_, Error>(replies.map_err(Error::unavailable))

@@ -4,7 +4,7 @@
 //! cut off from its group may still call itself leader, so the client believes the majority.
 //!
 //! An id that has been sent is tied to its decision group. A new one is not, and neither is a read.
-//! Those keep away from a group that has no leader, or whose leader is silent or slow for this client.
+//! Those keep away from a group that has no leader, or whose leader is cut off, or silent or slow for this client.
 //! Of the other groups, only the first few are *open*: as many as the coordinators say that the load
 //! needs. New work goes to the open group with the fewest calls outstanding. So a leader on a slower
 //! machine gets less, and one that stops answering gets nothing more long before anyone suspects it.
@@ -13,17 +13,21 @@
 use std::sync::Arc;
 
 use ledgerline_model::{ByGroup, Group, GroupId, NodeId, Topology};
+use ledgerline_proto::pb;
 use tokio::sync::watch;
 
+use crate::reach::Reach;
 use crate::readers::{Outstanding, Readers};
+use crate::{backlog::Kind, call::Call};
 
 /// A leader is slow if it lags twice as much as most leaders, and this many sweeps more. That is
 /// 40 to 60 ms, about what makes the cluster itself move a leader.
 const LAG_MARGIN: u32 = 3;
 
 /// What the driver tells the callers.
-#[derive(Debug)]
 pub struct Guide {
+    /// With the latest layout that the driver has fetched.
+    pub topology: Arc<Topology>,
     pub leaders: ByGroup<Option<NodeId>>,
     /// The decision group for new ids.
     pub next: GroupId,
@@ -32,9 +36,14 @@ pub struct Guide {
 
 impl Guide {
     /// Before any coordinator has spoken.
-    pub fn new(topology: &Topology) -> Self {
+    pub fn new(topology: &Arc<Topology>) -> Self {
         let next = fastrand::choice(topology.decision_groups()).expect("there is one").id;
-        Self { leaders: ByGroup::default(), next, readers: Readers::only(next) }
+        Self {
+            topology: topology.clone(),
+            leaders: ByGroup::default(),
+            next,
+            readers: Readers::only(next),
+        }
     }
 }
 
@@ -52,6 +61,7 @@ pub struct Routes {
     /// Who leads each group, by each coordinator's word.
     views: Vec<Vec<Option<NodeId>>>,
     trusted: Vec<bool>,
+    reach: Reach,
     /// How often a coordinator has ceased to be trusted.
     losses: u64,
     lags: Vec<u32>,
@@ -77,6 +87,7 @@ impl Routes {
             nodes,
             views,
             trusted,
+            reach: Reach::default(),
             losses: 0,
             lags,
             needed,
@@ -104,6 +115,7 @@ impl Routes {
         self.lags.resize(count, 0);
         self.needed.resize(count, 0);
         self.windows.resize(count, usize::MAX);
+        self.guide.send_modify(|guide| guide.topology = topology.clone());
         self.topology = topology;
         self.choose();
         &self.nodes[known..]
@@ -133,6 +145,26 @@ impl Routes {
         }
     }
 
+    /// A read needs no decision group, so it need not stay with a leader that is cut off.
+    pub fn target_of(&self, call: &Call) -> usize {
+        match (call.kind(), call.route) {
+            (Kind::Read, Route::Leader(group)) => self.reach.stand_in_for(self.targets[group]),
+            (_, route) => self.target(route),
+        }
+    }
+
+    pub fn hear(&mut self, coordinator: usize, leaders: pb::Leaders) {
+        self.reach.note(coordinator, Some(&leaders));
+        self.set_needed(coordinator, leaders.open_groups as usize);
+        self.set_view(coordinator, leaders.into());
+    }
+
+    pub fn sweep(&mut self) {
+        if self.reach.sweep() {
+            self.choose();
+        }
+    }
+
     pub fn set_view(&mut self, coordinator: usize, view: Vec<Option<NodeId>>) {
         if self.views[coordinator] != view {
             self.views[coordinator] = view;
@@ -145,6 +177,7 @@ impl Routes {
             self.trusted[coordinator] = trusted;
             self.losses += u64::from(!trusted);
             self.views[coordinator].clear();
+            self.reach.note(coordinator, None);
             self.needed[coordinator] = 0;
             self.choose();
         }
@@ -243,7 +276,8 @@ impl Routes {
     fn fit_groups(&self, leaders: &ByGroup<Option<NodeId>>) -> Vec<GroupId> {
         let lag_of = |group: &Group| {
             let leader = self.position(leaders[group.id]?);
-            self.trusted[leader].then_some((self.lags[leader], group.id))
+            let serves = self.trusted[leader] && !self.reach.is_cut_off(leader);
+            serves.then_some((self.lags[leader], group.id))
         };
         let led = Vec::from_iter(self.topology.decision_groups().iter().filter_map(lag_of));
         let mut sorted = led.clone();

@@ -274,7 +274,7 @@ func (x Rejection_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Rejection_Kind.Descriptor instead.
 func (Rejection_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{40, 0}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{41, 0}
 }
 
 type ChangesRequest struct {
@@ -3588,7 +3588,12 @@ type Leaders struct {
 	// How many decision groups the load needs. Commits cost less and end sooner if new ids are drawn
 	// for the first so many groups that have a healthy leader. Where coordinators differ, take the
 	// highest. 0 stands for all. Any id is served, whatever its group.
-	OpenGroups    uint32 `protobuf:"varint,4,opt,name=open_groups,json=openGroups,proto3" json:"open_groups,omitempty"`
+	OpenGroups uint32 `protobuf:"varint,4,opt,name=open_groups,json=openGroups,proto3" json:"open_groups,omitempty"`
+	// Of how many groups it knows no leader. Shards that have been replaced do not count. A coordinator
+	// that lacks more than another, or lacks the catalog's, is probably cut off.
+	Leaderless uint32 `protobuf:"varint,5,opt,name=leaderless,proto3" json:"leaderless,omitempty"`
+	// Only in a stream's first such reply, and after each change of layout.
+	Coordinators  *Coordinators `protobuf:"bytes,6,opt,name=coordinators,proto3" json:"coordinators,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3644,6 +3649,94 @@ func (x *Leaders) GetOpenGroups() uint32 {
 	return 0
 }
 
+func (x *Leaders) GetLeaderless() uint32 {
+	if x != nil {
+		return x.Leaderless
+	}
+	return 0
+}
+
+func (x *Leaders) GetCoordinators() *Coordinators {
+	if x != nil {
+		return x.Coordinators
+	}
+	return nil
+}
+
+// Whom else a client can call.
+type Coordinators struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Send it as the metadata `expected-cluster` to the addresses below. Another cluster's node then
+	// refuses the call with UNAVAILABLE.
+	Cluster string `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// The layout's.
+	Version uint64 `protobuf:"fixed64,2,opt,name=version,proto3" json:"version,omitempty"`
+	// Each is `host:port`.
+	Addresses []string `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// In PEM, those that have issued the certificates of added hosts.
+	Authorities   string `protobuf:"bytes,4,opt,name=authorities,proto3" json:"authorities,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Coordinators) Reset() {
+	*x = Coordinators{}
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Coordinators) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Coordinators) ProtoMessage() {}
+
+func (x *Coordinators) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Coordinators.ProtoReflect.Descriptor instead.
+func (*Coordinators) Descriptor() ([]byte, []int) {
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *Coordinators) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+func (x *Coordinators) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Coordinators) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *Coordinators) GetAuthorities() string {
+	if x != nil {
+		return x.Authorities
+	}
+	return ""
+}
+
 type Rejection struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  Rejection_Kind         `protobuf:"varint,1,opt,name=kind,proto3,enum=ledgerline.v1.Rejection_Kind" json:"kind,omitempty"`
@@ -3656,7 +3749,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[40]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3668,7 +3761,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[40]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3681,7 +3774,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{40}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Rejection) GetKind() Rejection_Kind {
@@ -3719,7 +3812,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[41]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3731,7 +3824,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[41]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3744,7 +3837,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{41}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Cluster) GetFile() string {
@@ -4013,17 +4106,26 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\brejected\x18\x05 \x01(\v2\x18.ledgerline.v1.RejectionH\x00R\brejected\x12>\n" +
 	"\vunavailable\x18\x06 \x01(\x0e2\x1a.ledgerline.v1.UnavailableH\x00R\vunavailableB\n" +
 	"\n" +
-	"\bresponse\"\xc8\x01\n" +
+	"\bresponse\"\xa9\x02\n" +
 	"\aLeaders\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\x11R\x05nodes\x12E\n" +
 	"\x0fdecision_groups\x18\x02 \x03(\x0e2\x1c.ledgerline.v1.Leaders.PlaceR\x0edecisionGroups\x12\x1f\n" +
 	"\vopen_groups\x18\x04 \x01(\rR\n" +
-	"openGroups\"?\n" +
+	"openGroups\x12\x1e\n" +
+	"\n" +
+	"leaderless\x18\x05 \x01(\rR\n" +
+	"leaderless\x12?\n" +
+	"\fcoordinators\x18\x06 \x01(\v2\x1b.ledgerline.v1.CoordinatorsR\fcoordinators\"?\n" +
 	"\x05Place\x12\x11\n" +
 	"\rPLACE_NOWHERE\x10\x00\x12\x0e\n" +
 	"\n" +
 	"PLACE_HERE\x10\x01\x12\x13\n" +
-	"\x0fPLACE_ELSEWHERE\x10\x02\"\x8f\x02\n" +
+	"\x0fPLACE_ELSEWHERE\x10\x02\"\x82\x01\n" +
+	"\fCoordinators\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x1c\n" +
+	"\taddresses\x18\x03 \x03(\tR\taddresses\x12 \n" +
+	"\vauthorities\x18\x04 \x01(\tR\vauthorities\"\x8f\x02\n" +
 	"\tRejection\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.ledgerline.v1.Rejection.KindR\x04kind\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x18\n" +
@@ -4082,7 +4184,7 @@ func file_ledgerline_v1_ledgerline_proto_rawDescGZIP() []byte {
 }
 
 var file_ledgerline_v1_ledgerline_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ledgerline_v1_ledgerline_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_ledgerline_v1_ledgerline_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_ledgerline_v1_ledgerline_proto_goTypes = []any{
 	(Reason)(0),            // 0: ledgerline.v1.Reason
 	(Unavailable)(0),       // 1: ledgerline.v1.Unavailable
@@ -4128,8 +4230,9 @@ var file_ledgerline_v1_ledgerline_proto_goTypes = []any{
 	(*Replies)(nil),        // 41: ledgerline.v1.Replies
 	(*Reply)(nil),          // 42: ledgerline.v1.Reply
 	(*Leaders)(nil),        // 43: ledgerline.v1.Leaders
-	(*Rejection)(nil),      // 44: ledgerline.v1.Rejection
-	(*Cluster)(nil),        // 45: ledgerline.v1.Cluster
+	(*Coordinators)(nil),   // 44: ledgerline.v1.Coordinators
+	(*Rejection)(nil),      // 45: ledgerline.v1.Rejection
+	(*Cluster)(nil),        // 46: ledgerline.v1.Cluster
 }
 var file_ledgerline_v1_ledgerline_proto_depIdxs = []int32{
 	6,  // 0: ledgerline.v1.ChangePage.transactions:type_name -> ledgerline.v1.Change
@@ -4189,29 +4292,30 @@ var file_ledgerline_v1_ledgerline_proto_depIdxs = []int32{
 	19, // 54: ledgerline.v1.Reply.outcome:type_name -> ledgerline.v1.Outcome
 	29, // 55: ledgerline.v1.Reply.read:type_name -> ledgerline.v1.ReadResponse
 	43, // 56: ledgerline.v1.Reply.leaders:type_name -> ledgerline.v1.Leaders
-	44, // 57: ledgerline.v1.Reply.rejected:type_name -> ledgerline.v1.Rejection
+	45, // 57: ledgerline.v1.Reply.rejected:type_name -> ledgerline.v1.Rejection
 	1,  // 58: ledgerline.v1.Reply.unavailable:type_name -> ledgerline.v1.Unavailable
 	2,  // 59: ledgerline.v1.Leaders.decision_groups:type_name -> ledgerline.v1.Leaders.Place
-	3,  // 60: ledgerline.v1.Rejection.kind:type_name -> ledgerline.v1.Rejection.Kind
-	8,  // 61: ledgerline.v1.Ledgerline.Commit:input_type -> ledgerline.v1.CommitRequest
-	21, // 62: ledgerline.v1.Ledgerline.Read:input_type -> ledgerline.v1.ReadRequest
-	18, // 63: ledgerline.v1.Ledgerline.Lookup:input_type -> ledgerline.v1.IdRequest
-	18, // 64: ledgerline.v1.Ledgerline.Resolve:input_type -> ledgerline.v1.IdRequest
-	39, // 65: ledgerline.v1.Ledgerline.Stream:input_type -> ledgerline.v1.Calls
-	7,  // 66: ledgerline.v1.Ledgerline.Describe:input_type -> ledgerline.v1.Empty
-	4,  // 67: ledgerline.v1.Ledgerline.Changes:input_type -> ledgerline.v1.ChangesRequest
-	19, // 68: ledgerline.v1.Ledgerline.Commit:output_type -> ledgerline.v1.Outcome
-	29, // 69: ledgerline.v1.Ledgerline.Read:output_type -> ledgerline.v1.ReadResponse
-	19, // 70: ledgerline.v1.Ledgerline.Lookup:output_type -> ledgerline.v1.Outcome
-	19, // 71: ledgerline.v1.Ledgerline.Resolve:output_type -> ledgerline.v1.Outcome
-	41, // 72: ledgerline.v1.Ledgerline.Stream:output_type -> ledgerline.v1.Replies
-	45, // 73: ledgerline.v1.Ledgerline.Describe:output_type -> ledgerline.v1.Cluster
-	5,  // 74: ledgerline.v1.Ledgerline.Changes:output_type -> ledgerline.v1.ChangePage
-	68, // [68:75] is the sub-list for method output_type
-	61, // [61:68] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	44, // 60: ledgerline.v1.Leaders.coordinators:type_name -> ledgerline.v1.Coordinators
+	3,  // 61: ledgerline.v1.Rejection.kind:type_name -> ledgerline.v1.Rejection.Kind
+	8,  // 62: ledgerline.v1.Ledgerline.Commit:input_type -> ledgerline.v1.CommitRequest
+	21, // 63: ledgerline.v1.Ledgerline.Read:input_type -> ledgerline.v1.ReadRequest
+	18, // 64: ledgerline.v1.Ledgerline.Lookup:input_type -> ledgerline.v1.IdRequest
+	18, // 65: ledgerline.v1.Ledgerline.Resolve:input_type -> ledgerline.v1.IdRequest
+	39, // 66: ledgerline.v1.Ledgerline.Stream:input_type -> ledgerline.v1.Calls
+	7,  // 67: ledgerline.v1.Ledgerline.Describe:input_type -> ledgerline.v1.Empty
+	4,  // 68: ledgerline.v1.Ledgerline.Changes:input_type -> ledgerline.v1.ChangesRequest
+	19, // 69: ledgerline.v1.Ledgerline.Commit:output_type -> ledgerline.v1.Outcome
+	29, // 70: ledgerline.v1.Ledgerline.Read:output_type -> ledgerline.v1.ReadResponse
+	19, // 71: ledgerline.v1.Ledgerline.Lookup:output_type -> ledgerline.v1.Outcome
+	19, // 72: ledgerline.v1.Ledgerline.Resolve:output_type -> ledgerline.v1.Outcome
+	41, // 73: ledgerline.v1.Ledgerline.Stream:output_type -> ledgerline.v1.Replies
+	46, // 74: ledgerline.v1.Ledgerline.Describe:output_type -> ledgerline.v1.Cluster
+	5,  // 75: ledgerline.v1.Ledgerline.Changes:output_type -> ledgerline.v1.ChangePage
+	69, // [69:76] is the sub-list for method output_type
+	62, // [62:69] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_ledgerline_v1_ledgerline_proto_init() }
@@ -4315,7 +4419,7 @@ func file_ledgerline_v1_ledgerline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerline_v1_ledgerline_proto_rawDesc), len(file_ledgerline_v1_ledgerline_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -2,6 +2,8 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 import { type ServiceError, status } from "@grpc/grpc-js";
+import { Connection } from "./connection.js";
+import type { Dispatcher } from "./dispatcher.js";
 import type { Endpoint } from "./endpoint.js";
 import { Id } from "./id.js";
 import {
@@ -15,7 +17,6 @@ import {
 } from "./outcome.js";
 import type { CallOptions } from "./requests.js";
 import * as pb from "./schema.js";
-import { connect } from "./stream.js";
 
 /** A coordinator that is well sends a page every second, if only an empty one. */
 const SILENCE_MS = 3000;
@@ -48,50 +49,74 @@ export interface Changes {
 }
 
 export async function* follow(
-  endpoints: readonly Endpoint[],
+  dispatcher: Dispatcher,
+  closed: AbortSignal,
   { after, stores = [], signal, timeoutMs }: ChangesOptions & { timeoutMs: number },
 ): AsyncGenerator<Changes, never> {
   const request = { after: after === undefined ? 0n : parseTimestamp(after), stores: [...stores] };
-  for (let heard = performance.now(); ;) {
-    for (const endpoint of endpoints) {
-      try {
-        for await (const { transactions, through } of pagesOf(endpoint, { ...request, limit: 0 })) {
-          signal?.throwIfAborted();
-          yield { transactions: transactions.map(changeOf), through: timestampOf(through) };
-          [request.after, heard] = [through, performance.now()];
-        }
-      } catch (error) {
-        signal?.throwIfAborted();
-        const { code, details = `${error}` } = error as ServiceError;
-        const [kind, [field = "", ...problem]] = [REJECTIONS.get(code), details.split(": ")];
-        if (kind) throw new RejectedError(kind, field, problem.join(": "));
-        if (performance.now() - heard > timeoutMs) throw new UnavailableError(details);
+  const signals = signal ? [signal, closed] : [closed];
+  const throwIfEnded = () => signals.find((it) => it.aborted)?.throwIfAborted();
+  let failed: Endpoint | undefined;
+  for (let heard = performance.now(); ; await sleep(RECONNECT_MS, undefined, { signal })) {
+    throwIfEnded();
+    const source = dispatcher.feedSource(failed);
+    try {
+      for await (const page of pagesOf(source, { ...request, limit: 0 }, signals)) {
+        throwIfEnded();
+        yield { transactions: page.transactions.map(changeOf), through: timestampOf(page.through) };
+        [request.after, heard, failed] = [page.through, performance.now(), undefined];
       }
-      await sleep(RECONNECT_MS, undefined, { signal });
+    } catch (error) {
+      throwIfEnded();
+      const { code, details = `${error}` } = error as ServiceError;
+      const [kind, [field = "", ...problem]] = [REJECTIONS.get(code), details.split(": ")];
+      if (kind) throw new RejectedError(kind, field, problem.join(": "));
+      // However short the timeout, one coordinator's silence does not end the feed.
+      if (failed && performance.now() - heard > timeoutMs) throw new UnavailableError(details);
     }
+    failed = source;
   }
 }
 
+/** A signal ends its connection even while nobody asks for a page. */
 async function* pagesOf(
   endpoint: Endpoint,
   request: pb.ChangesRequest,
+  signals: readonly AbortSignal[],
 ): AsyncGenerator<pb.ChangePage> {
   const { path, requestSerialize: write, responseDeserialize: read } = pb.LedgerlineService.changes;
-  const client = connect(endpoint);
-  const stream = client.makeServerStreamRequest(path, write, read, request, endpoint.metadata);
+  const connection = new Connection(endpoint);
+  const stream = connection.client.makeServerStreamRequest(
+    path,
+    write,
+    read,
+    request,
+    endpoint.metadata,
+  );
   // Cancelling is an error too, and by then the loop may have stopped listening.
   stream.on("error", () => {});
-  let silence = setTimeout(() => stream.cancel(), SILENCE_MS);
+  let isWaiting = true;
+  const silence = setInterval(() => {
+    if (isWaiting && !connection.takeInflow())
+      stream.destroy(new Error("the change feed is stalled"));
+  }, SILENCE_MS);
+  const hangUp = () => {
+    for (const signal of signals) signal.removeEventListener("abort", hangUp);
+    clearInterval(silence);
+    stream.cancel();
+    connection.close();
+  };
+  for (const signal of signals) signal.addEventListener("abort", hangUp);
   try {
     for await (const page of stream) {
-      clearTimeout(silence);
+      isWaiting = false;
       yield page;
-      silence = setTimeout(() => stream.cancel(), SILENCE_MS);
+      isWaiting = true;
+      connection.resetInflow();
+      silence.refresh();
     }
   } finally {
-    clearTimeout(silence);
-    stream.cancel();
-    client.close();
+    hangUp();
   }
 }
 

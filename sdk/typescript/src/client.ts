@@ -1,8 +1,9 @@
+import { setMaxListeners } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 import { ANSWER_MARGIN_MS, backOffMs } from "./call.js";
 import { type Changes, type ChangesOptions, follow } from "./changes.js";
 import { Dispatcher } from "./dispatcher.js";
-import { type ClientOptions, type Endpoint, endpointsOf } from "./endpoint.js";
+import { type ClientOptions, endpointsOf } from "./endpoint.js";
 import { Id } from "./id.js";
 import { only } from "./options.js";
 import {
@@ -13,6 +14,7 @@ import {
   parseTimestamp,
   type Timestamp,
   timestampOf,
+  UnavailableError,
 } from "./outcome.js";
 import { itemsOf, type Reads, type Results, resultsOf } from "./reader.js";
 import { type CallOptions, Requests } from "./requests.js";
@@ -35,13 +37,13 @@ export interface ReadOptions extends CallOptions {
  */
 export class Client implements Disposable {
   readonly #dispatcher: Dispatcher;
-  readonly #endpoints: Endpoint[];
+  readonly #life = new AbortController();
   readonly #timeoutMs: number;
 
   constructor(options: ClientOptions = {}) {
     this.#timeoutMs = only(options, "urls", "token", "caFile", "timeoutMs").timeoutMs ?? 10_000;
-    this.#endpoints = endpointsOf(options);
-    this.#dispatcher = new Dispatcher(this.#endpoints);
+    this.#dispatcher = new Dispatcher(endpointsOf(options));
+    setMaxListeners(0, this.#life.signal);
   }
 
   /** A fresh id, of a decision group that was up when this client last heard. */
@@ -136,12 +138,13 @@ export class Client implements Disposable {
    */
   changes(options: ChangesOptions = {}): AsyncGenerator<Changes, never> {
     const { timeoutMs = this.#timeoutMs } = only(options, "timeoutMs", "signal", "after", "stores");
-    return follow(this.#endpoints, { ...options, timeoutMs });
+    return follow(this.#dispatcher, this.#life.signal, { ...options, timeoutMs });
   }
 
-  /** Calls that are under way end as if they had timed out. */
+  /** Calls and feeds that are under way end as if they had timed out. */
   close(): void {
     this.#dispatcher.close();
+    this.#life.abort(new UnavailableError("the client is closed"));
   }
 
   [Symbol.dispose](): void {

@@ -1,7 +1,9 @@
+import { randomInt } from "node:crypto";
 import { BinaryWriter } from "@bufbuild/protobuf/wire";
 import { backOffMs, type Call, type Ending, type Response, type State } from "./call.js";
+import { Coordinators } from "./coordinators.js";
 import type { Endpoint } from "./endpoint.js";
-import { DISTRUST_AFTER_MS, Link, SWEEP_MS } from "./link.js";
+import { DISTRUST_AFTER_MS, type Link, SWEEP_MS } from "./link.js";
 import { Routes } from "./routes.js";
 import * as pb from "./schema.js";
 import { Stream } from "./stream.js";
@@ -29,7 +31,7 @@ const [CLOSED, TIMED_OUT] = ["the client is closed", "no answer came before the 
  */
 export class Dispatcher {
   routes = new Routes([]);
-  readonly #links: Link[];
+  readonly #coordinators: Coordinators;
   readonly #calls = new Map<number, Call>();
   readonly #batch = new BinaryWriter();
   readonly #sweeper = setInterval(() => this.#sweep(), SWEEP_MS);
@@ -38,10 +40,21 @@ export class Dispatcher {
   #isClosed = false;
 
   constructor(endpoints: readonly Endpoint[]) {
-    // The first link wins ties, so which one that is differs from client to client.
-    this.#links = endpoints.map((endpoint) => new Link(endpoint));
-    this.#links.push(...this.#links.splice(0, Math.random() * endpoints.length));
+    this.#coordinators = new Coordinators(endpoints);
     this.#sweep();
+  }
+
+  get #links(): readonly Link[] {
+    return this.#coordinators.links;
+  }
+
+  /** Draws a coordinator that seems well, and if possible not the one that has just failed. */
+  feedSource(failed: Endpoint | undefined): Endpoint {
+    const others = [this.routes.linksFor(undefined), this.#links].map((links) =>
+      links.filter((link) => link.endpoint.address !== failed?.address),
+    );
+    const links = others.find((it) => it.length > 0) ?? this.#links;
+    return (links[randomInt(links.length)] as Link).endpoint;
   }
 
   close(): void {
@@ -141,11 +154,15 @@ export class Dispatcher {
   #takeReplies(link: Link, { replies, window }: pb.Replies): void {
     const [now, { health, leaders }] = [performance.now(), link];
     link.window = Math.max(1, window);
+    link.hasSpoken = true;
     for (const { tag, response } of replies) {
       const call = this.#calls.get(Number(tag));
       const cause = call?.whyNotAnsweredBy(response);
       if (tag === PROBE_TAG) {
-        link.probeAnswered(response?.$case === "leaders" ? response.value : undefined, now);
+        const answer = response?.$case === "leaders" ? response.value : undefined;
+        link.probeAnswered(answer, now);
+        const dropped = answer?.coordinators && this.#coordinators.learn(link, answer.coordinators);
+        for (const it of dropped ?? []) it.stream?.end("it is no longer a coordinator");
       } else if (call && !cause) {
         this.#end(call, response);
       } else if (cause && call?.link === link && call.isInFlight) {
@@ -182,11 +199,14 @@ export class Dispatcher {
   }
 
   #sweep(): void {
+    const leastLack = Math.min(...this.routes.usable.map((link) => link.lack));
     for (const link of this.#links) {
-      const { health } = link;
+      const { health, isCutOff } = link;
       if (link.needsStream) this.#open(link);
+      link.compare(leastLack);
       link.sweep(this.#calls.size === 0);
-      if (health !== link.health) this.routes = new Routes(this.#links);
+      if (health !== link.health || isCutOff !== link.isCutOff)
+        this.routes = new Routes(this.#links);
       if (!this.routes.usable.includes(link)) this.#requeue(link);
     }
     const now = performance.now();

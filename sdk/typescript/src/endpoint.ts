@@ -5,6 +5,7 @@ import { readFileSync } from "node:fs";
 import { isIP } from "node:net";
 import tls from "node:tls";
 import { type ChannelCredentials, credentials, Metadata } from "@grpc/grpc-js";
+import type * as pb from "./schema.js";
 
 export interface ClientOptions {
   /** The coordinators. Give them all, and any one may be down. The default is `LEDGERLINE_URLS`. */
@@ -17,12 +18,51 @@ export interface ClientOptions {
   timeoutMs?: number;
 }
 
-export interface Endpoint {
+/** What all of a client's endpoints share. */
+interface Access {
+  readonly token: string;
+  /** In PEM. Absent for the system's. */
+  readonly authorities: string | undefined;
+}
+
+export class Endpoint {
   readonly address: string;
+  readonly host: string;
+  readonly port: number;
   /** Stands in for an IP address in the TLS greeting, where Node.js allows only names. */
   readonly serverName: string | undefined;
-  readonly credentials: ChannelCredentials;
-  readonly metadata: Metadata;
+  readonly metadata = new Metadata();
+  readonly #access: Access;
+  readonly #tls: tls.SecureContext | undefined;
+
+  constructor(
+    { protocol, hostname, port }: URL,
+    access: Access,
+    /** Absent if the address was given. */
+    readonly learntFrom?: pb.Coordinators,
+  ) {
+    const usesTls = protocol === "https:";
+    this.host = hostname.replace(/^\[|\]$/g, "");
+    this.port = Number(port || (usesTls ? 443 : 80));
+    this.address = `${hostname}:${this.port}`;
+    this.serverName = usesTls && isIP(this.host) ? "coordinator.ledgerline.internal" : undefined;
+    if (access.token) this.metadata.set("authorization", `Bearer ${access.token}`);
+    if (learntFrom) this.metadata.set("expected-cluster", learntFrom.cluster);
+    this.#access = access;
+    this.#tls = usesTls ? trusting(access.authorities, learntFrom?.authorities) : undefined;
+  }
+
+  /** The coordinators that this one has told of. */
+  siblings(told: pb.Coordinators): Endpoint[] {
+    const urls = told.addresses.map((it) => `${this.#tls ? "https" : "http"}://${it}`);
+    return urls
+      .filter((it) => URL.canParse(it))
+      .map((it) => new Endpoint(new URL(it), this.#access, told));
+  }
+
+  credentials(): ChannelCredentials {
+    return this.#tls ? checking(this.host, this.#tls) : credentials.createInsecure();
+  }
 }
 
 export function endpointsOf(options: ClientOptions): Endpoint[] {
@@ -32,20 +72,10 @@ export function endpointsOf(options: ClientOptions): Endpoint[] {
   const token = (options.token || LEDGERLINE_TOKEN || "").trim();
   if (/[^!-~]/.test(token)) throw new TypeError("the token has characters that no token has");
   const caFile = options.caFile || LEDGERLINE_CA;
-  const context = trusting(caFile);
-  const metadata = new Metadata();
-  if (token) metadata.set("authorization", `Bearer ${token}`);
-  return (typeof urls === "string" ? urls.split(",") : urls).map((given) => {
-    const { protocol, hostname, port } = parseUrl(given.trim(), Boolean(token || caFile));
-    const usesTls = protocol === "https:";
-    const host = hostname.replace(/^\[|\]$/g, "");
-    return {
-      address: `${hostname}:${port || (usesTls ? 443 : 80)}`,
-      serverName: usesTls && isIP(host) ? "coordinator.ledgerline.internal" : undefined,
-      credentials: usesTls ? checking(host, context) : credentials.createInsecure(),
-      metadata,
-    };
-  });
+  const access = { token, authorities: caFile ? authoritiesIn(caFile) : undefined };
+  return (typeof urls === "string" ? urls.split(",") : urls).map(
+    (given) => new Endpoint(parseUrl(given.trim(), Boolean(token || caFile)), access),
+  );
 }
 
 function parseUrl(given: string, hasCredentials: boolean): URL {
@@ -60,13 +90,16 @@ function parseUrl(given: string, hasCredentials: boolean): URL {
   return url;
 }
 
-function trusting(caFile: string | undefined): tls.SecureContext {
-  // A byte-order mark can hide the certificate that follows it.
-  const ca = caFile
-    ? Buffer.from(readFileSync(caFile, "utf8").replaceAll("\ufeff", ""))
-    : undefined;
+function authoritiesIn(caFile: string): string {
+  // PEM is ASCII. This drops byte-order marks, and the zeros of UTF-16.
+  const pem = readFileSync(caFile, "latin1").replace(/[^\n\r -~]/g, "");
   // This throws if the file holds no certificate, which a secure context would pass over.
-  if (ca) new X509Certificate(ca);
+  new X509Certificate(pem);
+  return pem;
+}
+
+function trusting(given: string | undefined, added: string | undefined): tls.SecureContext {
+  const ca = added ? [given ?? tls.rootCertificates, added].flat() : given;
   return tls.createSecureContext({ ca, allowPartialTrustChain: true });
 }
 

@@ -16,6 +16,15 @@ const REPLACE_AFTER_MS = 3_000;
 const SLOW_UPLOAD_BYTES_PER_MS = 100;
 /** A window is about what its coordinator serves in this time. */
 const WINDOW_SPAN_MS = 250;
+/** A coordinator is cut off once it has lacked more leaders than another for so long. */
+const CUT_OFF_AFTER_MS = 500;
+/** Nothing is served without the catalog, so its leader counts for more than all the others. */
+const CATALOG_WEIGHT = 1 << 16;
+/**
+ * Behind a proxy, a coordinator that has lacked a leader for so long is exchanged for another. The
+ * time doubles while that does not help.
+ */
+const REDIAL_AFTER_MS = 1_000;
 
 /**
  * What the client knows of one coordinator.
@@ -36,6 +45,10 @@ export class Link {
   leaders: pb.Leaders_Place[] = [];
   openGroups = 0;
   window = 1;
+  /** The address is known to be the coordinator's own. */
+  isDirect = false;
+  /** Weighs the leaders that the coordinator does not know. */
+  lack = 0;
   readonly work = new Lane();
   readonly questions = new Lane();
 
@@ -48,8 +61,18 @@ export class Link {
   /** The bytes that are not known to have arrived, and those that the probe's answer will confirm. */
   #unconfirmed = 0;
   #beforeProbe = 0;
+  /** How long `lack` has been above another's, and how long above zero on this stream. */
+  #behindMs = 0;
+  #lackingMs = 0;
+  #patienceMs = REDIAL_AFTER_MS;
+  /** A whole message has come since the last sweep. */
+  hasSpoken = false;
 
-  constructor(readonly endpoint: Endpoint) {}
+  constructor(public endpoint: Endpoint) {}
+
+  get isCutOff(): boolean {
+    return this.#behindMs >= CUT_OFF_AFTER_MS;
+  }
 
   get load(): number {
     return this.work.inWindow + this.work.waiting;
@@ -102,6 +125,9 @@ export class Link {
     if (!leaders) return;
     this.leaders = leaders.decisionGroups;
     this.openGroups = leaders.openGroups;
+    const lack = leaders.leaderless + (leaders.nodes[0] === -1 ? CATALOG_WEIGHT : 0);
+    if (lack > this.lack) this.#patienceMs = REDIAL_AFTER_MS;
+    this.lack = lack;
     // A stream's first probe also waits for the connection, so it is not timed.
     if (this.health !== "down") {
       this.#roundTripMs = Math.min(this.#roundTripMs || Infinity, now - this.#probeSent);
@@ -114,11 +140,25 @@ export class Link {
     this.failure = this.rejection = undefined;
   }
 
+  /** A part of each sweep. */
+  compare(leastLack: number): void {
+    this.#behindMs = this.lack > leastLack ? this.#behindMs + SWEEP_MS : 0;
+    const mayDoBetter = this.lack > 0 && !this.isDirect && this.health !== "down";
+    this.#lackingMs = mayDoBetter ? this.#lackingMs + SWEEP_MS : 0;
+    if (this.#lackingMs >= this.#patienceMs) {
+      this.#patienceMs *= 2;
+      this.stream?.end("it is out of touch with a part of the cluster");
+    }
+  }
+
   sweep(isIdle: boolean): void {
     this.#sinceProbeMs += SWEEP_MS;
     if (this.#probe === "answered" && this.#sinceProbeMs >= (isIdle ? IDLE_PROBE_MS : PROBE_MS)) {
       this.#probe = "due";
     }
+    if (this.hasSpoken) this.stream?.connection.resetInflow();
+    else if (this.stream?.connection.takeInflow()) this.#silenceMs = 0;
+    this.hasSpoken = false;
     if (this.#probe !== "answered" || this.#silenceMs > 0) this.#silenceMs += SWEEP_MS;
     if (this.health === "trusted" && this.#silenceMs > DISTRUST_AFTER_MS + 2 * this.#roundTripMs) {
       this.health = "silent";

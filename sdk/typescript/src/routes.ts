@@ -29,7 +29,7 @@ export class Routes {
     const usable = trusted.length > 0 ? trusted : links.filter((link) => link.health === "silent");
     const length = Math.max(0, ...usable.map((link) => link.leaders.length));
     this.usable = usable;
-    this.#groups = Array.from({ length }, (_, group) => {
+    const routeTo = (group: number): Route => {
       const here = usable.filter((link) => link.leaders[group] === PLACE_HERE);
       const elsewhere = usable.filter((link) => link.leaders[group] === PLACE_ELSEWHERE);
       // If two claim to lead, one has been cut off and deposed, and a third knows which.
@@ -38,9 +38,17 @@ export class Routes {
       }
       if (elsewhere.length > 0) return { links: elsewhere, nearness: FORWARDED };
       return { links: usable, nearness: LEADERLESS };
+    };
+    this.#groups = Array.from({ length }, (_, group) => {
+      const { links, nearness } = routeTo(group);
+      const well = links.filter((link) => !link.isCutOff);
+      // Through one that is cut off, an id may still be resolved, but a new one would not commit.
+      return well.length > 0 ? { links: well, nearness } : { links, nearness: LEADERLESS };
     });
     // A coordinator that knows of no leader may be cut off.
-    const informed = usable.filter((link) => link.leaders.some((it) => it !== PLACE_NOWHERE));
+    const informed = usable.filter(
+      (link) => !link.isCutOff && link.leaders.some((it) => it !== PLACE_NOWHERE),
+    );
     this.#anywhere = {
       links: informed.length > 0 ? informed : usable,
       nearness: Math.max(LEADERLESS, ...this.#groups.map((route) => route.nearness)),

@@ -1,26 +1,12 @@
-import { Client, type ClientDuplexStream, type StatusObject, status } from "@grpc/grpc-js";
+import { type ClientDuplexStream, type StatusObject, status } from "@grpc/grpc-js";
+import { Connection } from "./connection.js";
 import type { Endpoint } from "./endpoint.js";
 import * as pb from "./schema.js";
-
-const CHANNEL_OPTIONS = {
-  "grpc.use_local_subchannel_pool": 1,
-  "grpc.enable_retries": 0,
-  "grpc.enable_http_proxy": 0,
-  "grpc.enable_channelz": 0,
-  "grpc.service_config_disable_resolution": 1,
-  "grpc.max_receive_message_length": -1,
-  "grpc-node.flow_control_window": 4 << 20,
-};
 
 const REJECTIONS = new Map([
   [status.UNAUTHENTICATED, pb.Rejection_Kind.KIND_UNAUTHENTICATED],
   [status.PERMISSION_DENIED, pb.Rejection_Kind.KIND_FORBIDDEN],
 ]);
-
-export function connect({ address, serverName, credentials }: Endpoint): Client {
-  const options = { ...CHANNEL_OPTIONS, "grpc.ssl_target_name_override": serverName };
-  return new Client(`dns:${address}`, credentials, options);
-}
 
 export interface StreamListener {
   onReplies(replies: pb.Replies): void;
@@ -34,7 +20,7 @@ export interface StreamListener {
  * word, so none is ever used for a second stream.
  */
 export class Stream {
-  readonly #client: Client;
+  readonly connection: Connection;
   readonly #duplex: ClientDuplexStream<Uint8Array, pb.Replies>;
   #listener: StreamListener | undefined;
 
@@ -43,8 +29,8 @@ export class Stream {
     const serialize = (calls: Uint8Array) =>
       Buffer.from(calls.buffer, calls.byteOffset, calls.length);
     this.#listener = listener;
-    this.#client = connect(endpoint);
-    this.#duplex = this.#client.makeBidiStreamRequest(
+    this.connection = new Connection(endpoint);
+    this.#duplex = this.connection.client.makeBidiStreamRequest(
       path,
       serialize,
       responseDeserialize,
@@ -74,7 +60,7 @@ export class Stream {
     if (!listener) return;
     this.#listener = undefined;
     this.#duplex.cancel();
-    this.#client.close();
+    this.connection.close();
     listener.onEnd(failure, rejection);
   }
 }

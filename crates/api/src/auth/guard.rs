@@ -5,7 +5,7 @@ use std::{mem, net::IpAddr, sync::Arc, time::Duration};
 use axum::body::{Body, HttpBody};
 use axum::extract::Request;
 use axum::http::header::{CONTENT_TYPE, HOST, ORIGIN};
-use axum::http::{HeaderName, Method, uri::Authority};
+use axum::http::{HeaderName, Method, StatusCode, uri::Authority};
 use axum::response::{IntoResponse, Response};
 use http_body_util::BodyExt;
 use ledgerline_model::{Invalid, Rejection};
@@ -114,6 +114,15 @@ pub fn deny(request: &Request, denial: Denial) -> Response {
         tonic::Status::from(denial).into_http()
     } else {
         Problem::from(ledgerline_protocol::Response::from(denial)).into_response()
+    }
+}
+
+/// For a request that another node may serve.
+pub fn turn_away(request: &Request, why: &str) -> Response {
+    if is_grpc(request) {
+        tonic::Status::unavailable(why).into_http()
+    } else {
+        Problem::new(StatusCode::SERVICE_UNAVAILABLE, why).into_response()
     }
 }
 

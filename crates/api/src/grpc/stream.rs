@@ -54,6 +54,7 @@ struct Session {
     ending: Option<Status>,
     intake: Intake,
     aside: JoinSet<SetAside>,
+    told_layout: Option<ledgerline_model::Timestamp>,
 }
 
 /// What a task for something costly ends with.
@@ -78,7 +79,7 @@ pub async fn open(
     let Extension(excess) = excess.unwrap_or_default();
     let intake = Intake::new(api.node.clone(), api.topology(), excess);
     let (calls, aside) = (Some(calls), JoinSet::new());
-    let session = Session { api, caller, calls, ending: None, intake, aside };
+    let session = Session { api, caller, calls, ending: None, intake, aside, told_layout: None };
     ([(CONTENT_TYPE, "application/grpc")], Body::new(session)).into_response()
 }
 
@@ -141,7 +142,9 @@ impl Session {
                         self.aside.spawn(encode_costly(self.api.clone(), delivery));
                         continue;
                     }
-                    Some(delivery) => super::places::fill_in(&self.api, reply(delivery)),
+                    Some(delivery) => {
+                        super::places::fill_in(&self.api, &mut self.told_layout, reply(delivery))
+                    }
                     None => break,
                 },
             };

@@ -10,6 +10,7 @@ use ledgerline_security::tls;
 use super::decode::{self, Body};
 use super::operate::{Done, done};
 use crate::Api;
+use crate::coordinators::Coordinators;
 use crate::problem::Problem;
 
 /// Every node keeps each authority, and one certificate takes a tenth of this.
@@ -23,6 +24,16 @@ const AUTHORITY_BYTES: usize = 8 << 10;
 ))]
 pub async fn layout(api: Api) -> Json<Layout> {
     Json(api.topology().layout().clone())
+}
+
+/// The coordinators
+///
+/// Whom else a client can call. Ask again when an answer's header `Ledgerline-Layout` changes.
+#[utoipa::path(get, path = "/v1/coordinators", responses(
+    (status = 200, description = "As this coordinator last heard.", body = Coordinators),
+))]
+pub async fn coordinators(api: Api) -> Json<Coordinators> {
+    Json(Coordinators::of(&api.topology()))
 }
 
 /// Add a store

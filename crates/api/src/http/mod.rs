@@ -78,6 +78,7 @@ pub fn routes(api: &Api) -> Vec<Route> {
             Route::new(Need::Root, "/v1/archive/holds", post(lending::hold)).with_body(),
             Route::new(Monitor, "/v1/status", get(operate::status)),
             Route::new(Monitor, "/v1/locks", get(operate::locks)).with_query(&["limit"]),
+            Route::new(Member, "/v1/coordinators", get(layout::coordinators)),
             Route::new(Member, "/v1/layout", get(layout::layout)),
             Route::new(Admin, "/v1/layout/stores", post(layout::add_store)).with_body(),
             Route::new(Admin, "/v1/layout/successions", post(layout::replace_shards)).with_body(),

@@ -37,6 +37,7 @@ use crate::problem;
         operate::clear_loss,
         operate::digest,
         layout::layout,
+        layout::coordinators,
         layout::add_store,
         layout::replace_shards,
         layout::add_host,

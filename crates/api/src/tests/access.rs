@@ -29,7 +29,7 @@ const KINDS: &str = "rwsSmaR0?";
 const ANYONE: &str = KINDS;
 
 /// Who may call what. It is written out, and not derived from the code, so that it can disagree.
-const RULES: [(&str, &str); 51] = [
+const RULES: [(&str, &str); 52] = [
     ("GET /", ANYONE),
     ("GET /console.css", ANYONE),
     ("GET /console.js", ANYONE),
@@ -72,6 +72,7 @@ const RULES: [(&str, &str); 51] = [
     ("POST /v1/node/groups/{group}/clear-loss", "aR"),
     ("GET /v1/node/groups/{group}/digest", "aR"),
     ("GET /v1/layout", "rwmaR"),
+    ("GET /v1/coordinators", "rwmaR"),
     ("POST /v1/layout/stores", "aR"),
     ("POST /v1/layout/successions", "aR"),
     ("POST /v1/layout/hosts", "R"),

@@ -36,7 +36,7 @@ class AsyncClient:
         self._cluster = cluster = Cluster(urls, token, ca_file, timeout)
         self._connections = Local(
             lambda: (this_process(), asyncio.get_running_loop()),
-            lambda: AsyncConnections(cluster.http_options),
+            lambda: AsyncConnections(cluster.coordinators.http_options),
         )
 
     def new_id(self) -> str:

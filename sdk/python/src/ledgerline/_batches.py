@@ -12,9 +12,17 @@ from contextlib import suppress
 
 import httpx
 
-from ._ids import DECIDING_HEADER
 from ._json import decode
-from ._sends import READS_PATH, Answer, Kind, Pending, Reply, Send, Silence, json_or_none
+from ._sends import (
+    READS_PATH,
+    Kind,
+    Pending,
+    Reply,
+    Send,
+    Silence,
+    json_or_none,
+    leaves_connection_fit,
+)
 from ._window import Window
 
 # A batch takes in commits for this long for each earlier one that is unanswered. So a lone commit
@@ -64,25 +72,25 @@ class Batch:
     def hear(self, response: httpx.Response, chunk: bytes) -> int | None:
         """Takes the next part of the answer, and returns the window if that names one."""
         *lines, self._unread = (self._unread + chunk).split(b"\n")
-        deciding, window = response.headers.get(DECIDING_HEADER, ""), None
+        headers, window = dict(response.headers), None
         for text in lines:
             # A line of any other shape is not Ledgerline's, and answers nothing.
             with suppress(TypeError, LookupError, ValueError):
-                window = self._hear_line(text, deciding)
+                window = self._hear_line(text, headers)
         return window
 
-    def _hear_line(self, text: bytes, deciding: str) -> int | None:
+    def _hear_line(self, text: bytes, headers: dict[str, str]) -> int | None:
         line = json.loads(text)
         for result in line["results"]:
             send, _ = self.members[index := result["index"]]
-            self._tell(index, send.reply(int(result["status"]), result, deciding))
+            self._tell(index, send.reply(int(result["status"]), result, headers))
         return int(line["window"])
 
     def hear_problem(self, status: int, body: bytes) -> None:
         """What is said of the whole batch is true of each member."""
         problem = json_or_none(body)
         for index, (send, _) in enumerate(self.members):
-            self._tell(index, send.reply(status, problem, ""))
+            self._tell(index, send.reply(status, problem, {}))
 
     def is_answered(self) -> bool:
         return len(self._answered) == len(self.members)
@@ -93,7 +101,7 @@ class Batch:
             self._tell(index, reply)
 
     def _tell(self, index: int, reply: Reply) -> None:
-        if isinstance(reply, Answer):
+        if leaves_connection_fit(reply):
             self._answered.add(index)
         if not (pending := self.members[index][1]).done():
             pending.set_result(reply)
@@ -111,13 +119,13 @@ class SharedRead(Batch):
             "POST", self.route[0] + READS_PATH, content=content, timeout=self.timeout
         )
 
-    def _hear_line(self, text: bytes, deciding: str) -> None:
+    def _hear_line(self, text: bytes, headers: dict[str, str]) -> None:
         body, end = decode(text), 0
         if len(body["results"]) == sum(len(send.reads) for send, _ in self.members):
             for index, (send, _) in enumerate(self.members):
                 start, end = end, end + len(send.reads)
                 own = body | {"results": body["results"][start:end]}
-                self._tell(index, send.reply(200, own, deciding))
+                self._tell(index, send.reply(200, own, headers))
 
 
 class Batches:

@@ -8,21 +8,20 @@ import os
 import random
 import time
 from collections.abc import Generator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from datetime import datetime, timezone
 from typing import Any, Generic, TypeAlias, TypeVar
 from urllib.parse import quote, urlencode
 
-import httpx
-
 from ._batches import MOST_READS_EACH
 from ._changes import Changes, change_from
-from ._ids import is_same_id, new_id_among
+from ._coordinators import COORDINATORS_PATH, LAYOUT_HEADER, Coordinators
+from ._ids import DECIDING_HEADER, is_same_id, new_id_among
 from ._json import Json, encode
 from ._outcomes import Aborted, Committed, OutcomeUnknown, Rejected, Unavailable, Unresolvable
 from ._sends import COMMIT_PATH, READS_PATH, Answer, Kind, Pending, Send, Silence, Start, Step, Wait
 from ._stores import Op, Page, Read
-from ._tls import trusting
 
 T = TypeVar("T")
 
@@ -95,7 +94,7 @@ class Favourite:
     """
 
     def __init__(self, count: int) -> None:
-        self.index, self._count = random.randrange(count), count
+        self.index, self.count = random.randrange(count), count
         self.quickest, self._slow_answers = math.inf, 0
         self._last_answer, self._silence = -math.inf, 0.0
 
@@ -114,7 +113,7 @@ class Favourite:
                 self._leave(index)
 
     def _leave(self, index: int) -> None:
-        self.index, self._slow_answers, self._silence = (index + 1) % self._count, 0, 0.0
+        self.index, self._slow_answers, self._silence = (index + 1) % self.count, 0, 0.0
 
 
 @dataclass(slots=True)
@@ -191,32 +190,11 @@ class Cluster:
         ca_file: str | os.PathLike[str] | None,
         timeout: float,
     ) -> None:
-        if urls is None:
-            urls = os.environ.get("LEDGERLINE_URLS") or os.environ.get("LEDGERLINE_URL")
-        if not urls:
-            raise ValueError(
-                "pass the coordinators' URLs, or set LEDGERLINE_URLS. "
-                "After `ledgerline dev --dir DIR`, `source DIR/env` does that"
-            )
-        token = (token or os.environ.get("LEDGERLINE_TOKEN", "")).strip()
-        ca_file = ca_file or os.environ.get("LEDGERLINE_CA")
-        # Credentials never travel in the clear just because a scheme was left out.
-        scheme = "https://" if token or ca_file else "http://"
-        given = [url.strip() for url in (urls.split(",") if isinstance(urls, str) else urls)]
-        self._urls = [(url if "://" in url else scheme + url).rstrip("/") for url in given]
-        if token and not all(url.lower().startswith("https://") for url in self._urls):
-            raise ValueError("a token is never sent in the clear, so every URL must be https://")
-        self._favourite = Favourite(len(self._urls))
+        self.coordinators = Coordinators(urls, token, ca_file)
+        self._favourite = Favourite(len(self.coordinators.urls))
         self._deciding = ""
         self._readers: set[object] = set()
         self.timeout = timeout
-        bearer = {"Authorization": f"Bearer {token}"} if token else {}
-        self.http_options: dict[str, Any] = {
-            "headers": {"Content-Type": "application/json"} | bearer,
-            "limits": httpx.Limits(max_connections=1),
-            "verify": trusting(ca_file or None),
-            "trust_env": False,
-        }
 
     def new_id(self) -> str:
         return new_id_among(self._deciding)
@@ -308,11 +286,14 @@ class Cluster:
         )
         body = f'{{"reads":[{",".join(texts)}]}}'
         exchange = Exchange("POST", READS_PATH, body, None, len(reads), sent + wait)
-        send = exchange.send_to(self._urls[index], wait, "shared")
+        urls = self.coordinators.urls
+        send = exchange.send_to(urls[index % len(urls)], wait, "shared")
         send.reads = texts
         if isinstance(reply := (yield send), Answer) and reply.status == 200:
-            exchange.status, exchange.body, self._deciding = 200, reply.body, reply.deciding
+            exchange.status, exchange.body = 200, reply.body
+            self._deciding = reply.headers.get(DECIDING_HEADER, "")
             self._favourite.note_answer(index, time.monotonic() - sent)
+            yield from self._follow_layout(send.coordinator, reply, sent + self.timeout)
         return exchange
 
     def read(
@@ -341,7 +322,7 @@ class Cluster:
         return str(exchange.body.get("snapshot"))
 
     def changes(self, after: str | None, stores: Sequence[str]) -> Call[Changes]:
-        query = {"wait_ms": str(int(PATIENCE * 500))}
+        query = {"wait_ms": str(int(min(PATIENCE, self.timeout) * 500))}
         query |= {"stores": ",".join(stores)} if stores else {}
         query |= {} if after is None else {"after": after}
         exchange = yield from self._exchange("GET", CHANGES_PATH + urlencode(query), None, None)
@@ -371,18 +352,18 @@ class Cluster:
         which must be waited for. So after one, a *patient* send stays open, for twice as long each
         time, while short ones go round the coordinators.
         """
-        began, first = time.monotonic(), self._favourite.index
+        began, first, urls = time.monotonic(), self._favourite.index, self.coordinators.urls
         deadline = began + self.timeout - spent
         exchange = Exchange(method, path, body, id, results, deadline)
         short, tries, silences = PATIENCE + len(body or "") / SLOW_UPLOAD, 0, 0
         patient: Pending | None = None
-        candidates = set(self._urls)
+        candidates = set(urls)
 
         try:
             while (left := deadline - time.monotonic()) > 0 or (patient and patient.done()):
-                index, sent = (first + tries) % len(self._urls), time.monotonic()
+                index, sent = (first + tries) % len(urls), time.monotonic()
                 if patient is None and silences:
-                    send = exchange.send_to(self._urls[index], short * 2**silences, "patient")
+                    send = exchange.send_to(urls[index], short * 2**silences, "patient")
                     patient = yield Start(send)
                     patient_index, patient_sent, tries = index, sent, tries + 1
                     yield Wait(patient, min(left, short))
@@ -394,29 +375,30 @@ class Cluster:
                         patient.result(),
                         None,
                     )
-                elif patient and id is None and (yield from self._is_up(patient_index, left)):
+                elif patient and id is None and (yield from self._is_up(urls[patient_index], left)):
                     # A read starts afresh with each send, so more of them would only make work.
                     yield Wait(patient, min(deadline - time.monotonic(), short))
                     continue
                 else:
                     kind: Kind = "again" if tries else "first"
-                    reply = yield exchange.send_to(self._urls[index], short, kind)
+                    reply = yield exchange.send_to(urls[index], short, kind)
                     tries += 1
 
                 if isinstance(reply, Answer):
                     is_taken = reply.status not in NOT_TAKEN
                     if reply.status == NO_SUCH_PATH:
-                        candidates.discard(self._urls[index])
+                        candidates.discard(urls[index])
                         is_taken = not candidates
                     if reply.status < 500 and is_taken:
                         exchange.status, exchange.body = reply.status, reply.body
                         self._favourite.note_answer(index, time.monotonic() - sent)
                         if body is not None:
-                            self._deciding = reply.deciding
+                            self._deciding = reply.headers.get(DECIDING_HEADER, "")
+                        yield from self._follow_layout(urls[index], reply, deadline)
                         break
                     reply = Silence(reply.body["detail"], is_taken)
                 exchange.unanswered |= reply.may_have_arrived
-                exchange.failure = f"{self._urls[index]}: {reply.why}"
+                exchange.failure = f"{urls[index]}: {reply.why}"
                 silences += reply.timed_out and patient is None
                 yield back_off(tries)
         except Exception as mishap:
@@ -432,8 +414,29 @@ class Cluster:
                 patient.cancel()
         return exchange
 
-    def _is_up(self, index: int, left: float) -> Call[bool]:
-        url, wait = self._urls[index], min(left, PATIENCE)
+    def _follow_layout(self, url: str, answer: Answer, deadline: float) -> Call[None]:
+        """The call has its answer, which nothing here may spoil. A later one can ask again."""
+
+        def accepts(status: int, body: Json) -> bool:
+            return status == 200 and isinstance(body, dict) and "addresses" in body
+
+        known, layout = self.coordinators, answer.headers.get(LAYOUT_HEADER)
+        if layout in (None, known.layout) or (left := deadline - time.monotonic()) <= 0:
+            return
+        known.layout, has_learnt = layout, False
+        try:
+            with suppress(Exception):
+                wait = min(left, PATIENCE)
+                reply = yield Send("GET", url, COORDINATORS_PATH, None, wait, accepts, "again")
+                if isinstance(reply, Answer):
+                    known.learn(url, reply.body)
+                    self._favourite.count, has_learnt = len(known.urls), True
+        finally:
+            if not has_learnt:
+                known.layout = None
+
+    def _is_up(self, url: str, left: float) -> Call[bool]:
+        wait = min(left, PATIENCE)
         reply = yield Send(
             "GET", url, "/healthz", None, wait, lambda status, _: status < 500, "again"
         )

@@ -21,7 +21,7 @@ import httpx
 
 from . import _batches
 from ._batches import GRACE, OVERDUE, Batch, Batches
-from ._sends import Answer, Pending, Reply, Send, Silence, Start, Step, Wait
+from ._sends import Pending, Reply, Send, Silence, Start, Step, Wait, leaves_connection_fit
 from ._window import Window
 
 C = TypeVar("C")
@@ -129,7 +129,7 @@ def _beside(work: Callable[[], object]) -> None:
 class Connections:
     """For the threads of one process. They bound the number of connections."""
 
-    def __init__(self, options: dict[str, Any]) -> None:
+    def __init__(self, options: Callable[[str], dict[str, Any]]) -> None:
         self.window = Window(_batches.FIRST_WINDOW, _batches.STUCK, _in_thread)
         self._options, self._batches = options, Batches(self.window)
         self._idle: Idle[httpx.Client] = Idle()
@@ -204,7 +204,7 @@ class Connections:
         except (httpx.RequestError, OSError) as failure:
             reply = Silence.after(failure)
         finally:
-            self._release(send.coordinator, connection, isinstance(reply, Answer))
+            self._release(send.coordinator, connection, leaves_connection_fit(reply))
         return reply
 
     def _send_all(self, batch: Batch) -> Reply:
@@ -225,7 +225,7 @@ class Connections:
         return UNANSWERED
 
     def _connect(self, coordinator: str) -> httpx.Client:
-        return self._idle.take(coordinator) or httpx.Client(**self._options)
+        return self._idle.take(coordinator) or httpx.Client(**self._options(coordinator))
 
     def _release(self, coordinator: str, connection: httpx.Client, has_answered: bool) -> None:
         if spare := self._idle.keep(coordinator, connection) if has_answered else connection:
@@ -239,7 +239,7 @@ class AsyncConnections:
     resends. So a crowd that waits for one shard holds up nobody who has no need of it.
     """
 
-    def __init__(self, options: dict[str, Any]) -> None:
+    def __init__(self, options: Callable[[str], dict[str, Any]]) -> None:
         self.loop = asyncio.get_running_loop()
         self.windows: dict[Sort, Window] = {
             "commit": Window(_batches.FIRST_WINDOW, _batches.STUCK, self.loop.call_later),
@@ -329,7 +329,7 @@ class AsyncConnections:
         except (httpx.RequestError, OSError) as failure:
             reply = Silence.after(failure)
         finally:
-            await self._release(send.coordinator, connection, isinstance(reply, Answer))
+            await self._release(send.coordinator, connection, leaves_connection_fit(reply))
         return reply
 
     async def _send_all(self, batch: Batch) -> Reply:
@@ -351,7 +351,7 @@ class AsyncConnections:
         return UNANSWERED
 
     def _connect(self, coordinator: str) -> httpx.AsyncClient:
-        return self._idle.take(coordinator) or httpx.AsyncClient(**self._options)
+        return self._idle.take(coordinator) or httpx.AsyncClient(**self._options(coordinator))
 
     async def _release(
         self, coordinator: str, connection: httpx.AsyncClient, has_answered: bool

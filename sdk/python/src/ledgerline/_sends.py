@@ -2,13 +2,12 @@
 
 import asyncio
 import concurrent.futures
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Literal, TypeAlias
 
 import httpx
 
-from ._ids import DECIDING_HEADER
 from ._json import Json, decode
 
 COMMIT_PATH = "/v1/transactions"
@@ -19,8 +18,7 @@ READS_PATH = "/v1/reads"
 class Answer:
     status: int
     body: Json
-    # Which decision groups have leaders. It is empty if all have.
-    deciding: str
+    headers: Mapping[str, str]
 
 
 @dataclass(slots=True)
@@ -67,12 +65,11 @@ class Send:
         )
 
     def reply_in(self, response: httpx.Response) -> Reply:
-        deciding = response.headers.get(DECIDING_HEADER, "")
-        return self.reply(response.status_code, json_or_none(response.content), deciding)
+        return self.reply(response.status_code, json_or_none(response.content), response.headers)
 
-    def reply(self, status: int, body: Json, deciding: str) -> Reply:
+    def reply(self, status: int, body: Json, headers: Mapping[str, str]) -> Reply:
         if self.accepts(status, body):
-            return Answer(status, body, deciding)
+            return Answer(status, body, headers)
         return Silence(f"HTTP {status}, which was no answer to this request")
 
 
@@ -91,6 +88,11 @@ class Wait:
 
 # A `Send` gives its `Reply`. A number is so many seconds of sleep.
 Step: TypeAlias = Send | Start | Wait | float
+
+
+def leaves_connection_fit(reply: Reply | None) -> bool:
+    """After a timeout at the coordinator, a balancer may give a new connection a better one."""
+    return isinstance(reply, Answer) and reply.status != httpx.codes.GATEWAY_TIMEOUT
 
 
 def json_or_none(text: bytes) -> Json:

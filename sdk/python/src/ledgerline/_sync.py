@@ -41,7 +41,9 @@ class Client:
     ) -> None:
         import_early(is_async=False)
         self._cluster = cluster = Cluster(urls, token, ca_file, timeout)
-        self._connections = Local(this_process, lambda: Connections(cluster.http_options))
+        self._connections = Local(
+            this_process, lambda: Connections(cluster.coordinators.http_options)
+        )
 
     def new_id(self) -> str:
         """A fresh id, of a decision group that was up when this client last heard."""

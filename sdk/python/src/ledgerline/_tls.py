@@ -14,10 +14,17 @@ NODE = re.compile(r"([^.]+)\..*\.ledgerline\.internal", re.IGNORECASE)
 COORDINATOR = re.compile(r"coordinator(-[0-9]+)?", re.IGNORECASE)
 
 
-def trusting(ca_file: str | os.PathLike[str] | None) -> ssl.SSLContext:
-    # A byte-order mark can hide a certificate. Empty data would mean the system's authorities.
-    pem = None if ca_file is None else Path(ca_file).read_text("ascii", "ignore") + "\n"
-    context = ssl.create_default_context(cadata=pem)
+def authorities_in(ca_file: str | os.PathLike[str]) -> str:
+    # PEM is ASCII. This drops byte-order marks, and the zeros of UTF-16.
+    pem = Path(ca_file).read_bytes().decode("ascii", "ignore").replace("\0", "")
+    # Empty data would mean the system's authorities.
+    return pem + "\n"
+
+
+def trusting(given: str | None, added: str = "") -> ssl.SSLContext:
+    context = ssl.create_default_context(cadata=given)
+    if added:
+        context.load_verify_locations(cadata=added)
     # The cluster's authority may be an intermediate one. This is the default from Python 3.13.
     context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
     context.sslsocket_class, context.sslobject_class = _Socket, _AsyncSession

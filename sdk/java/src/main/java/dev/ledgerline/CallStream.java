@@ -4,7 +4,6 @@ import dev.ledgerline.v1.Calls;
 import dev.ledgerline.v1.LedgerlineGrpc;
 import dev.ledgerline.v1.Rejection;
 import dev.ledgerline.v1.Replies;
-import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
@@ -39,18 +38,33 @@ final class CallStream extends ClientCall.Listener<Replies> {
   private final ManagedChannel channel;
   private final ClientCall<Calls, Replies> call;
   private final Listener listener;
+  private final Inflow inflow = new Inflow();
   private boolean hasEnded;
+  private boolean hasSpoken;
 
   CallStream(Endpoint endpoint, Executor thread, Listener listener) {
     this.listener = listener;
     channel = endpoint.channel().executor(thread).build();
-    call = channel.newCall(LedgerlineGrpc.getStreamMethod(), CallOptions.DEFAULT);
+    call = channel.newCall(LedgerlineGrpc.getStreamMethod(), inflow.watching());
     call.start(this, endpoint.headers());
     call.request(1);
   }
 
   boolean isWritable() {
     return call.isReady();
+  }
+
+  /** Returns whether a part of a message has come since this was last called, but no whole one. */
+  boolean isInLongMessage() {
+    boolean isInOne = inflow.take() && !hasSpoken;
+    hasSpoken = false;
+    return isInOne;
+  }
+
+  /** Ends it without telling the listener. It may be repeated. */
+  void abandon() {
+    hasEnded = true;
+    channel.shutdownNow();
   }
 
   void send(Calls calls) {
@@ -63,8 +77,7 @@ final class CallStream extends ClientCall.Listener<Replies> {
 
   private void end(String failure, Optional<Rejection> rejection) {
     if (!hasEnded) {
-      hasEnded = true;
-      channel.shutdownNow();
+      abandon();
       listener.onEnd(failure, rejection);
     }
   }
@@ -72,6 +85,7 @@ final class CallStream extends ClientCall.Listener<Replies> {
   @Override
   public void onMessage(Replies replies) {
     if (!hasEnded) {
+      hasSpoken = true;
       call.request(1);
       listener.onReplies(replies);
     }

@@ -1,7 +1,6 @@
 package dev.ledgerline;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
 import dev.ledgerline.PendingCall.State;
@@ -20,8 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Owns every call, on a thread of its own. It queues each for a coordinator, whose stream takes it
@@ -45,30 +43,39 @@ final class Dispatcher {
   private static final Call PROBE =
       Call.newBuilder().setTimeoutMs(1_000).setLeaders(Empty.getDefaultInstance()).build();
 
-  private static final String CLOSED = "the client is closed";
+  static final String CLOSED = "the client is closed";
   private static final String CANCELLED = "the call was cancelled";
 
-  private final ScheduledThreadPoolExecutor thread =
-      new ScheduledThreadPoolExecutor(
-          1, Dispatcher::newThread, new ThreadPoolExecutor.DiscardPolicy());
+  private final Loop thread = new Loop(this::sweep, this::recover);
   private volatile Routes routes = new Routes(List.of());
 
   // Callers share these two with the thread, under this object's lock.
   private List<PendingCall> inbox = new ArrayList<>();
   private boolean isClosed;
 
-  private final List<Link> links = new ArrayList<>();
+  private final Links links;
   private final Map<Long, PendingCall> calls = new LinkedHashMap<>();
   private long lastTag;
 
-  final List<Endpoint> endpoints;
-
   Dispatcher(List<Endpoint> endpoints) {
-    this.endpoints = List.copyOf(endpoints);
-    endpoints.forEach(endpoint -> links.add(new Link(endpoint)));
-    // The first link wins ties, so the order differs from client to client.
-    Collections.shuffle(links);
-    var unused = thread.scheduleWithFixedDelay(this::sweep, 0, Link.SWEEP, NANOSECONDS);
+    links = new Links(endpoints);
+    thread.start();
+  }
+
+  synchronized boolean isClosed() {
+    return isClosed;
+  }
+
+  /** Draws a coordinator that seems well, and if possible not the one that has just failed. */
+  Endpoint feedSource(Optional<Endpoint> failed) {
+    for (List<Link> choice : List.of(routes.linksFor(ByteString.EMPTY), links.all)) {
+      List<Link> others =
+          choice.stream().filter(it -> failed.filter(it.endpoint::hasAddressOf).isEmpty()).toList();
+      if (!others.isEmpty()) {
+        return others.get(ThreadLocalRandom.current().nextInt(others.size())).endpoint;
+      }
+    }
+    return links.all.get(0).endpoint;
   }
 
   ByteString newId() {
@@ -84,13 +91,13 @@ final class Dispatcher {
               .setKind(Rejection.Kind.KIND_TOO_LARGE)
               .setField(call.id.isEmpty() ? "reads" : "ops")
               .setProblem("is too large: the limit is " + MOST_REQUEST_BYTES + " bytes");
-      call.ending.complete(
+      call.onEnd.accept(
           new PendingCall.Ending(Reply.newBuilder().setRejected(rejection).build(), "", 0));
       return;
     }
     synchronized (this) {
       if (isClosed) {
-        call.ending.complete(new PendingCall.Ending(Reply.getDefaultInstance(), CLOSED, 0));
+        call.onEnd.accept(new PendingCall.Ending(Reply.getDefaultInstance(), CLOSED, 0));
         return;
       }
       if (inbox.isEmpty()) {
@@ -102,12 +109,37 @@ final class Dispatcher {
 
   synchronized void close() {
     isClosed = true;
-    thread.execute(
-        () -> {
-          List.copyOf(calls.values()).forEach(call -> giveUp(call, CLOSED));
-          links.forEach(link -> link.stream.ifPresent(stream -> stream.end(CLOSED)));
-          thread.shutdown();
-        });
+    thread.execute(this::finish);
+  }
+
+  private void finish() {
+    List.copyOf(calls.values()).forEach(call -> giveUp(call, CLOSED));
+    links.all.forEach(link -> link.stream.ifPresent(stream -> stream.end(CLOSED)));
+    thread.stop();
+  }
+
+  /**
+   * Any step can be cut short, as when the application has used up the heap. Only the table of
+   * calls is trusted after that, and each is sent again on a new stream.
+   */
+  private void recover() {
+    for (Link link : links.all) {
+      link.stream.ifPresent(CallStream::abandon);
+      link.closed("the client was cut short by " + thread.mishap(), Optional.empty());
+      for (Lane lane : List.of(link.questions, link.work)) {
+        lane.takeAll();
+        lane.inWindow = 0;
+      }
+    }
+    routes = new Routes(links.all);
+    calls.values().forEach(call -> call.state = State.RESTING);
+    takeInbox();
+    long now = System.nanoTime();
+    List.copyOf(calls.values()).forEach(call -> attendTo(call, Optional.empty(), now));
+    if (isClosed()) {
+      takeInbox();
+      finish();
+    }
   }
 
   /** Calls that came while the thread was busy leave together, so batches grow with the load. */
@@ -115,15 +147,15 @@ final class Dispatcher {
     List<PendingCall> arrived;
     synchronized (this) {
       arrived = inbox;
+      for (PendingCall call : arrived) {
+        call.tag = call.tag == 0 ? ++lastTag : call.tag;
+        calls.put(call.tag, call);
+      }
       inbox = new ArrayList<>();
     }
     long now = System.nanoTime();
-    for (PendingCall call : arrived) {
-      call.tag = ++lastTag;
-      calls.put(call.tag, call);
-      attendTo(call, Optional.empty(), now);
-    }
-    links.forEach(this::flush);
+    arrived.forEach(call -> attendTo(call, Optional.empty(), now));
+    links.all.forEach(this::flush);
   }
 
   private void enqueue(PendingCall call) {
@@ -145,8 +177,8 @@ final class Dispatcher {
 
   private void end(PendingCall call, Reply reply, String cause) {
     move(call, State.ENDED);
+    call.onEnd.accept(new PendingCall.Ending(reply, cause, call.sends));
     calls.remove(call.tag);
-    call.ending.complete(new PendingCall.Ending(reply, cause, call.sends));
   }
 
   /** Ends a call without a reply, and says all that is known of why. */
@@ -155,7 +187,7 @@ final class Dispatcher {
     if (!call.lastRefusal.isEmpty()) {
       causes.add(call.lastRefusal);
     }
-    for (Link link : links) {
+    for (Link link : links.all) {
       if (link.health != Link.Health.TRUSTED) {
         causes.add(link.endpoint + ": " + link.failure);
       }
@@ -219,6 +251,11 @@ final class Dispatcher {
       PendingCall call = calls.get(reply.getTag());
       if (reply.getTag() == PROBE.getTag()) {
         link.probeAnswered(reply, now);
+        if (reply.getLeaders().hasCoordinators()) {
+          for (Link dropped : links.learn(link, reply.getLeaders().getCoordinators())) {
+            dropped.stream.ifPresent(stream -> stream.end("it is no longer a coordinator"));
+          }
+        }
       } else if (call != null) {
         Optional<String> refusal = call.whyNotAnsweredBy(reply);
         if (refusal.isEmpty()) {
@@ -235,7 +272,7 @@ final class Dispatcher {
       }
     }
     if (health != link.health || openGroups != link.openGroups || !leaders.equals(link.leaders)) {
-      routes = new Routes(links);
+      routes = new Routes(links.all);
     }
     flush(link);
   }
@@ -259,7 +296,7 @@ final class Dispatcher {
               @Override
               public void onEnd(String failure, Optional<Rejection> rejection) {
                 link.closed(failure, rejection);
-                routes = new Routes(links);
+                routes = new Routes(links.all);
                 for (PendingCall call : calls.values()) {
                   if (call.link == link && call.isInFlight()) {
                     enqueue(call);
@@ -277,14 +314,17 @@ final class Dispatcher {
   }
 
   private void sweep() {
-    for (Link link : links) {
+    int leastLack = routes.usable.stream().mapToInt(it -> it.lack).min().orElse(Integer.MAX_VALUE);
+    for (Link link : links.all) {
       Link.Health health = link.health;
+      boolean wasCutOff = link.isCutOff();
       if (link.needsStream()) {
         open(link);
       }
+      link.compare(leastLack);
       link.sweep(calls.isEmpty());
-      if (health != link.health) {
-        routes = new Routes(links);
+      if (health != link.health || wasCutOff != link.isCutOff()) {
+        routes = new Routes(links.all);
       }
       if (!routes.usable.contains(link)) {
         requeue(link);
@@ -292,11 +332,11 @@ final class Dispatcher {
     }
     Optional<Rejection> rejection =
         routes.usable.isEmpty()
-            ? links.stream().flatMap(link -> link.rejection.stream()).findAny()
+            ? links.all.stream().flatMap(link -> link.rejection.stream()).findAny()
             : Optional.empty();
     long now = System.nanoTime();
     new ArrayList<>(calls.values()).forEach(call -> attendTo(call, rejection, now));
-    links.forEach(this::flush);
+    links.all.forEach(this::flush);
   }
 
   private void attendTo(PendingCall call, Optional<Rejection> rejection, long now) {
@@ -319,11 +359,5 @@ final class Dispatcher {
 
   private boolean isAstray(PendingCall call) {
     return call.isInFlight() && !routes.linksFor(call.id).contains(call.link);
-  }
-
-  private static Thread newThread(Runnable work) {
-    Thread thread = new Thread(work, "ledgerline-dispatcher");
-    thread.setDaemon(true);
-    return thread;
   }
 }

@@ -1,21 +1,42 @@
 package dev.ledgerline;
 
+import dev.ledgerline.v1.Coordinators;
 import io.grpc.ChannelCredentials;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannelBuilder;
 import io.grpc.Metadata;
 import io.grpc.TlsChannelCredentials;
-import java.net.URI;
 import java.nio.file.Path;
+import java.security.cert.Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
-/** One coordinator, and how to call it. */
-record Endpoint(String host, int port, ChannelCredentials credentials, Optional<String> token) {
+/**
+ * One coordinator, and how to call it. It has a {@code cluster} if its address was learnt, and not
+ * given.
+ */
+record Endpoint(
+    String host,
+    int port,
+    ChannelCredentials credentials,
+    Access access,
+    Optional<String> cluster) {
+  /** What an endpoint shares with those that it tells of. No authorities means the system's. */
+  record Access(boolean usesTls, List<Certificate> authorities, Optional<String> token) {}
+
   private static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+  private static final Metadata.Key<String> EXPECTED_CLUSTER =
+      Metadata.Key.of("expected-cluster", Metadata.ASCII_STRING_MARSHALLER);
+
+  /** {@link java.net.URI} finds no host in a name that has an underscore. */
+  private static final Pattern URL =
+      Pattern.compile(
+          "((?<scheme>https?)://)?(?<host>[\\w.-]+|\\[[\\p{XDigit}.]*:[\\w:.%]+])(:(?<port>[0-9]{1,5}))?/?");
 
   static List<Endpoint> parse(
       List<String> urls, Optional<String> givenToken, Optional<Path> caFile) {
@@ -23,32 +44,59 @@ record Endpoint(String host, int port, ChannelCredentials credentials, Optional<
     require(!urls.isEmpty(), "give the coordinators' URLs, or set LEDGERLINE_URLS");
     require(token.orElse("").matches("[!-~]*"), "the token has characters that no token has");
     boolean hasCredentials = token.isPresent() || caFile.isPresent();
+    List<Certificate> authorities = caFile.map(CoordinatorTrust::authoritiesIn).orElse(List.of());
     List<Endpoint> endpoints = new ArrayList<>();
     for (String given : urls) {
-      String scheme = given.contains("://") ? "" : hasCredentials ? "https://" : "http://";
-      URI url = URI.create(scheme + given.strip());
-      boolean usesTls = "https".equals(url.getScheme());
+      Matcher url = URL.matcher(given.strip());
       require(
-          (usesTls || "http".equals(url.getScheme()))
-              && url.getHost() != null
-              && url.getPort() <= 65_535
-              && url.getPath().length() <= 1,
+          url.matches() && portOf(url, false) <= 65_535,
           given + " is not of the form https://HOST:PORT");
+      boolean usesTls =
+          url.group("scheme") == null ? hasCredentials : url.group("scheme").equals("https");
       require(
           usesTls || !hasCredentials,
           "a token or an authority needs https://, but the URL is " + given);
-      ChannelCredentials credentials =
-          usesTls
-              ? TlsChannelCredentials.newBuilder().trustManager(CoordinatorTrust.of(caFile)).build()
-              : InsecureChannelCredentials.create();
-      int port = url.getPort() >= 0 ? url.getPort() : usesTls ? 443 : 80;
-      endpoints.add(new Endpoint(url.getHost(), port, credentials, token));
+      endpoints.add(at(url, new Access(usesTls, authorities, token), Optional.empty()));
     }
     return endpoints;
   }
 
+  private static Endpoint at(Matcher url, Access access, Optional<Coordinators> learntFrom) {
+    String host = url.group("host");
+    String added = learntFrom.map(Coordinators::getAuthorities).orElse("");
+    ChannelCredentials credentials =
+        access.usesTls()
+            ? TlsChannelCredentials.newBuilder()
+                .trustManager(CoordinatorTrust.of(host, access.authorities(), added))
+                .build()
+            : InsecureChannelCredentials.create();
+    return new Endpoint(
+        host,
+        portOf(url, access.usesTls()),
+        credentials,
+        access,
+        learntFrom.map(Coordinators::getCluster));
+  }
+
+  private static int portOf(Matcher url, boolean usesTls) {
+    return url.group("port") != null ? Integer.parseInt(url.group("port")) : usesTls ? 443 : 80;
+  }
+
+  /** Returns the coordinators that this one has told of. */
+  List<Endpoint> siblings(Coordinators told) {
+    return told.getAddressesList().stream()
+        .map(URL::matcher)
+        .filter(Matcher::matches)
+        .map(url -> at(url, access, Optional.of(told)))
+        .toList();
+  }
+
+  boolean hasAddressOf(Endpoint other) {
+    return host.equalsIgnoreCase(other.host) && port == other.port;
+  }
+
   ManagedChannelBuilder<?> channel() {
-    return Grpc.newChannelBuilderForAddress(host, port, credentials)
+    return Grpc.newChannelBuilder(AnyHostResolver.target(toString()), credentials)
         .disableRetry()
         .proxyDetector(address -> null)
         .maxInboundMessageSize(Integer.MAX_VALUE);
@@ -56,7 +104,8 @@ record Endpoint(String host, int port, ChannelCredentials credentials, Optional<
 
   Metadata headers() {
     Metadata headers = new Metadata();
-    token.ifPresent(secret -> headers.put(AUTHORIZATION, "Bearer " + secret));
+    cluster.ifPresent(expected -> headers.put(EXPECTED_CLUSTER, expected));
+    access.token().ifPresent(secret -> headers.put(AUTHORIZATION, "Bearer " + secret));
     return headers;
   }
 

@@ -4,10 +4,12 @@ import dev.ledgerline.v1.ChangePage;
 import dev.ledgerline.v1.ChangesRequest;
 import dev.ledgerline.v1.LedgerlineGrpc;
 import dev.ledgerline.v1.Rejection;
+import io.grpc.ClientInterceptors;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
+import io.grpc.stub.ClientCalls;
 import io.grpc.stub.MetadataUtils;
 import java.time.Duration;
 import java.util.List;
@@ -34,14 +36,15 @@ public final class Feed implements AutoCloseable {
 
   private record Connection(ManagedChannel channel, BlockingClientCall<?, ChangePage> pages) {}
 
-  private final List<Endpoint> endpoints;
+  private final Dispatcher dispatcher;
   private final Duration timeout;
   private final ChangesRequest.Builder request;
   private Optional<Connection> connection = Optional.empty();
-  private int connections;
+  private final Inflow inflow = new Inflow();
+  private Optional<Endpoint> lastSource = Optional.empty();
 
-  Feed(List<Endpoint> endpoints, Duration timeout, Timestamp after, List<String> stores) {
-    this.endpoints = endpoints;
+  Feed(Dispatcher dispatcher, Duration timeout, Timestamp after, List<String> stores) {
+    this.dispatcher = dispatcher;
     this.timeout = timeout;
     request = ChangesRequest.newBuilder().setAfter(after.bits()).addAllStores(stores);
   }
@@ -51,10 +54,11 @@ public final class Feed implements AutoCloseable {
    * called again.
    */
   public Changes next() throws InterruptedException {
-    for (long began = System.nanoTime(); ; Thread.sleep(RECONNECT_MS)) {
+    long began = System.nanoTime();
+    for (int tries = 1; !dispatcher.isClosed(); tries++, Thread.sleep(RECONNECT_MS)) {
       Status failure = Status.UNAVAILABLE.withDescription("the change feed is stalled");
       try {
-        ChangePage page = connect().pages().read(SILENCE_MS, TimeUnit.MILLISECONDS);
+        ChangePage page = receive();
         if (page != null) {
           request.setAfter(page.getThrough());
           return Changes.of(page);
@@ -66,8 +70,24 @@ public final class Feed implements AutoCloseable {
       }
       close();
       throwIfRejected(failure);
-      if (System.nanoTime() - began > timeout.toNanos()) {
+      // However short the timeout, one coordinator's silence does not end the feed.
+      if (tries > 1 && System.nanoTime() - began > timeout.toNanos()) {
         throw new UnavailableException(failure.asException().getMessage());
+      }
+    }
+    close();
+    throw new UnavailableException(Dispatcher.CLOSED);
+  }
+
+  private ChangePage receive() throws InterruptedException, StatusException, TimeoutException {
+    inflow.take();
+    while (true) {
+      try {
+        return connect().pages().read(SILENCE_MS, TimeUnit.MILLISECONDS);
+      } catch (TimeoutException silence) {
+        if (!inflow.take()) {
+          throw silence;
+        }
       }
     }
   }
@@ -80,12 +100,17 @@ public final class Feed implements AutoCloseable {
 
   private Connection connect() {
     if (connection.isEmpty()) {
-      Endpoint endpoint = endpoints.get(Math.floorMod(connections++, endpoints.size()));
+      Endpoint endpoint = dispatcher.feedSource(lastSource);
+      lastSource = Optional.of(endpoint);
       ManagedChannel channel = endpoint.channel().build();
-      var stub =
-          LedgerlineGrpc.newBlockingV2Stub(channel)
-              .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(endpoint.headers()));
-      connection = Optional.of(new Connection(channel, stub.changes(request.build())));
+      var headers = MetadataUtils.newAttachHeadersInterceptor(endpoint.headers());
+      var pages =
+          ClientCalls.blockingV2ServerStreamingCall(
+              ClientInterceptors.intercept(channel, headers),
+              LedgerlineGrpc.getChangesMethod(),
+              inflow.watching(),
+              request.build());
+      connection = Optional.of(new Connection(channel, pages));
     }
     return connection.orElseThrow();
   }

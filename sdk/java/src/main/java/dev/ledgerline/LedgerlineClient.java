@@ -50,7 +50,7 @@ public final class LedgerlineClient extends Reader implements AutoCloseable {
    * cluster's beginning. Without stores it has all that the token may read.
    */
   public Feed changes(Timestamp after, String... stores) {
-    return new Feed(dispatcher.endpoints, timeout, after, List.of(stores));
+    return new Feed(dispatcher, timeout, after, List.of(stores));
   }
 
   /** Returns a fresh id, of a decision group that was up when this client last heard. */
@@ -63,8 +63,7 @@ public final class LedgerlineClient extends Reader implements AutoCloseable {
    * is lost, and tries again under a new id after a transient abort.
    */
   public Committed commit(List<Op> ops) throws OutcomeUnknownException {
-    Requests requests = blocking();
-    return requests.awaitOutcome(requests.commitWithRetries(Op.request(ops)));
+    return blocking().awaitOutcome(requests -> requests.commitWithRetries(Op.request(ops)));
   }
 
   /**
@@ -72,8 +71,7 @@ public final class LedgerlineClient extends Reader implements AutoCloseable {
    * often it is called, so it is safe to call again after a crash or an unknown outcome.
    */
   public Committed commit(UUID id, List<Op> ops) throws OutcomeUnknownException {
-    Requests requests = blocking();
-    return requests.awaitOutcome(requests.commit(Op.request(ops), Optional.of(id)));
+    return blocking().awaitOutcome(requests -> requests.commit(Op.request(ops), Optional.of(id)));
   }
 
   /**
@@ -91,8 +89,7 @@ public final class LedgerlineClient extends Reader implements AutoCloseable {
 
   /** Gives an id's final outcome. An id that had none is cancelled, and can never commit. */
   public Committed resolve(UUID id) throws OutcomeUnknownException {
-    Requests requests = blocking();
-    return requests.awaitOutcome(requests.resolve(id));
+    return blocking().awaitOutcome(requests -> requests.resolve(id));
   }
 
   /** Does {@link #resolve} without blocking. */
@@ -102,8 +99,7 @@ public final class LedgerlineClient extends Reader implements AutoCloseable {
 
   /** Does {@link #resolve} without the cancelling: an id that has no outcome stays unknown. */
   public Committed lookup(UUID id) throws OutcomeUnknownException {
-    Requests requests = blocking();
-    return requests.awaitOutcome(requests.lookup(id));
+    return blocking().awaitOutcome(requests -> requests.lookup(id));
   }
 
   /** Reads at an instant after every commit that has been acknowledged so far. */
@@ -119,8 +115,7 @@ public final class LedgerlineClient extends Reader implements AutoCloseable {
 
   /** Returns a timestamp above every commit before that second, and below every other. */
   public Timestamp timestampAt(Instant date) {
-    Requests requests = blocking();
-    return requests.await(requests.timestampAt(date)).snapshot();
+    return blocking().await(requests -> requests.timestampAt(date)).snapshot();
   }
 
   /** Keeps a snapshot readable for so long, and returns it: this pin's, or else the present. */
@@ -197,7 +192,7 @@ public final class LedgerlineClient extends Reader implements AutoCloseable {
         : Optional.empty();
   }
 
-  /** Closes the connections. Calls that are under way end as if they had timed out. */
+  /** Closes the connections. Calls and feeds that are under way end as if they had timed out. */
   @Override
   public void close() {
     dispatcher.close();
@@ -209,8 +204,7 @@ public final class LedgerlineClient extends Reader implements AutoCloseable {
   }
 
   Results readAt(Optional<Timestamp> snapshot, List<? extends Read<?>> reads) {
-    Requests requests = blocking();
-    return requests.await(requests.read(snapshot, reads));
+    return blocking().await(requests -> requests.read(snapshot, reads));
   }
 
   /** None of the caller's code follows these requests, so they need no other thread. */
@@ -223,8 +217,7 @@ public final class LedgerlineClient extends Reader implements AutoCloseable {
   }
 
   private Timestamp pinning(String name, Duration ttl, Optional<Timestamp> snapshot) {
-    Requests requests = blocking();
-    return requests.await(requests.pin(name, ttl, snapshot)).snapshot();
+    return blocking().await(requests -> requests.pin(name, ttl, snapshot)).snapshot();
   }
 
   private <T> CompletableFuture<T> async(Function<Requests, CompletableFuture<T>> start) {
@@ -296,9 +289,12 @@ public final class LedgerlineClient extends Reader implements AutoCloseable {
       return this;
     }
 
-    /** Sets where futures are completed. The default is the common pool. */
+    /**
+     * Sets where futures are completed. The default is the common pool, which also takes what this
+     * one refuses or would run in the caller's thread.
+     */
     public Builder executor(Executor executor) {
-      this.executor = Objects.requireNonNull(executor);
+      this.executor = new Handover(Objects.requireNonNull(executor));
       return this;
     }
 

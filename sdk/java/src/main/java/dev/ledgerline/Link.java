@@ -34,6 +34,18 @@ final class Link {
   /** A window is about what its coordinator serves in this time. */
   private static final long WINDOW_SPAN = MILLISECONDS.toNanos(250);
 
+  /** A coordinator is cut off once it has lacked more leaders than another for so long. */
+  private static final long CUT_OFF_AFTER = MILLISECONDS.toNanos(500);
+
+  /** Nothing is served without the catalog, so its leader counts for more than all the others. */
+  private static final int CATALOG_WEIGHT = 1 << 16;
+
+  /**
+   * Behind a proxy, a coordinator that has lacked a leader for so long is exchanged for another.
+   * The time doubles while that does not help.
+   */
+  private static final long REDIAL_AFTER = SECONDS.toNanos(1);
+
   private static final String NO_ANSWER = "it does not answer";
 
   enum Health {
@@ -52,7 +64,11 @@ final class Link {
     ANSWERED
   }
 
-  final Endpoint endpoint;
+  volatile Endpoint endpoint;
+
+  /** The address is known to be the coordinator's own. */
+  boolean isDirect;
+
   final Lane work = new Lane();
   final Lane questions = new Lane();
   Health health = Health.DOWN;
@@ -65,6 +81,14 @@ final class Link {
   List<Leaders.Place> leaders = List.of();
   int openGroups;
   long window = 1;
+
+  /** Weighs the leaders that the coordinator does not know. */
+  int lack;
+
+  // How long that has been above another's, and how long above zero on this stream.
+  private long behindFor;
+  private long lackingFor;
+  private long patience = REDIAL_AFTER;
 
   private Probe probe = Probe.DUE;
   private long probeSent;
@@ -137,6 +161,10 @@ final class Link {
     if (reply.hasLeaders()) {
       leaders = List.copyOf(reply.getLeaders().getDecisionGroupsList());
       openGroups = reply.getLeaders().getOpenGroups();
+      boolean lacksCatalog = reply.getLeaders().getNodesList().indexOf(-1) == 0;
+      int before = lack;
+      lack = reply.getLeaders().getLeaderless() + (lacksCatalog ? CATALOG_WEIGHT : 0);
+      patience = lack > before ? REDIAL_AFTER : patience;
       // A stream's first probe also waits for the token to be checked, so it is not timed.
       if (health != Health.DOWN && (roundTrip == 0 || now - probeSent < roundTrip)) {
         roundTrip = now - probeSent;
@@ -150,10 +178,27 @@ final class Link {
     rejection = Optional.empty();
   }
 
+  boolean isCutOff() {
+    return behindFor >= CUT_OFF_AFTER;
+  }
+
+  /** A part of each sweep. */
+  void compare(int leastLack) {
+    behindFor = lack > leastLack ? behindFor + SWEEP : 0;
+    lackingFor = lack > 0 && !isDirect && health != Health.DOWN ? lackingFor + SWEEP : 0;
+    if (lackingFor >= patience) {
+      patience *= 2;
+      stream.ifPresent(open -> open.end("it is out of touch with a part of the cluster"));
+    }
+  }
+
   void sweep(boolean isIdle) {
     sinceProbe += SWEEP;
     if (probe == Probe.ANSWERED && sinceProbe >= (isIdle ? IDLE_PROBE_INTERVAL : PROBE_INTERVAL)) {
       probe = Probe.DUE;
+    }
+    if (stream.filter(CallStream::isInLongMessage).isPresent()) {
+      silence = 0;
     }
     if (probe != Probe.ANSWERED || silence > 0) {
       silence += SWEEP;

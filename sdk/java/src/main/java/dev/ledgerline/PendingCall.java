@@ -8,8 +8,8 @@ import dev.ledgerline.v1.Call;
 import dev.ledgerline.v1.Outcome;
 import dev.ledgerline.v1.Reply;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 
 /** One request, from when it is made until it ends. Times are those of {@link System#nanoTime}. */
 final class PendingCall {
@@ -47,7 +47,9 @@ final class PendingCall {
   final long made = System.nanoTime();
   final long deadline;
   final AtomicBoolean isCancelled;
-  final CompletableFuture<Ending> ending = new CompletableFuture<>();
+
+  /** If it throws, the call goes on, and it is called again. */
+  final Consumer<Ending> onEnd;
 
   // The rest belongs to the dispatcher's thread.
   long tag;
@@ -62,7 +64,14 @@ final class PendingCall {
   String lastRefusal = "";
   int sends;
 
-  PendingCall(Call request, ByteString id, long pause, long deadline, AtomicBoolean isCancelled) {
+  PendingCall(
+      Call request,
+      ByteString id,
+      long pause,
+      long deadline,
+      AtomicBoolean isCancelled,
+      Consumer<Ending> onEnd) {
+    this.onEnd = onEnd;
     this.request = request;
     this.id = id;
     this.since = made + pause;

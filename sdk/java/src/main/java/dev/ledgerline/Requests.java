@@ -16,30 +16,29 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 
 /** Makes the requests of one call of the client, and says what their endings mean. */
 final class Requests {
+  /** The dispatcher ends each call at its deadline. A caller waits this much longer for it to. */
+  private static final long GRACE = TimeUnit.SECONDS.toNanos(1);
+
   private final Dispatcher dispatcher;
   private final long deadline;
   private final Executor executor;
   private final AtomicBoolean isCancelled = new AtomicBoolean();
 
+  /** That of the latest request. It is empty for a read. */
+  private volatile ByteString lastId = ByteString.EMPTY;
+
   Requests(Dispatcher dispatcher, Duration timeout, Executor executor) {
     this.dispatcher = dispatcher;
     this.deadline = System.nanoTime() + timeout.toNanos();
-    // An executor that is full or shut down must not turn a commit into a failure.
-    this.executor =
-        task -> {
-          try {
-            executor.execute(task);
-          } catch (RejectedExecutionException full) {
-            ForkJoinPool.commonPool().execute(task);
-          }
-        };
+    this.executor = executor;
   }
 
   CompletableFuture<Committed> commitWithRetries(CommitRequest content) {
@@ -140,27 +139,67 @@ final class Requests {
     return future;
   }
 
-  <T> T await(CompletableFuture<T> future) {
+  /** Makes the requests, and waits for them. */
+  <T> T await(Function<Requests, CompletableFuture<T>> start) {
     try {
-      future.exceptionally(failure -> null).get();
-    } catch (InterruptedException | ExecutionException interrupt) {
-      // The next sweep ends the call, and says whether it had been sent.
-      cancel();
-      Thread.currentThread().interrupt();
-    }
-    try {
-      return future.join();
-    } catch (CompletionException wrapper) {
-      // The caller's stack is of more use than the dispatcher's.
-      throw wrapper.getCause().fillInStackTrace() instanceof LedgerlineException failure
-          ? failure
-          : wrapper;
+      return join(start.apply(this));
+    } catch (ExecutionException wrapper) {
+      throw failureAfter(wrapper.getCause());
+    } catch (TimeoutException | OutOfMemoryError mishap) {
+      throw failureAfter(mishap);
     }
   }
 
-  Committed awaitOutcome(CompletableFuture<Committed> future) throws OutcomeUnknownException {
+  private <T> T join(CompletableFuture<T> future) throws ExecutionException, TimeoutException {
+    boolean wasInterrupted = false;
     try {
-      return await(future);
+      while (true) {
+        try {
+          long left = wasInterrupted ? 0 : Math.max(deadline - System.nanoTime(), 0);
+          return future.get(Math.max(left, left + GRACE), TimeUnit.NANOSECONDS);
+        } catch (InterruptedException interrupt) {
+          // The next sweep ends the call, and says whether it had been sent.
+          wasInterrupted = true;
+          cancel();
+        }
+      }
+    } finally {
+      if (wasInterrupted) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  /** Whatever has gone wrong in the client, the caller of a commit must get its id. */
+  private RuntimeException failureAfter(Throwable cause) {
+    cancel();
+    while (true) {
+      try {
+        // The caller's stack is of more use than the dispatcher's.
+        if (cause instanceof LedgerlineException failure) {
+          failure.fillInStackTrace();
+          return failure;
+        } else if (cause instanceof OutcomeUnknownException) {
+          return new CompletionException(cause.fillInStackTrace());
+        }
+        // `+` is linked on its first use, which fails for good if memory is short.
+        String why = "the client failed with ".concat(cause.toString());
+        return lastId.isEmpty()
+            ? new UnavailableException(why)
+            : new CompletionException(new OutcomeUnknownException(Ids.uuid(lastId), why));
+      } catch (OutOfMemoryError full) {
+        if (System.nanoTime() - deadline > GRACE) {
+          throw full;
+        }
+        LockSupport.parkNanos(Link.SWEEP);
+      }
+    }
+  }
+
+  Committed awaitOutcome(Function<Requests, CompletableFuture<Committed>> start)
+      throws OutcomeUnknownException {
+    try {
+      return await(start);
     } catch (CompletionException wrapper) {
       if (wrapper.getCause() instanceof OutcomeUnknownException unknown) {
         throw unknown;
@@ -179,9 +218,39 @@ final class Requests {
       ByteString id,
       long pauseNanos,
       Function<PendingCall.Ending, T> interpret) {
-    PendingCall call = new PendingCall(request.build(), id, pauseNanos, deadline, isCancelled);
+    CompletableFuture<T> result = new CompletableFuture<>();
+    PendingCall call =
+        new PendingCall(
+            request.build(),
+            id,
+            pauseNanos,
+            deadline,
+            isCancelled,
+            ending -> executor.execute(() -> complete(result, interpret, ending)));
+    lastId = id;
     dispatcher.submit(call);
-    return call.ending.thenApplyAsync(interpret, executor);
+    return result;
+  }
+
+  /** The outcome is known, so a lack of memory must not take its place. */
+  private static <T> void complete(
+      CompletableFuture<T> result,
+      Function<PendingCall.Ending, T> interpret,
+      PendingCall.Ending ending) {
+    while (true) {
+      try {
+        try {
+          result.complete(interpret.apply(ending));
+        } catch (CompletionException failure) {
+          result.completeExceptionally(failure);
+        } catch (RuntimeException failure) {
+          result.completeExceptionally(new CompletionException(failure));
+        }
+        return;
+      } catch (OutOfMemoryError full) {
+        LockSupport.parkNanos(Link.SWEEP);
+      }
+    }
   }
 
   /** Takes everything but a commit or an abort for "unknown". */

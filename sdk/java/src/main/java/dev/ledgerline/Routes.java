@@ -36,10 +36,14 @@ final class Routes {
     List<Link> trusted = those(links, link -> link.health == Link.Health.TRUSTED);
     usable = trusted.isEmpty() ? those(links, link -> link.health == Link.Health.SILENT) : trusted;
     int count = usable.stream().mapToInt(link -> link.leaders.size()).max().orElse(0);
-    groups = IntStream.range(0, count).mapToObj(this::routeTo).toList();
+    groups = IntStream.range(0, count).mapToObj(this::routeTo).map(Routes::avoidingCutOff).toList();
     // A coordinator that knows of no leader may be cut off.
     List<Link> informed =
-        those(usable, link -> !link.leaders.stream().allMatch(Leaders.Place.PLACE_NOWHERE::equals));
+        those(
+            usable,
+            link ->
+                !link.isCutOff()
+                    && !link.leaders.stream().allMatch(Leaders.Place.PLACE_NOWHERE::equals));
     Nearness best =
         groups.stream()
             .map(Route::nearness)
@@ -84,6 +88,14 @@ final class Routes {
     return elsewhere.isEmpty()
         ? new Route(usable, Nearness.LEADERLESS)
         : new Route(elsewhere, Nearness.FORWARDED);
+  }
+
+  /** Through one that is cut off, an id may still be resolved, but a new one would not commit. */
+  private static Route avoidingCutOff(Route route) {
+    List<Link> well = those(route.links(), link -> !link.isCutOff());
+    return well.isEmpty()
+        ? new Route(route.links(), Nearness.LEADERLESS)
+        : new Route(well, route.nearness());
   }
 
   private List<Link> saying(int group, Leaders.Place place) {

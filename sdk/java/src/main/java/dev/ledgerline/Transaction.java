@@ -107,8 +107,7 @@ public final class Transaction extends Reader {
     }
     if (writes()) {
       try {
-        Requests requests = client.blocking();
-        requests.awaitOutcome(requests.commit(request.build(), savedId));
+        client.blocking().awaitOutcome(requests -> requests.commit(request.build(), savedId));
       } catch (RejectedException rejection) {
         throw conflictIfExpired(rejection);
       }

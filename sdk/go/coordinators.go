@@ -1,0 +1,66 @@
+package ledgerline
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	pb "ledgerline/ledgerlinepb"
+)
+
+func (d *dispatcher) addLink(to endpoint) {
+	ctx, drop := context.WithCancel(d.lifetime)
+	l := &link{
+		endpoint: to, failure: errConnecting, drop: drop, patience: redialAfter,
+		hangUp: func(error) {}, wake: make(chan struct{}, 1),
+	}
+	// The first link wins ties, so the order differs from client to client.
+	d.links = slices.Insert(d.links, rand.N(len(d.links)+1), l)
+	d.running.Go(func() { keepStreamOpen(ctx, d, l) })
+}
+
+// learn keeps a link to each coordinator that the cluster has, besides those that were given.
+// A coordinator that is not called at its own address is behind a proxy, which must not be bypassed.
+func (d *dispatcher) learn(teller *link, told *pb.Coordinators) {
+	teller.isDirect = teller.learntFrom != nil || slices.Contains(told.GetAddresses(), teller.address)
+	isNews := told.GetCluster() != d.told.GetCluster() || teller.isDirect && told.GetVersion() >= d.told.GetVersion()
+	if !isNews || !slices.Contains(d.links, teller) {
+		return
+	}
+	d.told = told
+	var addresses []string
+	if teller.isDirect {
+		addresses = told.GetAddresses()
+	}
+	d.links = slices.DeleteFunc(d.links, func(l *link) bool {
+		if l.learntFrom == nil {
+			return false
+		} else if l.learntFrom.GetCluster() == told.GetCluster() && slices.Contains(addresses, l.address) {
+			l.learntFrom = told
+			return false
+		}
+		l.drop()
+		return true
+	})
+	for _, address := range addresses {
+		if !slices.ContainsFunc(d.links, func(l *link) bool { return l.address == address }) {
+			sibling := teller.endpoint
+			sibling.address, sibling.learntFrom = address, told
+			d.addLink(sibling)
+		}
+	}
+	d.routes.Store(chooseRoutes(d.links))
+}
+
+// feedSource draws a coordinator that seems well, and if possible not the one that has just failed.
+func (d *dispatcher) feedSource(failed string) endpoint {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, links := range [][]*link{d.routes.Load().informed, d.links} {
+		others := slices.DeleteFunc(slices.Clone(links), func(l *link) bool { return l.address == failed })
+		if len(others) > 0 {
+			return others[rand.N(len(others))].endpoint
+		}
+	}
+	return d.links[0].endpoint
+}

@@ -1,0 +1,70 @@
+"""Where the coordinators are: those that were given, and those that the cluster has told of."""
+
+import os
+from collections.abc import Sequence
+from typing import Any
+
+import httpx
+
+from ._json import Json
+from ._tls import authorities_in, trusting
+
+LAYOUT_HEADER = "ledgerline-layout"
+COORDINATORS_PATH = "/v1/coordinators"
+
+
+class Coordinators:
+    def __init__(
+        self,
+        urls: str | Sequence[str] | None,
+        token: str | None,
+        ca_file: str | os.PathLike[str] | None,
+    ) -> None:
+        if urls is None:
+            urls = os.environ.get("LEDGERLINE_URLS") or os.environ.get("LEDGERLINE_URL")
+        if not urls:
+            raise ValueError(
+                "pass the coordinators' URLs, or set LEDGERLINE_URLS. "
+                "After `ledgerline dev --dir DIR`, `source DIR/env` does that"
+            )
+        token = (token or os.environ.get("LEDGERLINE_TOKEN", "")).strip()
+        ca_file = ca_file or os.environ.get("LEDGERLINE_CA")
+        # Credentials never travel in the clear just because a scheme was left out.
+        scheme = "https://" if token or ca_file else "http://"
+        given = [url.strip() for url in (urls.split(",") if isinstance(urls, str) else urls)]
+        self._given = [(url if "://" in url else scheme + url).rstrip("/") for url in given]
+        if token and not all(url.lower().startswith("https://") for url in self._given):
+            raise ValueError("a token is never sent in the clear, so every URL must be https://")
+        self.urls = self._given
+        # The last that this client has asked about.
+        self.layout: str | None = None
+        self._cluster = self._version = ""
+        self._authorities = authorities_in(ca_file) if ca_file else None
+        bearer = {"Authorization": f"Bearer {token}"} if token else {}
+        self._options: dict[str, Any] = {
+            "headers": {"Content-Type": "application/json"} | bearer,
+            "limits": httpx.Limits(max_connections=1),
+            "verify": trusting(self._authorities),
+            "trust_env": False,
+        }
+        self._learnt_options = self._options
+
+    def http_options(self, url: str) -> dict[str, Any]:
+        return self._options if url in self._given else self._learnt_options
+
+    def learn(self, teller: str, told: Json) -> None:
+        """One that is not called at its own address is behind a proxy, which is never bypassed."""
+        scheme = teller.split("://")[0]
+        listed = [f"{scheme}://{address}" for address in told["addresses"]]
+        is_direct = teller in listed or teller not in self._given
+        is_news = told["cluster"] != self._cluster or (
+            is_direct and told["version"] >= self._version
+        )
+        if is_news and teller in self.urls:
+            options = self._options.copy()
+            options["headers"] = options["headers"] | {"Expected-Cluster": told["cluster"]}
+            if is_direct and told["authorities"]:
+                options["verify"] = trusting(self._authorities, told["authorities"])
+            self._cluster, self._version = told["cluster"], told["version"]
+            self._learnt_options = options
+            self.urls = self._given + [it for it in listed if is_direct and it not in self._given]
