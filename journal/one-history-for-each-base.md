@@ -26,6 +26,6 @@ These were decided by argument. Only the chosen ones were built.
 ## Costs and limits
 
 - A base reads back the log that was written while it was taken, and is taken again if a loss is accepted meanwhile. After a decision group's loss, each shard may note one at its first commit, so there can be several bases.
-- [An election hides a shard's loss](bugs/election-hides-a-loss-from-the-audit.md), if it comes before the next commit.
+- The log does not show a shard's loss if an election comes before the next commit. So [the archiver asks the shard](bugs/election-hides-a-loss-from-the-audit.md).
 - The audit runs no branch. One that writes something else when it is run again, by a bug, is found only by `restore`.
 - A decision group that serves from old disks before anybody notices has its break where the operator vouches, which is too late.

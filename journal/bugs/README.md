@@ -205,6 +205,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [drained-node-leads-again](drained-node-leads-again.md): A drained node led again
 - [earlier-restart-voids-a-farewell](earlier-restart-voids-a-farewell.md): An earlier restart voided a farewell
 - [election-forgets-a-missed-vouch](election-forgets-a-missed-vouch.md): An election forgot a missed vouch
+- [election-hides-a-loss-from-the-audit](election-hides-a-loss-from-the-audit.md): An election hid a loss from the audit
 - [emptied-newcomer-passes-for-rebooted](emptied-newcomer-passes-for-rebooted.md): A newcomer that had lost its disk passed for rebooted
 - [emptied-replica-cancels-a-split](emptied-replica-cancels-a-split.md): A replica on an empty disk cancelled a split
 - [entries-are-misdated](entries-are-misdated.md): Sales were dated at the beginning of an outage
@@ -273,6 +274,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [scan-locks-keys-beyond-its-bound](scan-locks-keys-beyond-its-bound.md): A scan held keys beyond its end
 - [second-restore-takes-old-cursors](second-restore-takes-old-cursors.md): A second restore took the cursors of the first
 - [second-upgrade-counts-as-a-reboot](second-upgrade-counts-as-a-reboot.md): A second upgrade counted as a reboot
+- [segment-does-not-follow-on](segment-does-not-follow-on.md): A segment did not follow on from the last
 - [short-pause-misdates-a-sale](short-pause-misdates-a-sale.md): A short pause misdated a sale
 - [spare-gets-any-stores-data](spare-gets-any-stores-data.md): Healing copied one team's store to another team's host
 - [split-copies-a-deleted-table](split-copies-a-deleted-table.md): A split copied a deleted table

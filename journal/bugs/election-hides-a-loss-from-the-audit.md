@@ -1,17 +1,17 @@
-# An election hides a loss from the audit
-
-**This is open.**
+# An election hid a loss from the audit
 
 **Found by** an independent check of the fixes to backups.
 
-**How it shows.** A shard goes on from a loss, and changes its leader before its next commit. `verify` lists the instants from there to the next base, and `restore` lays their commits over the lost ones. Two buyers can then have paid for one seat, and `status` reports no loss. `restore` only warns that the commits may follow a loss.
+**Seen.** A shard went on from a loss, and changed its leader before its next commit. `verify` listed the instants from there to the next base, and `restore` laid their commits over the lost ones. Two buyers had then paid for one seat.
 
-**Cause.** The audit wants a commit in the term whose fence lacked some. The vouched leader logs that it passes over them, so its successor lacks nothing. The decision logs look the same if the right disks were put back.
+**Cause.** The audit wanted a commit in the term whose fence lacked some. The vouched leader logs that it passes over them, so its successor lacks nothing. The decision logs look the same if the right disks were put back.
 
-**Tried.** Counting a successor's commit if the lacking leader's term began a new era. That rested on a wrong guess: a vouch raises the era of the marks, and not that of the terms. The test failed as before, and the change was dropped.
+**Fix.** Whenever the log shows a shard's new leader, the archiver asks a majority of that shard for its losses, and stores the answer in the same segment. The note of a loss is on a majority before the entry that passes over it is. The first commit after a halt now ends the base, unless such an answer shows no new loss. A later answer will do, if the shard was away.
 
-**Rejected.** Ending the base at every halt. Disks that are put back leave no note of a loss, so the archiver would take no base, and up to six hours of good instants would be refused.
+**Tried first.** Counting a successor's commit if the lacking leader's term began a new era. That rested on a wrong guess: a vouch raises the era of the marks, and not that of the terms.
 
-**Left to try.** Have a vouched leader wait until a decision group has logged its loss, before it passes over anything. For existing archives, match the fence with a `Gap` among a later base's losses.
+**Rejected.** Ending the base at every halt would refuse up to six hours of good instants after disks are put back. A record in the decision log would change the takeover, and do nothing for existing archives.
 
-**Expected to fail:** `archived_losses::an_election_does_not_hide_that_a_shard_went_on_empty`, the test after it, and [the script](../../testing/defects/election-hides-a-loss-from-the-audit.py).
+**Cost.** The archiver decodes every entry, and a segment waits up to a second for a shard without a majority, once in five. If disks were put back under an earlier build, the instants from there to the next base are refused until a new archiver has asked that shard, which needs cluster version 15. `undone.jsonl` has their commits.
+
+**Tests.** `archived_losses::an_election_does_not_hide_that_a_shard_went_on_empty`, the four after it, and [the script](../../testing/defects/election-hides-a-loss-from-the-audit.py).

@@ -7,15 +7,17 @@ use std::{collections::BTreeSet, convert::Infallible, pin::pin, sync::Arc, time:
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::{Either, join_all, select};
-use ledgerline_coordinator::history;
+use ledgerline_coordinator::history::{self, Fact};
 use ledgerline_follow::{Lenders, NotKept, end_of_log};
-use ledgerline_model::{ByGroup, Group, GroupId, GroupKind, Timestamp, Topology, layout::Layout};
+use ledgerline_model::layout::{ClusterVersion, Layout};
+use ledgerline_model::{ByGroup, Group, GroupId, GroupKind, Timestamp, Topology};
 use ledgerline_protocol::lending::{Borrow, Hold, Lent, LogCursor, Stretch};
 use ledgerline_replica::lending::cursor_after;
 
 use crate::base::BaseTaker;
 use crate::files::{Archive, Base, Head, Segment, Summary, segment_name};
-use crate::{Place, Progress, Report, Source, dates, losses::Losses};
+use crate::losses::{Losses, ask_shards};
+use crate::{Place, Progress, Report, Source, dates};
 
 /// Between two segments. About this much is lost with the cluster.
 const PERIOD: Duration = Duration::from_millis(400);
@@ -28,6 +30,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 const LEAST_TRIES: usize = 3;
 /// For one replica to apply a watermark.
 const PATIENCE: Duration = Duration::from_millis(150);
+/// For a majority of a shard to name its losses. A segment waits meanwhile.
+const SHARD_PATIENCE: Duration = Duration::from_secs(1);
 /// A segment takes no more of a group's log once it has so much.
 const GROUP_BYTES: usize = 4 << 20;
 /// Between two looks for a loss.
@@ -67,13 +71,24 @@ struct Draft {
     began: Duration,
     /// Each group's mark before its latest entries were read.
     read_from: ByGroup<Timestamp>,
+    asked: ByGroup<Asked>,
+}
+
+/// Whether a shard has been asked for its losses since the log last showed a new leader.
+#[derive(Clone, Copy, Default)]
+enum Asked {
+    #[default]
+    NotYet,
+    InVainAt(Duration),
+    Answered,
 }
 
 impl Draft {
     fn after(tail: &Summary, read_from: ByGroup<Timestamp>, began: Duration) -> Self {
         let dates = dates::carried_over(&tail.dates);
         let summary = Summary { number: tail.number + 1, dates, ..tail.clone() };
-        Self { segment: Segment { summary, logs: Vec::new() }, is_urgent: false, began, read_from }
+        let (segment, asked) = (Segment::empty(summary), ByGroup::default());
+        Self { segment, is_urgent: false, began, read_from, asked }
     }
 
     /// Returns the mark of the last entry that decides anything.
@@ -85,10 +100,13 @@ impl Draft {
                 dates.extend(history::dates_in(entry)?);
             }
         } else {
-            for entry in stretch.entries.iter().rev() {
-                if !history::decisions_in(entry)?.is_empty() {
-                    decided = Some(entry.mark);
-                    break;
+            for entry in &stretch.entries {
+                for fact in history::facts_in(entry)? {
+                    match fact {
+                        Fact::Decided(..) => decided = Some(entry.mark),
+                        Fact::Fenced { shard, .. } => self.asked[shard] = Asked::NotYet,
+                        _ => {}
+                    }
                 }
             }
         }
@@ -426,7 +444,8 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
                 // The last commits of a cluster that is failing are worth more than that.
                 _ = self.add_what_commits_rest_on(&mut draft).await;
             }
-            let has_the_tail = self.archive.place.has(&segment_name(tail.number)).await?;
+            self.add_losses(&mut draft).await;
+            let has_the_tail = self.archive.still_has(&tail).await?;
             let is_own = self.append(&draft.segment).await?;
             gap =
                 gap.or((!has_the_tail).then(|| format!("{} has gone", segment_name(tail.number))));
@@ -439,7 +458,8 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
                 });
             }
             let summary = &draft.segment.summary;
-            *slot = is_own.then(|| Draft::after(summary, draft.read_from, self.source.now()));
+            let next = Draft::after(summary, draft.read_from, self.source.now());
+            *slot = is_own.then_some(Draft { asked: draft.asked, ..next });
         } else {
             *slot = Some(draft);
         }
@@ -464,6 +484,25 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
             }
         }
         Ok(())
+    }
+
+    /// The log does not show whether a shard's new leader follows a loss, so the audit needs the shard's word.
+    async fn add_losses(&self, draft: &mut Draft) {
+        let (layout, now) = (self.stored_layout.borrow().clone(), self.source.now());
+        let Some(layout) = layout.filter(|it| it.versions.active >= ClusterVersion::BREAKS) else {
+            return;
+        };
+        let due = Vec::from_iter(layout.serving_shards().filter(|it| match draft.asked[it.id] {
+            Asked::NotYet => true,
+            Asked::InVainAt(then) => now.abs_diff(then) >= IDLE_PERIOD,
+            Asked::Answered => false,
+        }));
+        draft.segment.losses = ask_shards(self.source, &due, SHARD_PATIENCE).await;
+        for shard in due {
+            let has_answered = draft.segment.losses.contains_key(&shard.id);
+            draft.asked[shard.id] =
+                if has_answered { Asked::Answered } else { Asked::InVainAt(now) };
+        }
     }
 
     /// Reads until the mark has reached `fresh`. Returns true if it stops sooner for lack of room.
@@ -516,7 +555,7 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
         let dates = dates::after_a_gap(&dates);
         let (resolved, layout) = (lowest_mark(&cursors), layout.version);
         let summary = Summary { number, chain: number, resolved, layout, cursors, dates };
-        self.append(&Segment { summary, logs: Vec::new() }).await.map(drop)
+        self.append(&Segment::empty(summary)).await.map(drop)
     }
 
     /// Has each group keep its entries after the index given. Returns a fresh timestamp, and a layout that the archive has.
@@ -542,7 +581,7 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
     async fn append(&self, segment: &Segment) -> Result<bool> {
         let number = segment.summary.number;
         self.archive.check_place().await?;
-        let mut is_own = self.archive.create(&segment_name(number), segment).await?;
+        let mut is_own = self.archive.create_segment(segment).await?;
         let mut tail = segment.summary.clone();
         // While this archiver was paused, another may have used the number, and pruned it.
         if !is_own || self.archive.newest_base_number().await? >= Some(self.bases_at_tail.get()) {
@@ -552,7 +591,7 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
             self.tail.replace(Some(tail.clone()));
             self.bases_at_tail.set(bases);
         }
-        self.archive.put_head(Head { segments: tail.number + 1, bases: self.bases.get() }).await?;
+        self.archive.put_head_after(&tail, self.bases.get()).await?;
         self.tail.replace(Some(tail));
         Ok(is_own)
     }

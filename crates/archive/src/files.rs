@@ -30,7 +30,8 @@ use ledgerline_storage::table::RunInfo;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
-use crate::{Place, losses::Losses};
+use crate::Place;
+use crate::losses::{Losses, ShardLosses};
 
 const FORMAT: u32 = 1;
 const IDENTITY: &str = "identity";
@@ -69,6 +70,15 @@ pub struct Head {
 pub struct Segment {
     pub summary: Summary,
     pub logs: Vec<(GroupId, Stretch)>,
+    /// Asked for after these logs were read, of the shards that have had a new leader since they last answered.
+    #[serde(skip)]
+    pub losses: ShardLosses,
+}
+
+/// Any number of these follow a [`Segment`].
+#[derive(Serialize, Deserialize)]
+enum SegmentTail {
+    Losses(ShardLosses),
 }
 
 /// Where the archive stands after a segment.
@@ -196,6 +206,40 @@ impl Identity {
 
     fn sealed_as(&self, name: &str) -> Bytes {
         seal(0, name, codec::encode(&(FORMAT, self)))
+    }
+}
+
+impl Segment {
+    pub fn empty(summary: Summary) -> Self {
+        Self { summary, logs: Vec::new(), losses: ShardLosses::new() }
+    }
+
+    fn decode(content: &[u8]) -> Result<Self, codec::Malformed> {
+        let (mut segment, tail) = codec::decode_first::<Self>(content)?;
+        for part in codec::decode_each(tail) {
+            let SegmentTail::Losses(losses) = part?;
+            segment.losses = losses;
+        }
+        Ok(segment)
+    }
+
+    /// Where each group's log begins here.
+    pub fn starts(&self) -> impl Iterator<Item = (GroupId, LogCursor)> {
+        self.summary.cursors.iter().map(|&(group, end)| {
+            (group, self.logs.iter().find(|it| it.0 == group).map_or(end, |it| it.1.after))
+        })
+    }
+
+    /// Its number does not show that: the place may have been put back, and the other one written anew.
+    pub fn follows_on_from(&self, last: &Summary) -> bool {
+        self.summary.chain == last.chain && self.starts().eq(last.cursors.iter().copied())
+    }
+}
+
+impl Summary {
+    /// All that the next segment rests on.
+    fn ending(&self) -> Vec<u8> {
+        codec::encode(&(self.number, self.chain, &self.cursors))
     }
 }
 
@@ -352,6 +396,21 @@ impl<P: Place> Archive<P> {
         self.put(HEAD, codec::encode(&head)).await
     }
 
+    /// The file also notes how that segment ends, which spares the next writer from reading it.
+    pub(crate) async fn put_head_after(&self, tail: &Summary, bases: u64) -> Result<()> {
+        let head = codec::encode(&Head { segments: tail.number + 1, bases });
+        self.put(HEAD, [head, tail.ending()].concat()).await
+    }
+
+    /// Whether the segment of that number is there, and is still the one that ends so.
+    pub(crate) async fn still_has(&self, tail: &Summary) -> Result<bool> {
+        if self.content(HEAD).await.is_ok_and(|it| it.ends_with(&tail.ending())) {
+            return self.place.has(&segment_name(tail.number)).await;
+        }
+        let found = self.segment_if_intact(tail.number).await?;
+        Ok(found.is_some_and(|it| it.summary.ending() == tail.ending()))
+    }
+
     pub(crate) async fn newest_base_number(&self) -> Result<Option<u64>> {
         Ok(self.numbers_in("bases", base_number).await?.pop())
     }
@@ -419,7 +478,19 @@ impl<P: Place> Archive<P> {
     }
 
     pub(crate) async fn segment(&self, number: u64) -> Result<Segment> {
-        self.read(&segment_name(number)).await
+        let missing = || format!("{} is missing", segment_name(number));
+        self.find_segment(number).await?.with_context(missing)
+    }
+
+    async fn find_segment(&self, number: u64) -> Result<Option<Segment>> {
+        let name = segment_name(number);
+        let decoded = self.content_if_there(&name).await?.map(|it| Segment::decode(&it));
+        decoded.transpose().with_context(|| by_a_later_build(&name))
+    }
+
+    pub(crate) async fn create_segment(&self, segment: &Segment) -> Result<bool> {
+        let tail = SegmentTail::Losses(segment.losses.clone());
+        self.create(&segment_name(segment.summary.number), &(segment, tail)).await
     }
 
     pub(crate) fn segments(
@@ -431,7 +502,7 @@ impl<P: Place> Archive<P> {
 
     /// `None` if it is damaged or missing.
     pub(crate) async fn segment_if_intact(&self, number: u64) -> Result<Option<Segment>> {
-        match self.find(&segment_name(number)).await {
+        match self.find_segment(number).await {
             Err(error) if error.is::<Damaged>() => Ok(None),
             segment => segment,
         }
@@ -481,7 +552,7 @@ impl<P: Place> Archive<P> {
         put.with_context(|| format!("writing {name}"))
     }
 
-    pub(crate) async fn create(&self, name: &str, content: &impl Serialize) -> Result<bool> {
+    async fn create(&self, name: &str, content: &impl Serialize) -> Result<bool> {
         let file = seal(self.identity.id, name, codec::encode(content));
         self.place.create(name, file).await.with_context(|| format!("writing {name}"))
     }

@@ -1,15 +1,43 @@
 //! The losses that the cluster's groups have gone on from. Each calls for a new base, which records it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use futures_util::future::join_all;
-use ledgerline_model::GroupId;
+use futures_util::future::{join_all, ready};
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use ledgerline_model::layout::{ClusterVersion, Layout};
 use ledgerline_model::loss::Loss;
+use ledgerline_model::{Group, GroupId};
 use ledgerline_protocol::lending::{AcceptedLoss, Borrow, Lent};
 use serde::{Deserialize, Serialize};
 
 use crate::Source;
+
+/// By shard: the ids of all the losses that it had gone on from, as a majority of its replicas knew them.
+pub type ShardLosses = BTreeMap<GroupId, BTreeSet<u32>>;
+
+/// It leaves out each shard of which no majority answers in time.
+pub async fn ask_shards(
+    source: &impl Source,
+    shards: &[&Group],
+    patience: Duration,
+) -> ShardLosses {
+    let ask_shard = async |shard: &&Group| {
+        let ask = async |node| match source.borrow(node, shard.id, Borrow::Losses).await {
+            Ok(Lent::Losses(known)) => Some(known),
+            _ => None,
+        };
+        let (coming, majority) = (
+            FuturesUnordered::from_iter(shard.members.into_iter().map(ask)),
+            shard.members.majority(),
+        );
+        let answers = coming.filter_map(ready).take(majority).take_until(source.sleep(patience));
+        let answers: Vec<_> = answers.collect().await;
+        let ids = answers.iter().flatten().map(|it| it.loss.id);
+        (answers.len() == majority).then(|| (shard.id, ids.collect()))
+    };
+    join_all(shards.iter().map(ask_shard)).await.into_iter().flatten().collect()
+}
 
 /// By group and id.
 #[derive(Clone, Default, Serialize, Deserialize)]

@@ -60,7 +60,7 @@ impl<P: Place> Archive<P> {
         }
         // A restore reads those for the commits that it undoes.
         let mut rest = pin!(self.segments(unread));
-        while let Some(Segment { summary, logs }) = rest.try_next().await? {
+        while let Some(Segment { summary, logs, .. }) = rest.try_next().await? {
             merged(logs).iter().try_for_each(|it| it.facts(&summary).map(drop))?;
             layouts.insert(summary.layout);
             report(Progress::Done(1));

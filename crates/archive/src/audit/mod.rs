@@ -7,7 +7,7 @@ mod branches;
 mod layouts;
 mod takeovers;
 
-use std::pin::pin;
+use std::{ops::Range, pin::pin};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::TryStreamExt;
@@ -17,7 +17,7 @@ use ledgerline_protocol::lending::{AppliedEntry, Stretch};
 
 use self::branches::MissingBranches;
 pub use self::layouts::Layouts;
-use self::takeovers::Takeovers;
+use self::takeovers::{Doubt, Takeovers};
 use crate::Place;
 use crate::files::{Archive, Base, Segment, Summary, base_name, segment_name};
 
@@ -40,6 +40,8 @@ pub struct Audit<'a> {
     /// The log has reached the base, and has been held against its checkpoints.
     has_begun: bool,
     limit: Option<Limit>,
+    /// The last segment that was of the base's chain.
+    last: Option<Summary>,
 }
 
 pub struct Logged {
@@ -98,11 +100,29 @@ impl<'a> Audit<'a> {
             let (_, feeds) = history::saved_feeds(&part.image.state)?;
             feeds.iter().for_each(|feed| takeovers.begin_with(part.group, feed));
         }
-        let (broken, has_begun, limit) = Default::default();
-        Ok(Self { base, through, missing, takeovers, broken, has_begun, limit })
+        let (broken, has_begun, limit, last) = Default::default();
+        Ok(Self { base, through, missing, takeovers, broken, has_begun, limit, last })
     }
 
-    /// For each entry of the base's chain.
+    /// For each segment in turn. Returns whether it is of the base's chain, and that has no gap or overlap up to here.
+    pub fn enter(&mut self, segment: &Segment) -> bool {
+        let Summary { number, chain, .. } = segment.summary;
+        match &self.last {
+            _ if chain != self.base.chain => false,
+            Some(last) if last.number + 1 != number || !segment.follows_on_from(last) => {
+                let why =
+                    format!("{} does not follow on from the file before", segment_name(number));
+                self.end_at(last.resolved, why);
+                false
+            }
+            _ => {
+                (self.last, self.takeovers.segment) = (Some(segment.summary.clone()), number);
+                true
+            }
+        }
+    }
+
+    /// For each entry of such a segment, followed by [`settle_doubts`](Self::settle_doubts).
     pub fn take_in(&mut self, logged: &Logged, facts: &[Fact], layout: &Layout) {
         let Logged { above, group, index, .. } = *logged;
         if self.missing.is_in_the_base(group, index) {
@@ -139,6 +159,27 @@ impl<'a> Audit<'a> {
         }
     }
 
+    /// Goes by what each shard has said of its losses in the segments before `end`.
+    pub async fn settle_doubts(
+        &mut self,
+        archive: &Archive<impl Place>,
+        end: u64,
+        layout: &Layout,
+    ) -> Result<()> {
+        while let Some(Doubt { shard, at, segment }) = self.takeovers.next_doubt() {
+            match archive.shows_a_loss(shard, self.base, segment..end).await? {
+                Some(false) => {}
+                Some(true) => self.end_for_a_loss(just_before(at), shard, layout),
+                None => {
+                    let name = name_of(shard, layout);
+                    let why = format!("{name} had halted, and may have gone on from a loss");
+                    self.end_at(just_before(at), why);
+                }
+            }
+        }
+        Ok(())
+    }
+
     pub fn has_broken(&self, group: GroupId) -> bool {
         self.broken[group]
     }
@@ -156,12 +197,6 @@ impl<'a> Audit<'a> {
             self.end_at(just_before(self.base.earliest), why);
         }
         self.limit.as_ref()
-    }
-
-    /// Later commits may be of another history. It is no later than the last [`limit`](Self::limit).
-    pub fn in_doubt_after(&self) -> Option<Timestamp> {
-        let halt = self.takeovers.first_after_a_halt().map(just_before);
-        self.limit.iter().map(|it| it.latest).chain(halt).min()
     }
 
     fn end_for_a_loss(&mut self, latest: Timestamp, group: GroupId, layout: &Layout) {
@@ -188,23 +223,46 @@ impl<P: Place> Archive<P> {
         let mut layouts = Layouts::new(self, self.layout(base.layout).await?);
         let mut audit = Audit::new(base, &layouts.current, base.earliest)?;
         let (mut segments, mut resolved) = (pin!(self.segments(base.segment..end)), Timestamp(0));
+        let mut goes_on = false;
         while resolved < goal.max(base.earliest)
-            && let Some(Segment { summary, logs }) = segments.try_next().await?
-            && summary.chain == base.chain
+            && let Some(segment) = segments.try_next().await?
         {
+            if !audit.enter(&segment) {
+                goes_on = segment.summary.chain == base.chain;
+                break;
+            }
+            let Segment { summary, logs, .. } = segment;
             layouts.advance_to(summary.layout).await?;
             for logged in merged(logs) {
                 let facts = logged.facts(&summary)?;
                 layouts.cover(&facts).await?;
                 audit.take_in(&logged, &facts, &layouts.current);
+                audit.settle_doubts(self, end, &layouts.current).await?;
                 audit.missing.take_through(Timestamp::MAX).for_each(drop);
             }
             resolved = summary.resolved;
             note(&summary);
         }
         let limit = audit.limit(resolved, &layouts.current);
-        let limit = limit.filter(|it| it.latest < resolved.min(goal)).cloned();
+        let limit =
+            limit.filter(|it| it.latest < goal && (it.latest < resolved || goes_on)).cloned();
         Ok((limit.as_ref().map_or(resolved.min(goal), |it| it.latest), limit))
+    }
+
+    /// Whether the shard's first word in these segments names a loss that the base does not follow.
+    async fn shows_a_loss(
+        &self,
+        shard: GroupId,
+        base: &Base,
+        segments: Range<u64>,
+    ) -> Result<Option<bool>> {
+        for number in segments {
+            let segment = self.segment_if_intact(number).await?;
+            if let Some(ids) = segment.and_then(|mut it| it.losses.remove(&shard)) {
+                return Ok(Some(!ids.is_subset(&base.losses.ids_of(shard))));
+            }
+        }
+        Ok(None)
     }
 
     /// Fails unless the log brings the base up to `goal`. It does not read the base's pieces.

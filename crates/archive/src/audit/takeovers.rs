@@ -1,4 +1,4 @@
-//! Finds where a shard went on from a loss, by the decision logs alone.
+//! Finds where a shard went on from a loss, or may have, by the decision logs alone.
 //!
 //! A new leader's fence says how much of the feed its log has. If that is less than the shard had logged, the leader
 //! halts, and only an operator's vouch lets it serve. So its first commit is the first of another history.
@@ -14,13 +14,28 @@ pub struct Takeovers {
     /// By decision group, and then by shard.
     feeds: ByGroup<ByGroup<Feed>>,
     /// Of each shard's leaders. One group's log may show that a leader lacked commits, and another's that it served.
-    first_commits: BTreeMap<(GroupId, Term), Timestamp>,
+    /// Each has a segment by whose end its leader had been elected.
+    first_commits: BTreeMap<(GroupId, Term), (Timestamp, u64)>,
     lacking: BTreeSet<(GroupId, Term)>,
+    doubts: BTreeSet<Doubt>,
+    /// The one that is being read.
+    pub segment: u64,
+}
+
+/// The first commit since a leader lacked some, if it is a successor's that lacked none. The log does not show
+/// whether the first had been vouched for, or the right disks were put back.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Doubt {
+    pub shard: GroupId,
+    pub at: Timestamp,
+    /// It has the successor's fence.
+    pub segment: u64,
 }
 
 #[derive(Clone, Default)]
 struct Feed {
     fence: Term,
+    fenced_in: u64,
     logged: FeedOffset,
     /// A leader's own fence may be logged long after a roll call's, and is then out of date.
     logged_at_fence: FeedOffset,
@@ -49,6 +64,7 @@ impl Takeovers {
         if term != feed.fence {
             *feed = Feed { fence: term, logged_at_fence: feed.logged, has_served: false, ..*feed };
         }
+        feed.fenced_in = self.segment;
         if has.is_some_and(|it| it < feed.logged_at_fence) {
             self.lacking.insert((shard, term));
         }
@@ -57,22 +73,25 @@ impl Takeovers {
     pub fn note_commit(&mut self, group: GroupId, shard: GroupId, at: Timestamp) {
         let feed = &mut self.feeds[group][shard];
         if !std::mem::replace(&mut feed.has_served, true) {
-            let first = self.first_commits.entry((shard, feed.fence)).or_insert(at);
-            *first = at.min(*first);
+            let first =
+                self.first_commits.entry((shard, feed.fence)).or_insert((at, feed.fenced_in));
+            *first = (at, feed.fenced_in).min(*first);
         }
     }
 
     /// The first commit that followed a loss, and the shard.
     pub fn first_after_a_loss(&self) -> Option<(Timestamp, GroupId)> {
-        self.lacking.iter().filter_map(|it| Some((*self.first_commits.get(it)?, it.0))).min()
+        self.lacking.iter().filter_map(|it| Some((self.first_commits.get(it)?.0, it.0))).min()
     }
 
-    /// The first commit since a leader lacked some. If it is a successor's, the log does not show whether that leader
-    /// had been vouched for, or the right disks were put back.
-    pub fn first_after_a_halt(&self) -> Option<Timestamp> {
-        let since =
-            |&(shard, term)| self.first_commits.range((shard, term)..=(shard, Term::RETIRED));
-        self.lacking.iter().flat_map(since).map(|(_, &at)| at).min()
+    /// Gives each doubt once.
+    pub fn next_doubt(&mut self) -> Option<Doubt> {
+        self.lacking.iter().find_map(|&(shard, term)| {
+            let (&leader, &(at, segment)) =
+                self.first_commits.range((shard, term)..=(shard, Term::RETIRED)).next()?;
+            let doubt = Doubt { shard, at, segment };
+            (!self.lacking.contains(&leader) && self.doubts.insert(doubt)).then_some(doubt)
+        })
     }
 }
 

@@ -44,8 +44,9 @@ pub trait Destination {
     fn replica(&mut self, group: &Group, node: NodeId) -> io::Result<Arc<dyn Disk>>;
     /// An archived commit that came after the instant. They come in order, each once.
     fn note_undone(&mut self, commit: &LoggedCommit, layout: &Layout) -> io::Result<()>;
-    /// Some commits after this timestamp may be missing from those. It may be said of several.
-    fn note_gap(&mut self, after: Timestamp);
+    /// Some commits after this timestamp may be missing from those, up to `through` if that is known.
+    /// It may be said of several.
+    fn note_gap(&mut self, after: Timestamp, through: Option<Timestamp>);
     /// Commits after this timestamp may have run on other data than the earlier ones left. It is told before they are.
     fn note_loss(&mut self, after: Timestamp);
 }

@@ -25,6 +25,8 @@ pub enum Instant {
 pub struct Point {
     /// The restored cluster has exactly the commits up to this.
     pub through: Timestamp,
+    /// Where the log ends. The archive may lack any later commit.
+    pub resolved: Timestamp,
     /// The old cluster's, at about that time.
     pub layout: Layout,
     pub(super) base: Base,
@@ -130,8 +132,8 @@ impl Point {
     ) -> Result<Self> {
         let segment = base.segment;
         let last = archive.search(segment..end, |it| it.resolved >= through).await?;
-        let Summary { cursors, dates, .. } = archive.summary(end - 1).await?;
-        let Segment { summary, logs } = archive.segment(last).await?;
+        let Summary { cursors, dates, resolved, .. } = archive.summary(end - 1).await?;
+        let Segment { summary, logs, .. } = archive.segment(last).await?;
         let mut layouts = Layouts::new(archive, archive.layout(summary.layout).await?);
         for logged in merged(logs).iter().filter(|it| it.above < through) {
             layouts.cover(&logged.facts(&summary)?).await?;
@@ -140,6 +142,7 @@ impl Point {
         let newest = through.max(newest_base.earliest);
         Ok(Self {
             through,
+            resolved,
             layout: layouts.current,
             base,
             newest_base,

@@ -4,7 +4,7 @@
 
 use std::pin::pin;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledgerline_coordinator::history::{Branches, Fact};
 use ledgerline_model::{ByGroup, GroupId, Timestamp, Topology, TxnId, layout::Layout};
@@ -24,10 +24,14 @@ pub struct Replay<'a, P, D> {
     builders: &'a mut Builders,
     destination: &'a mut D,
     audit: Audit<'a>,
-    /// The archive's resolved timestamp so far, and the chain that it is in.
-    resolved: (Timestamp, u64),
+    /// The archive's resolved timestamp so far.
+    resolved: Timestamp,
+    /// The log has gone on without a gap from the base up to the present segment.
+    is_of_the_chain: bool,
     /// By group: how far the earlier segments go. A new chain may begin before that.
     marks: ByGroup<Timestamp>,
+    /// The same for the catalog: a chain and an index.
+    catalog_end: (u64, u64),
     undone: Vec<(Timestamp, TxnId, Branches)>,
 }
 
@@ -45,11 +49,13 @@ impl<'a, P: Place, D: Destination> Replay<'a, P, D> {
     ) -> Result<Self> {
         let audit = Audit::new(&restore.point.base, &layout, restore.point.through)?;
         let layouts = Layouts::new(restore.archive, layout);
-        let (resolved, marks) = ((Timestamp(0), restore.point.base.chain), ByGroup::default());
+        let (resolved, marks, catalog_end) = Default::default();
         Ok(Self {
             restore,
             resolved,
+            is_of_the_chain: true,
             marks,
+            catalog_end,
             layouts,
             builders,
             destination,
@@ -65,12 +71,15 @@ impl<'a, P: Place, D: Destination> Replay<'a, P, D> {
             "Replaying the log",
             numbers.end - numbers.start + strays.len() as u64,
         ));
-        let mut segments = pin!(archive.segments(numbers.clone()));
-        while let Some(Segment { summary, logs }) = segments.try_next().await? {
-            self.layouts.advance_to(summary.layout).await?;
-            if summary.chain != self.resolved.1 {
-                self.destination.note_gap(self.resolved.0);
+        let (mut segments, mut last) = (pin!(archive.segments(numbers.clone())), None);
+        while let Some(segment) = segments.try_next().await? {
+            self.is_of_the_chain = self.audit.enter(&segment);
+            if last.is_some_and(|it| !segment.follows_on_from(&it)) {
+                let through = segment.starts().map(|it| it.1.mark).max();
+                self.destination.note_gap(self.resolved, through.filter(|&it| it > self.resolved));
             }
+            let Segment { summary, logs, .. } = segment;
+            self.layouts.advance_to(summary.layout).await?;
             let (name, mut passed) = (segment_name(summary.number), Timestamp::default());
             for logged in merged(logs) {
                 if passed < logged.above.min(summary.resolved) {
@@ -85,20 +94,21 @@ impl<'a, P: Place, D: Destination> Replay<'a, P, D> {
             }
             self.hand_out_commits(summary.resolved, &name)?;
             self.hand_out_undone(summary.resolved)?;
-            self.resolved = (summary.resolved, summary.chain);
-            for (group, cursor) in summary.cursors {
+            self.resolved = summary.resolved;
+            for &(group, cursor) in &summary.cursors {
                 self.marks[group] = self.marks[group].max(cursor.mark);
             }
+            last = Some(summary);
             report(Progress::Done(1));
         }
         if self.restore.point.is_cut_short {
-            self.destination.note_gap(self.resolved.0);
+            self.destination.note_gap(self.resolved, None);
         }
         self.hand_out_undone(Timestamp::MAX)?;
         let strays = stream::iter(strays).map(|&it| archive.segment_if_intact(it));
         let mut strays = pin!(strays.buffered(READ_AHEAD));
         while let Some(segment) = strays.try_next().await? {
-            if let Some(Segment { summary, logs }) = segment {
+            if let Some(Segment { summary, logs, .. }) = segment {
                 let mut entries =
                     merged(logs).into_iter().filter(|it| it.group == Topology::CATALOG);
                 entries.try_for_each(|it| self.take_in_catalog(it, &summary))?;
@@ -109,6 +119,10 @@ impl<'a, P: Place, D: Destination> Replay<'a, P, D> {
     }
 
     fn take_in_catalog(&mut self, logged: Logged, summary: &Summary) -> Result<()> {
+        if (summary.chain, logged.index) <= self.catalog_end {
+            return Ok(());
+        }
+        self.catalog_end = (summary.chain, logged.index);
         let Point { newest_base, dating_base, segments, .. } = self.restore.point;
         let follows = |it: &Base| summary.chain == it.chain && segments.contains(&summary.number);
         if follows(dating_base) && logged.index > dating_base.catalog()?.index {
@@ -122,8 +136,9 @@ impl<'a, P: Place, D: Destination> Replay<'a, P, D> {
     }
 
     async fn take_in(&mut self, logged: Logged, summary: &Summary) -> Result<()> {
-        let Restore { topology, point: Point { through, base, .. }, .. } = self.restore;
-        let is_of_the_chain = summary.chain == base.chain;
+        let Restore { archive, topology, point: Point { through, segments, .. }, .. } =
+            self.restore;
+        let is_of_the_chain = self.is_of_the_chain;
         if is_of_the_chain && self.audit.missing.is_in_the_base(logged.group, logged.index) {
             return Ok(());
         }
@@ -131,13 +146,14 @@ impl<'a, P: Place, D: Destination> Replay<'a, P, D> {
         self.layouts.cover(&facts).await?;
         if is_of_the_chain {
             self.audit.take_in(&logged, &facts, &self.layouts.current);
+            self.audit.settle_doubts(archive, segments.end, &self.layouts.current).await?;
         }
         // A group that has gone on from a loss may have given an id a second outcome.
         let is_own = is_of_the_chain && !self.audit.has_broken(logged.group);
         let known = self.marks[logged.group].max(*through);
         for fact in facts {
             if let Fact::Broken = fact {
-                self.destination.note_gap(logged.above);
+                self.destination.note_gap(logged.above, None);
             }
             let Fact::Decided(decision, branches) = fact else { continue };
             let id = decision.txn.id;
@@ -153,11 +169,9 @@ impl<'a, P: Place, D: Destination> Replay<'a, P, D> {
 
     fn hand_out_commits(&mut self, resolved: Timestamp, file: &str) -> Result<()> {
         let (layout, through) = (&self.layouts.current, self.restore.point.through);
-        if let Some(limit) = self.audit.limit(resolved, layout).filter(|it| it.latest < through) {
-            return Err(limit.clone().into());
-        }
-        if let Some(after) = self.audit.in_doubt_after() {
-            self.destination.note_loss(after);
+        if let Some(limit) = self.audit.limit(resolved, layout) {
+            ensure!(limit.latest >= through, limit.clone());
+            self.destination.note_loss(limit.latest);
         }
         for (shard, commit) in self.audit.missing.take_through(resolved) {
             let unknown = || format!("{file} has a shard that its layout lacks");

@@ -236,12 +236,17 @@ async fn verify(place: &Address) -> Result<()> {
         archive.verify(&|it| narrator.tell(it)).await.with_context(|| place.to_string())?;
     drop(narrator);
     say!("The archive of cluster {} is intact. It can be restored", archive.identity.cluster);
-    for Reach { earliest, latest, seconds, limit, unreached } in reaches {
+    let mut reaches = reaches.into_iter().peekable();
+    while let Some(Reach { earliest, latest, seconds, limit, unreached }) = reaches.next() {
         let dates = seconds
             .map(|(first, last)| format!(", or {} to {}", Date(first * 1_000), Date(last * 1_000)));
         say!("  from {earliest} to {latest}{}", dates.unwrap_or_default());
         if let Some(limit) = limit {
             say!("    {limit}");
+        }
+        match reaches.peek() {
+            Some(next) => say!("  but not in the gap between {latest} and {}", next.earliest),
+            None => say!("No commit after {latest} can be restored"),
         }
         if let Some(end) = unreached {
             note!("warning: the log goes on until {end}, but that part needs a new base");

@@ -96,8 +96,8 @@ impl Destination for Directories {
         self.undone.add(commit, layout)
     }
 
-    fn note_gap(&mut self, after: Timestamp) {
-        self.undone.tally.gap.get_or_insert(after);
+    fn note_gap(&mut self, after: Timestamp, through: Option<Timestamp>) {
+        self.undone.tally.note_gap(after, through);
     }
 
     fn note_loss(&mut self, after: Timestamp) {

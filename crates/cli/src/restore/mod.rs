@@ -184,9 +184,10 @@ async fn build_at(
     drop(narrator);
     directories.note_mark()?;
     cluster::save(topology.file(), file)?;
-    let (undone::Tally { count, unchecked, gap, loss }, took) =
+    let (undone::Tally { count, unchecked, gaps, loss, .. }, took) =
         (directories.finish()?, began.elapsed().unwrap_or_default());
     note!("Restored every commit up to {}, in {took:.1?}", point.through);
+    note!("The log ends at {}. Any commit after that may be missing", point.resolved);
     if count > 0 {
         note!("The archive has {count} later ones, listed in {}", dir.join(UNDONE).display());
     }
@@ -196,8 +197,9 @@ async fn build_at(
     if let Some(after) = loss {
         note!("warning: the commits after {after} may follow a loss, and contradict earlier ones");
     }
-    if let Some(after) = gap {
-        note!("warning: the log has a gap, so {UNDONE} may lack any commit after {after}");
+    for (after, through) in gaps {
+        let end = through.map(|it| format!(" and up to {it}")).unwrap_or_default();
+        note!("warning: the log has a gap, so {UNDONE} may lack any commit after {after}{end}");
     }
     Ok(())
 }

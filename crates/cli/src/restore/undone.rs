@@ -35,6 +35,17 @@ pub struct Tally {
     pub gap: Option<Timestamp>,
     /// It is of one history only up to here.
     pub loss: Option<Timestamp>,
+    /// Each with its end, if that is known.
+    pub gaps: Vec<(Timestamp, Option<Timestamp>)>,
+}
+
+impl Tally {
+    pub fn note_gap(&mut self, after: Timestamp, through: Option<Timestamp>) {
+        self.gap.get_or_insert(after);
+        if self.gaps.last().is_none_or(|it| it.1.is_some()) {
+            self.gaps.push((after, through));
+        }
+    }
 }
 
 #[derive(serde::Serialize)]
@@ -67,7 +78,7 @@ impl<W: Write> Undone<W> {
 
     pub fn add(&mut self, commit: &LoggedCommit, layout: &Layout) -> io::Result<()> {
         let Some(whole) = commit.assemble(layout, |_| true) else {
-            self.tally.gap.get_or_insert(Timestamp(commit.at.0 - 1));
+            self.tally.note_gap(Timestamp(commit.at.0 - 1), None);
             return Ok(());
         };
         // It only cleared up after a timer, so the feed does not have it either.

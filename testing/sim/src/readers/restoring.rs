@@ -44,7 +44,7 @@ impl Destination for Disks {
         Ok(())
     }
 
-    fn note_gap(&mut self, after: Timestamp) {
+    fn note_gap(&mut self, after: Timestamp, _: Option<Timestamp>) {
         self.gaps.push(after);
     }
 

@@ -80,7 +80,11 @@ impl Script {
         self.complete(async move { shelf.archive_during(async |it| it.take_base().await).await })?
     }
 
-    fn copy_the_log(&mut self, source: impl Source + 'static, shelf: &Shelf) -> Result<Timestamp> {
+    pub fn copy_the_log(
+        &mut self,
+        source: impl Source + 'static,
+        shelf: &Shelf,
+    ) -> Result<Timestamp> {
         let archive = at_once(shelf.archive())?;
         self.complete(async move {
             let archiver = Archiver::new(&source, &archive, true, &|_| ()).await?;

@@ -44,9 +44,7 @@ impl Script {
     }
 }
 
-// Known issue: election-hides-a-loss-from-the-audit
 #[test]
-#[should_panic(expected = "it lists an instant of another history")]
 fn an_election_does_not_hide_that_a_shard_went_on_empty() {
     let (mut script, shelf) = Script::with_a_shelf();
     script.archive_to(&shelf).unwrap();
@@ -55,9 +53,7 @@ fn an_election_does_not_hide_that_a_shard_went_on_empty() {
     script.refuses_a_second_sale_after_an_election(&shelf).unwrap();
 }
 
-// Known issue: election-hides-a-loss-from-the-audit
 #[test]
-#[should_panic(expected = "it lists an instant of another history")]
 fn nor_that_it_went_on_from_old_disks_which_a_reboot_had_hidden() {
     let (mut script, shelf) = Script::with_a_shelf();
     let seats = script.group_of(SEATS[0]);
@@ -83,6 +79,68 @@ fn a_base_outlasts_a_halt_that_the_right_disks_have_ended() -> Result<()> {
     let sale = script.sale_of("2")?;
     script.archive_to(&shelf)?;
     script.restored_from(&shelf, Instant::At(sale), 1)?.finds_sold(&["1", "2"])
+}
+
+/// No later base shows the loss. Before cluster version 15, the shard cannot even be asked.
+#[test]
+fn the_log_alone_gives_no_instant_after_a_loss_and_an_election() -> Result<()> {
+    for mut script in [Script::new(), Script::before_breaks()] {
+        let world = script.tasks().world.clone();
+        let shelf = Shelf::new(world.clone());
+        script.archive_to(&shelf)?;
+        let sale = script.sale_of("1")?;
+        script.go_on_from(script.group_of(SEATS[0]), Default::default());
+        script.restart_the_seats_leader()?;
+        let again = script.sale_of("1")?;
+        script.copy_the_log(world, &shelf)?;
+        script.neither_lists_nor_restores(&shelf, again)?;
+        script.restored_from(&shelf, Instant::At(sale), 1)?.finds_sold(&["1"])?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_halt_is_in_doubt_only_until_its_shard_has_answered() -> Result<()> {
+    let (mut script, shelf) = Script::with_a_shelf();
+    let (seats, world) = (script.group_of(SEATS[0]), script.tasks().world.clone());
+    script.archive_to(&shelf)?;
+    let old = script.back_up(seats);
+    script.sale_of("1")?;
+    let right = script.swap(seats, old, Cluster::cut_power);
+    script.await_halt()?;
+    script.swap(seats, right, Cluster::cut_power);
+    script.run_for(ms(3_000));
+    let sale = script.sale_of("2")?;
+    SEATS[1..].iter().for_each(|&node| script.cluster.crash(node));
+    script.copy_the_log(world.clone(), &shelf)?;
+    script.neither_lists_nor_restores(&shelf, sale)?;
+    SEATS[1..].iter().for_each(|&node| script.cluster.start(node));
+    script.run_for(ms(1_000));
+    script.copy_the_log(world, &shelf)?;
+    script.restored_from(&shelf, Instant::At(sale), 1)?.finds_sold(&["1", "2"])
+}
+
+/// The place loses its last segment, and a second archiver writes that anew, with one more sale.
+#[test]
+fn a_segment_that_does_not_follow_on_ends_the_base_and_calls_for_another() -> Result<()> {
+    let (mut script, shelf) = Script::with_a_shelf();
+    let (world, rival) = (script.tasks().world.clone(), Shelf::new(script.tasks().world.clone()));
+    script.run_an_archiver(&shelf);
+    let last = |it: &Shelf| it.files.borrow().keys().rfind(|it| it.starts_with("log/")).cloned();
+    rival.files.replace(shelf.files.borrow().clone());
+    script.until(script.now() + ms(10_000), "it writes", |_| last(&shelf) > last(&rival))?;
+    shelf.failure_percent.set(100);
+    let twice = script.sale_of("1")?;
+    script.copy_the_log(world, &rival)?;
+    let name = last(&shelf).expect(LOST_TRACK);
+    shelf.files.borrow_mut().insert(name.clone(), rival.files.borrow()[&name].clone());
+    shelf.files.borrow_mut().remove("head");
+    let beyond = script.sale_of("2")?;
+    shelf.failure_percent.set(0);
+    script.run_for(ms(10_000));
+    script.neither_lists_nor_restores(&shelf, beyond)?;
+    script.restored_from(&shelf, Instant::At(twice), 1)?.finds_sold(&["1"])?;
+    script.restored_from(&shelf, Instant::Latest, 1)?.finds_sold(&["1", "2"])
 }
 
 #[test]
