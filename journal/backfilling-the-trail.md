@@ -18,7 +18,7 @@ These were decided by argument. Only the chosen ones were built.
 
 | choice | instead of | why |
 |---|---|---|
-| Two new messages, and so version 14 | The readers' `Borrow::Log` | That reads forwards from a known place. Nothing says where a trail begins or how old a file is, and what had come could be checked only once the whole gap was closed. Its answers of 4 MiB would also jam a slow link. The price: a cluster that has not finished its upgrade still loses its feed. |
+| Two new messages, and so version 14 | The readers' `Borrow::Log` | That reads forwards from a known place. Nothing says where a trail begins or how old a file is, and what had come could be checked only once the whole gap was closed. Its answers of 4 MiB would also jam a slow link. The price: a cluster that had not finished its upgrade still lost its feed, until every earlier build could read them. |
 | Fetching after the replica is whole | Sending the trail with the table | It can be a twentieth of a disk. The group would be a voter short for hours. |
 | The next move waits | Keeping the former holder until its successor has the trail | A former holder is shut out, so it could lend nothing. And one `host remove` need not wait at all, since two copies stay. |
 | It waits without limit | Giving up after a time | `host remove` shows the progress. An operator who would rather lose the feed stops the host, which is then silent. |
@@ -43,5 +43,4 @@ An independent review of the first version found four more ways to lose the feed
 
 ## Left
 
-- Nothing scrubs the trail. A file is found damaged, removed and fetched again only when a reader meets it.
 - Members that die faster than their successors can fetch still take the oldest changes with them. At 10 MB/s, a trail of 50 GB takes an hour and a half (calculated).

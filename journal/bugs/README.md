@@ -211,6 +211,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [entries-are-misdated](entries-are-misdated.md): Sales were dated at the beginning of an outage
 - [erased-last-frame](erased-last-frame.md): A last frame was erased without a trace, and then vouched for
 - [export-without-a-zone-stops-all-sales](export-without-a-zone-stops-all-sales.md): Failed exports stopped all sales
+- [feed-does-not-outlast-its-hosts](feed-does-not-outlast-its-hosts.md): The feed did not outlast its hosts
 - [feed-hides-a-lost-log](feed-hides-a-lost-log.md): The feed hid a lost log
 - [feed-never-passes-a-slow-link](feed-never-passes-a-slow-link.md): The feed never passed a slow link
 - [feed-never-passes-the-first-coordinator](feed-never-passes-the-first-coordinator.md): The feed never passed a frozen first coordinator
@@ -220,6 +221,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [former-shards-keep-their-threads](former-shards-keep-their-threads.md): Former shards kept their threads
 - [full-archive-cannot-be-pruned](full-archive-cannot-be-pruned.md): A full archive could not be pruned
 - [full-catalog-misdates-a-restore](full-catalog-misdates-a-restore.md): Full disks misdated a restore
+- [full-moment-deletes-the-trail](full-moment-deletes-the-trail.md): A disk that was full for a moment cost the whole trail
 - [go-alters-or-refuses-documents](go-alters-or-refuses-documents.md): The Go client altered documents, or could not write them back
 - [go-still-replaces-bad-text](go-still-replaces-bad-text.md): Two more ways for Go to respell a document
 - [going-back-to-the-copies-serves-nothing](going-back-to-the-copies-serves-nothing.md): Going back from the upgrade served nothing

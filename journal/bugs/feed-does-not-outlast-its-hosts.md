@@ -4,7 +4,7 @@
 
 **Cause.** A new member is sent a table, and none of the *trail*: the applied entries that the feed is read from. So each replacement left one copy fewer of the older changes. So did each rebuilt disk.
 
-**Fix.** A replica [fetches what its trail lacks](../backfilling-the-trail.md), and a planned move waits for that. It needs cluster version 14.
+**Fix.** A replica [fetches what its trail lacks](../backfilling-the-trail.md), and a planned move waits for that.
 
 **Tests.** `testing/defects/feed-does-not-outlast-its-hosts.py`, the simulator's `backfill` scripts, and the last checks of its `archive` story.
 
@@ -17,10 +17,14 @@ The feed now says 410 only if every member refuses, and otherwise 504. The price
 An archiver keeps the old rule, since it can take a new base. `testing/defects/kept-cursor-is-called-expired.py` set the scene, but its new members now have the changes too.
 `backfill::the_last_holder_of_the_feed_is_removed_only_once_the_others_have_it` holds them back, and so still reaches the rule.
 
-## Still open
+## Before the upgrade was finished, and damage in turn
 
-Nothing is copied before `upgrade finish` has reached version 14, and `host remove` does not wait for that. So replacing three coordinators then loses the feed, with no fault at all.
-Nothing scrubs the trail either. Damage is found only by a read, so it can reach every copy in turn. No fix of either has been tried.
-Hosts that die faster than the feed is copied lose it too, as a majority that loses its disks loses data.
+A review of the documents against the promises counted two remainders as bugs.
 
-**Expected to fail:** `open::archives::the_feed_outlasts_hosts_that_are_removed_before_the_upgrade_is_finished` and `open::archives::the_feed_outlasts_damage_to_one_of_its_copies_at_a_time`.
+**Nothing was copied before `upgrade finish` had reached version 14**, so replacing three coordinators then lost the feed, with no fault at all. The wait was for builds that could not read the request. But 372662da answers it at any version, and f7c2f21 never runs beside another build. So a member now asks at once.
+
+**Nothing scrubbed the trail**, so damage could reach every copy in turn. Each replica now reads its files from the device, at about 1 MB/s. A damaged one is written again from the page cache, or else fetched. That reading is the cost.
+
+Hosts that die faster than the feed is copied still lose it, as a majority that loses its disks loses data.
+
+**Tests.** `open::archives::the_feed_outlasts_hosts_that_are_removed_before_the_upgrade_is_finished`, `open::archives::the_feed_outlasts_damage_to_one_of_its_copies_at_a_time` and `backfill::files_that_only_the_page_caches_have_intact_are_written_again`.

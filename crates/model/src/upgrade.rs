@@ -26,7 +26,7 @@ impl ClusterVersion {
     pub const FIRST: Self = Self(12);
     /// Timers have [registrars](crate::timer).
     pub const REGISTRARS: Self = Self(13);
-    /// A coordinator's replica fetches the old log that it lacks, for the change feed and for archivers.
+    /// That of 372662da, whose replicas fetch the old log that they lack only from here on.
     pub const BACKFILL: Self = Self(14);
     /// The offsets at which heirs' feeds begin [wrap around](crate::layout::Succession::wraps).
     pub const WRAPPING: Self = Self(15);

@@ -55,6 +55,6 @@ pub enum Condition {
     Copying,
     /// Its disk has all of the group's data, and a restart would find it so.
     Sound,
-    /// It is sound, but another member may have old log for readers that it lacks. It needs cluster version 14.
+    /// It is sound, but another member may have old log for readers that it lacks.
     Backfilling,
 }

@@ -118,6 +118,21 @@ impl Files {
         stretch
     }
 
+    /// One that is damaged on the device is written again if the page cache still has it, and is otherwise removed.
+    pub fn scrub(&self, span: Span) -> io::Result<()> {
+        let stored = self.disk.open(&span.file_name(), Access::Bulk).and_then(|file| {
+            let mut bytes = vec![0; file.size()? as usize];
+            file.read_from_device(0, &mut bytes).map(|()| bytes)
+        });
+        if !stored.is_ok_and(|it| unseal(&it).is_some_and(|it| !it.is_empty()))
+            && let Some(stretch) = self.read(span)
+            && self.write(span, &stretch)?
+        {
+            self.disk.sync()?;
+        }
+        Ok(())
+    }
+
     /// Unchecked. Also returns whether the file ends there.
     pub fn read_piece(&self, span: Span, offset: u64, most: usize) -> io::Result<(Bytes, bool)> {
         let file = self.disk.open(&span.file_name(), Access::Bulk)?;

@@ -55,6 +55,7 @@ pub(crate) enum Finished {
     Saved(Saved),
     Read(Lent),
     Removed,
+    Scrubbed,
 }
 
 /// The rest of the replica, for the length of one call.
@@ -118,6 +119,7 @@ impl Lender {
                 self.answers.extend(self.reads.pop_front().flatten().map(|it| (it.0, lent)));
             }
             Finished::Removed => {}
+            Finished::Scrubbed => self.trail.handle_scrubbed(),
         }
     }
 

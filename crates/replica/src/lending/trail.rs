@@ -7,6 +7,8 @@
 //! There may be gaps between the files, as when the table was replaced by a copy, or one was damaged. A reader that
 //! meets a gap turns to another replica, until `backfill` has filled it.
 
+mod upkeep;
+
 use std::{collections::VecDeque, io, sync::Arc};
 
 use bytes::Bytes;
@@ -15,6 +17,7 @@ use ledgerline_protocol::lending::{AppliedEntry, LogCursor, Stretch};
 use ledgerline_protocol::{Tuning, probe};
 use ledgerline_storage::{Disk, Fault, Job, Lane};
 
+use self::upkeep::Upkeep;
 use super::backfill::{Filled, Piece, Wish};
 use super::files::{Files, Place, Span};
 use super::{Finished, cursor_after, image::Image};
@@ -55,6 +58,7 @@ pub struct Trail {
     hurried_index: u64,
     /// Files up to here were removed for their age. Other members' last a moment longer, and are not fetched.
     expired_index: u64,
+    upkeep: Upkeep,
 }
 
 /// Which entries the log's owner wants kept.
@@ -111,6 +115,7 @@ impl Trail {
             saving_bytes: 0,
             hurried_index: 0,
             expired_index: 0,
+            upkeep: Upkeep::default(),
         })
     }
 
@@ -216,7 +221,7 @@ impl Trail {
         // If all is wanted, to wait would only make the writes come in bursts.
         let is_time = self.wanted.after_index == 0 || self.closed_bytes > self.catch_up_bytes;
         let through = match () {
-            _ if !room.is_ample() || self.saving_bytes > MOST_MEMORY_BYTES as u64 => return None,
+            _ if !has_room(room, 0) || self.saving_bytes > MOST_MEMORY_BYTES as u64 => return None,
             _ if is_time && self.saving_bytes == 0 => u64::MAX,
             _ if is_flushing => self.checkpoint_index,
             _ if self.hurried_index > self.wanted.after_index => self.hurried_index,
@@ -225,7 +230,11 @@ impl Trail {
         let mut due = Vec::new();
         for Closed { span, stretch, file } in &mut self.closed {
             let last = span.through.index;
-            if *file == File::None && self.wanted.after_index < last && span.after.index < through {
+            if *file == File::None
+                && self.wanted.after_index < last
+                && span.after.index < through
+                && has_room(room, self.saving_bytes + span.bytes)
+            {
                 (*file, self.saving_bytes) = (File::Writing, self.saving_bytes + span.bytes);
                 due.push((*span, stretch.clone()));
             }
@@ -253,6 +262,10 @@ impl Trail {
         }
     }
 
+    pub(super) fn handle_scrubbed(&mut self) {
+        self.upkeep.is_scrubbing = false;
+    }
+
     pub(crate) fn add_file(&mut self, span: Span) {
         if let Err(at) = self.files.binary_search(&span) {
             self.files.insert(at, span);
@@ -264,7 +277,7 @@ impl Trail {
     pub(super) fn trim(&mut self, room: &DiskSpace) -> Option<Job<Result<Finished, Fault>>> {
         let Wanted { after_index, since_ms, .. } = self.wanted;
         let is_wanted = |span: &Span| span.through.index > after_index;
-        let most_memory_bytes = MOST_MEMORY_BYTES / if room.is_ample() { 1 } else { 4 };
+        let most_memory_bytes = MOST_MEMORY_BYTES / if has_room(room, 0) { 1 } else { 4 };
         while self.closed_bytes > self.catch_up_bytes / 8
             && let Some(gone) = self.closed.pop_front_if(|it| {
                 let is_needless = it.file == File::Written || !is_wanted(&it.span);
@@ -277,7 +290,9 @@ impl Trail {
             let gone = self.files.binary_search(&span).ok().and_then(|at| self.files.remove(at));
             self.disk_bytes -= gone.map_or(0, |it| it.bytes);
         }
-        let (most_bytes, mut names) = (self.most_bytes(room), Vec::new());
+        let left_bytes =
+            self.disk_bytes.saturating_sub(std::mem::take(&mut self.upkeep.owed_bytes));
+        let (most_bytes, mut names) = (self.most_bytes(room).min(left_bytes), Vec::new());
         while let Some(gone) = self.files.pop_front_if(|it| {
             self.disk_bytes > most_bytes || !is_wanted(it) || it.closed_ms < since_ms
         }) {
@@ -295,8 +310,11 @@ impl Trail {
     }
 
     fn most_bytes(&self, room: &DiskSpace) -> u64 {
-        let share = if room.is_ample() { room.space().total_bytes / DISK_DIVISOR } else { 0 };
-        share.min(self.most_disk_bytes)
+        match room.space().total_bytes {
+            // The reading has failed.
+            0 => self.most_disk_bytes,
+            total_bytes => self.most_disk_bytes.min(total_bytes / DISK_DIVISOR),
+        }
     }
 
     fn close(&mut self) {
@@ -332,6 +350,7 @@ impl Trail {
 
     pub(crate) fn would_keep(&self, span: Span, room: &DiskSpace) -> bool {
         span.closed_ms >= self.wanted.since_ms
+            && room.is_ample()
             && self.disk_bytes + span.bytes <= self.most_bytes(room)
     }
 
@@ -375,7 +394,11 @@ impl Trail {
     pub(crate) fn hurry(&mut self, index: u64, room: &DiskSpace) -> bool {
         let is_unsaved = index > self.open.after.index
             || self.closed.iter().any(|it| it.span.has(index) && it.file != File::Written);
-        if !is_unsaved || index <= self.wanted.after_index || self.most_bytes(room) == 0 {
+        if !is_unsaved
+            || index <= self.wanted.after_index
+            || self.most_disk_bytes == 0
+            || !has_room(room, 0)
+        {
             return false;
         }
         if (self.open.after.index + 1..=self.end().index).contains(&index) {
@@ -384,6 +407,11 @@ impl Trail {
         self.hurried_index = self.hurried_index.max(index);
         true
     }
+}
+
+/// The trail stops growing well before its replica would refuse work.
+fn has_room(room: &DiskSpace, bytes: u64) -> bool {
+    room.fits(room.reserve_bytes() / 2 + bytes)
 }
 
 /// The place before a stretch. A checkpoint has no checksum of its last entry, but the next entry of that term has.

@@ -93,7 +93,6 @@ impl Replica {
     }
 
     fn gap_in_trail(&self) -> Option<u64> {
-        let may_ask = self.active_version >= ClusterVersion::BACKFILL;
-        may_ask.then(|| self.lender.trail.gap(&self.room)).flatten()
+        self.lender.trail.gap(&self.room)
     }
 }

@@ -17,6 +17,9 @@ impl Replica {
         if let Some(read) = scrub.tick(&Files { disk, table, log, chunk_bytes, unix_ms }) {
             self.spawn(read, Finished::Scrubbed);
         }
+        if let Some(read) = self.lender.trail.tick(&self.room, self.tuning.scrub_rests) {
+            self.spawn(read, Finished::Lending);
+        }
     }
 
     pub(super) fn handle_scrubbed(&mut self, findings: Findings) -> Result<(), Fault> {

@@ -1,6 +1,6 @@
 use std::ops::RangeInclusive;
 
-use ledgerline_storage::MemoryDisk;
+use ledgerline_storage::{MemoryDisk, Space};
 
 use super::*;
 use crate::fixtures::room;
@@ -103,4 +103,19 @@ fn a_fetched_file_that_begins_before_an_own_one_is_lent_all_the_same() {
     let is_gone = |&it: &u64| own.read_beyond(it, |it| it.mark.0).is_none();
     let (refused, gone) = ((1..=30).filter(is_refused), (0..30).filter(is_gone));
     assert_eq!((Vec::from_iter(refused), Vec::from_iter(gone)), (vec![], vec![]));
+}
+
+#[test]
+fn a_disk_that_stays_crowded_takes_only_the_oldest_files() {
+    let (mut own, mut crowded) = (with_files(|_| true, &[10, 20, 30]), room(1_000));
+    crowded.note_space(Space { free_bytes: 2 * crowded.reserve_bytes() - 1, ..crowded.space() });
+    let mut first_after = |ticks, room: &DiskSpace| {
+        for _ in 0..ticks {
+            own.tick(room, 1);
+            own.trim(room);
+        }
+        own.files[0].after.index
+    };
+    assert_eq!([first_after(399, &room(0)), first_after(1, &room(1_000))], [0, 0]);
+    assert_eq!([first_after(410, &crowded), first_after(900, &room(201))], [10, 10]);
 }
