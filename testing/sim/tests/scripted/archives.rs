@@ -39,6 +39,16 @@ impl Script {
         (replica.storage.trail_bytes, stats.archive_age_s)
     }
 
+    /// Another program takes whatever they free meanwhile.
+    pub fn keep_the_coordinators_full_for(&mut self, time_ms: u64) {
+        let drives = [C0, C1, C2].map(|node| self.cluster.host(node).drive.clone());
+        self.limit_disks(&[C0, C1, C2], 1 << 40);
+        drives.iter().for_each(|it| it.state().has_greedy_neighbour = true);
+        self.run_for(ms(time_ms));
+        drives.iter().for_each(|it| it.state().has_greedy_neighbour = false);
+        self.limit_disks(&[C0, C1, C2], 1 << 40);
+    }
+
     fn keep_archiving(&mut self, shelf: &Shelf) {
         let shelf = shelf.clone();
         self.tasks().spawn(async move {
@@ -101,13 +111,14 @@ fn a_disk_that_fills_gives_up_the_log_of_an_absent_archiver_which_then_takes_a_n
     let early = script.archive_to(&shelf)?;
     script.sell_tickets(60)?;
     ensure!(script.trail().0 > 0);
+    script.keep_the_coordinators_full_for(12_000);
+    ensure!(script.trail().0 == 0);
     for node in [C0, C1, C2] {
         let mut drive = script.cluster.host(node).drive.state();
         let used: usize = drive.directories.values().map(|it| it.bytes()).sum();
         drive.capacity_bytes = Some(used as u64 * 100 / 83);
     }
     script.run_for(ms(500));
-    ensure!(script.trail().0 == 0);
     script.sell_tickets(3)?;
     for node in [C0, C1, C2] {
         script.cluster.host(node).drive.state().capacity_bytes = None;

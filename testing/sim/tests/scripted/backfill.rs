@@ -1,9 +1,9 @@
 //! The change feed outlasts the replacement of the members that it was first kept by.
 
 use anyhow::{Result, ensure};
-use ledgerline_model::layout::{Change, ClusterVersion, Versions};
+use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::{GroupId, NodeId};
-use ledgerline_protocol::{Request, Tuning};
+use ledgerline_protocol::Tuning;
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::healing::{is_whole_without, removal};
 use ledgerline_sim::readers::{Consumer, check_trails};
@@ -120,18 +120,24 @@ fn a_consumer_misses_nothing_though_both_followers_have_damaged_files() -> Resul
     probes::demand("a file of the trail is damaged or missing")
 }
 
-/// A member with the earlier build could not read the request.
 #[test]
-fn nothing_is_fetched_before_the_upgrade_is_finished() -> Result<()> {
-    let (mut script, group) = Script::with_an_unread_feed(ClusterVersion::REGISTRARS)?;
+fn a_new_member_fetches_the_trail_before_the_upgrade_is_finished() -> Result<()> {
+    let (mut script, group) = Script::with_an_unread_feed(ClusterVersion::FIRST)?;
     script.remove_coordinator(C0)?;
-    ensure!(check_trails(&mut script, group).is_err());
-    let required = ClusterVersion::BACKFILL;
-    for active in [ClusterVersion::REGISTRARS, required] {
-        script
-            .cluster
-            .ask(C1, Request::Reshape(Change::Upgrade(Versions { required, active }).into()));
-        script.run_for(ms(2_000));
-    }
     check_trails(&mut script, group)
+}
+
+#[test]
+fn files_that_only_the_page_caches_have_intact_are_written_again() -> Result<()> {
+    let (mut script, group) = Script::with_an_unread_feed(ClusterVersion::NEWEST)?;
+    let first_files = |script: &mut Script| {
+        [C0, C1, C2].map(|node| {
+            let files = script.cluster.host(node).drive.state().directory(group).files.clone();
+            files.into_iter().find(|it| it.0.starts_with(TRAIL)).expect(LOST_TRACK).1
+        })
+    };
+    first_files(&mut script).iter().for_each(|it| it.content().hidden_rot = Some(10));
+    script.run_for(ms(60_000));
+    ensure!(first_files(&mut script).iter().all(|it| !it.content().is_damaged()));
+    script.read_the_whole_feed()
 }

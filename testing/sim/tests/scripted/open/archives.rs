@@ -20,9 +20,7 @@ fn sell(script: &mut Script) -> Timestamp {
 }
 
 /// Nothing fails, and each removal waits for whatever it wants to.
-// Known issue: feed-does-not-outlast-its-hosts
 #[test]
-#[should_panic(expected = "after the removals: the beginning of the feed is gone")]
 fn the_feed_outlasts_hosts_that_are_removed_before_the_upgrade_is_finished() {
     let (mut script, _) = Script::with_an_unread_feed(ClusterVersion::REGISTRARS).unwrap();
     COORDINATORS.into_iter().for_each(|node| script.remove_coordinator(node).unwrap());
@@ -30,9 +28,7 @@ fn the_feed_outlasts_hosts_that_are_removed_before_the_upgrade_is_finished() {
 }
 
 /// In a table of this size, a minute is enough for damage to be found and repaired.
-// Known issue: feed-does-not-outlast-its-hosts
 #[test]
-#[should_panic(expected = "after the third damage: the beginning of the feed is gone")]
 fn the_feed_outlasts_damage_to_one_of_its_copies_at_a_time() {
     let (mut script, group) = Script::with_an_unread_feed(ClusterVersion::NEWEST).unwrap();
     for node in COORDINATORS {
@@ -44,9 +40,7 @@ fn the_feed_outlasts_damage_to_one_of_its_copies_at_a_time() {
 }
 
 /// The archiver is away while the coordinators' disks are 83% full.
-// Known issue: archive-has-gaps
 #[test]
-#[should_panic(expected = "an instant between two that can be restored is refused")]
 fn every_instant_since_an_archive_began_can_be_restored() {
     let setup = Setup::steady(Shape::default());
     let tuning = Tuning { checkpoint_log_bytes: 32 << 10, catch_up_bytes: 1, ..setup.tuning };
@@ -62,6 +56,33 @@ fn every_instant_since_an_archive_began_can_be_restored() {
     }
     script.run_for(ms(500));
     script.limit_disks(&COORDINATORS, 1 << 40);
+    sell(&mut script);
+    let late = script.archive_to(&shelf).unwrap();
+
+    let archive = at_once(shelf.archive()).unwrap();
+    let find = |at| at_once(Point::find(&archive, Instant::At(at), &[])).map(drop);
+    find(early).and(find(late)).expect(LOST_TRACK);
+    find(sales[30]).expect("an instant between two that can be restored is refused");
+}
+
+#[test]
+fn so_it_can_after_disks_that_were_full_for_some_seconds() {
+    leaves_no_gap_after_full_disks(8_000);
+}
+
+// Known issue: archive-has-gaps
+#[test]
+#[should_panic(expected = "an instant between two that can be restored is refused")]
+fn so_it_can_after_disks_that_stayed_full() {
+    leaves_no_gap_after_full_disks(12_000);
+}
+
+fn leaves_no_gap_after_full_disks(time_ms: u64) {
+    let (mut script, shelf) = Script::with_short_logs().unwrap();
+    let early = script.archive_to(&shelf).unwrap();
+    let sales = Vec::from_iter((0..60).map(|_| sell(&mut script)));
+    script.keep_the_coordinators_full_for(time_ms);
+    script.run_for(ms(500));
     sell(&mut script);
     let late = script.archive_to(&shelf).unwrap();
 
