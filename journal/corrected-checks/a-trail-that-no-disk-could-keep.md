@@ -28,3 +28,9 @@ It accepts more than "that one state", though:
 - Stretches that survive before an excused gap are not compared between members.
 
 No scripted test holds the excuse to its bounds, and `false_excuses.rs` should have one. If the harm comes after the last disk has filled, nothing is noted, so that order can still fail falsely.
+
+## Narrowed
+
+A member now [keeps its files through a short spell without room](../bugs/full-moment-deletes-the-trail.md), and seed 2000137 passes with no excuse. Without any, one of 405 runs failed: in seed 2000221 all three disks were full while checkpoints passed three of the catalog's entries, and each node then stopped.
+
+So a common gap is now excused only if its last entry never had an intact file on any member's disk, and those disks were once all full or harmed. A file that a node has removed excuses nothing, as `backfill::full_disks_excuse_no_gap_whose_entries_had_intact_files` shows. The gap need no longer end by a noted entry. This has had no review yet.

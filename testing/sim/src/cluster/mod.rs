@@ -53,8 +53,8 @@ pub struct Cluster {
     pub harmed_groups: BTreeSet<GroupId>,
     /// Otherwise no shard may ever find that a commit is lost.
     pub has_lost_data: bool,
-    /// For a group whose disks were all full or harmed at once: the last entry that then had a file of the trail.
-    pub trails_lost_through: BTreeMap<GroupId, u64>,
+    /// The groups whose disks have all been full or harmed at once.
+    pub once_without_room: std::collections::BTreeSet<GroupId>,
     pub clock_errors: ledgerline_history::Clocks,
     pub urgent_checkpoints: u64,
     /// Whether every turn must keep to [`growth::most_work`]. With tiny files it cannot, because
@@ -124,7 +124,7 @@ impl Cluster {
             silenced: BTreeSet::new(),
             eras: eras::Eras::default(),
             has_lost_data: false,
-            trails_lost_through: BTreeMap::new(),
+            once_without_room: Default::default(),
             clock_errors: Default::default(),
             urgent_checkpoints: 0,
             checks_turns: false,

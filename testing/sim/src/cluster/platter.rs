@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
-use ledgerline_storage::{PAGE_BYTES, directory::BALLAST};
+use ledgerline_storage::PAGE_BYTES;
+use ledgerline_storage::directory::{BALLAST, TRAIL};
 
 use crate::Dice;
 
@@ -122,6 +123,8 @@ fn sector_of(bytes: &mut [u8], sector: usize) -> &mut [u8] {
 #[derive(Default)]
 pub struct Directory {
     pub files: BTreeMap<String, Inode>,
+    /// Every file of the trail that has been on the medium, removed or not, unless the simulator has damaged it.
+    pub trails: BTreeSet<String>,
     synced: BTreeMap<String, Inode>,
     unsynced: Vec<Edit>,
     /// Files with a flipped bit. One that is removed can still be read by whoever has it open.
@@ -156,6 +159,8 @@ impl Directory {
     }
 
     pub fn sync(&mut self) {
+        let added = self.unsynced.iter().filter_map(|edit| Some(&edit.add.as_ref()?.0));
+        self.trails.extend(added.filter(|name| name.starts_with(TRAIL)).cloned());
         self.unsynced.drain(..).for_each(|edit| edit.apply(&mut self.synced));
     }
 
@@ -180,7 +185,13 @@ impl Directory {
         let files: BTreeMap<_, _> = self.files.iter().map(copy).collect();
         let rotten = files.values().filter(|file| !file.content().rot.is_empty());
         let rotted = rotten.map(|file| Arc::downgrade(&file.0)).collect();
-        Self { synced: files.clone(), files, rotted, ..Self::default() }
+        Self {
+            synced: files.clone(),
+            files,
+            trails: self.trails.clone(),
+            rotted,
+            ..Self::default()
+        }
     }
 
     /// As if the log had been cut back to this one's, and the table files had been left alone.
@@ -192,10 +203,10 @@ impl Directory {
 
     /// Flips a bit, most likely one that means something: log files are mostly padding.
     pub fn rot(&mut self, dice: &mut Dice) {
-        let used =
-            self.files.iter().filter(|(name, _)| !name.starts_with(BALLAST)).map(|(_, file)| file);
-        let files: Vec<_> = used.filter(|file| !file.content().bytes.is_empty()).collect();
-        let Some(file) = dice.choice(files) else { return };
+        let used = self.files.iter().filter(|(name, _)| !name.starts_with(BALLAST));
+        let files: Vec<_> = used.filter(|(_, file)| !file.content().bytes.is_empty()).collect();
+        let Some((name, file)) = dice.choice(files) else { return };
+        self.trails.remove(name);
         self.rotted.push(Arc::downgrade(&file.0));
         let mut content = file.content();
         let start = dice.usize(..content.bytes.len());

@@ -32,22 +32,30 @@ pub fn check_trails_with(sim: &mut Sim, group: GroupId, refuses: Refuses) -> Res
     })?
 }
 
-/// A member with a full disk gives up its files. They are lost if no other member's disk can keep them either.
+/// A full disk takes no new file. If no other member's can keep one either, a checkpoint may pass an entry that has none.
 pub(crate) fn note_full_disk(cluster: &mut Cluster, node: NodeId) {
     for group in cluster.topology.clone().groups_of(node) {
-        let (mut is_kept, mut end) = (false, 0);
-        for member in group.members {
+        let keeps_none = |member| {
             let host = cluster.host(member);
-            let drive = host.drive.state();
-            is_kept |= !drive.full && host.doubts.get(&group.id) != Some(&Doubt::Harmed);
-            let names = drive.directories.get(&group.id).into_iter().flat_map(|it| it.files.keys());
-            end = names.filter_map(|name| Some(cursors_of(name)?.end)).fold(end, u64::max);
-        }
-        if !is_kept {
-            let lost = cluster.trails_lost_through.entry(group.id).or_default();
-            *lost = end.max(*lost);
+            host.drive.state().full || host.doubts.get(&group.id) == Some(&Doubt::Harmed)
+        };
+        if group.members.into_iter().all(keeps_none) {
+            cluster.once_without_room.insert(group.id);
         }
     }
+}
+
+/// The last start before which the trail may have a gap. Nothing is fetched across one.
+fn owed_after(sim: &mut Sim, group: &Group, starts: &[LogCursor]) -> u64 {
+    if !sim.cluster.once_without_room.contains(&group.id) {
+        return 0;
+    }
+    let names = |node| sim.cluster.host(node).drive.state().directory(group.id).trails.clone();
+    let files =
+        Vec::from_iter(group.members.into_iter().flat_map(names).filter_map(|it| cursors_of(&it)));
+    let never_had_a_file =
+        |index: &u64| !files.iter().any(|it| it.start < *index && *index <= it.end);
+    starts.iter().map(|it| it.index).rfind(never_had_a_file).unwrap_or(0)
 }
 
 /// The outer error may pass, and the inner will not.
@@ -56,8 +64,7 @@ fn compare(sim: &mut Sim, group: &Group, refuses: &Refuses) -> Result<Result<()>
     let mut starts = Vec::from_iter(starts);
     starts.sort_by_key(|it| it.index);
     starts.dedup();
-    let lost = sim.cluster.trails_lost_through.get(&group.id).copied().unwrap_or(0);
-    let owed_after = starts.iter().map(|it| it.index).rfind(|&it| it <= lost).unwrap_or(0);
+    let owed_after = owed_after(sim, group, &starts);
     for start in starts {
         // The logs grow meanwhile, so in turns each read would be longer than the last.
         let mut reads = Vec::new();

@@ -141,3 +141,17 @@ fn files_that_only_the_page_caches_have_intact_are_written_again() -> Result<()>
     ensure!(first_files(&mut script).iter().all(|it| !it.content().is_damaged()));
     script.read_the_whole_feed()
 }
+
+#[test]
+fn full_disks_excuse_no_gap_whose_entries_had_intact_files() -> Result<()> {
+    let (mut script, group) = Script::with_an_unread_feed(ClusterVersion::NEWEST)?;
+    script.cluster.once_without_room.insert(group);
+    for node in [C0, C1, C2] {
+        let is_spared = |name: &String, _: &mut _| !name.starts_with(&format!("{TRAIL}2"));
+        script.cluster.host(node).drive.state().directory(group).files.retain(is_spared);
+    }
+    script.restart(&[C0, C1, C2]);
+    let verdict = check_trails(&mut script, group).map_err(|it| format!("{it:#}"));
+    ensure!(verdict.as_ref().is_err_and(|it| it.contains("every member lacks")), "{verdict:?}");
+    Ok(())
+}
