@@ -65,6 +65,9 @@ pub fn converges(sim: &mut Sim) -> Result<()> {
     for group in topology.groups() {
         let digests = sim.wait(PATIENCE, |sim| {
             let group = &sim.cluster.topology.group(group.id).clone();
+            if group.is_retired {
+                return Ok(Vec::new());
+            }
             vouch_if_in_doubt(&mut sim.cluster, group);
             digests(&mut sim.cluster, group)
         })?;
