@@ -19,7 +19,7 @@ Read in this order, they explain the system.
 5. [**Counters and balances take no exclusive lock.**](escrow.md) Additions reserve their share (escrow). With locks, one popular event's account
    failed at a hundredth of the peak.
 6. [**Order comes from a counter, not from clocks.**](ordering.md) One replicated group issues timestamps in batches, which gives strict
-   serializability however wrong the clocks are. They are [fetched beside the votes](timestamps-beside-the-votes.md), so a checkout does not wait for them.
+   serializability however wrong the clocks are. The same request [holds shards' leaders to their votes](bugs/unseen-snapshot.md#what-is-fixed).
 7. [**One small storage engine holds everything.**](storage.md) A log-structured merge tree of our own makes checkpoints, snapshots and restarts
    one mechanism, and runs on a simulated disk.
 8. [**Where nobody can know whether a disk is current, wait.**](one-lost-and-one-rebooted.md) A wait that an operator ends with one command is

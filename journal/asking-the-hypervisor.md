@@ -1,7 +1,7 @@
 # Asking the hypervisor
 
 **The problem.** A machine that is resumed from a snapshot of its memory has forgotten its votes. Six scripted tests showed a seat sold twice, a commit denied or a group without a leader.
-[The bug's page](bugs/unseen-snapshot.md) proves that no protocol can prevent all of them, since the survivors hold exactly what they would after a harmless pause. Only the hypervisor knows.
+[The bug's page](bugs/unseen-snapshot.md) was then taken to prove that no protocol can prevent them. That holds only for some, in groups of odd size, where the survivors hold exactly what they would after a harmless pause.
 
 ## The options
 
@@ -36,5 +36,5 @@ With a file as the source, twelve nodes that `f7c2f21` had left served again aft
 
 ## What remains
 
-A silent hypervisor, such as `loadvm` within one QEMU process: the six tests stay as expected failures, each beside a twin that passes. A resumed majority is now a [majority on old disks](bugs/unnoticed-old-majority.md).
+A silent hypervisor, such as `loadvm` within one QEMU process: the six tests stayed as expected failures, each beside a twin that passes. Three have been [fixed since](bugs/unseen-snapshot.md#what-is-fixed). A resumed majority is now a [majority on old disks](bugs/unnoticed-old-majority.md).
 `/dev/vmclock0` has been tested only against a file with its layout, because Debian 12's kernel and QEMU lack it. [The drill under QEMU](runs/resumed-under-qemu.md) covers the other source.

@@ -32,7 +32,7 @@ On real processes under load, with one of two decision groups dead, three shards
 
 - **A group that returns frees its keys only once the catalog serves.** Before, it needed nobody. We tried to let aborts through while parked, but a successor would then claim a key that another parked intent had taken since.
 - **The first branches after an outage can take 400 ms longer**, since a shard drops those that come before it has taken the group back.
-- **A leader that is resumed unseen** from before its parking can refuse a free seat, or vote for an attempt that had its timestamp before the closing. The model shows the second. Such a leader [can sell twice anyway](bugs/unseen-snapshot.md).
+- **A leader that is resumed unseen** from before its parking can refuse a free seat, or vote for an attempt that had its timestamp before the closing. The model shows the second. That is [still open](bugs/unseen-snapshot.md#what-remains).
 - **A leader that fails before it has parked** [still stops its shard](bugs/group-and-leader-fail-together.md).
 - A group that only one shard cannot reach is not closed, and a shard is not handed back to its preferred leader while a group is down.
 

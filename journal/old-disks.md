@@ -87,7 +87,7 @@ Not followed: `ssh`, `scp`, `systemctl`, new keys and tokens, `--even-if-torn`, 
 
 ## What provably remains
 
-- [A snapshot that nobody present saw go further](bugs/unseen-snapshot.md).
+- [A snapshot that nobody present saw go further](bugs/unseen-snapshot.md#what-remains), in a group of odd size, under the assumptions on its page.
 - [A majority of old disks that nothing contradicts](bugs/unnoticed-old-majority.md).
 
 ## What remained, and has been fixed since

@@ -1,5 +1,7 @@
 # Fetch the timestamp beside the votes
 
+**Undone.** A commit must ask the catalog after its last vote anyway, to be safe from [a resumed shard leader](bugs/unseen-snapshot.md). The rest of this page is from before that.
+
 **Problem.** A commit asked the catalog for its timestamp [after its last vote](ordering.md). That round trip does no work, and
 took 5 to 9 ms of each checkout on a real network.
 

@@ -271,6 +271,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [restore-takes-the-emptied-catalog](restore-takes-the-emptied-catalog.md): A restore took the emptied catalog
 - [restored-cancellation-is-called-expired](restored-cancellation-is-called-expired.md): A restored cancellation was called expired
 - [revoked-tokens-timers-fire](revoked-tokens-timers-fire.md): A revoked token's timers still moved money
+- [restored-group-is-ignored](restored-group-is-ignored.md): Shards ignored a decision group that was resumed in an earlier term
 - [s3-refuses-the-usual-variables](s3-refuses-the-usual-variables.md): S3 refused the usual variables
 - [sale-is-dated-after-its-confirmation](sale-is-dated-after-its-confirmation.md): A sale was dated after its confirmation
 - [scan-locks-keys-beyond-its-bound](scan-locks-keys-beyond-its-bound.md): A scan held keys beyond its end

@@ -19,7 +19,7 @@ Under harmless faults only a leader that has already been deposed hears of a lat
 If the shards' leaders have restarted, none names the later term. The coordinators outside the group still knew it, and sent its commits to the leader that they remembered. They now follow a leader of an earlier term once that one has been silent for two seconds.
 If a deposed leader is followed by mistake, that is as if the later news had been lost, and the true leader's next word ends it.
 
-A group that is resumed with its memory holds no roll call until its next election, so it can be ignored until then. That is [still open](restored-group-is-ignored.md). So can a leader that has already believed that shard once. Restarting the leader ends either.
+A group that is resumed with its memory holds no roll call until its next election, so it could be ignored until then. That is [fixed](restored-group-is-ignored.md). A leader that has already believed that shard once can still be, until it is restarted.
 
 **A restored catalog opened below a read's timestamp.** It asks the decision groups for their newest, and only a read had had one of its later terms. The shard then demanded more than the catalog would ever issue. After a change of the shard's leader, commits went into the old snapshot.
 

@@ -1,11 +1,14 @@
-# Shards ignore a decision group that was resumed in an earlier term
+# Shards ignored a decision group that was resumed in an earlier term
 
-**Open.** It is what remains of [a bug that an independent check found](restored-group-forgets-a-fence.md).
+It is what remained of [a bug that an independent check found](restored-group-forgets-a-fence.md).
 
-**How it shows.** A decision group is resumed from snapshots of its memory, which lack some elections and no commit. It then commits nothing until its leader is restarted.
+**How it showed.** A decision group was resumed from snapshots of its memory, which lacked some elections and no commit. It then committed nothing until its leader was restarted.
 
-**Cause.** Shards ignore a term below the latest that they have heard of. They name that term only in a roll call, and a resumed leader holds none.
+**Cause.** Shards ignore a term below the latest that they have heard of. They named that term only in a roll call, and a resumed leader holds none.
 
-**Towards a fix.** Not tried: a shard answers such a request with its term. One that lies must not be able to depose every leader that way.
+**Fix.** A shard answers such a branch with the term. If a majority still confirms the leader after that, the group moves beyond it, and the next leader's roll call shows whether commits are missing too.
+As in a roll call, a replica believes each shard only once, so a liar cannot go on deposing leaders. The confirmation keeps a leader that has merely been deposed from using that up. It needs cluster version 16.
 
-**Expected to fail:** `open::old_disks::a_decision_group_that_is_resumed_in_an_earlier_term_commits_again`.
+**Cost.** A store that lies can cause one election for each replica at a time of its choosing, and not only in a roll call.
+
+**Test.** `open::old_disks::a_decision_group_that_is_resumed_in_an_earlier_term_commits_again` was an expected failure, and is otherwise unchanged.

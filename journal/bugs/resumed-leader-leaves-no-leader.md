@@ -10,6 +10,14 @@ Before [the fix for a lost sale](second-life-wins-an-election.md) it did stand, 
 
 **What to do.** See [the recovery page](../../docs/recovery.md#after-a-leader-was-resumed). Its first two steps were tried in the simulator alone, where they worked in 36 runs of 36.
 
-**Tried.** Nothing further. `status` could at least name the two histories, as it does for [old disks](two-histories-share-a-term.md).
+**In a group of three the wait is right.** Each life has a majority with one follower, so both may have been acknowledged. `resumed::a_group_forgets_neither_life_if_both_were_acknowledged` has the logs of the expected failure below,
+and differs in that the first life heard its follower's answers. Only the memory that the snapshot replaced knew that. So a rule that elects one of these logs, by what the nodes hold, forgets an outcome that was told.
+That assumes that one log is kept and the other dropped. The two could be merged if they held only aborts, but not if each sold the same seat.
 
-**Expected to fail:** `resumed::a_group_elects_a_leader_though_each_follower_has_entries_of_another_life`.
+**Tried.** Letting the former leader stand is the planted bug `either-life-is-elected`. That test catches it.
+
+**In an even group the wait is needless,** since only one life can have had a majority. Of 24 histories in a group of six, three or four ended without a leader, by the timing, and none lost an outcome.
+Only the side with the longer log can see that the two differ, and a replica that rejoins takes that log for its floor. Not built: a replica that sees half of the group without its entry gives it up, and floors name entries by checksum.
+The first makes several disks empty at once, and the second changes the rule for rejoining, so both want the model first.
+
+**Expected to fail:** `resumed::a_group_elects_a_leader_though_each_follower_has_entries_of_another_life` and `resumed_even::and_elects_a_leader`.

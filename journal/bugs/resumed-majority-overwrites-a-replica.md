@@ -52,6 +52,8 @@ No comparison of logs can tell the two apart. Whether the buyer was told was kno
 **No bounded sample covers the second.** The third may have been down at the snapshot, so nothing marks where the histories part, and it may have stopped one entry later. The others would have to check any
 index since its mark, which takes some bits for every entry, for as long as a member is away. More samples of each scale would only move the limit.
 
+Both arguments are about what the group's own replicas can compare. In both tests the coordinators go back too, so [notaries](unseen-snapshot.md) know nothing either. The second assumes that the evidence is bounded: four bytes for each entry while a member is away would do, and was not built.
+
 One idea was not tried. A leader's marks only rise, so two sets of one term's marks, each ahead in some seat, show that it was resumed. But one resumed leader can cause that with no fork at all, and the next leader's marks erase the evidence.
 
 To set aside the files of every replica that cannot be compared exactly was weighed, and not built. Nobody would be told, and an ordinary catch-up could fill a disk.

@@ -16,4 +16,4 @@ pause a process, start a successor on a copy of its disk, and later resume the o
 
 **Cost.** See [the rule](../old-disks.md), which also has what an independent check found.
 
-**Limits.** [A snapshot that nobody present saw go further](unseen-snapshot.md) cannot be exposed. One that is too brief for any of this to show is [exposed by receipts](brief-snapshot-forgets-a-vote.md).
+**Limits.** [A snapshot that nobody present saw go further](unseen-snapshot.md) is not exposed by these. One that is too brief for any of this to show is [exposed by receipts](brief-snapshot-forgets-a-vote.md).

@@ -23,4 +23,6 @@ That [may need an operator](resumed-leader-leaves-no-leader.md), if one of them 
 **What failed, and who tried to break it.** The first fix always gave up the log. An independent check tried 180 histories in which the second life's entry was the acknowledged one. That fix lost it, or stopped the group, in 20 of the first 36.
 The check wrote the first rule above, and lost no outcome in 288 histories with the final fix. Groups of five were only reasoned through.
 
+A later change of timing showed a gap. Once the other replica was elected, its log ended in a new entry, so the contradiction vanished, and the former leader counted as sound until the first append came. It now remembers the entry that differed.
+
 **What remains** belongs to [unseen-snapshot](unseen-snapshot.md). If the contradicted entry has reached another replica, that one holds it in good faith. Nobody can then tell which of the two histories was acknowledged, and the longer wins.

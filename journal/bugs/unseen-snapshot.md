@@ -1,27 +1,74 @@
 # A snapshot that nobody present saw go further
 
-Open where the hypervisor says nothing, and [closed where it tells](../asking-the-hypervisor.md). One machine that is resumed from a snapshot, or restarted on one that includes its runtime directory, can still lose commits if the nodes that it then talks to have heard nothing from it since the snapshot.
+One machine is resumed from a snapshot of its memory, [no hypervisor says so](../asking-the-hypervisor.md), and the nodes that it then talks to have no [receipt](brief-snapshot-forgets-a-vote.md) to expose it.
+**Mostly fixed. It is open where two majorities of the coordinators share only one member, and in the cases under [what remains](#what-remains).**
 
-**No fix is possible for a log.** C is down. B's snapshot is taken. A and B commit a sale, and no other node hears from B. A dies, B goes back to the snapshot, and C returns. Every running node now holds exactly what
-it would if A had died at the moment of the snapshot, and B had been suspended, with no disk harmed and no machine rebooted. Then B and C must serve. So they serve here too, without the sale.
-Only the hypervisor can tell the two apart. A node that is merely slow to speak is the same as one that is dead.
+This page used to say that no fix is possible. An independent review found that the argument assumed a group of three, and no witness outside it.
 
-**Nor for a seat.** It takes no crash, only one resumption and lost messages. Whatever a fix adds before the commit point has happened when B's snapshot is taken, just before the commit record reaches it. B syncs the record, and A tells the buyer.
-The copy for C and the outcome for the shard are lost, A is cut off, and B is resumed. Every node but A is now in the state that it would have if B's copy had been lost too. Then the sale must be aborted and its seat freed within five seconds, so here the seat
-is sold again. This holds for any protocol in which a commit is saved once a majority of coordinators has it. Both histories are tests.
+## What is fixed
 
-**What narrows it.**
+| resumed | how it showed | fix | holds for |
+|---|---|---|---|
+| A shard's leader | It forgot a vote. It then sold the seat again through another decision group, missed the sale in a read, or refused a seat that had been given back. | Pledges, below. | Any size |
+| The same | It had the vote, and forgot the commit, which had left the feed. Its inquiry was told "aborted". | The answer says how much the feed has dropped. A leader that is not so far gives up its term. | Any size |
+| The catalog's leader | It issued lower timestamps again, and a read missed a sale. | Each replica's answer names the newest commit in its node's decision logs, applied or not, and counts only for timestamps above that. | Even groups of all the coordinators. Otherwise, if one who answers has the commit. |
+| A decision leader | It had a shard undo an attempt, and after the resumption committed it. | An abort leaves only once a majority has heard from the leader since, so their receipts expose it. | Even groups |
+| A decision group's follower | It forgot a commit, and helped to elect a leader without it. | Two majorities of an even group share another member. | Even groups |
+| The same, in an odd group | Nobody outside the group had heard from it. | Once the group has had a bare majority for about a second, each member greets the three nodes of one shard whenever its log grows. Nothing waits for that. | If a greeting arrived, and its receipt comes back before the election. A clock that shows the jump gives it 250 ms. |
 
-- A resumed process is [exposed by any node](brief-snapshot-forgets-a-vote.md) of the cluster that has heard from it since the snapshot, and has not restarted. Such a node can still reach it through a third, by a detour
-  or a follower that passes messages on. And only its last 4,096 writes to each peer are remembered.
-- If its wall clock shows the time that it has lost, it gives up all that it promised as leader, and waits 250 ms for those nodes.
-- [Marks](../old-disks.md) in its own group's logs expose it after restarts too, its own included. They trail by 150 ms or so.
-- A witness that is copied back as a file is recognised, and then the group waits for A.
+The second and the fourth were found by reading, while the first was being fixed. All but the fourth and fifth need cluster version 16.
+
+**Pledges** (`crates/protocol/src/pledge.rs`). The votes and refusals of a leader's turn are one link of a hash chain. A decision leader acts on them only once a majority of the catalog's nodes, the *notaries*, have recorded that link, and hold no other chain.
+That travels with the request for timestamps, which needs the same majority, so no fault stops a commit that did not before. If a notary cannot tell whether two parts are of one chain, the shard's leader is asked. One that does not know a link gives up its term, and the takeover finds every commit.
+A read brings the leader the notaries' latest links, which came with its timestamp.
+
+So a commit's timestamp is now always asked for after its last vote. That let [the three conditions for an earlier one](../timestamps-beside-the-votes.md) go, with the shards' table of refused reads.
+
+**Cost.** One more round trip in every commit, while its keys are held, and in every refusal, while they are not. A refusal needs the catalog, as a commit always has. An abort frees keys one round trip later.
+Followers of a decision group that are in the catalog decode most entries twice. Replies are longer by 4 bytes for each pledge since the last.
+
+**Tests.** `testing/models/pledges.py` holds the rules in groups of three to six, and breaks twelve near misses. The simulator has `pledges.rs` and `resumed_even.rs`. Three tests of `resumed.rs` were expected failures, and are otherwise unchanged.
+
+**Wrong guesses.** The question to a shard's leader first named only the notaries' links. In the model the second life then cleared the first life's vote, so it names the vote's link too.
+An attempt in doubt first waited for the next batch, and a slow coordinator repeated each batch five times to all twelve. Under overload a key was then held for 3 s, and `floods::overloaded_groups_of_twelve_hold_no_key_for_long` failed.
+Now the shard's answer ends the wait, and a batch is repeated no sooner than the last two took.
+
+## What remains
+
+**Odd groups.** A and B are a bare majority, and commit a sale. A is cut off, B is resumed from just before the record reached it, and B and C go on without it. The catalog's timestamps and a decision leader's aborts have the same gap.
+
+That is forced if all of these hold:
+
+1. Two majorities share just one machine.
+2. The first acknowledges a commit though nothing that it has sent since the record was made has reached anybody else.
+3. The second gives outcomes within five seconds without hearing from the rest of the first.
+4. Nothing tells a machine that it was resumed and not paused.
+
+For every node but A is then in the state that it would have if the record had never reached B. In that history no machine is harmed, and by 3 the seat must be freed. `resumed.rs` has both histories, and its scripts demand 2 and 3, so no change makes both pass as they are.
+Nobody else has tried to refute this.
+
+The requirements demand 3, and not 2. But to wait for the sale's own stores is not enough. A `resolve` names no stores, so B and C must answer it while any given store is away, and would deny the sale. To wait for fixed witnesses would stop outcomes while those are away, against 3.
+And three hosts that run everything have nobody else. Waiting for the stores would still keep the seat from being sold again on more hosts. That was not built.
 
 If A returns, B and C [stop](unnoticed-old-majority.md), so that its disk is not overwritten.
 
-**Promises from memory** have the same gap, but only if the wall clock goes back too, or less than about 6 ms have passed on it since the snapshot. A shard's leader votes for a sale in one decision group, and is resumed. Before any node that heard from it since the snapshot
-reaches it, it votes for the same seat in another group, whose leader has heard nothing. Some other node must learn of the first vote before it counts, and be asked before the second does. So every fix adds a round trip to every commit.
+**Notaries and receipts are in memory.** If every node that two majorities share has restarted in between, or is on the resumed machine, nothing is left to show. That takes one in an odd group, and two in an even one.
+A notary that counted only once it had learnt the chains again could not do so in a bare majority, and the table below has what came of takeovers there.
+
+**By reading, with no test:**
+
+- A resumed catalog leader can repeat a timestamp that no decision log has yet. Two commits that do not conflict can then share one, and a snapshot that was read before can gain a commit.
+- A resumed shard leader can [park a closed group](../closing-a-decision-group.md) without a vote that it has forgotten. That needs a decision group that is down while the catalog is up.
+- A leader takes a link on trust once it has made 65,536 more.
+- Whether a split or merge is safe from a parent's resumed leader was not examined.
+
+**A resumed majority** [stops](resumed-majority-overwrites-a-replica.md) when a replica with the lost commits returns, in all but the two cases on that page.
+
+Expected to fail: `resumed::but_not_if_it_reached_one_that_was_then_resumed_from_a_snapshot` and `pledges::or_of_the_only_one_that_two_majorities_of_five_share`.
+
+## Earlier attempts for a shard's leader
+
+Some other node must learn of the first vote before it counts, and be asked before the second does. So every fix adds a round trip to every commit.
 
 | who could know | verdict |
 |---|---|
@@ -31,8 +78,6 @@ reaches it, it votes for the same seat in another group, whose leader has heard 
 | A majority of the catalog's machines, asked by the shard's leader, with a takeover once most of them have restarted | **Built, and dropped.** It stopped the second sale. But a store that reached one coordinator of three served nothing, nor did any shard after a power cut from which one decision group stayed away. Scripts that demand both failed, and 6 random runs of 1,084 never recovered. |
 | A quorum among those and the shard's followers, with no takeover | **Built, timed, and undone.** See below. |
 | The catalog's log | The only way that survives restarts and stops no shard. The first sale's decision group and one follower may be away, and the catalog may have restarted, none of which harms a disk. Then only the catalog's disks are common to both sales. That is a second forced write in every commit, through one group. Not built. |
-
-None of them would help with a resumed coordinator, above. That goes for the catalog's leader too: one follower can confirm its timestamps before the resumption and another after it, and a read then misses a sale.
 
 **The fix that was undone.** A leader held its votes, refusals and answers to reads until a quorum had answered a round that was sent after them: both followers and any member of the catalog, or one follower and a majority of the catalog,
 or the whole catalog. Any two of those share a node, whose receipt exposes the leader unless it has restarted. It worked. In the simulator an independent check resumed leaders among random cuts, with two earlier kinds of quorum,
@@ -52,14 +97,4 @@ A prototype was timed at the peak on one machine, in turns with `714682b`, with 
 | p99, refused | 340, 123, 83 | 377, 247, 182 |
 | CPU time of a checkout, µs | 243, 237, 237 | 280, 286, 284 |
 
-**Left to try.** In both cases the decision leader reaches a majority of the catalog. So it could carry the round there and back for the shard. That needs evidence which can be passed on, and a receipt holds only between the two ends of a connection.
-
-A suspended leader that was replaced had a like gap, [which is closed](replaced-machine-returns.md#a-leader-that-was-stopped-in-mid-write).
-
-**A resumed majority** [stops](resumed-majority-overwrites-a-replica.md) when a replica with the lost commits returns, in all but the two cases on that page.
-
-Under a silent hypervisor, boot from a snapshot's disk, or better from an empty one. Never resume its memory.
-
-Expected to fail: `resumed::a_snapshot_that_nobody_present_saw_go_further_helps_nobody_to_forget_a_sale`, `resumed::but_not_if_it_reached_one_that_was_then_resumed_from_a_snapshot`,
-`resumed::a_catalog_leader_that_nothing_shows_to_be_resumed_repeats_no_timestamp` and `resumed::a_shards_leader_that_nothing_shows_to_be_resumed_sells_no_seat_again_through_another_group`.
-[Letting a shard go on without a silent decision group](shard-waits-for-unrelated-group.md) added two more such histories, and was undone for that reason.
+Pledges are the third row after all. A chain's last few links do in place of the whole, and the decision leader carries them.

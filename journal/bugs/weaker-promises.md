@@ -8,7 +8,7 @@
 | S2 | A whole group on old disks | [Fixed](restored-group-answers-too-soon.md) where anybody knows better. Otherwise [impossible](unnoticed-old-majority.md). [A stall](restored-group-forgets-a-fence.md) after such a restore is open. |
 | S3 | A majority lose or damage their disks | Logs [are scrubbed](log-is-never-scrubbed.md), and what remains [is kept](short-logs-delete-table.md). Damage can still go unseen for a day, and three partly damaged copies are not pieced together: a missing feature. |
 | S4 | Nothing checks the operator's `vouch` | It [refuses a broken log](damaged-last-frame-passes-for-torn.md), and any risk [that its flags do not accept](vouch-needs-no-flag.md). [An erased last write](erased-last-frame.md) was called impossible to allow for, wrongly. |
-| S5 | Resumed snapshots, stale witnesses, disks that lie | [Fixed](resumed-snapshot.md) where a node that it talks to has evidence. Otherwise [open](unseen-snapshot.md): impossible for logs, and not achieved for a shard's votes. |
+| S5 | Resumed snapshots, stale witnesses, disks that lie | [Fixed](resumed-snapshot.md) where a node that it talks to has evidence. Otherwise [fixed for a shard's votes, and open for the logs of odd groups](unseen-snapshot.md). |
 | S6 | No backup | A missing feature. |
 | S7 | The last copy is deleted for room | [Fixed](repair-deletes-last-good-copy.md). |
 | S8 | Wrong clocks | [Fixed](fast-clock-expires-outcomes.md), for any minority. Outcomes last for a day by design. |

@@ -1,6 +1,7 @@
 //! A model of how a commit gets its timestamp, run over random interleavings.
 //!
-//! A decision leader fetches spare timestamps while votes are under way. An attempt that has all
+//! The nodes ask for it after the last vote, which is `Design::AfterVotes`. In the other designs,
+//! a decision leader fetches spare timestamps while votes are under way. An attempt that has all
 //! its votes takes one from the newest batch if these rules allow, and otherwise waits for another.
 //!
 //! 1. The batch was requested after the attempt last sent a branch.

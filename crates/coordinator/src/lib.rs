@@ -5,7 +5,8 @@
 //! - Each `decision` group has a replica here. Its log of `outcomes` is the commit point, and
 //!   its `feeds` keep each commit until the shards have logged it. While it leads, its `leader` runs
 //!   two-phase commit for the ids that hash to the group. A `roll_call` shows if its log is old.
-//! - The `catalog`, on three of the nodes, issues the timestamps that the `stamper` asks for.
+//! - The `catalog` issues the timestamps that the `stamper` asks for. The shards' `pledges` go with those
+//!   requests, to the `notary` on each of its nodes.
 //! - The `directory` remembers who leads each group, `dates` what the other clocks say, and
 //!   `detours` which links are cut or poor. `open_groups` says how many groups should take new ids.
 //!
@@ -21,10 +22,13 @@ mod decision;
 mod firing;
 mod gateway;
 mod gossip;
+mod greeting;
 pub mod history;
 mod membership;
 mod messages;
+mod notary;
 mod operating;
+mod pledges;
 mod shared;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -43,6 +47,7 @@ use self::decision::DecisionReplica;
 use self::decision::leader::{Context, DecisionLeader};
 use self::firing::Firing;
 use self::gateway::Gateway;
+use self::notary::Notary;
 use self::shared::budget::Budget;
 use self::shared::cores::Cores;
 use self::shared::dates::Dates;
@@ -62,9 +67,11 @@ pub struct Coordinator {
     firing: Firing,
     decision_replicas: Vec<DecisionReplica>,
     catalog: Option<Catalog>,
+    notary: Notary,
     /// Timestamps that have come, and have yet to be handed to whoever asked for them.
     stamped: VecDeque<(Purpose, Timestamp)>,
     reminding: Every,
+    greeting: greeting::Greeting,
     thread_load: ThreadLoad,
     /// The work meter when this turn began.
     spent_before: work::Work,
@@ -92,6 +99,7 @@ impl Coordinator {
             catalog: catalog.into_iter().next().map(|it| Catalog::new(it, &topology)),
             gateway: Gateway::new(first_number, &topology, &tuning),
             firing: Firing::new(),
+            notary: Notary::default(),
             thread_load: ThreadLoad::new(tuning.cores),
             shared: Shared {
                 budget: Budget::new(&tuning),
@@ -112,6 +120,7 @@ impl Coordinator {
                 tuning,
             },
             stamped: VecDeque::new(),
+            greeting: greeting::Greeting::new(),
             spent_before: work::spent(),
             reminding: Every::new(gossip::REMINDER_PERIOD),
         }
@@ -218,12 +227,13 @@ impl Coordinator {
             || shared.waves.grant_batch(shared.timestamp_client.demand(now), now)
         {
             let attempts = self.decision_replicas.iter().map(DecisionReplica::attempts).sum();
-            shared.timestamp_client.close_batch(attempts, now);
+            shared.timestamp_client.close_batch(attempts, &shared.topology, now);
         }
         shared.waves.release(now, &mut shared.out);
         shared.timestamp_client.turn(&shared.topology, now, &mut shared.out);
         shared.directory.turn(&shared.topology, shared.clock.now, &mut shared.out);
         self.remind();
+        self.greet_stores();
         self.ask_for_groups();
         Ok(())
     }
@@ -286,8 +296,14 @@ impl Coordinator {
     }
 
     fn handle_stamped(&mut self, from: NodeId, batch: u64, answer: Answer) {
-        let Shared { timestamp_client, topology, .. } = &mut self.shared;
-        self.stamped.extend(timestamp_client.handle_answer(topology, from, batch, answer));
+        let Shared { timestamp_client, topology, directory, clock, out, .. } = &mut self.shared;
+        self.stamped
+            .extend(timestamp_client.handle_answer(topology, from, batch, answer, clock.now, out));
+        for (shard, question) in timestamp_client.deposits.questions.drain(..) {
+            let leader =
+                directory.leader_of(shard).filter(|it| topology.shard_of(it.node) == Some(shard));
+            out.extend(leader.map(|it| (it.node, question.into())));
+        }
     }
 
     fn hand_out_stamps(&mut self) {

@@ -3,8 +3,7 @@
 use ledgerline_model::{Date, GroupId, NodeId, Topology};
 use ledgerline_protocol::closing::AboutClosing;
 use ledgerline_protocol::{
-    CensusRound, HeirReport, Inquiry, LayoutMark, Leader, NodeReport, Nonce, ShardRead,
-    ToCoordinator, ToShard,
+    CensusRound, HeirReport, Inquiry, LayoutMark, Leader, NodeReport, Nonce, ToCoordinator, ToShard,
 };
 
 use crate::catalog::Catalog;
@@ -91,22 +90,24 @@ impl Coordinator {
                 self.shared.send(to, ToCoordinator::RelayedReadings { shard, read, result });
             }
             (ToCoordinator::RelayRead(shard, read), None) => {
-                self.shared.directory.doubt(shard);
-                if let Some(leader) = self.shared.directory.leader_of(shard)
-                    && self.shared.detours.begin_relay((from, read.number, shard))
-                {
-                    let read = ShardRead { origin: Some(from), ..read };
-                    self.shared.send(leader.node, ToShard::Read(read));
-                }
+                self.relay_read(from, shard, read, Vec::new());
             }
             (ToCoordinator::Stamp { batch, count }, None) => {
-                if let Some(catalog) = &mut self.catalog {
-                    catalog.stamp(from, batch, count, &mut self.shared);
-                }
+                self.handle_stamp(from, batch, count, None)
             }
             (ToCoordinator::Stamped { batch, term, stamps, seen }, None) => {
-                self.handle_stamped(from, batch, Answer { term, stamps, seen });
+                self.handle_stamped(
+                    from,
+                    batch,
+                    Answer { term, stamps, seen, notary: <_>::default() },
+                );
             }
+            (ToCoordinator::Ignored(group, term), Some(shard)) => {
+                if let Some(decision_replica) = find(&mut self.decision_replicas, group) {
+                    decision_replica.handle_ignored(shard, term);
+                }
+            }
+            (ToCoordinator::Pledges(message), _) => self.handle_pledges(from, shard, *message),
             (ToCoordinator::Reminder { issued, unix_ms, believed_ms, logged_ms, links }, None) => {
                 self.shared.detours.hear(from, links, self.shared.clock.now);
                 self.catalog.iter_mut().for_each(|catalog| catalog.hear_of(issued));

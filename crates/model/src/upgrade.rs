@@ -48,6 +48,8 @@ impl ClusterVersion {
     pub const TIMERS_SETTERS: Self = Self(16);
     /// In a cluster that began with one store, that store's timers have a registrar in the next one too.
     pub const SECOND_REGISTRARS: Self = Self(16);
+    /// Shards' leaders pledge their votes, and the catalog's nodes hold them to those.
+    pub const PLEDGES: Self = Self(16);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
     pub const NEWEST: Self = Self(16);

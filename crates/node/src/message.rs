@@ -32,6 +32,15 @@ impl Message {
         }
     }
 
+    /// See [`protocol::Message::plain`].
+    pub fn plain(self) -> Self {
+        match self {
+            Self::Protocol(message) => Self::Protocol(message.plain()),
+            Self::OfShard(shard, message) => Self::OfShard(shard, message.plain()),
+            other => other,
+        }
+    }
+
     pub(crate) fn parts(self) -> Vec<Self> {
         match self {
             Self::Protocol(whole) => whole.parts().into_iter().map(Self::Protocol).collect(),

@@ -19,6 +19,8 @@ impl Node {
                 mem::swap(&mut self.outbox, coordinator.outbox());
             }
             self.outbox.append(coordinator.outbox());
+        } else if let Role::Store(shard) = &mut self.role {
+            shard.sign(&mut self.outbox);
         }
         let mut any_own = false;
         let mut outbox = mem::take(&mut self.outbox);
@@ -94,7 +96,10 @@ impl Node {
                     && !matches!(message, Response(..)) => {}
             (Shard(message), _) => self.tell_shard(from, std::iter::once(message))?,
             (Coordinator(message), Role::Coordinator(coordinator)) => {
-                if let (protocol::ToCoordinator::Reply(..), Some(shard)) = (&message, sender_shard)
+                if let (
+                    protocol::ToCoordinator::Reply(..) | protocol::ToCoordinator::Pledges(_),
+                    Some(shard),
+                ) = (&message, sender_shard)
                 {
                     self.placement.note_vote(shard, from);
                 }
@@ -180,9 +185,12 @@ fn may_tell_shard(topology: &Topology, from: NodeId, shard: GroupId, message: &T
         ToShard::Prepare(prepare) => is_decision_group(prepare.attempt.group),
         ToShard::Finish(finish) => is_decision_group(finish.attempt.group) || is_peer(),
         ToShard::Inquire(_) | ToShard::Fence(_) => is_peer(),
-        ToShard::Read(_) | ToShard::Superseded(_) | ToShard::DateReached(_) => {
-            topology.is_coordinator(from)
-        }
+        ToShard::Read(_)
+        | ToShard::PledgedRead(..)
+        | ToShard::Acknowledge(..)
+        | ToShard::Greeting
+        | ToShard::Superseded(_)
+        | ToShard::DateReached(_) => topology.is_coordinator(from),
         ToShard::Survey(group) | ToShard::RollCall(group, _) => is_decision_group(*group),
         ToShard::Closed(closed) => closed.shard == shard && topology.is_coordinator(from),
         ToShard::Extent(extent) => is_decision_group(extent.group),

@@ -75,7 +75,7 @@ impl ParkedIntent {
         let Self { txn, above, has_reads, work, .. } = *self;
         let (owner, grounds) =
             (Owner { above, ticket }, Grounds { has_reads, ..Grounds::default() });
-        Intent { txn, owner, observer: 0, grounds, work, effects: self.effects.clone() }
+        Intent { txn, owner, grounds, work, effects: self.effects.clone() }
     }
 }
 

@@ -10,6 +10,7 @@ use std::mem;
 use ledgerline_model::NodeId;
 use serde::{Deserialize, Serialize};
 
+use crate::pledge::AboutPledges;
 use crate::{
     AttemptId, Finish, Frame, Message, Outbox, Prepare, Reply, ToCoordinator, ToShard, codec,
 };
@@ -109,6 +110,13 @@ impl Message {
             Self::Replies(replies) => {
                 replies.into_iter().map(|(id, it)| ToCoordinator::Reply(id, it).into()).collect()
             }
+            Self::Coordinator(ToCoordinator::Pledges(message)) => match *message {
+                AboutPledges::Replies(chain, replies) => {
+                    let alone = |it| AboutPledges::Replies(chain.clone(), vec![it]).into();
+                    replies.into_iter().map(alone).collect()
+                }
+                alone => vec![alone.into()],
+            },
             alone => vec![alone],
         }
     }

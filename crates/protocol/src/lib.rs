@@ -21,6 +21,7 @@ mod names;
 mod order;
 mod pin;
 mod plan;
+pub mod pledge;
 mod prefetch;
 pub mod probe;
 mod registrar;

@@ -8,6 +8,7 @@ use ledgerline_model::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::pledge::{AboutPledges, Pledge};
 use crate::{
     AboutLayout, AttemptId, Commit, FeedOffset, Fence, LayoutMark, Moment, Nonce, Page, Readings,
     Request, RequestId, Response, TxnKey, WritesHash,
@@ -74,6 +75,18 @@ pub enum ToShard {
     Closed(crate::closing::Closed),
     /// A majority of the coordinators' clocks have reached this, and the sender has room for timers.
     DateReached(Date),
+    /// A read, for a leader that has made these [pledges](crate::pledge). It and the next two need cluster version 16.
+    PledgedRead(ShardRead, Vec<Pledge>),
+    /// Has one leader made both the deposit and the others? Answered with [`AboutPledges::Acknowledged`].
+    Acknowledge(Pledge, Vec<Pledge>),
+    /// Asks nothing. Its receipt would expose the sender, if that were resumed from an earlier snapshot.
+    Greeting,
+}
+
+impl ToShard {
+    pub fn read(read: ShardRead, tips: Vec<Pledge>) -> Self {
+        if tips.is_empty() { Self::Read(read) } else { Self::PledgedRead(read, tips) }
+    }
 }
 
 /// Validate this branch, claim its keys and vote. Repeating it changes nothing.
@@ -109,8 +122,14 @@ pub struct Finish {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Decision {
-    Commit { at: Timestamp, place: FeedOffset },
+    Commit {
+        at: Timestamp,
+        place: FeedOffset,
+    },
     Abort,
+    /// An inquiry has found no commit in the feed, which has dropped those up to here. That is an abort, unless the
+    /// shard's leader has gone back to before it took them. It needs cluster version 16.
+    NoCommitAfter(FeedOffset),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -223,6 +242,9 @@ pub enum ToCoordinator {
     /// From a shard's leader that has timers. Answered with [`ToShard::DateReached`].
     WhatDate,
     Timers(Vec<crate::TimerOffer>),
+    Pledges(Box<AboutPledges>),
+    /// A shard ignores the decision group's leaders before this term. It needs cluster version 16.
+    Ignored(GroupId, Term),
 }
 
 /// What a reminder says of its sender's links to the other coordinators.
@@ -287,17 +309,26 @@ pub enum Reply {
     Probed,
 }
 
+impl Reply {
+    /// Whether it says something about the data, and so counts only with its [pledge](crate::pledge).
+    pub fn is_pledged(&self) -> bool {
+        match self {
+            Self::Voted(_) | Self::Failed { .. } => true,
+            Self::Refused { reason, .. } => !reason.is_transient() || *reason == Reason::Conflict,
+            Self::Expired | Self::Blocked | Self::Freed | Self::Queued | Self::Probed => false,
+        }
+    }
+}
+
 /// What a yes vote says of its branch, and demands of the commit's timestamp.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vote {
     pub writes: WritesHash,
     /// The shard has served reads or applied commits up to this timestamp, all without this branch.
     pub above: Timestamp,
-    /// The branch's number in the order of arrival at this leader. The first is 1.
+    /// These two are always zero and the largest number. A build of cluster version 15 or earlier then takes a
+    /// timestamp from after the vote, as this one does anyway.
     pub arrival: u64,
-    /// The latest arrival that read, with no timestamp of its own, a key that this branch changes.
-    /// The commit's timestamp must be one that was asked for after that arrival. The abort of a
-    /// branch that had confirmed reads counts as such an arrival.
     pub observer: u64,
     /// Its reads are good now, but may not have been all the time since their snapshot.
     pub has_rewritten_reads: bool,

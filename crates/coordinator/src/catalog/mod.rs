@@ -169,8 +169,9 @@ impl Catalog {
         }
     }
 
-    pub fn stamp(&mut self, from: NodeId, batch: u64, count: u32, shared: &mut Shared) {
-        let Some(term) = self.replica.term() else { return };
+    /// Its term, and timestamps if it leads. `None` if it may not answer.
+    pub fn stamp(&mut self, count: u32, shared: &mut Shared) -> Option<(Term, Option<Stamps>)> {
+        let term = self.replica.term()?;
         self.mark_date(shared);
         let reign = self.reign.as_mut().filter(|it| it.term == term && self.replica.is_in_use());
         let stamps = reign.and_then(|reign| {
@@ -188,8 +189,7 @@ impl Catalog {
             let closings = reign.closer.stamped.clone();
             Some(Stamps { first, fences: reign.fences.clone(), layout, closings })
         });
-        let seen = self.replica.seen();
-        shared.send(from, ToCoordinator::Stamped { batch, term, stamps, seen });
+        Some((term, stamps))
     }
 
     /// Any replica that has applied the fence can answer it.

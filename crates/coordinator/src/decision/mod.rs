@@ -21,7 +21,7 @@ use std::{collections::BTreeSet, time::Duration};
 use ledgerline_model::status::DecisionStats;
 use ledgerline_model::{GroupId, Term, Timestamp, Topology};
 use ledgerline_protocol::{Every, FeedOffset, Message, Moment};
-use ledgerline_replica::{Callers, Replica};
+use ledgerline_replica::{Callers, Replica, Round};
 use ledgerline_storage::Fault;
 
 pub use self::answering::deliver;
@@ -45,6 +45,8 @@ pub struct DecisionReplica {
     state: State,
     /// The state at the checkpoint that has begun, but for the commits in its feeds.
     outline: Option<State>,
+    /// The term and index up to which the log has been searched for its newest commit, and that commit.
+    unapplied: ((Term, u64), Timestamp),
     /// Only on the leader, and only for one term.
     decision_leader: Option<DecisionLeader>,
     /// Likewise, unless an operator has vouched.
@@ -61,6 +63,8 @@ pub struct DecisionReplica {
     believed: BTreeSet<GroupId>,
     /// The latest such term, until this replica has moved on to it.
     later_term: Option<Term>,
+    /// A shard has named that term since the roll call. It is believed if this replica still leads after that round.
+    ignored: Option<(Round, GroupId, Term)>,
     /// When the horizon last moved here.
     last_tick: Option<Moment>,
     questions: Questions,
@@ -84,10 +88,12 @@ impl DecisionReplica {
             issued: Timestamp::default(),
             believed: BTreeSet::new(),
             later_term: None,
+            ignored: None,
             roll_call: None,
             replica,
             state: State::new(topology),
             outline: None,
+            unapplied: Default::default(),
             decision_leader: None,
             last_tick: None,
             questions: Questions::default(),
@@ -133,6 +139,7 @@ impl DecisionReplica {
     }
 
     pub fn turn(&mut self, shared: &mut Shared) -> Result<(), Fault> {
+        self.heed_an_ignoring_shard();
         if self.roll_call.as_ref().is_none_or(RollCall::may_step_down)
             && let Some(term) = self.later_term.take()
         {
@@ -183,7 +190,7 @@ impl DecisionReplica {
     }
 
     fn stop_leading(&mut self) {
-        (self.decision_leader, self.callers) = Default::default();
+        (self.decision_leader, self.callers, self.ignored) = Default::default();
         self.roll_call.take_if(|_| !matches!(self.trust, Trust::Vouched));
     }
 

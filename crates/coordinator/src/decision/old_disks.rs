@@ -111,6 +111,28 @@ impl DecisionReplica {
         tracing::warn!(?shard, "a shard has heard of a later term of this decision group");
     }
 
+    /// A group that is resumed from snapshots of its memory holds no roll call. But as a rule the shard means a
+    /// leader that has just been deposed, and that must not use up its one claim to be believed.
+    pub fn handle_ignored(&mut self, shard: GroupId, term: Term) {
+        if let Some(own) = self.replica.term().filter(|&own| own < term)
+            && self.replica.is_serving()
+            && self.ignored.is_none()
+            && !self.believed.contains(&shard)
+        {
+            let term = term.min(Term(own.0 + BELIEVED_TERMS));
+            self.ignored = Some((self.replica.confirm(), shard, term));
+        }
+    }
+
+    pub(super) fn heed_an_ignoring_shard(&mut self) {
+        if let Some((_, shard, term)) = self.ignored.take_if(|it| it.0 <= self.replica.confirmed())
+            && self.believed.insert(shard)
+        {
+            tracing::warn!(?shard, "a shard ignores this decision group's term");
+            self.later_term = self.later_term.max(Some(term));
+        }
+    }
+
     pub fn handle_surveyed_alone(
         &mut self,
         (shard, from): (GroupId, NodeId),

@@ -66,6 +66,17 @@ pub enum Record<'a> {
     Break(Break),
 }
 
+impl Record<'_> {
+    /// No later commit is at or below it.
+    pub fn timestamp(&self) -> Option<Timestamp> {
+        match self {
+            Self::Decide { decided: Decided { outcome: Outcome::Committed(at), .. }, .. }
+            | Self::Watermark(at) => Some(*at),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Decided {
     pub outcome: Outcome,

@@ -2,11 +2,12 @@
 
 use ledgerline_model::Timestamp;
 use ledgerline_model::status::{DecisionStats, ReplicaStatus, Work};
-use ledgerline_protocol::{Moment, Tuning};
+use ledgerline_protocol::{Moment, Tuning, codec, work};
 use ledgerline_storage::{Fault, Job};
 
 use super::DecisionReplica;
 use crate::decision::leader::DecisionLeader;
+use crate::decision::outcomes::Record;
 use crate::decision::roll_call::RollCall;
 use crate::shared::thread_load::CROWDED;
 
@@ -42,6 +43,22 @@ impl DecisionReplica {
 
     pub fn newest_commit(&self) -> Timestamp {
         self.state.newest
+    }
+
+    /// The same with the entries that a follower has yet to apply, which its leader may have.
+    pub fn newest_logged(&mut self) -> Timestamp {
+        let end = (self.replica.last_term(), self.replica.last_index());
+        let ((term, index), newest) = self.unapplied;
+        if !self.replica.is_serving() && end != (term, index) {
+            let last_commit = |entry: Vec<u8>| {
+                work::charge(entry.len() as u64 / 2);
+                let records = codec::decode_each(&entry).map(|it| it.expect("checksummed"));
+                records.filter_map(|it: Record| it.timestamp()).max()
+            };
+            let mut unread = self.replica.unapplied_after(if term == end.0 { index } else { 0 });
+            self.unapplied = (end, newest.max(unread.find_map(last_commit).unwrap_or_default()));
+        }
+        self.state.newest.max(self.unapplied.1)
     }
 
     pub fn status(&self, now: Moment) -> ReplicaStatus {

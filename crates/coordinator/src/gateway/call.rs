@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::{GroupId, Timestamp, Topology};
+use ledgerline_protocol::pledge::AboutPledges;
 use ledgerline_protocol::timing::{LEAST_PATIENCE, RESEND_AFTER, RESENT_PATIENCE, time_on_the_way};
 use ledgerline_protocol::{
     CommitPlan, Gathered, Message, MissingStore, Moment, Order, ReadPart, ReadPlan, Request,
@@ -214,12 +215,16 @@ impl Call {
 }
 
 fn send_read(shard: GroupId, read: ShardRead, shared: &mut Shared) {
+    let tips = shared.timestamp_client.deposits.tips_of(shard);
     if let Some(helper) = shared.detours.helper_for(read.number, shared.directory.lag_of(shard)) {
         probe!("a read goes by way of another coordinator");
         // The detour ends with the leader's next answer.
         shared.directory.doubt(shard);
-        shared.send(helper, ToCoordinator::RelayRead(shard, read));
+        match tips.is_empty() {
+            true => shared.send(helper, ToCoordinator::RelayRead(shard, read)),
+            false => shared.send(helper, AboutPledges::RelayRead(shard, read, tips)),
+        }
     } else if let Some(leader) = shared.directory.leader_of(shard) {
-        shared.send(leader.node, ToShard::Read(read));
+        shared.send(leader.node, ToShard::read(read, tips));
     }
 }

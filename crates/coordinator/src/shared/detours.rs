@@ -128,6 +128,11 @@ impl Detours {
         helpers().nth(turn as usize).map(|(helper, _)| helper)
     }
 
+    /// Just after a start, no link has had the time to count as cut.
+    pub fn is_in_touch_with(&self, node: NodeId) -> bool {
+        node == self.me || self.round <= SILENT_ROUNDS || self.reached().any(|(it, _)| it == node)
+    }
+
     /// Those whose links work both ways, with the lag of each.
     fn reached(&self) -> impl Iterator<Item = (NodeId, Duration)> {
         let is_recent = |round| self.round - round <= SILENT_ROUNDS;
@@ -156,13 +161,15 @@ impl Detours {
             }
             (Some(&helper), _) => {
                 probe!("a message goes round a cut link");
-                let is_bulk = matches!(
-                    message,
-                    Message::Request(_, Request::Commit(_), _)
-                        | Message::Coordinator(
-                            ToCoordinator::RelayRead(..) | ToCoordinator::RelayedReadings { .. }
-                        )
-                );
+                let is_bulk = message.is_pledged_read()
+                    || matches!(
+                        message,
+                        Message::Request(_, Request::Commit(_), _)
+                            | Message::Coordinator(
+                                ToCoordinator::RelayRead(..)
+                                    | ToCoordinator::RelayedReadings { .. }
+                            )
+                    );
                 let body = codec::encode(&message).into();
                 (helper, Message::Detour(Detour { from: self.me, to, is_bulk, body }))
             }

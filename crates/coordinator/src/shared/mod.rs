@@ -3,6 +3,7 @@
 pub mod budget;
 pub mod cores;
 pub mod dates;
+pub mod deposits;
 pub mod detours;
 pub mod directory;
 pub mod distance;

@@ -5,18 +5,26 @@
 //! is above every timestamp that anyone had been given by then. No clock or lease is involved.
 //! An answer does not count if another one shows that its giver has gone back to an earlier state.
 //!
-//! A read waits for a batch that is closed after it has arrived. A commit need not wait: batches
-//! are fetched while its votes are under way, with a *spare* timestamp for every attempt that is in
-//! progress, and it takes one from the newest batch if that is within its [`Bounds`].
+//! A leader that has gone back in its own term may be known to nobody who answers. So each also names the newest
+//! commit in its node's decision logs, and counts only for timestamps above that.
+//!
+//! A read waits for a batch that is closed after it has arrived, and a commit for one that is closed after its
+//! last vote. A batch has a *spare* timestamp for every attempt that is in progress, and carries the [`Deposits`].
 
 use std::{collections::VecDeque, mem, ops::Range, sync::Arc, time::Duration};
 
+use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::{ByGroup, GroupId, Membership, NodeId, Term, Timestamp, Topology};
-use ledgerline_protocol::{AttemptId, Moment, Outbox, Seen, Stamps, ToCoordinator, timing};
+use ledgerline_protocol::pledge::{AboutPledges, ForNotary, FromNotary};
+use ledgerline_protocol::{
+    AttemptId, Message, Moment, Outbox, Seen, Stamps, ToCoordinator, probe, timing,
+};
+
+use super::deposits::Deposits;
 
 const ASK_ALL_AFTER: Duration = Duration::from_millis(8);
-/// A batch goes again after as long as it has already waited, within these bounds. Without that backoff,
-/// repeats would fill the connection to a replica that is merely behind (`journal/forwarding.md`).
+/// A batch goes again after as long as it has already waited, or as the last two have taken, within these bounds.
+/// Without that backoff, repeats would fill the connection to a replica that is merely behind (`journal/forwarding.md`).
 const RESEND_AFTER: Duration = Duration::from_millis(20);
 const RESEND_BY: Duration = Duration::from_millis(250);
 /// Where a round trip takes longer than this, the next batch does not wait for it.
@@ -34,25 +42,16 @@ pub enum Purpose {
     Probe(AttemptId),
 }
 
-/// What a commit's timestamp must satisfy.
-#[derive(Clone, Copy, Default)]
-pub struct Bounds {
-    /// It comes from this batch or a later one.
-    pub batch: u64,
-    pub above: Timestamp,
-}
-
-/// How soon another batch is wanted.
+/// Whether another batch is wanted.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Demand {
     None,
-    /// For attempts that have yet to get their votes.
-    WithTheWave,
     /// Somebody lacks nothing else.
     Now,
 }
 
 pub struct TimestampClient {
+    pub deposits: Deposits,
     waiting: VecDeque<(Moment, Purpose)>,
     /// What commits need of the next batch.
     ordered: Demand,
@@ -70,6 +69,8 @@ pub struct TimestampClient {
     layout: Timestamp,
     /// The replicas that the last batch did without. The next tries without them too.
     unasked: [bool; Membership::MOST],
+    /// How long the last two batches took.
+    took: [Duration; 2],
 }
 
 struct Batch {
@@ -77,6 +78,8 @@ struct Batch {
     purposes: Vec<Purpose>,
     /// One timestamp for each purpose, and then the spares.
     count: u32,
+    /// `None` before cluster version 16.
+    notary: Option<ForNotary>,
     closed: Moment,
     resend_at: Moment,
     /// Each replica's latest, but see [`Batch::note`].
@@ -88,10 +91,19 @@ pub struct Answer {
     /// Only a leader gives any.
     pub stamps: Option<Stamps>,
     pub seen: Vec<Seen>,
+    pub notary: FromNotary,
 }
 
 impl Batch {
-    /// A member that answers again in the same life and term is taken at its first word on the others.
+    fn question(&self) -> Message {
+        let (batch, count) = (self.number, self.count);
+        match self.notary.clone() {
+            Some(notary) => AboutPledges::Stamp { batch, count, notary }.into(),
+            None => ToCoordinator::Stamp { batch, count }.into(),
+        }
+    }
+
+    /// A member that answers again in the same life and term is taken at its first word on the others, and on its logs.
     /// That was given after the batch closed, which is all that safety needs. Its later word would make
     /// every answer that comes over a slow link look as if its giver had gone back.
     fn note(&mut self, member: usize, mut answer: Answer) {
@@ -102,6 +114,7 @@ impl Batch {
         {
             answer.seen = first.seen;
             answer.seen[member] = own;
+            answer.notary.newest = first.notary.newest;
         }
         self.answers[member] = Some(answer);
     }
@@ -119,6 +132,7 @@ impl TimestampClient {
     pub fn new(first_batch: u64) -> Self {
         let (waiting, issued, fences, unasked) = Default::default();
         Self {
+            deposits: Deposits::default(),
             waiting,
             ordered: Demand::None,
             newest_batch: first_batch,
@@ -130,20 +144,14 @@ impl TimestampClient {
             fences,
             layout: Timestamp::default(),
             unasked,
+            took: Default::default(),
         }
     }
 
     /// Has another batch fetched, and returns its number. It will be asked for after this call.
     pub fn order(&mut self) -> u64 {
-        self.ordered = self.ordered.max(Demand::WithTheWave);
+        self.ordered = Demand::Now;
         self.last_batch + 1
-    }
-
-    /// An attempt has all its votes, and waits for this batch.
-    pub fn hurry(&mut self, batch: u64) {
-        if batch > self.last_batch {
-            self.ordered = Demand::Now;
-        }
     }
 
     pub fn is_fetching(&self) -> bool {
@@ -154,10 +162,9 @@ impl TimestampClient {
         self.newest_batch
     }
 
-    /// A timestamp that nobody else will get, if the newest batch has one within the bounds.
-    pub fn take(&mut self, bounds: Bounds) -> Option<Timestamp> {
-        let is_fit = self.newest_batch >= bounds.batch && self.spares.start > bounds.above.0;
-        is_fit.then(|| self.spares.next().map(Timestamp)).flatten()
+    /// A timestamp that nobody else will get, if the newest batch has one that is high enough.
+    pub fn take_above(&mut self, floor: Timestamp) -> Option<Timestamp> {
+        (self.spares.start > floor.0).then(|| self.spares.next().map(Timestamp)).flatten()
     }
 
     pub fn request(&mut self, purpose: Purpose, now: Moment) {
@@ -212,26 +219,40 @@ impl TimestampClient {
     }
 
     /// `attempts` is how many are in progress on this node.
-    pub fn close_batch(&mut self, attempts: usize, now: Moment) {
+    pub fn close_batch(&mut self, attempts: usize, topology: &Topology, now: Moment) {
         self.ordered = Demand::None;
         self.last_batch += 1;
         let taken = self.waiting.drain(..self.waiting.len().min(BATCH_STAMPS));
         let purposes = Vec::from_iter(taken.map(|(_, purpose)| purpose));
         let count = (purposes.len() + attempts).max(1) as u32;
         let (number, answers) = (self.last_batch, Default::default());
-        self.batches.push(Batch { number, purposes, count, closed: now, resend_at: now, answers });
+        let has_reads = purposes.iter().any(|it| matches!(it, Purpose::Read(_)));
+        let (deposits, above) = (self.deposits.uncleared().collect(), Timestamp::default());
+        // A shard that pledges may have heard of the upgrade first.
+        let is_upgraded = topology.layout().versions.active >= ClusterVersion::PLEDGES;
+        let notary = Some(ForNotary { deposits, has_reads, above })
+            .filter(|it| is_upgraded || !it.deposits.is_empty());
+        self.batches.push(Batch {
+            number,
+            purposes,
+            count,
+            notary,
+            closed: now,
+            resend_at: now,
+            answers,
+        });
     }
 
     /// Sends the batches that are new or late.
     pub fn turn(&mut self, topology: &Topology, now: Moment, out: &mut Outbox) {
         while self.waiting.pop_front_if(|(since, _)| now - *since > FORGET_AFTER).is_some() {}
         for batch in self.batches.iter_mut().filter(|batch| batch.resend_at <= now) {
-            let ask = ToCoordinator::Stamp { batch: batch.number, count: batch.count };
             let unasked = mem::take(&mut self.unasked);
             let replicas = topology.group(Topology::CATALOG).members.into_iter().zip(unasked);
             let asked = replicas.filter(|(_, is_unasked)| !is_unasked);
-            out.extend(asked.map(|(replica, _)| (replica, ask.clone().into())));
-            let backoff = (now - batch.closed).clamp(RESEND_AFTER, RESEND_BY);
+            out.extend(asked.map(|(replica, _)| (replica, batch.question())));
+            let usual = self.took[0].min(self.took[1]);
+            let backoff = (now - batch.closed).max(usual).clamp(RESEND_AFTER, RESEND_BY);
             let wait = if unasked.contains(&true) { ASK_ALL_AFTER } else { backoff };
             batch.resend_at = now + wait;
         }
@@ -244,6 +265,8 @@ impl TimestampClient {
         from: NodeId,
         number: u64,
         answer: Answer,
+        now: Moment,
+        out: &mut Outbox,
     ) -> Vec<(Purpose, Timestamp)> {
         let catalog = topology.group(Topology::CATALOG);
         // By the sender's layout it may hold another member.
@@ -264,10 +287,29 @@ impl TimestampClient {
         else {
             return Vec::new();
         };
+        let below = || agreeing().map(|answer| &answer.notary).filter(|it| it.newest < first);
+        if below().count() < members.majority() {
+            // As a rule a later batch's commit has only been quicker than one of these answers.
+            probe!("a log has a commit above a batch's timestamps");
+            let newest = agreeing().map(|it| it.notary.newest).max().unwrap_or_default();
+            let leads = |&it: &usize| {
+                batch.credible(it).is_some_and(|it| it.term == term && it.stamps.is_some())
+            };
+            let leader = members[(0..members.len()).find(leads).expect("it gave the timestamps")];
+            if let Some(asked) = batch.notary.as_mut().filter(|it| it.above < first) {
+                asked.above = newest;
+                out.push((leader, batch.question()));
+            }
+            return Vec::new();
+        }
+        if let Some(asked) = &batch.notary {
+            self.deposits.handle_answers(number, asked, agreeing().map(|answer| &answer.notary));
+        }
         for (unasked, answer) in self.unasked.iter_mut().zip(&batch.answers[..members.len()]) {
             *unasked = answer.as_ref().is_none_or(|answer| answer.term != term);
         }
-        let Batch { purposes, count, .. } = self.batches.remove(at);
+        let Batch { purposes, count, closed, .. } = self.batches.remove(at);
+        self.took = [self.took[1], now - closed];
         let last = Timestamp(first.0 + u64::from(count) - 1);
         if number > self.newest_batch {
             (self.newest_batch, self.closings) = (number, closings);

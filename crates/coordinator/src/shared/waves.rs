@@ -1,13 +1,12 @@
 //! A coordinator's clock. Each *tick* sends one wave to the shards, and ends in one log entry.
 //!
 //! A write, a wake-up and a sync each cost about the same for one transaction as for a hundred. So
-//! what is meant for the shards is held here until the tick is over, and then leaves as a *wave*,
-//! together with one request for timestamps. When the wave's votes are in, the catalog is asked once
-//! more if some vote needs that, and then the decisions go into the log. The steps share
+//! what is meant for the shards is held here until the tick is over, and then leaves as a *wave*.
+//! When its votes are in, the catalog is asked for timestamps, and then the decisions go into the log. The steps share
 //! the one clock, so a transaction waits for it once, and not once for each step.
 //!
 //! On a busy node, reads get their timestamps just before a wave, and leave with it. A read that went by itself would cost
-//! two wake-ups, and its shard would then refuse the timestamps of the commits that are on their way.
+//! two wake-ups.
 //!
 //! A tick is as long as its wave was large. So a quiet node hardly waits, and a busy one makes a
 //! bounded number of writes and syncs a second. The clock only delays things, by one tick at most
@@ -74,9 +73,8 @@ pub struct Waves {
     tick: Duration,
     tick_began: Moment,
     tick_ends: Moment,
-    last_batch: Moment,
-    /// Whether the catalog has been asked a second time in this tick.
-    has_asked_again: bool,
+    /// Whether the catalog has been asked for the sake of this tick's votes.
+    has_asked: bool,
     is_busy: bool,
     readers: Readers,
     /// The last tick that has come as far as its entry.
@@ -139,8 +137,7 @@ impl Waves {
             tick: Duration::ZERO,
             tick_began: Moment::default(),
             tick_ends: Moment::default(),
-            last_batch: Moment::default(),
-            has_asked_again: false,
+            has_asked: false,
             is_busy: false,
             readers: Readers::None,
             decided: 0,
@@ -155,7 +152,7 @@ impl Waves {
     pub fn hold(&mut self, to: NodeId, message: ToShard) {
         let is_wanted_soon = match message {
             ToShard::Finish(it) => return self.place_for(to, it.is_urgent).frame.finish(it),
-            ToShard::Read(_) => !self.is_busy,
+            ToShard::Read(_) | ToShard::PledgedRead(..) => !self.is_busy,
             ToShard::Page(_) => true,
             _ => false,
         };
@@ -198,7 +195,7 @@ impl Waves {
             self.voters.swap_remove(at);
             // Those who have missed the tick's entry get a second, or they would wait for a whole tick.
             if self.voters.is_empty() && !self.is_stretched() {
-                self.phase = Phase::Stamping;
+                (self.phase, self.has_asked) = (Phase::Stamping, false);
             }
         }
     }
@@ -215,7 +212,7 @@ impl Waves {
         if self.phase == Phase::Voting && (self.voters.is_empty() || self.votes_due <= now) {
             self.phase = Phase::Stamping;
         }
-        let is_stamped = !is_fetching && (demand != Demand::Now || self.has_asked_again);
+        let is_stamped = !is_fetching && (demand != Demand::Now || self.has_asked);
         if self.phase == Phase::Stamping && (is_stamped || self.tick_ends <= now) {
             self.phase = Phase::Deciding;
             self.decided += 1;
@@ -242,14 +239,8 @@ impl Waves {
         let is_granted = match demand {
             Demand::None => return false,
             _ if self.tick_ends <= now => true,
-            Demand::WithTheWave => self.last_batch < self.tick_began,
-            Demand::Now => {
-                self.phase != Phase::Voting && !mem::replace(&mut self.has_asked_again, true)
-            }
+            Demand::Now => self.phase != Phase::Voting && !mem::replace(&mut self.has_asked, true),
         };
-        if is_granted {
-            self.last_batch = now;
-        }
         self.is_awaited |= !is_granted;
         is_granted
     }
@@ -333,7 +324,7 @@ impl Waves {
         let tick = tick.mul_f64(self.stretch);
         self.tick = tick;
         (self.tick_began, self.votes_due, self.tick_ends) = (now, now + tick / 2, now + tick);
-        (self.phase, self.has_asked_again) = (Phase::Voting, false);
+        (self.phase, self.has_asked) = (Phase::Voting, false);
         self.is_busy = self.messages >= BUSY_MESSAGES;
         self.early_writes_left = EARLY_WRITES;
         self.readers = Readers::None;

@@ -13,7 +13,7 @@ use ledgerline_protocol::{codec, probe};
 use crate::Key;
 use crate::branch::effect::{Effect, Kind};
 use crate::locks::Reservation;
-use crate::locks::{Changer, Claim, LockMode, Locks, Observers, Obstacle, Owner, Ticket};
+use crate::locks::{Changer, Claim, LockMode, Locks, Obstacle, Owner};
 use crate::mvcc::key::FewKeys;
 use crate::mvcc::version::{Counter, Value};
 
@@ -192,20 +192,6 @@ impl Changes {
             self.check(key);
         }
         Ok(())
-    }
-
-    /// The latest branch that read, without a timestamp, any key that this one changes.
-    pub fn latest_observer(&self, observers: &Observers) -> Ticket {
-        let changed = self.touched.iter().filter(|(_, it)| !matches!(it.change, Change::None));
-        changed.map(|(key, _)| observers.latest_of(key)).max().unwrap_or_default()
-    }
-
-    /// The branch has been refused, and anything that it has looked at may be the reason.
-    pub fn observe(&self, observers: &mut Observers) {
-        self.touched.iter().for_each(|(key, _)| observers.note_key(key, self.owner.ticket));
-        if !self.ranges.is_empty() {
-            observers.note_range(self.owner.ticket);
-        }
     }
 
     /// The [effects](Effect), encoded end to end. Their claims are the ones that `claim` makes.

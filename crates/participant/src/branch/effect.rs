@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Key;
-use crate::locks::{Claim, Locks, Observers, Owner, Reservation, Ticket};
+use crate::locks::{Claim, Locks, Owner, Reservation};
 use crate::mvcc::totals::RecentTotals;
 use crate::mvcc::version::{Value, Version};
 
@@ -22,8 +22,6 @@ const VERSION_WORK: Work = 100;
 pub struct Intent {
     pub txn: TxnId,
     pub owner: Owner,
-    /// As in its [`Vote`].
-    pub observer: Ticket,
     pub grounds: Grounds,
     /// What it would cost a new leader to evaluate the branch again.
     pub work: Work,
@@ -95,13 +93,12 @@ impl Intent {
         if let Some((reason, op)) = failure {
             return Reply::Failed { reason, op };
         }
-        let (writes, arrival, observer) = (self.writes_hash(), self.owner.ticket, self.observer);
         let currencies = self.grounds.currencies.clone();
         Reply::Voted(Vote {
-            writes,
+            writes: self.writes_hash(),
             above: issued,
-            arrival,
-            observer,
+            arrival: 0,
+            observer: u64::MAX,
             has_rewritten_reads,
             currencies,
         })
@@ -172,19 +169,6 @@ impl Intent {
         }
     }
 
-    /// The attempt has been aborted, perhaps for a failed operation in another shard. That reason
-    /// implies that the reads here were still true at the time, which may be as late as `now`.
-    pub fn observe_reads(&self, now: Ticket, observers: &mut Observers) {
-        for Effect { key, kind } in self.effects() {
-            match kind {
-                // A key that is both read and written has only the write.
-                Kind::Check | Kind::Write(_) => observers.note_key(key, now),
-                Kind::CheckFrom | Kind::CheckUntil(_) => observers.note_range(now),
-                Kind::Add(_) | Kind::Append(..) => {}
-            }
-        }
-    }
-
     /// Frees its keys. That is all that an abort has to do.
     pub fn release(&self, locks: &mut Locks) {
         for Effect { key, kind } in self.effects() {
@@ -205,16 +189,9 @@ mod tests {
         let encode = |(key, kind): (&str, _)| codec::encode(&Effect { key: key.as_bytes(), kind });
         let effects = effects.into_iter().flat_map(encode).collect();
         let txn = "01900000-0000-7000-8000-000000000000".parse().unwrap();
-        Intent {
-            txn,
-            owner: Owner::REPLAY,
-            observer: 0,
-            grounds: Grounds::default(),
-            work: 0,
-            effects,
-        }
-        .writes_hash()
-        .0
+        Intent { txn, owner: Owner::REPLAY, grounds: Grounds::default(), work: 0, effects }
+            .writes_hash()
+            .0
     }
 
     fn put(text: &str) -> Kind<'_> {

@@ -132,9 +132,6 @@ impl Evaluation {
             (Err(Stop::Blocked), None) => unreachable!("whatever blocks a branch is noted"),
             (Ok(()), None) => self.conclude(!body.reads.is_empty(), locks),
         };
-        if matches!(verdict, Verdict::Refused(..)) {
-            self.changes.observe(&mut locks.observers);
-        }
         if !matches!(verdict, Verdict::Valid(_) | Verdict::Paused) {
             self.abandon(locks);
         }
@@ -213,11 +210,10 @@ impl Evaluation {
         }
         let work = self.steps_work + (work::spent() - before);
         let (txn, owner) = (self.txn, self.changes.owner());
-        let observer = self.changes.latest_observer(&locks.observers);
         let (has_rewritten_reads, failure) = (self.has_rewritten_reads, None);
         let currencies = mem::take(&mut self.changes.currencies);
         let grounds = Grounds { has_reads, has_rewritten_reads, currencies, failure };
-        Verdict::Valid(Intent { txn, owner, observer, grounds, work, effects })
+        Verdict::Valid(Intent { txn, owner, grounds, work, effects })
     }
 
     /// Claims what the reads and the failure rest on, so that both stay true until the abort.

@@ -84,13 +84,9 @@ impl Confirmation {
     ) -> Result<Finding, Stop> {
         loop {
             if self.compare(query, view, tally, locks)? {
-                if !self.is_snapshot_open && self.comparison.has_changed_for_good(view) {
-                    return Err(Reason::Conflict.into());
-                } else if self.differs_however_holders_end(locks) {
-                    // Whoever changes it back must come after this refusal. A range is noted anyway.
-                    if let Span::Only(key) = &self.span {
-                        locks.observers.note_key(key, changes.owner().ticket);
-                    }
+                if !self.is_snapshot_open && self.comparison.has_changed_for_good(view)
+                    || self.differs_however_holders_end(locks)
+                {
                     return Err(Reason::Conflict.into());
                 }
                 probe!("an undecided attempt may change a read back");

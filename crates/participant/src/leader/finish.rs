@@ -15,6 +15,17 @@ impl Leader {
         let Finish { attempt, floor, decision, timed, .. } = finish;
         work::charge(FINISH_WORK);
         cx.stats.messages += 1;
+        if matches!(decision, Decision::NoCommitAfter(it) if it > self.batches.progress.place(attempt.group))
+        {
+            // Its own log has had commits that it knows nothing of, and this may be one of them.
+            if self.holders.get(attempt).is_some() {
+                tracing::warn!(
+                    "this leader has forgotten commits, as if its machine had been resumed"
+                );
+                cx.replica.stand_back();
+            }
+            return;
+        }
         // Its prepare request may still come, late or repeated, and must not then be taken for new.
         self.track(attempt, floor);
         self.sessions.close(attempt);
@@ -68,11 +79,7 @@ impl Leader {
                 self.batches.commit(&holder.intent, (attempt.group, place), at, &mut self.keys, cx);
                 self.issued = self.issued.max(at);
             }
-            Decision::Abort => {
-                if holder.intent.grounds.has_reads {
-                    let now = self.take_ticket();
-                    holder.intent.observe_reads(now, &mut self.keys.locks.observers);
-                }
+            Decision::Abort | Decision::NoCommitAfter(_) => {
                 holder.intent.release(&mut self.keys.locks);
                 cx.stats.undone += 1;
             }

@@ -50,7 +50,6 @@ impl Forecast {
                 && let Ok(body) = codec::decode::<BranchBody>(&prepare.body)
             {
                 for (key, is_read) in body.steps.iter().filter_map(|step| store.first_key(step)) {
-                    locks.observers.prefetch(&key);
                     if families.last() != Some(&family_of(&key)) {
                         families.push(family_of(&key));
                     }

@@ -132,7 +132,6 @@ pub mod tests {
             let intent = Intent {
                 txn,
                 owner: Owner::REPLAY,
-                observer: 0,
                 grounds: Default::default(),
                 work: 7,
                 effects: Vec::new(),

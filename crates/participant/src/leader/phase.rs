@@ -44,6 +44,9 @@ impl Leader {
             | ToShard::Fence(_)
             | ToShard::Survey(_)
             | ToShard::RollCall(..)
+            | ToShard::PledgedRead(..)
+            | ToShard::Acknowledge(..)
+            | ToShard::Greeting
             | ToShard::Superseded(_) => false,
         }
     }

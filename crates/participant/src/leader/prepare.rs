@@ -1,8 +1,8 @@
 //! The first phase at a shard: evaluate a branch, claim its keys, and vote. It is all in memory. `finish` goes on from there.
 
-use ledgerline_model::NodeId;
+use ledgerline_model::{NodeId, layout::ClusterVersion};
 use ledgerline_protocol::work::{self, Work};
-use ledgerline_protocol::{Message, Prepare, Reply, probe};
+use ledgerline_protocol::{Message, Prepare, Reply, ToCoordinator, probe};
 use ledgerline_storage::Fault;
 
 use super::branches::{self, BRANCH_WORK, Branch};
@@ -46,7 +46,15 @@ impl Leader {
             return false;
         }
         match self.track(attempt, prepare.floor) {
-            AttemptState::Over => probe!("a prepare request comes after its attempt is over"),
+            AttemptState::Over => {
+                probe!("a prepare request comes after its attempt is over");
+                let latest = self.sessions.term_of(attempt.group);
+                if attempt.term < latest
+                    && cx.setup.topology.layout().versions.active >= ClusterVersion::PLEDGES
+                {
+                    cx.out.push((from, ToCoordinator::Ignored(attempt.group, latest).into()));
+                }
+            }
             AttemptState::Closed => {
                 probe!("a prepare request comes after its finish or refusal");
                 reply(cx.out, from, attempt, Reply::Blocked);

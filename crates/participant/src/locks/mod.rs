@@ -5,7 +5,6 @@
 
 mod escrow;
 mod key_map;
-mod observers;
 mod queues;
 
 use std::collections::BTreeSet;
@@ -16,7 +15,6 @@ use ledgerline_protocol::work::{self, Work};
 
 pub use self::escrow::{Escrow, Reservation};
 use self::key_map::KeyMap;
-pub use self::observers::Observers;
 pub use self::queues::{LockMode, Obstacle, Urgency, WaitQueues};
 use crate::mvcc::key::{Key, Span, is_before, partition_prefix};
 use crate::mvcc::version::Counter;
@@ -84,7 +82,6 @@ pub struct Locks {
     /// A branch up to this one that still holds keys is parked, or else is about to end.
     pub parked_through: Option<Ticket>,
     pub queues: WaitQueues,
-    pub observers: Observers,
 }
 
 impl Locks {

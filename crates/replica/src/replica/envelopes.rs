@@ -104,6 +104,9 @@ impl Replica {
             }
             let was_held_back = !self.standing.is_sound() && self.may_have_a_second_life();
             self.links[from.0].last = envelope.last;
+            if envelope.last.is_some_and(|it| self.own_log().has_a_false_entry_at(it)) {
+                self.links[from.0].contradiction = envelope.last;
+            }
             envelope.last.into_iter().for_each(|last| self.note_last_entry(last));
             self.note_marks(&envelope.marks);
             if was_held_back {

@@ -257,9 +257,14 @@ impl Replica {
 
     /// The last of the owner's entries in the log, unless it has been applied. It may never be.
     pub fn last_unapplied(&self) -> Option<Vec<u8>> {
+        self.unapplied_after(0).next()
+    }
+
+    /// All such entries beyond that index, the last first.
+    pub fn unapplied_after(&self, index: u64) -> impl Iterator<Item = Vec<u8>> {
         let entries = self.raft.store();
-        let unapplied = (self.applied.index + 1..=entries.end().index).rev();
-        unapplied.map_while(|it| entries.entry(it)).find_map(|it| content::owners(&it.data))
+        let unapplied = (self.applied.index.max(index) + 1..=entries.end().index).rev();
+        unapplied.map_while(|it| entries.entry(it)).filter_map(|it| content::owners(&it.data))
     }
 
     pub fn applied_index(&self) -> u64 {

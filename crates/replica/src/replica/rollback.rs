@@ -99,7 +99,9 @@ impl Replica {
     }
 
     pub(super) fn may_have_a_second_life(&self) -> bool {
-        self.own_log().may_have_a_second_life(self.peers_ends().map(|(last, _)| last))
+        let earlier = self.links.iter().filter_map(|link| link.contradiction);
+        self.own_log()
+            .may_have_a_second_life(self.peers_ends().map(|(last, _)| last).chain(earlier))
     }
 
     pub(super) fn lacks_a_marked_entry(&self) -> bool {

@@ -21,6 +21,7 @@ pub const PIECE_BYTES: usize = 64 << 10;
 pub fn is_bulk(message: &Message) -> bool {
     use protocol::Message::{Coordinator, Shard};
     matches!(message, Message::Bequest(..))
+        || message.protocol().is_some_and(protocol::Message::is_pledged_read)
         || matches!(
             message.protocol(),
             Some(

@@ -181,8 +181,8 @@ fn parts_of(message: &Message) -> Vec<protocol::Message> {
             it @ (Frame(_)
             | Replies(_)
             | Shard(ToShard::Prepare(_))
-            | Coordinator(ToCoordinator::Reply(..))),
-        ) => it.clone().parts(),
+            | Coordinator(ToCoordinator::Reply(..) | ToCoordinator::Pledges(_))),
+        ) => it.clone().parts().into_iter().map(protocol::Message::plain).collect(),
         _ => Vec::new(),
     }
 }

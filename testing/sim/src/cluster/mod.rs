@@ -371,7 +371,7 @@ impl Cluster {
         {
             self.eras.note_risk(self.topology.group(fence.shard), fence.leader.term);
         }
-        if self.hold.as_mut().is_some_and(|hold| hold(link, message)) {
+        if self.hold.as_mut().is_some_and(|hold| hold(link, &message.clone().plain())) {
             self.idleness.note_sent(&topology, link, message, (self.now, None));
             return self.held.push((link, bytes));
         }

@@ -192,7 +192,7 @@ impl Tangle {
         }
         for (link, bytes) in held {
             let message: Message = codec::decode(&bytes).expect("it was encoded");
-            if grudges.iter().any(|it| it.fits(link, &message)) {
+            if grudges.iter().any(|it| it.fits(link, &message.clone().plain())) {
                 cluster.held.push((link, bytes));
             } else if !self.dice.percent(self.percent_lost) {
                 cluster.release(link, bytes);

@@ -74,9 +74,7 @@ fn a_shards_leader_whose_clock_shows_a_resumption_sells_no_seat_again_through_an
     sells_no_seat_again_through_another_group(Right, Silent)
 }
 
-// Known issue: unseen-snapshot
 #[test]
-#[should_panic(expected = "it is sold again")]
 fn a_shards_leader_that_nothing_shows_to_be_resumed_sells_no_seat_again_through_another_group() {
     sells_no_seat_again_through_another_group(Behind, Silent).unwrap();
 }
@@ -134,9 +132,7 @@ fn a_catalog_leader_whose_clock_shows_a_resumption_repeats_no_timestamp() -> Res
     repeats_no_timestamp(Right, Silent)
 }
 
-// Known issue: unseen-snapshot
 #[test]
-#[should_panic(expected = "had been heard before this read began")]
 fn a_catalog_leader_that_nothing_shows_to_be_resumed_repeats_no_timestamp() {
     repeats_no_timestamp(Behind, Silent).unwrap();
 }
@@ -172,9 +168,7 @@ fn a_snapshot_that_only_other_groups_saw_go_further_helps_nobody_to_forget_a_sal
     helps_nobody_to_forget_a_sale(true, Silent)
 }
 
-// Known issue: unseen-snapshot
 #[test]
-#[should_panic(expected = "the sale was acknowledged")]
 fn a_snapshot_that_nobody_present_saw_go_further_helps_nobody_to_forget_a_sale() {
     helps_nobody_to_forget_a_sale(false, Silent).unwrap();
 }
@@ -398,6 +392,49 @@ fn a_group_elects_a_leader_though_each_follower_has_entries_of_another_life() {
     script.run_for(ms(6_000));
     let again = script.call(C2, Ask::Lookup(id), ms(3_000));
     assert!(matches!(again, Some(Response::Decided(_))), "the outcome is now {again:?}");
+}
+
+/// Every node ends as in the test before, but here the first life hears `C0`'s answers. So whichever log is
+/// elected, an id loses the outcome that it was told.
+#[test]
+fn a_group_forgets_neither_life_if_both_were_acknowledged() -> Result<()> {
+    let before = || {
+        let mut script = Script::new();
+        script.run_for(ms(1_000));
+        script
+    };
+    let (mut script, mut told) = (before(), Vec::new());
+    script.cluster.has_lost_data = true;
+    for (follower, other, reach_it) in [(C0, C1, 2), (C1, C0, 1)] {
+        script.cut(&[other], &[follower, C2]);
+        script.cut(&[C2], &[&SEATS[..], &PAYMENTS, &ORDERS].concat());
+        script.hold(|(_, to), message| to == C2 && message.is_within(GroupId(1)));
+        let [(id, call), _] = [1, 2].map(|entry| {
+            let id = script.new_id(0);
+            let call = script.send(C2, Ask::Resolve(id), ms(200));
+            script.run_for(ms(8));
+            if entry == reach_it {
+                script.cluster.network.cut(&[(C2, follower)]);
+            }
+            (id, call)
+        });
+        script.release();
+        script.run_for(ms(2));
+        ensure!(matches!(script.response(call), Some(Response::Decided(_))), "{LOST_TRACK}");
+        told.push(id);
+        if follower == C0 {
+            script.cluster.thaw(before().cluster.freeze(C2), Behind);
+        }
+        script.cluster.network.heal();
+    }
+    script.cluster.crash(C2);
+    script.cluster.start(C2);
+    script.run_for(ms(6_000));
+    for id in told {
+        let again = script.call(C2, Ask::Lookup(id), ms(3_000));
+        ensure!(!matches!(again, Some(Response::Undecided)), "an outcome is forgotten");
+    }
+    Ok(())
 }
 
 /// There is no second life: the leader stops before it logs anything, and waits to hear from `C0`.

@@ -39,6 +39,7 @@ impl<'a> Sent<'a> {
         is_prepare: Shard(ToShard::Prepare(_)),
         is_reply: Coordinator(ToCoordinator::Reply(..)),
         is_vote: Coordinator(ToCoordinator::Reply(_, Reply::Voted(_))),
+        is_stamp: Coordinator(ToCoordinator::Stamp { .. }),
         is_stamped: Coordinator(ToCoordinator::Stamped { .. }),
         is_finish: Shard(ToShard::Finish(_)),
         carries_a_finish: Shard(ToShard::Finish(_)) | Coordinator(ToCoordinator::Relay { .. }),

@@ -439,7 +439,7 @@ pub fn with_false_votes(script: &mut Script, act: impl FnOnce(&mut Script)) -> R
     let refusals = own.len();
     for (link, bytes) in own {
         let Message::Protocol(protocol::Message::Coordinator(ToCoordinator::Reply(attempt, _))) =
-            codec::decode(&bytes)?
+            codec::decode::<Message>(&bytes)?.plain()
         else {
             bail!(LOST_TRACK)
         };

@@ -215,7 +215,7 @@ impl Rig {
         host.inputs.extend(jobs.into_iter().map(|(group, job)| Input::Done(group, job.run())));
         for (to, message) in messages {
             match message {
-                Message::Protocol(message) if to == COORDINATOR => self.hear(me, message),
+                Message::Protocol(message) if to == COORDINATOR => self.hear(me, message.plain()),
                 _ if to < self.hosts[0].me => {}
                 _ => self.host(to).inputs.push_back(Input::Message(me, message)),
             }

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use ledgerline_model::{ByGroup, GroupId, Term};
+use ledgerline_model::{ByGroup, GroupId, Reason, Term, Timestamp};
 use ledgerline_protocol::timing::time_on_the_way;
 use ledgerline_protocol::{
     AttemptId, Branch, CommitPlan, Moment, Prepare, Reply, WritesHash, probe, work,
@@ -18,9 +18,9 @@ use smallvec::{SmallVec, smallvec};
 
 use super::blame::{self, Blame};
 use super::contention::{Contention, Target};
-use super::{Context, load::Load, stamping::Stamping};
+use super::{Context, load::Load};
 use crate::shared::budget::cost;
-use crate::shared::stamper::Bounds;
+use crate::shared::deposits::Pledged;
 
 pub struct Attempt {
     pub plan: CommitPlan,
@@ -32,7 +32,11 @@ pub struct Attempt {
     targets: SmallVec<[Target; 4]>,
     pub blame: Blame,
     /// What the votes so far demand of its timestamp.
-    pub bounds: Bounds,
+    pub above: Timestamp,
+    /// Of the replies so far. Nobody is told what those say until these are cleared.
+    pub pledges: SmallVec<[Pledged; 3]>,
+    /// It will be aborted for this reason, and its shards have been told.
+    pub refusal: Option<(Reason, Option<u16>)>,
     /// One of its branches has met another transaction's keys, in this attempt or an earlier one.
     has_met_conflict: bool,
     phase: Phase,
@@ -56,9 +60,8 @@ enum Order {
 enum Progress {
     /// Never sent, or turned away: the shard holds nothing.
     Idle,
-    /// To or by the shard's leader of that term, and lost if that leader is. With the latest of
-    /// that leader's [arrivals](ledgerline_protocol::Vote::arrival) that had been heard of by then.
-    Sent(Term, u64),
+    /// To or by the shard's leader of that term, and lost if that leader is.
+    Sent(Term),
     /// The hash is `None` for a branch whose failure counts as a vote.
     Voted(Term, Option<WritesHash>),
     /// It need not be sent: another has failed, and this one has no reads.
@@ -81,12 +84,11 @@ pub struct Awaited {
     pub at: usize,
     /// As in [`Progress::Sent`].
     pub term: Term,
-    pub heard: u64,
 }
 
 impl Progress {
     fn term(self) -> Option<Term> {
-        if let Self::Sent(term, _) | Self::Voted(term, _) = self { Some(term) } else { None }
+        if let Self::Sent(term) | Self::Voted(term, _) = self { Some(term) } else { None }
     }
 }
 
@@ -102,7 +104,9 @@ impl Attempt {
             progress: SmallVec::new(),
             targets: SmallVec::new(),
             blame: Blame::default(),
-            bounds: Bounds::default(),
+            above: Timestamp::default(),
+            pledges: SmallVec::new(),
+            refusal: None,
             has_met_conflict: false,
             phase: Phase::Validating,
             trying_since: None,
@@ -117,7 +121,8 @@ impl Attempt {
         }
         self.progress = smallvec![Progress::Idle; self.plan.branches.len()];
         self.targets = self.plan.branches.iter().map(Target::from).collect();
-        (self.blame, self.bounds) = (self.blame.next_attempt(), Bounds::default());
+        self.blame = self.blame.next_attempt();
+        (self.above, self.pledges, self.refusal) = Default::default();
         (self.phase, self.phase_began) = (Phase::Validating, cx.now);
     }
 
@@ -127,9 +132,12 @@ impl Attempt {
         &mut self,
         (id, floor): (AttemptId, u64),
         again: bool,
-        (load, stamping): (&mut Load, &Stamping),
+        load: &mut Load,
         cx: &mut Context,
     ) {
+        if self.refusal.is_some() {
+            return;
+        }
         let front = self.front();
         let waited = self.trying_since.map_or(Duration::ZERO, |since| cx.now - since);
         for (at, branch) in self.plan.branches.iter().enumerate() {
@@ -138,17 +146,10 @@ impl Attempt {
             let shard_term = match *progress {
                 Progress::Idle if front.is_none_or(|front| front == at) => {
                     load.note_sent(branch.shard, id.sequence, branch.body.len(), cx.now);
-                    let heard = stamping.note_sent(
-                        (branch.shard, leader.term),
-                        &mut self.bounds,
-                        &mut cx.shared.timestamp_client,
-                    );
-                    *progress = Progress::Sent(leader.term, heard);
+                    *progress = Progress::Sent(leader.term);
                     leader.term
                 }
-                Progress::Sent(term, _)
-                    if again && waited >= time_on_the_way(branch.body.len()) =>
-                {
+                Progress::Sent(term) if again && waited >= time_on_the_way(branch.body.len()) => {
                     term
                 }
                 _ => continue,
@@ -194,8 +195,8 @@ impl Attempt {
     /// `None` if a reply from that shard would be a repeat, or was never asked for.
     pub fn awaited_from(&self, shard: GroupId) -> Option<Awaited> {
         let at = self.targets.binary_search_by_key(&shard, |branch| branch.shard).ok()?;
-        let Progress::Sent(term, heard) = self.progress[at] else { return None };
-        Some(Awaited { at, term, heard })
+        let Progress::Sent(term) = self.progress[at] else { return None };
+        self.refusal.is_none().then_some(Awaited { at, term })
     }
 
     /// A transaction counts once, however often it is blocked or queued before it is refused.
@@ -276,8 +277,11 @@ impl Attempt {
 
     /// A shard whose branch went to a leader of an earlier term than the one given.
     pub fn shard_behind(&self, term_of: impl Fn(GroupId) -> Term) -> Option<GroupId> {
-        let mut shards = self.plan.branches.iter().map(|branch| branch.shard).zip(&self.progress);
-        shards.find(|(shard, it)| it.term().is_some_and(|it| it < term_of(*shard))).map(|it| it.0)
+        let branches = self.plan.branches.iter().zip(&self.progress);
+        let sent = branches.filter_map(|(branch, it)| Some((branch.shard, it.term()?)));
+        // Of a branch that was refused, only the pledge is left.
+        let mut leaders = sent.chain(self.pledges.iter().map(|it| (it.shard, it.term)));
+        leaders.find(|&(shard, term)| term < term_of(shard)).map(|it| it.0)
     }
 
     /// What the commit record keeps: each branch, and the hash that its shard voted with.
@@ -290,7 +294,9 @@ impl Attempt {
 
     pub fn branches_that_may_hold_keys(&self) -> impl Iterator<Item = &Branch> {
         let branches = self.plan.branches.iter().zip(&self.progress);
-        branches.filter(|(_, progress)| progress.term().is_some()).map(|(branch, _)| branch)
+        branches
+            .filter(|(_, it)| it.term().is_some() && self.refusal.is_none())
+            .map(|(branch, _)| branch)
     }
 
     /// Also records how long the last phase took.

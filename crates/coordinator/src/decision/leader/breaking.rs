@@ -36,7 +36,6 @@ impl DecisionLeader {
         if self.breaking.breaks.is_open() {
             let timestamp_client = &mut cx.shared.timestamp_client;
             let batch = *self.breaking.batch.get_or_insert_with(|| timestamp_client.order());
-            timestamp_client.hurry(batch);
             if timestamp_client.newest_batch() >= batch {
                 self.propose_break(Break::Ends(timestamp_client.issued()));
             }

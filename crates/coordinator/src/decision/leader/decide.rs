@@ -19,28 +19,54 @@ impl DecisionLeader {
         }
         self.load.note_awaiting_timestamp(sequence, cx.now);
         attempt.enter(Phase::Stamping, cx);
-        self.try_to_commit(sequence, cx);
+        self.stamping.await_batch(sequence, &mut cx.shared.timestamp_client);
     }
 
-    /// Proposes the commit of an attempt that has all its votes, unless it must wait for a timestamp.
-    fn try_to_commit(&mut self, sequence: u64, cx: &mut Context) {
+    /// Frees the keys at once. The reason may be from a leader that has gone back, so it waits for its pledges.
+    pub(super) fn refuse(
+        &mut self,
+        sequence: u64,
+        reason: Reason,
+        op: Option<u16>,
+        cx: &mut Context,
+    ) {
+        self.tell_shards(sequence, None, cx);
+        self.load.note_awaiting_timestamp(sequence, cx.now);
+        let attempt = self.attempts.get_mut(sequence).expect("it is live");
+        attempt.refusal = Some((reason, op));
+        attempt.enter(Phase::Stamping, cx);
+        self.stamping.await_batch(sequence, &mut cx.shared.timestamp_client);
+    }
+
+    /// Proposes the outcome of an attempt whose batch has come, unless it must wait for another.
+    fn conclude(&mut self, sequence: u64, cx: &mut Context) {
         let Some(attempt) = self.attempts.get_mut(sequence) else { return };
         let timestamp_client = &mut cx.shared.timestamp_client;
-        // A group that was long without a leader commits nothing until it has the fences that it missed.
-        if self.reopening.precedes(timestamp_client.closing_of(self.group)) {
+        let at = if !attempt.pledges.iter().all(|it| timestamp_client.deposits.has_cleared(it)) {
+            if let Some(shard) = attempt.fenced_shard(&self.fences) {
+                return self.restart_with_new_leader(sequence, shard, cx);
+            }
+            probe!("an outcome waits for a pledge that is in doubt");
+            return self.stamping.await_clearing(sequence, timestamp_client);
+        } else if let Some((reason, op)) = attempt.refusal {
+            self.load.note_stamped(sequence, cx.now);
+            return self.abort(sequence, reason, op, cx);
+        } else if self.reopening.precedes(timestamp_client.closing_of(self.group)) {
+            // A group that was long without a leader commits nothing until it has the fences that it missed.
             probe!("a commit waits for its group to be reopened");
-            attempt.bounds.batch = timestamp_client.order();
-        }
-        // Any earlier timer of the same name has a lower timestamp, so the batch tells of that one's layout.
-        // Once this node has it too, `reroute` plans the attempt again if need be.
-        if attempt.plan.may_lack_registrations(&cx.shared.topology, timestamp_client.layout()) {
+            None
+        } else if attempt
+            .plan
+            .may_lack_registrations(&cx.shared.topology, timestamp_client.layout())
+        {
+            // Any earlier timer of the same name has a lower timestamp, so the batch tells of that one's layout.
+            // Once this node has it too, `reroute` plans the attempt again if need be.
             probe!("a timer's commit waits for a later layout");
-            attempt.bounds.batch = timestamp_client.order();
-        }
-        let Some(at) = self.stamping.take_or_wait(sequence, attempt.bounds, timestamp_client)
-        else {
-            return;
+            None
+        } else {
+            self.stamping.take(attempt.above, timestamp_client)
         };
+        let Some(at) = at else { return self.stamping.await_batch(sequence, timestamp_client) };
         self.load.note_stamped(sequence, cx.now);
         // A vote is only in its leader's memory, so it must get into the log ahead of the next leader's fence.
         if let Some(shard) = attempt.fenced_shard(&self.fences) {
@@ -67,7 +93,7 @@ impl DecisionLeader {
         while cx.shared.budget.allows(slice)
             && let Some(sequence) = self.stamping.pop_ready(&cx.shared.timestamp_client)
         {
-            self.try_to_commit(sequence, cx);
+            self.conclude(sequence, cx);
         }
     }
 
@@ -75,12 +101,12 @@ impl DecisionLeader {
     fn try_to_blame(&mut self, sequence: u64, reason: Reason, op: Option<u16>, cx: &mut Context) {
         let attempt = self.attempts.get_mut(sequence).expect("it is live");
         if !blame::implies_good_reads(reason, &attempt.plan) {
-            self.abort(sequence, reason, op, cx);
+            self.refuse(sequence, reason, op, cx);
         } else if let Some(shard) = attempt.fenced_shard(&self.fences) {
             probe!("a confirmed read is fenced before an operation is blamed");
             self.restart_with_new_leader(sequence, shard, cx);
         } else if attempt.blame.is_at_one_instant() {
-            self.abort(sequence, reason, op, cx);
+            self.refuse(sequence, reason, op, cx);
         } else {
             probe!("a failure and the reads may not have been true together");
             attempt.blame.hold_failures();

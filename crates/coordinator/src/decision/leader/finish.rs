@@ -5,7 +5,7 @@ use ledgerline_protocol::{
     ContentDigest, Decision, Finish, Response, Risk, ToShard, TxnKey, Unavailable,
 };
 
-use super::{Asker, Context, DecisionLeader, attempt::Attempt};
+use super::{Asker, Context, DecisionLeader, aborts::Finishes, attempt::Attempt};
 use crate::decision::outcomes::{ANY_APP, Decided};
 
 impl DecisionLeader {
@@ -42,31 +42,42 @@ impl DecisionLeader {
         cx.stats.total.record(cx.now - pending.arrived);
     }
 
-    /// Tells every shard that may hold something. An abort need not wait for the log: once the
-    /// attempt is gone from here, nothing can commit it.
     pub(super) fn end_attempt(
         &mut self,
         sequence: u64,
         committed_at: Option<Timestamp>,
         cx: &mut Context,
     ) -> Option<Attempt> {
-        let attempt = self.attempts.remove(sequence)?;
+        self.attempts.get(sequence)?;
+        self.tell_shards(sequence, committed_at, cx);
+        self.attempts.remove(sequence)
+    }
+
+    /// Tells every shard that may hold something. An abort need not wait for the log: this leader
+    /// will not commit the attempt, and no other can.
+    pub(super) fn tell_shards(
+        &mut self,
+        sequence: u64,
+        committed_at: Option<Timestamp>,
+        cx: &mut Context,
+    ) {
+        let attempt = &self.attempts[sequence];
         let timed = committed_at.is_none()
             && attempt.branches_that_may_hold_keys().next().is_some()
             && self.undo_timer.picks(sequence, cx.now);
         let (id, floor) = (self.attempt_id(sequence), self.attempts.floor());
-        for branch in attempt.branches_that_may_hold_keys() {
-            if let Some(leader) = cx.shared.directory.leader_of(branch.shard) {
-                // A commit has just been applied, so it is the last in its feeds.
-                let place = cx.state.feeds.of(branch.shard).end;
-                let decision =
-                    committed_at.map_or(Decision::Abort, |at| Decision::Commit { at, place });
-                let is_urgent = decision == Decision::Abort && branch.risk >= Risk::Stale;
-                let finish = Finish { attempt: id, floor, decision, timed, is_urgent };
-                cx.shared.send(leader.node, ToShard::Finish(finish));
-            }
+        let finishes = attempt.branches_that_may_hold_keys().map(|branch| {
+            // A commit has just been applied, so it is the last in its feeds.
+            let place = cx.state.feeds.of(branch.shard).end;
+            let decision =
+                committed_at.map_or(Decision::Abort, |at| Decision::Commit { at, place });
+            let is_urgent = decision == Decision::Abort && branch.risk >= Risk::Stale;
+            (branch.shard, Finish { attempt: id, floor, decision, timed, is_urgent })
+        });
+        match committed_at {
+            Some(_) => send(finishes.collect(), cx),
+            None => self.aborts.push(sequence, finishes.collect(), cx),
         }
-        Some(attempt)
     }
 
     /// Forgets a transaction that has no attempt under way. It gets no outcome, so the client may send it again.
@@ -75,6 +86,14 @@ impl DecisionLeader {
         self.load.note_turned_away(pending.charge, cx);
         for Asker { caller, .. } in pending.askers {
             cx.shared.respond(caller, Response::Unavailable(cause));
+        }
+    }
+}
+
+pub(super) fn send(finishes: Finishes, cx: &mut Context) {
+    for (shard, finish) in finishes {
+        if let Some(leader) = cx.shared.directory.leader_of(shard) {
+            cx.shared.send(leader.node, ToShard::Finish(finish));
         }
     }
 }

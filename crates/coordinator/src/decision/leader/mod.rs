@@ -8,7 +8,7 @@
 //! 4. `finish` gets it back from there, tells the shards, and answers the client.
 //!
 //! On the way, `contention` says which branch goes first, `stamping` gives a commit its timestamp, `blame` gives an
-//! abort its reason, and `proposals` gathers records into entries.
+//! abort its reason, `aborts` says when that frees its keys, and `proposals` gathers records into entries.
 //!
 //! Nothing else is needed to follow one. `load`, with its `admission` and `feed_budget`, is told of each step. It can delay a commit,
 //! turn it away, have a branch for an overdue shard go first, or have it aborted as busy if the feeds are full.
@@ -18,6 +18,7 @@
 //! Nobody hears an outcome, commit or abort, before it has come back from the log. A leader that is
 //! deposed just vanishes: its clients ask again, and its shards ask what happened.
 
+mod aborts;
 mod admission;
 mod attempt;
 mod blame;
@@ -82,6 +83,7 @@ pub struct DecisionLeader {
     last_entry: LastEntry,
     /// "No outcome yet" is a read, which a deposed leader must not answer.
     lookups: VecDeque<(Round, Caller, Request)>,
+    aborts: aborts::Aborts,
     cold: ColdRequests,
     undo_timer: UndoTimer,
     pub load: Load,
@@ -148,6 +150,7 @@ impl DecisionLeader {
             proposals: Proposals::new(shared.tuning.turn_work, shared.tuning.entry_bytes),
             last_entry: LastEntry::default(),
             lookups: VecDeque::new(),
+            aborts: <_>::default(),
             cold: ColdRequests::default(),
             undo_timer: UndoTimer::default(),
             load: Load::new(group, term, &state.feeds, shared),
@@ -178,6 +181,7 @@ impl DecisionLeader {
         }
         self.log_breaks(cx);
         self.ask_to_reopen(cx);
+        self.send_aborts(cx);
         self.stamp_waiting(cx);
         self.oblige_readers(cx);
         self.reroute(cx);

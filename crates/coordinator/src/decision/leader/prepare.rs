@@ -41,14 +41,14 @@ impl DecisionLeader {
     }
 
     /// Numbers the attempt, and sends its first prepare requests.
-    fn begin(&mut self, mut attempt: Attempt, cx: &mut Context) {
+    pub(super) fn begin(&mut self, mut attempt: Attempt, cx: &mut Context) {
         let sequence = self.attempts.next_number();
         attempt.reset(cx);
         work::charge(cost::STEP);
         // If it is still under way by then, its requests are sent again, or it is given up.
         self.timers.set(attempt.deadline.min(cx.now + RESEND_AFTER), sequence);
         let header = (self.attempt_id(sequence), self.attempts.floor());
-        attempt.send_prepares(header, false, (&mut self.load, &self.stamping), cx);
+        attempt.send_prepares(header, false, &mut self.load, cx);
         let pending = self.pending.get_mut(&attempt.plan.key).expect("it was taken on");
         pending.sequence = sequence;
         pending.charge.note_attempt(sequence);
@@ -74,23 +74,21 @@ impl DecisionLeader {
         work::charge(cost::VISIT);
         let (floor, sequence) = (self.attempts.floor(), id.sequence);
         let Some(attempt) = self.attempts.get_mut(sequence) else { return };
-        let Some(Awaited { at, term, heard }) = attempt.awaited_from(shard) else { return };
+        let Some(Awaited { at, term }) = attempt.awaited_from(shard) else { return };
         attempt.report_contention(at, &reply, &mut self.contention);
         if term < self.fences[shard] {
             probe!("a fenced leader replies");
             return self.restart_with_new_leader(sequence, shard, cx);
         }
         if let Reply::Voted(vote) = &reply {
-            let timestamp_client = &mut cx.shared.timestamp_client;
-            self.stamping.note_vote(
-                (shard, term),
-                heard,
-                vote,
-                &mut attempt.bounds,
-                timestamp_client,
-            );
+            attempt.above = attempt.above.max(vote.above);
         }
+        let is_pledged = reply.is_pledged();
+        attempt.pledges.extend(cx.shared.timestamp_client.deposits.latest(shard, term));
         match attempt.note_reply(at, term, reply, cx) {
+            Some(Reply::Refused { reason, op }) if is_pledged => {
+                self.refuse(sequence, reason, op, cx)
+            }
             Some(Reply::Refused { reason, op }) => self.abort(sequence, reason, op, cx),
             Some(Reply::Expired) => {
                 let pending = self.pending.get_mut(&attempt.plan.key).expect("it was taken on");
@@ -102,7 +100,7 @@ impl DecisionLeader {
                 self.restart(sequence, cx);
             }
             _ if attempt.has_unsent_branches() => {
-                attempt.send_prepares((id, floor), false, (&mut self.load, &self.stamping), cx);
+                attempt.send_prepares((id, floor), false, &mut self.load, cx);
             }
             _ if attempt.awaited_shards().next().is_some() => {}
             _ => self.decide(sequence, cx),
@@ -124,6 +122,8 @@ impl DecisionLeader {
     pub(super) fn restart(&mut self, sequence: u64, cx: &mut Context) {
         let attempt = self.end_attempt(sequence, None, cx).expect("it is live");
         cx.stats.restarts += 1;
-        self.begin(attempt, cx);
+        if let Some(attempt) = self.aborts.follow_with(sequence, attempt) {
+            self.begin(attempt, cx);
+        }
     }
 }

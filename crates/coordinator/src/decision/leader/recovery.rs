@@ -1,5 +1,6 @@
 //! What the leader does for shards that have changed their leader, missed a decision, or been split or merged.
 
+use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::{GroupId, Term, Topology};
 use ledgerline_protocol::{AttemptId, Decision, FeedOffset, Fence, Finish, Inquiry, probe, work};
 
@@ -38,15 +39,20 @@ impl DecisionLeader {
             return Vec::new();
         }
         let is_over = |attempt: &AttemptId| {
-            let is_live = attempt.term == self.term && self.attempts.contains(attempt.sequence);
+            let is_live = attempt.term == self.term
+                && (self.attempts.contains(attempt.sequence)
+                    || self.aborts.contains(attempt.sequence));
             attempt.group == self.group && attempt.term <= self.term && !is_live
         };
+        let absent = match cx.shared.topology.layout().versions.active >= ClusterVersion::PLEDGES {
+            true => Decision::NoCommitAfter(feed.start().map_or(feed.end, FeedOffset::previous)),
+            false => Decision::Abort,
+        };
         let finish = |attempt: AttemptId| {
-            let decision =
-                feed.find(attempt.term, attempt.sequence).map_or(Decision::Abort, |it| {
-                    probe!("an inquiry finds a commit");
-                    Decision::Commit { at: it.at, place: it.place }
-                });
+            let decision = feed.find(attempt.term, attempt.sequence).map_or(absent, |it| {
+                probe!("an inquiry finds a commit");
+                Decision::Commit { at: it.at, place: it.place }
+            });
             Finish { attempt, floor: 0, decision, timed: false, is_urgent: true }
         };
         work::charge(inquiry.attempts.len() as u64 * cost::VISIT);
@@ -55,7 +61,7 @@ impl DecisionLeader {
         // A shard takes a feed's commits in order.
         finishes.sort_by_key(|finish| match finish.decision {
             Decision::Commit { place, .. } => Ok(place),
-            Decision::Abort => Err(()),
+            Decision::Abort | Decision::NoCommitAfter(_) => Err(()),
         });
         finishes
     }

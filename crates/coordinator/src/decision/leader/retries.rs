@@ -48,6 +48,10 @@ impl DecisionLeader {
                 continue;
             };
             attempt.awaited_shards().for_each(|shard| cx.shared.directory.doubt(shard));
+            let deposits = &cx.shared.timestamp_client.deposits;
+            for pledge in attempt.pledges.iter().filter(|it| !deposits.has_cleared(it)) {
+                cx.shared.directory.doubt(pledge.shard);
+            }
             // An id that has expired can neither commit nor be resolved, so it must let go by itself.
             let deadline = self.deadline_of(attempt, cx.now);
             if deadline <= cx.now || cx.state.has_expired(attempt.plan.key) {
@@ -105,6 +109,6 @@ impl DecisionLeader {
     fn send(&mut self, sequence: u64, again: bool, cx: &mut Context) {
         let header = (self.attempt_id(sequence), self.attempts.floor());
         let attempt = self.attempts.get_mut(sequence).expect("it is live");
-        attempt.send_prepares(header, again, (&mut self.load, &self.stamping), cx);
+        attempt.send_prepares(header, again, &mut self.load, cx);
     }
 }

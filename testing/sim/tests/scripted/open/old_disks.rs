@@ -56,9 +56,7 @@ fn coordinators_that_lack_only_a_layout_serve_by_themselves() {
 }
 
 /// The snapshots lack no commit, only some elections.
-// Known issue: restored-group-is-ignored
 #[test]
-#[should_panic(expected = "the shard ignores the group until its leader is restarted")]
 fn a_decision_group_that_is_resumed_in_an_earlier_term_commits_again() {
     // Runs are deterministic, so the second is a snapshot of the first.
     let [mut script, mut snapshot] = [(); 2].map(|()| {

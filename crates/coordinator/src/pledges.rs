@@ -1,0 +1,94 @@
+//! The messages that carry [pledges](ledgerline_protocol::pledge), if their senders may say such things.
+
+use ledgerline_model::{GroupId, NodeId, Timestamp};
+use ledgerline_protocol::pledge::{AboutPledges, ForNotary, FromNotary, Pledge};
+use ledgerline_protocol::{ShardRead, ToCoordinator, ToShard, work};
+
+use crate::Coordinator;
+use crate::decision::DecisionReplica;
+use crate::shared::{budget::cost, stamper::Answer};
+
+impl Coordinator {
+    pub(crate) fn handle_pledges(
+        &mut self,
+        from: NodeId,
+        sender: Option<GroupId>,
+        message: AboutPledges,
+    ) {
+        let deposits = &mut self.shared.timestamp_client.deposits;
+        match (message, sender) {
+            // Any other leader's attempts are about to begin again.
+            (AboutPledges::Replies(chain, replies), Some(shard))
+                if chain.is_well_formed()
+                    && self
+                        .shared
+                        .directory
+                        .leader_of(shard)
+                        .is_some_and(|it| it.term == chain.term()) =>
+            {
+                deposits.hear(shard, chain);
+                self.handle_replies(from, shard, replies);
+            }
+            (AboutPledges::Acknowledged(pledge), Some(shard)) => deposits.clear(shard, pledge),
+            (AboutPledges::Stamp { batch, count, notary }, None) => {
+                self.handle_stamp(from, batch, count, Some(notary));
+            }
+            (AboutPledges::Stamped { batch, term, stamps, seen, notary }, None) => {
+                self.handle_stamped(from, batch, Answer { term, stamps, seen, notary });
+            }
+            (AboutPledges::RelayRead(shard, read, tips), None) => {
+                self.relay_read(from, shard, read, tips)
+            }
+            _ => {}
+        }
+    }
+
+    /// One step does both, so that a read with a later timestamp than a commit's is shown that commit's pledges.
+    pub(crate) fn handle_stamp(
+        &mut self,
+        from: NodeId,
+        batch: u64,
+        count: u32,
+        asked: Option<ForNotary>,
+    ) {
+        let Some(catalog) = &mut self.catalog else { return };
+        if let Some(asked) = asked.as_ref().filter(|it| it.above > Timestamp::default()) {
+            catalog.hear_of(asked.above);
+        }
+        let Some((term, stamps)) = catalog.stamp(count, &mut self.shared) else { return };
+        let seen = catalog.replica.seen();
+        match asked.map(|it| self.answer_as_notary(&it)) {
+            Some(notary) => {
+                self.shared.send(from, AboutPledges::Stamped { batch, term, stamps, seen, notary })
+            }
+            None => self.shared.send(from, ToCoordinator::Stamped { batch, term, stamps, seen }),
+        }
+    }
+
+    fn answer_as_notary(&mut self, asked: &ForNotary) -> FromNotary {
+        let mut doubts = Vec::new();
+        for deposit in asked.deposits.iter() {
+            work::charge(cost::VISIT);
+            doubts.extend(self.notary.record(deposit).map(|it| (deposit.shard, it)));
+        }
+        let tips = if asked.has_reads { self.notary.tips() } else { Vec::new() };
+        let newest = self.decision_replicas.iter_mut().map(DecisionReplica::newest_logged).max();
+        FromNotary { doubts, tips, newest: newest.unwrap_or_default() }
+    }
+
+    pub(crate) fn relay_read(
+        &mut self,
+        from: NodeId,
+        shard: GroupId,
+        read: ShardRead,
+        tips: Vec<Pledge>,
+    ) {
+        self.shared.directory.doubt(shard);
+        if let Some(leader) = self.shared.directory.leader_of(shard)
+            && self.shared.detours.begin_relay((from, read.number, shard))
+        {
+            let read = ShardRead { origin: Some(from), ..read };
+            self.shared.send(leader.node, ToShard::read(read, tips));
+        }
+    }
+}

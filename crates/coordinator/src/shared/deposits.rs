@@ -1,0 +1,114 @@
+//! The shards' [pledges](ledgerline_protocol::pledge) to this node, and how far the notaries have cleared them.
+
+use ledgerline_model::{ByGroup, GroupId, Term};
+use ledgerline_protocol::pledge::{Chain, Deposit, ForNotary, FromNotary, Pledge};
+use ledgerline_protocol::{ToShard, probe};
+
+#[derive(Default)]
+pub struct Deposits {
+    heard: ByGroup<Heard>,
+    /// What the notaries held for the newest batch that had reads, in order, and that batch's number.
+    tips: Vec<(GroupId, Pledge)>,
+    tips_batch: u64,
+    news: u64,
+    /// For the shards' leaders, to be drained.
+    pub questions: Vec<(GroupId, ToShard)>,
+}
+
+#[derive(Default)]
+struct Heard {
+    chain: Chain,
+    cleared: u64,
+}
+
+/// Names the pledge that covers a reply.
+#[derive(Clone, Copy)]
+pub struct Pledged {
+    pub shard: GroupId,
+    pub term: Term,
+    number: u64,
+}
+
+impl Deposits {
+    /// Receipts see to it that a process hears only one chain from another. So two parts need not meet.
+    pub fn hear(&mut self, shard: GroupId, chain: Chain) {
+        let heard = &mut self.heard[shard];
+        if heard.chain.term() != chain.term() {
+            *heard = Heard { chain, cleared: 0 };
+        } else if !heard.chain.join(&chain, Chain::MOST_SENT) && chain.end() > heard.chain.end() {
+            heard.chain = chain;
+        }
+    }
+
+    /// `None` if that leader makes no pledges, as before cluster version 16.
+    pub fn latest(&self, shard: GroupId, term: Term) -> Option<Pledged> {
+        let chain = &self.heard[shard].chain;
+        (chain.term() == term).then(|| Pledged { shard, term, number: chain.end() })
+    }
+
+    pub fn has_cleared(&self, pledged: &Pledged) -> bool {
+        let heard = &self.heard[pledged.shard];
+        heard.chain.term() == pledged.term && heard.cleared >= pledged.number
+    }
+
+    /// It rises with each batch, and whenever a pledge may have been cleared.
+    pub fn news(&self) -> u64 {
+        self.news
+    }
+
+    /// Each begins with the last pledge that has been cleared, if it can.
+    pub fn uncleared(&self) -> impl Iterator<Item = Deposit> {
+        self.heard.iter().filter_map(|(shard, &Heard { ref chain, cleared })| {
+            let count = chain.end().checked_sub(cleared + 1)? as usize + 2;
+            Some(Deposit { shard, chain: chain.last(count), cleared })
+        })
+    }
+
+    /// Takes a majority's answers.
+    pub fn handle_answers<'a>(
+        &mut self,
+        batch: u64,
+        asked: &ForNotary,
+        answers: impl Iterator<Item = &'a FromNotary> + Clone,
+    ) {
+        self.news += 1;
+        let doubts = sorted(answers.clone().flat_map(|it| &it.doubts));
+        for &Deposit { shard, ref chain, .. } in asked.deposits.iter() {
+            let (tip, others) = (chain.tip().expect("it was uncleared"), of_shard(&doubts, shard));
+            if others.is_empty() {
+                self.clear(shard, tip);
+            } else {
+                probe!("a shard's leader is asked about a notary's doubts");
+                self.questions.push((shard, ToShard::Acknowledge(tip, others)));
+            }
+        }
+        if asked.has_reads && batch > self.tips_batch {
+            (self.tips, self.tips_batch) = (sorted(answers.flat_map(|it| &it.tips)), batch);
+        }
+    }
+
+    pub fn clear(&mut self, shard: GroupId, pledge: Pledge) {
+        self.news += 1;
+        let heard = &mut self.heard[shard];
+        if heard.chain.admits(&pledge) {
+            heard.cleared = heard.cleared.max(pledge.number);
+        }
+    }
+
+    /// A leader that has made these knows of every commit below the timestamps that reads have had here.
+    pub fn tips_of(&self, shard: GroupId) -> Vec<Pledge> {
+        of_shard(&self.tips, shard)
+    }
+}
+
+fn sorted<'a>(pledges: impl Iterator<Item = &'a (GroupId, Pledge)>) -> Vec<(GroupId, Pledge)> {
+    let mut pledges = Vec::from_iter(pledges.copied());
+    pledges.sort();
+    pledges.dedup();
+    pledges
+}
+
+fn of_shard(sorted: &[(GroupId, Pledge)], shard: GroupId) -> Vec<Pledge> {
+    let rest = &sorted[sorted.partition_point(|it| it.0 < shard)..];
+    rest.iter().take_while(|it| it.0 == shard).map(|it| it.1).collect()
+}

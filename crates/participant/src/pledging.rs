@@ -1,0 +1,68 @@
+//! The chain of a leader's [pledges](ledgerline_protocol::pledge).
+
+use std::{hash::Hash, mem};
+
+use ledgerline_model::{ByNode, Term};
+use ledgerline_protocol::pledge::{AboutPledges, Chain, Pledge};
+use ledgerline_protocol::{Message, Moment, Outbox, Reply};
+use xxhash_rust::xxh3::Xxh3Default;
+
+/// A coordinator is shown the pledges since its last one, and so many before, in case a message was lost.
+const SHOWN_AGAIN: usize = 4;
+/// An earlier one is taken on trust. Only a notary that has long been left out has any.
+const REMEMBERED: usize = 1 << 16;
+
+#[derive(Default)]
+pub struct Pledging {
+    chain: Chain,
+    /// Of the process, and all its pledges in this term.
+    hash: u64,
+    /// The number of the last that each coordinator was sent.
+    sent: ByNode<u64>,
+}
+
+impl Pledging {
+    pub fn new(term: Term, life: u64) -> Self {
+        Self { chain: Chain::new(term), hash: life, sent: ByNode::default() }
+    }
+
+    /// Makes one pledge of the votes and refusals that are about to leave, and adds it to their messages.
+    pub fn sign(&mut self, out: &mut Outbox, now: Moment) {
+        let is_binding = |message: &Message| match message {
+            Message::Replies(replies) => replies.iter().any(|(_, it)| it.is_pledged()),
+            _ => false,
+        };
+        if !out.iter().any(|(_, message)| is_binding(message)) {
+            return;
+        }
+        let mut hasher = Xxh3Default::new();
+        (self.hash, now.0).hash(&mut hasher);
+        for (_, message) in out.iter() {
+            let Message::Replies(replies) = message else { continue };
+            for (attempt, reply) in replies {
+                let writes = if let Reply::Voted(vote) = reply { vote.writes.0 } else { [0; 8] };
+                (attempt.group.0, attempt.sequence, mem::discriminant(reply), writes)
+                    .hash(&mut hasher);
+            }
+        }
+        self.hash = hasher.digest();
+        self.chain.push((self.hash as u32).to_le_bytes(), REMEMBERED);
+        for (to, message) in out.iter_mut().filter(|(_, message)| is_binding(message)) {
+            if let Message::Replies(replies) = message {
+                let unseen = self.chain.end() - mem::replace(&mut self.sent[*to], self.chain.end());
+                let shown = self.chain.last(Chain::MOST_SENT.min(unseen as usize + SHOWN_AGAIN));
+                *message = AboutPledges::Replies(shown, mem::take(replies)).into();
+            }
+        }
+    }
+
+    /// Whether one is of its term, and it has not made it.
+    pub fn has_forgotten_any(&self, pledges: &[Pledge]) -> bool {
+        pledges.iter().any(|it| it.term == self.chain.term() && !self.chain.admits(it))
+    }
+
+    /// Whether one is a successor's. Its notary no longer has this term's.
+    pub fn is_superseded_by_any(&self, pledges: &[Pledge]) -> bool {
+        pledges.iter().any(|it| it.term > self.chain.term())
+    }
+}

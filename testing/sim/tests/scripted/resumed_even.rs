@@ -1,0 +1,166 @@
+//! One coordinator is resumed from a snapshot, and no hypervisor or clock shows it. Its groups have an even size, so
+//! any two of their majorities share another member.
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_history::Ask;
+use ledgerline_model::{GroupId, NodeId, Outcome, TxnId};
+use ledgerline_protocol::{RequestId, Response};
+use ledgerline_sim::cluster::resumption::WallClock::Behind;
+use ledgerline_sim::{Setup, Shape, clients::ops, ms};
+
+use crate::{LOST_TRACK, Script};
+
+const GROUP: GroupId = GroupId(1);
+
+/// With the first decision group's members, of which the first leads.
+fn settled(size: usize) -> (Script, Vec<NodeId>) {
+    let shape =
+        Shape { coordinators: size, replicas: size, decision_groups: 2, ..Shape::default() };
+    let mut script = Script::with(Setup::steady(shape));
+    script.run_for(ms(1_000));
+    let members = script.setup.topology.group(GROUP).members.to_vec();
+    (script, members)
+}
+
+impl Script {
+    fn stores(&self) -> Vec<NodeId> {
+        self.setup.topology.shards().iter().flat_map(|it| it.members).collect()
+    }
+
+    fn has_committed(&self, call: RequestId) -> bool {
+        matches!(self.response(call), Some(Response::Decided(Outcome::Committed(_))))
+    }
+
+    /// Through the other decision group.
+    fn sells_to_eve(&mut self, via: NodeId) -> bool {
+        let other = self.setup.topology.decision_groups()[1].members[0];
+        let sale = self.led_by(other, vec![ops::take("block", "1", "eve")]);
+        matches!(self.call(via, sale, ms(5_000)), Some(Response::Decided(Outcome::Committed(_))))
+    }
+}
+
+/// A bare majority has the sale, and no store has heard of it. One of those is resumed, and as many of the others
+/// are cut off as the group can spare.
+#[test]
+fn a_follower_helps_nobody_to_forget_a_sale() -> Result<()> {
+    for size in [6, 12] {
+        let about_to_decide = || {
+            let (mut script, members) = settled(size);
+            let leader = members[0];
+            script.hold(move |(from, _), message| from == leader && message.is_within(GROUP));
+            let sale = script.led_by(leader, vec![ops::take("block", "1", "ann")]);
+            let sale = script.send(leader, sale, ms(1_000));
+            script.run_for(ms(15));
+            (script, members, sale)
+        };
+        let (mut script, members, sale) = about_to_decide();
+        let (majority, rest) = members.split_at(size / 2 + 1);
+        let others = [rest, &script.stores()].concat();
+        script.cut(majority, &others);
+        for (link, bytes) in script.lose_held().into_iter().filter(|it| majority.contains(&it.0.1))
+        {
+            script.cluster.release(link, bytes);
+        }
+        script.run_for(ms(40));
+        ensure!(script.has_committed(sale), "{LOST_TRACK}");
+        let (away, &[kept, resumed]) = majority.split_last_chunk().context(LOST_TRACK)?;
+        script.cluster.network.heal();
+        script.cut(away, &[&others[..], &[kept, resumed]].concat());
+        script.cut(&[kept], &[resumed]);
+        script.cluster.thaw(about_to_decide().0.cluster.freeze(resumed), Behind);
+        ensure!(!script.sells_to_eve(rest[0]), "it is sold again, by {size}");
+        script.finish()?;
+    }
+    Ok(())
+}
+
+/// The snapshot has the vote. The first life reaches only the stores, and is told to cancel the sale. The second
+/// reaches only the coordinators.
+#[test]
+fn a_leader_commits_nothing_that_it_has_had_a_shard_undo() -> Result<()> {
+    let voted = || {
+        let (mut script, members) = settled(6);
+        let leader = members[0];
+        script.hold(move |(_, to), message| to == leader && message.is_stamped());
+        let sale = script.led_by(leader, vec![ops::take("block", "1", "ann")]);
+        let id = sale.id().expect(LOST_TRACK);
+        script.send(leader, sale, ms(1_000));
+        script.run_for(ms(5));
+        (script, members, id)
+    };
+    let (mut script, members, id) = voted();
+    let (leader, stores) = (members[0], script.stores());
+    script.cut(&[leader], &members[1..]);
+    script.send(leader, Ask::Resolve(id), ms(100));
+    script.run_for(ms(5));
+    script.cluster.network.heal();
+    script.cut(&[leader], &stores);
+    script.cluster.thaw(voted().0.cluster.freeze(leader), Behind);
+    script.release();
+    script.run_for(ms(20));
+    let first = script.call(members[1], Ask::Lookup(id), ms(100));
+    ensure!(matches!(first, Some(Response::Decided(Outcome::Committed(_)))), "{LOST_TRACK}");
+    ensure!(!script.sells_to_eve(members[1]), "it is sold again");
+    script.finish()
+}
+
+/// One life of a leader: so many entries reach these followers, who never hear that any is replicated.
+/// Returns the ids that were told their outcome.
+fn live(script: &mut Script, leader: NodeId, followers: &[NodeId], entries: usize) -> Vec<TxnId> {
+    let others = Vec::from_iter(
+        script.setup.topology.nodes().filter(|it| *it != leader && !followers.contains(it)),
+    );
+    script.cluster.network.heal();
+    script.cut(&[followers, &[leader]].concat(), &others);
+    script.hold(move |(_, to), message| to == leader && message.contains("MsgAppendResponse"));
+    let calls = Vec::from_iter((0..entries).map(|_| {
+        let id = script.id_led_by(leader);
+        let call = script.send(leader, Ask::Resolve(id), ms(200));
+        script.run_for(ms(5));
+        (id, call)
+    }));
+    script.cluster.network.cut(&Vec::from_iter(followers.iter().map(|&it| (leader, it))));
+    script.release();
+    script.run_for(ms(2));
+    let is_told = |call| matches!(script.response(call), Some(Response::Decided(_)));
+    calls.into_iter().filter_map(|(id, call)| is_told(call).then_some(id)).collect()
+}
+
+/// Returns whether the group has a leader after five seconds.
+fn outlasts_two_lives(size: usize, reached: [usize; 2], entries: [usize; 2]) -> Result<bool> {
+    let (mut script, members) = settled(size);
+    let (leader, (first, rest)) = (members[0], members[1..].split_at(reached[0]));
+    script.cluster.has_lost_data = true;
+    script.expect_exposure(&members, GROUP);
+    let mut told = live(&mut script, leader, first, entries[0]);
+    script.cluster.thaw(settled(size).0.cluster.freeze(leader), Behind);
+    told.extend(live(&mut script, leader, &rest[..reached[1]], entries[1]));
+    ensure!(told.is_empty() == reached.iter().all(|&it| it < size / 2), "{LOST_TRACK}");
+    script.cluster.expose(leader);
+    script.cluster.network.heal();
+    script.run_for(ms(5_000));
+    for id in told {
+        let again = script.call(members[1], Ask::Lookup(id), ms(500));
+        ensure!(!matches!(again, Some(Response::Undecided)), "an outcome is forgotten");
+    }
+    Ok(script.cluster.leader(GROUP).is_some())
+}
+
+#[test]
+fn a_group_forgets_no_outcome_though_its_followers_have_entries_of_two_lives() -> Result<()> {
+    for reached in [[3, 1], [1, 3], [3, 2], [2, 3]] {
+        for entries in [[1, 1], [1, 2], [2, 1]] {
+            outlasts_two_lives(6, reached, entries).context(format!("{reached:?} {entries:?}"))?;
+        }
+    }
+    Ok(())
+}
+
+/// Only the first life's followers can see that the two differ, and they are too few to elect one of themselves.
+// Known issue: resumed-leader-leaves-no-leader
+#[test]
+#[should_panic(expected = "nobody leads")]
+fn and_elects_a_leader() {
+    assert!(outlasts_two_lives(6, [4, 1], [2, 1]).unwrap(), "{LOST_TRACK}");
+    assert!(outlasts_two_lives(6, [3, 2], [2, 1]).unwrap(), "nobody leads");
+}
