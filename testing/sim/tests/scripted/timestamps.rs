@@ -1,6 +1,5 @@
-//! A commit's timestamp is fetched while its votes are under way. In each story something happens
-//! after that and before the vote, which the commit must be ordered after. The history checker fails
-//! the story if the commit keeps its early timestamp.
+//! In each story something happens after a commit has begun and before its vote, which the commit must be
+//! ordered after. The history checker fails the story if the commit has a timestamp from before that.
 
 use anyhow::{Result, bail, ensure};
 use ledgerline_history::Ask;
@@ -69,15 +68,18 @@ fn refuse(script: &mut Script, ops: Vec<Op>, basis: Option<Basis>, expected: Rea
 }
 
 #[test]
-fn a_commit_asks_the_catalog_nothing_after_its_last_vote() -> Result<()> {
+fn a_commit_asks_the_catalog_exactly_once_after_its_last_vote() -> Result<()> {
     let mut script = warmed_up()?;
     let sale = begin_slow_sale(&mut script);
-    script.release();
-    hold(&mut script, |_, it| {
-        matches!(it, protocol::Message::Coordinator(ToCoordinator::Stamp { .. }))
-    });
-    script.run_for(ms(15));
-    ensure!(script.response(sale).is_some() && script.cluster.held.is_empty());
+    for has_asked in [false, true] {
+        script.release();
+        hold(&mut script, |_, it| {
+            matches!(it, protocol::Message::Coordinator(ToCoordinator::Stamp { .. }))
+        });
+        script.run_for(ms(15));
+        ensure!(script.response(sale).is_some() == has_asked);
+        ensure!(script.cluster.held.is_empty() == has_asked);
+    }
     script.cluster.hold = None;
     script.finish()
 }
