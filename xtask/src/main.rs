@@ -77,7 +77,7 @@ fn main() -> Result<()> {
             if !rest.arguments.is_empty() {
                 return rust;
             }
-            rust.and(python::test(&[])).and(sdk::test(&[]))
+            rust.and(python::test_all()).and(sdk::test(&[]))
         }
         Task::Conformance(rest) => sdk::test(&rest.arguments),
         Task::BenchClients(rest) => sdk::bench(&rest.arguments),

@@ -9,6 +9,7 @@ use crate::root;
 
 const REQUIREMENTS: &str = "tests/requirements.txt";
 const CORES_PER_SCRIPT: usize = 3;
+const CORES_PER_TEST: usize = 5;
 
 pub fn set_up() -> Result<()> {
     run(&mut Command::new("python3"), "-m venv .venv")?;
@@ -27,6 +28,12 @@ pub fn test(arguments: &[String]) -> Result<()> {
     let mut pytest = Command::new(python());
     pytest.env("LEDGERLINE_BINARY", env::current_exe()?.with_file_name("ledgerline"));
     run(pytest.args(["-m", "pytest"]).args(arguments), "")
+}
+
+/// Runs all of those tests, side by side. Each worker has its own clusters.
+pub fn test_all() -> Result<()> {
+    let workers = (thread::available_parallelism()?.get() / CORES_PER_TEST).max(1);
+    test(&["--dist=worksteal".into(), format!("-n{workers}")])
 }
 
 /// Runs the open bugs' scripts on the release build, for which their limits were chosen.
