@@ -251,8 +251,10 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [outage-backdates-new-ids](outage-backdates-new-ids.md): An outage shortened the carts that were set after it
 - [parked-payment-is-applied-twice](parked-payment-is-applied-twice.md): A parked payment was applied twice
 - [pause-misdates-a-sale](pause-misdates-a-sale.md): A sale at the end of a pause was dated at its beginning
+- [pause-within-a-turn-misdates-a-sale](pause-within-a-turn-misdates-a-sale.md): A pause within a turn misdated a sale
 - [paused-feed-consumers-hang-a-coordinator](paused-feed-consumers-hang-a-coordinator.md): Paused consumers of the feed hung a coordinator
 - [paused-follower-trusts-an-old-farewell](paused-follower-trusts-an-old-farewell.md): A follower that had been paused trusted an old farewell
+- [paused-gateway-lapses-a-cart-early](paused-gateway-lapses-a-cart-early.md): A paused gateway lapsed a cart early
 - [pin-fails-on-an-empty-small-disk](pin-fails-on-an-empty-small-disk.md): A pin failed on an empty small disk
 - [prune-deletes-last-good-backup](prune-deletes-last-good-backup.md): Pruning deleted the last good backup
 - [prune-trusts-the-archivers-clock](prune-trusts-the-archivers-clock.md): Pruning trusted the archiver's clock

@@ -3,11 +3,11 @@
 //! The network and the API's inbox each give a turn a bounded amount. If either has more, the next
 //! turn follows without a sleep.
 
-use std::mem;
+use std::{collections::BTreeSet, mem, time::Duration};
 
 use anyhow::{Result, ensure};
 use ledgerline_node::{Done, Message, Node, Output};
-use ledgerline_protocol::Moment;
+use ledgerline_protocol::{Moment, Request, RequestId};
 use ledgerline_storage::Fault;
 
 use crate::network::{Arrival, Network, is_bulk};
@@ -29,7 +29,16 @@ pub struct CoreThread {
     lanes: Lanes<Done>,
     sleeper: Sleeper,
     stopwatch: Stopwatch,
+    input: Input,
     output: Output,
+}
+
+/// What others have sent for one turn.
+#[derive(Default)]
+struct Input {
+    arrivals: Vec<Arrival<Message>>,
+    withdrawn: BTreeSet<RequestId>,
+    requests: Vec<(RequestId, Request, Duration)>,
 }
 
 impl CoreThread {
@@ -42,7 +51,8 @@ impl CoreThread {
         sleeper: Sleeper,
     ) -> Self {
         let stopwatch = Stopwatch::new(os::cpu_time());
-        Self { node, site, network, lanes, edge, sleeper, stopwatch, output: Output::default() }
+        let (input, output) = Default::default();
+        Self { node, site, network, lanes, edge, sleeper, stopwatch, input, output }
     }
 
     pub fn run(mut self) -> Result<()> {
@@ -63,16 +73,23 @@ impl CoreThread {
 
     /// Returns when the next turn is due.
     fn turn(&mut self, due: Moment) -> Result<Moment> {
-        let Self { node, site, network, lanes, edge, sleeper, stopwatch, output } = self;
-        let clock = sleeper.sleep_until(due, |event| network.handle_event(event))?;
+        let Self { node, site, network, lanes, edge, sleeper, stopwatch, input, output } = self;
+        let clock = sleeper.gather(due, network, Network::handle_event, |network, now| {
+            input.arrivals.extend(network.receive(now));
+            // Only once, or a request could be withdrawn before the node has it.
+            if input.requests.is_empty() {
+                input.withdrawn.append(&mut edge.inbox.withdraw());
+                input.requests.extend(edge.inbox.drain());
+            }
+        })?;
         site.deliver_replicas(node)?;
         node.set_clock(clock);
 
-        node.withdraw(&edge.inbox.withdraw());
+        node.withdraw(&mem::take(&mut input.withdrawn));
         for (group, done, took) in lanes.finished() {
             node.handle_done(group, done.after(took))?;
         }
-        for arrival in network.receive(clock.now) {
+        for arrival in input.arrivals.drain(..) {
             match arrival {
                 Arrival::Message(from, message) => node.handle_message(from, message)?,
                 Arrival::Connected => node.handle_connection(),
@@ -86,10 +103,9 @@ impl CoreThread {
             }
         }
         ensure!(!node.has_a_living_twin(), site::Twin);
-        let mut taken = 0;
-        for (id, request, timeout) in edge.inbox.drain() {
+        let taken = input.requests.len();
+        for (id, request, timeout) in input.requests.drain(..) {
             node.handle_request(id, request, timeout)?;
-            taken += 1;
         }
 
         // It ends by asking the hypervisor whether this machine was resumed from a snapshot. So all

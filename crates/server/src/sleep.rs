@@ -133,6 +133,27 @@ impl Sleeper {
         Ok(clock)
     }
 
+    /// Sleeps, and then has the caller `take` its input. The clock is read after that, so the node never counts from a
+    /// moment before something was sent, wherever the thread may have been paused.
+    pub fn gather<S>(
+        &mut self,
+        due: Moment,
+        sockets: &mut S,
+        ready: fn(&mut S, &Event),
+        mut take: impl FnMut(&mut S, Moment),
+    ) -> io::Result<Clock> {
+        let woken = self.sleep_until(due, |event| ready(sockets, event))?;
+        take(sockets, woken.now);
+        let clock = os::clock(woken);
+        if clock.now - woken.now <= STALL {
+            return Ok(clock);
+        }
+        // As after a stall in its sleep, the node must first hear what arrived meanwhile.
+        self.poll(Some(Duration::ZERO), |event| ready(sockets, event))?;
+        take(sockets, clock.now);
+        Ok(os::clock(clock))
+    }
+
     fn poll(&mut self, timeout: Option<Duration>, ready: impl FnMut(&Event)) -> io::Result<()> {
         match self.poll.poll(&mut self.events, timeout) {
             Ok(()) => self.events.iter().filter(|event| event.token() != WAKE).for_each(ready),
@@ -189,5 +210,17 @@ mod tests {
                 sleeper.sleep_until(os::monotonic() + HOUR, |_| ()).unwrap();
             }
         }
+    }
+
+    #[test]
+    fn a_turns_clock_is_later_than_all_of_its_input_despite_pauses() {
+        let mut taken_at = Vec::new();
+        let take = |taken_at: &mut Vec<Moment>, _| {
+            thread::sleep(2 * STALL);
+            taken_at.push(os::monotonic());
+        };
+        let clock = Sleeper::new().unwrap().gather(Moment(0), &mut taken_at, |_, _| {}, take);
+        assert!(clock.unwrap().now >= *taken_at.last().unwrap(), "input is later than its turn");
+        assert_eq!(taken_at.len(), 2, "what arrived during the pause is not heard");
     }
 }
