@@ -1,6 +1,6 @@
 # A majority of the coordinators is not enough
 
-**This is fixed by a setting, `--coordinator-replicas 12`, and open without it.** It costs time, and has given no wrong answer.
+**Fixed by default for new clusters. It is open in those with smaller groups,** and with more than twelve coordinators. It costs time, and has given no wrong answer.
 
 **How it shows.** Losing three of twelve coordinators can stop a group of five, and losing two a group of three. If it is the catalog, everything stops.
 
@@ -14,7 +14,7 @@ stand-in would do no better, and would need a change of membership.
   With two rebooted they [must wait](rebooted-replica-waits.md) for an eighth. Five disks may be bad at once.
 - *Layout.* Wide groups are fewer: one for every three coordinators, so four for twelve. Every coordinator logs and applies every decision however many groups there are,
   and each further group only adds a log for all to sync. Each group has a leader of its own, and as next in line a node that leads nothing.
-- *Local clusters.* `medium` and `brambleway` now get the groups that `init` gives twelve coordinators on twelve hosts: eleven of five, unless told otherwise.
+- *Local clusters.* `medium` and `brambleway` now get the groups that `init` gives twelve coordinators on twelve hosts: four of twelve, unless told otherwise.
   Before, they had four of three, which `--shape groups=4,...` still gives.
 
 **Tests.** The model was extended first. It explores groups of four exhaustively, for the even arithmetic, and with one answer less it breaks, for four and for six. Its random walks cover every
@@ -25,7 +25,11 @@ size up to twelve, but seldom reach the five bad disks that a mistake would need
 **Cost.** A decision leader sends each entry to eleven followers, not four, and waits for the seventh sync. Every coordinator keeps every outcome: 2.4 times the disk of
 groups of five. A batch of timestamps needs seven answers, not three. Messages and log frames now carry a list of marks as long as the group, in place of five.
 
-**Why it is not the default.** One machine cannot carry the peak with it. [In nine runs](../runs/benchmarks.md#what-the-fixes-cost), with four groups or eight, the p99 was never under 148 ms, against 65 to 72 with groups of five.
+**The default.** An independent review held that speed is no reason to break the promise. `init` now takes the largest group, up to all the coordinators, that fits on separate hosts and depends on no more zones than a smaller one.
+So six and six in two zones get groups of eleven. `init` and `status` say when a majority is not enough. `any_seven_of_twelve_coordinators_suffice_or_else_the_plan_says_so` takes every five away.
+A group's size is fixed, so an existing cluster is widened by a restore.
+
+**Why it was not the default at first.** One machine could not carry the peak with it. [In nine runs](../runs/benchmarks.md#what-the-fixes-cost), with four groups or eight, the p99 was never under 148 ms, against 65 to 72 with groups of five.
 In three of them, on a disturbed host, tens of thousands of buyers or more gave up, and in two [locks were held for over 13 s](inquiries-bury-an-overload.md). The logs write over twice as much. It may do better on twelve machines, which were not tried.
 
 **Expected to fail:** `known_issues::any_majority_of_the_coordinators_gives_outcomes_with_groups_of_five`, in the simulator.

@@ -27,9 +27,10 @@ pub struct Args {
     /// of --coordinator-hosts]
     #[arg(long)]
     coordinators: Option<usize>,
-    /// Replicas of the catalog and of each decision group. With five, any two coordinators may fail.
-    /// With as many as there are coordinators, any majority is enough. Shards always have three
-    /// [default: 5 if the hosts allow it without depending more on a zone, else 3]
+    /// Replicas of the catalog and of each decision group. Fewer than all the coordinators are
+    /// quicker, but then a majority of those is not enough. Shards always have three [default: all, or
+    /// as many as the hosts allow without depending more on a zone. At most 5 without
+    /// --coordinators or --coordinator-hosts]
     #[arg(long, value_name = "3|5..12", value_parser = group_size)]
     coordinator_replicas: Option<usize>,
     /// Groups that decide transactions [default: enough that each of the coordinators' hosts leads

@@ -50,7 +50,8 @@ impl Layout {
         stores: Vec<StoreLayout>,
     ) -> Self {
         let leaders = coordinators.min(hosts);
-        let coordinator_replicas = replicas.unwrap_or(if leaders >= 5 { 5 } else { 3 });
+        let coordinator_replicas =
+            replicas.unwrap_or(if leaders >= 5 { leaders.min(Membership::MOST) } else { 3 });
         // With fewer, some coordinators would be in no group of three.
         let fewest = coordinators / 3;
         // Each further wide group would give most coordinators another log to sync.
@@ -422,7 +423,7 @@ mod tests {
 
     #[test]
     fn the_leaders_that_get_new_ids_first_follow_neither_each_other_nor_the_catalog() {
-        let layout = Shape::Brambleway.layout();
+        let layout = Shape::Brambleway.with_coordinator_replicas(Some(5)).layout();
         let file = layout.cluster_file("id".into(), &hosts(12, 1), &[], |it| it.name.clone());
         let ClusterFile { decision_groups, catalog, .. } = file.unwrap();
         let replicas = decision_groups[..4].iter().flatten().chain(&catalog).counts();
@@ -432,7 +433,7 @@ mod tests {
     #[test]
     fn groups_of_twelve_have_every_coordinator_and_each_its_own_leader_and_successor() {
         for count in [3, 12, 54] {
-            let layout = Shape::Brambleway.with_coordinator_replicas(Some(12)).layout();
+            let layout = Shape::Brambleway.layout();
             let file =
                 layout.cluster_file("id".into(), &hosts(count, 3), &[], |it| it.name.clone());
             let topology = Topology::new(file.unwrap()).unwrap();

@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use anyhow::{Result, bail, ensure};
 use itertools::{Itertools, iproduct};
-use ledgerline_model::{Topology, cluster::ClusterFile};
+use ledgerline_model::{Membership, Topology, cluster::ClusterFile};
 
 use crate::{Host, Layout, StoreLayout, Survival};
 
@@ -30,7 +30,7 @@ pub struct Plan {
 }
 
 impl Wishes {
-    /// Surviving a zone comes first, and then surviving a second coordinator.
+    /// Surviving a zone comes first, and then surviving as many coordinators as can be.
     pub fn plan(&self, id: &str) -> Result<Plan> {
         let unavoidable = usize::from(matches!(self.zones().len(), 1 | 2));
         let is_ideal = |it: &Plan| it.survival.vital_zones().count() == unavoidable;
@@ -46,7 +46,12 @@ impl Wishes {
     fn candidates(&self) -> Vec<Layout> {
         let own = self.coordinator_hosts.len();
         let hosts = if own == 0 { self.hosts.len() } else { own };
-        let sizes = self.coordinator_replicas.map_or(vec![5, 3], |size| vec![size]);
+        // Only groups of all the coordinators go on with any majority of them.
+        let widest = self.coordinators.unwrap_or(own).min(hosts).clamp(5, Membership::MOST);
+        let sizes = match self.coordinator_replicas {
+            Some(size) => vec![size],
+            None => (3..=widest).rev().filter(|&it| Membership::is_size(it)).collect(),
+        };
         // Of two zones, one has each group's majority. If it is always the same, the other may fail.
         let main_zones = match self.zones()[..] {
             [larger, smaller] => vec![Some(larger), Some(smaller), None],

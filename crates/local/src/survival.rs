@@ -16,6 +16,8 @@ pub struct Survival {
     zones: BTreeMap<String, Vec<String>>,
     /// The zone that has more than half of the coordinators. Timers and dates need half.
     most_clocks: Option<String>,
+    /// How many coordinators hold replicas, and how many of them any group can spare.
+    spare: (usize, usize),
 }
 
 #[derive(Debug)]
@@ -39,12 +41,25 @@ impl Survival {
         let clocks = topology.coordinators().iter().filter(|&&it| !topology.is_idle(it));
         let by_zone = clocks.clone().filter_map(|&it| topology.node(it).zone.clone()).counts();
         let most_clocks = by_zone.into_iter().find(|it| 2 * it.1 > clocks.clone().count());
+        let spare = topology.coordinator_groups().iter().map(|it| it.members.minority()).min();
         Self {
+            spare: (clocks.count(), spare.expect("there is a catalog")),
             most_clocks: most_clocks.map(|(zone, _)| zone),
             coordinators: smallest(topology.coordinator_groups()).expect("there is a catalog"),
             shards: smallest(topology.shards()),
             zones,
         }
+    }
+
+    /// `None` if any majority of the coordinators is enough.
+    pub fn narrow_groups(&self) -> Option<String> {
+        let (all, spare) = self.spare;
+        (spare < (all - 1) / 2).then(|| {
+            format!(
+                "A majority of the {all} coordinators is not enough: losing {} can stop a group.",
+                spare + 1
+            )
+        })
     }
 
     /// Each zone that the cluster cannot do without, and the first group that its loss stops.
@@ -93,6 +108,7 @@ impl fmt::Display for Outage {
 impl fmt::Display for Survival {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "  The coordinators {}", self.coordinators)?;
+        self.narrow_groups().iter().try_for_each(|it| write!(f, "\n  {it}"))?;
         self.shards.iter().try_for_each(|outage| write!(f, "\n  The stores {outage}"))?;
         if self.zones.is_empty() {
             f.write_str("\n  No zones were given, so losing one may stop everything.")?;
