@@ -108,7 +108,8 @@ fn any_hosts_get_the_safest_layout_that_they_allow_and_a_true_account_of_it() {
             1 | 2 => zones.iter().copied().powerset().collect(),
             _ => vec![zones.clone()],
         };
-        let sizes = wishes.coordinator_replicas.map_or(vec![3, 5], |size| vec![size]);
+        let usual = [3, 5].into_iter().chain(6..=wishes.coordinators.unwrap_or(own).min(12));
+        let sizes = wishes.coordinator_replicas.map_or(usual.collect(), |size| vec![size]);
         let possible = aims.iter().cartesian_product(sizes).filter(|&(aim, size)| {
             let are_enough = wishes.coordinators.is_none_or(|count| count >= size);
             are_enough && is_possible(homes, size, aim) && is_possible(&wishes.hosts, 3, aim)
@@ -127,7 +128,8 @@ fn any_hosts_get_the_safest_layout_that_they_allow_and_a_true_account_of_it() {
 }
 
 #[test]
-fn the_defaults_are_five_where_that_is_safe_and_a_coordinator_for_each_host_of_theirs() {
+fn the_defaults_are_all_the_coordinators_where_that_is_safe_and_a_coordinator_for_each_host_of_theirs()
+ {
     for (zones, coordinator_zones, coordinators, replicas) in [
         ("abc", "", 3, 3),
         ("aabc", "", 3, 3),
@@ -136,10 +138,22 @@ fn the_defaults_are_five_where_that_is_safe_and_a_coordinator_for_each_host_of_t
         ("aaabc", "", 3, 3),
         ("abc", "aabbc", 5, 5),
         ("abc", "aaabc", 5, 3),
-        ("abc", "aaaabbbbcccc", 12, 5),
+        ("abc", "aaaabbbbcccc", 12, 12),
     ] {
         let file = wishes(zones, coordinator_zones).plan("id").unwrap().file;
         assert_eq!((file.nodes.len() - 15, file.catalog.len()), (coordinators, replicas));
+    }
+}
+
+#[test]
+fn any_seven_of_twelve_coordinators_suffice_or_else_the_plan_says_so() {
+    for coordinator_replicas in [None, Some(5), Some(10), Some(11)] {
+        let wishes = Wishes { coordinator_replicas, ..wishes("abc", "aaaabbbbcccc") };
+        let Plan { file, survival } = wishes.plan("id").unwrap();
+        let mut losses = wishes.coordinator_hosts.iter().map(|it| it.name.as_str()).combinations(5);
+        let suffice = losses.all(|lost| stopped(&file, &lost).is_empty());
+        assert_eq!(suffice, coordinator_replicas.is_none_or(|it| it > 10));
+        assert_eq!(survival.to_string().contains("12 coordinators is not enough"), !suffice);
     }
 }
 
