@@ -10,14 +10,14 @@ So a frame that is lost alone either held no promise, or leaves a gap, and the r
 - **Freeing files does not wait.** If the frame is then lost, a start misses the files. And a full disk must not need a page to free one.
 - **Earlier builds.** A seal is an ordinary frame, so the rule holds from a node's first start, and a rollback reads it. From cluster version 16 each frame also has a record that earlier builds refuse. Only after such a frame is a tear known to be harmless.
 - **`--even-if-torn` stays**, for an end that no tear explains: a spoilt header, a broken frame of one sector, a file that is cut short, or anything beyond the broken frame. A frame and its seal are neighbours, so one accident can take both.
-- **Very slow disks.** Once a sync takes 300 ms, a frame of up to 256 KiB is written twice before one sync, and either copy will do. That needs version 16, and room.
+- **Very slow disks.** Once a sync takes 300 ms, a frame of up to 256 KiB is written twice, on pages of its own each time, before one sync, and either copy will do. That needs version 16, and room.
 
 `testing/models/sealing.py` has crashes, tears, rollbacks and harm at every step, over six frames. The design holds in 404,153 states, and each of five weakened ones fails.
 
 ## The limit
 
 A disk that drops both writes without a trace has the bytes of one that never got them. That is an old disk, and any rule of *k* writes falls to *k* erased. The model's `two-frames-vanish` shows it.
-In a file that is being reused, garbage over both headers leaves no trace. Nor does cutting a shard's or the catalog's file at a page. On very slow disks, one sync that lies drops both writes.
+In a file that is being reused, garbage over both headers leaves no trace. Nor does cutting a shard's or the catalog's file at a page. Where syncs take 300 ms or more, a sync that lies is not covered, since it drops both copies.
 
 ## Options
 

@@ -258,11 +258,13 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [pin-fails-on-an-empty-small-disk](pin-fails-on-an-empty-small-disk.md): A pin failed on an empty small disk
 - [prune-deletes-last-good-backup](prune-deletes-last-good-backup.md): Pruning deleted the last good backup
 - [prune-trusts-the-archivers-clock](prune-trusts-the-archivers-clock.md): Pruning trusted the archiver's clock
+- [put-back-place-pays-twice](put-back-place-pays-twice.md): A restore paid twice after an archive's place went back
 - [python-client-stays-with-a-dead-coordinator](python-client-stays-with-a-dead-coordinator.md): The Python client stayed with a frozen coordinator
 - [python-misreads-a-joined-authority](python-misreads-a-joined-authority.md): Python and TypeScript misread a joined `ca.crt`
 - [python-returns-to-a-frozen-coordinator](python-returns-to-a-frozen-coordinator.md): The Python client went back to a frozen coordinator
 - [python-sale-ends-in-runtime-error](python-sale-ends-in-runtime-error.md): A sale in Python ended in a `RuntimeError`
 - [removed-node-runs-on](removed-node-runs-on.md): A node that was removed while it was down ran on
+- [renewed-pins-make-a-gap](renewed-pins-make-a-gap.md): Renewed pins made a gap in the archive
 - [replay-after-a-loss-sells-a-seat-twice](replay-after-a-loss-sells-a-seat-twice.md): A replay after a loss sold a seat twice
 - [replay-sells-a-seat-twice-in-silence](replay-sells-a-seat-twice-in-silence.md): A replay sold a seat twice in silence
 - [restart-breaks-a-pin](restart-breaks-a-pin.md): A restart broke a pin
@@ -279,11 +281,11 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [scan-locks-keys-beyond-its-bound](scan-locks-keys-beyond-its-bound.md): A scan held keys beyond its end
 - [second-restore-takes-old-cursors](second-restore-takes-old-cursors.md): A second restore took the cursors of the first
 - [second-upgrade-counts-as-a-reboot](second-upgrade-counts-as-a-reboot.md): A second upgrade counted as a reboot
-- [segment-does-not-follow-on](segment-does-not-follow-on.md): A segment did not follow on from the last
 - [short-pause-misdates-a-sale](short-pause-misdates-a-sale.md): A short pause misdated a sale
 - [spare-gets-any-stores-data](spare-gets-any-stores-data.md): Healing copied one team's store to another team's host
 - [split-copies-a-deleted-table](split-copies-a-deleted-table.md): A split copied a deleted table
 - [split-forgets-a-loss](split-forgets-a-loss.md): A split forgot a loss
+- [split-hides-a-loss-from-the-archiver](split-hides-a-loss-from-the-archiver.md): A split hid a loss from the archiver
 - [splits-and-merges-overflow-the-feed](splits-and-merges-overflow-the-feed.md): Splits and merges overflowed the feed's offsets
 - [statement-omits-entries-from-before-the-upgrade](statement-omits-entries-from-before-the-upgrade.md): A statement left out the entries from before an upgrade
 - [status-forgets-the-former-holder](status-forgets-the-former-holder.md): `status` advised a loss where starting a node would have done

@@ -2,7 +2,7 @@
 
 **Found by** an independent check of the fixes to backups.
 
-**Seen.** A shard went on from a loss, and changed its leader before its next commit. `verify` listed the instants from there to the next base, and `restore` laid their commits over the lost ones. Two buyers had then paid for one seat.
+**Seen.** A shard went on from a loss, and changed its leader before its next commit, as an idle one does to hand back to its preferred leader. `verify` listed the instants from there to the next base, and `restore` laid their commits over the lost ones. Two buyers had then paid for one seat.
 
 **Cause.** The audit wanted a commit in the term whose fence lacked some. The vouched leader logs that it passes over them, so its successor lacks nothing. The decision logs look the same if the right disks were put back.
 

@@ -60,6 +60,8 @@ pub struct Archiver<'a, S, P> {
     stored_layout: RefCell<Option<Arc<Layout>>>,
     /// How often it has looked for a base's files.
     looks: Cell<usize>,
+    /// A base, how many shards had retired, and whether the log had ended that base by then.
+    audited: Cell<Option<((u64, usize), bool)>>,
     /// When it failed to take a base that it lacks, and the tail then. Its holds stay there, which raises the alert.
     standstill: RefCell<Option<(Duration, Summary)>>,
 }
@@ -172,6 +174,7 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
             owed_index,
             stored_layout,
             looks: Cell::new(0),
+            audited: Cell::new(None),
             standstill,
         })
     }
@@ -259,11 +262,28 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
     async fn is_overtaken(&self, base: &Base) -> bool {
         let layout = self.stored_layout.borrow().clone();
         if let Some(layout) = layout
-            && !Losses::of(self.source, &layout).await.are_among(&base.losses)
+            && (!Losses::of(self.source, &layout).await.are_among(&base.losses)
+                || self.has_a_retired_shards_loss(base, &layout).await)
         {
             return true;
         }
         self.has_lost_files(base).await.unwrap_or(false)
+    }
+
+    /// A shard's notes of its losses go with its files, and only the log can then tell.
+    async fn has_a_retired_shards_loss(&self, base: &Base, layout: &Layout) -> bool {
+        let (retired, known) = (layout.retired.len(), self.audited.get());
+        if let Some((_, has_ended)) = known.filter(|it| it.0 == (base.number, retired)) {
+            return has_ended;
+        }
+        let Ok(then) = self.archive.layout(base.layout).await else { return false };
+        let has_ended = then.retired.len() < retired && {
+            let end = self.caught_up().await;
+            let audit = self.archive.demand(base, end.resolved, end.number + 1, |_| ()).await;
+            audit.inspect_err(|error| (self.report)(Progress::Setback(error))).is_err()
+        };
+        self.audited.set(Some(((base.number, retired), has_ended)));
+        has_ended
     }
 
     async fn has_lost_files(&self, base: &Base) -> Result<bool> {

@@ -27,6 +27,8 @@ use crate::cluster::ClusterArg;
 const PATIENCE: Duration = Duration::from_secs(60);
 /// For the last commits, when an archiver is told to stop.
 const FAREWELL: Duration = Duration::from_secs(3);
+/// For a base that an archiver lacks when it is stopped.
+const LAST_BASE: Duration = Duration::from_secs(10);
 const PRUNE_PERIOD: Duration = Duration::from_secs(600);
 const HOUR: Duration = Duration::from_secs(3_600);
 
@@ -184,7 +186,13 @@ pub async fn keep_archive(
     };
     let until_stopped = async {
         tokio::select! { () = stop => {}, () = take_bases => {}, () = prune => {} }
-        timeout(FAREWELL, archiver.catch_up()).await
+        let through = timeout(FAREWELL, archiver.catch_up()).await?;
+        if timeout(FAREWELL, archiver.lacks_a_base()).await == Ok(true)
+            && timeout(LAST_BASE, archiver.take_base()).await.is_err()
+        {
+            note!("warning: the last commits cannot be restored until there is a new base");
+        }
+        anyhow::Ok(through)
     };
     match archiver.copy_logs_during(until_stopped).await {
         Ok(through) => note!("The archive's log has every commit up to {through}"),

@@ -33,8 +33,9 @@ const CHUNKS_PER_FILE: usize = 8;
 const MOST_MEMORY_BYTES: usize = 128 << 20;
 /// One replica's files take at most this share of the disk.
 const DISK_DIVISOR: u64 = 20;
-/// The catalog logs a few megabytes a day, so it keeps this much without being asked.
+/// The catalog logs a few megabytes a day, so it keeps this much without being asked, and all of its last day.
 const CATALOG_BYTES: u64 = 64 << 20;
+const DAY_MS: u64 = 24 * 3_600 * 1_000;
 
 pub struct Trail {
     on_disk: Arc<Files>,
@@ -42,6 +43,8 @@ pub struct Trail {
     catch_up_bytes: usize,
     /// Zero for a shard, whose log nobody reads.
     most_disk_bytes: u64,
+    /// So much stays whatever its age. Only the catalog has any.
+    ageless_bytes: u64,
     wanted: Wanted,
     /// In the order of their beginnings, like the next. A fetched one may overlap others, or enclose them.
     files: VecDeque<Span>,
@@ -100,10 +103,10 @@ impl Trail {
             file_bytes: CHUNKS_PER_FILE * tuning.chunk_bytes,
             catch_up_bytes: tuning.catch_up_bytes,
             most_disk_bytes: match kind {
-                GroupKind::Catalog => CATALOG_BYTES,
-                GroupKind::Decision => u64::MAX,
+                GroupKind::Catalog | GroupKind::Decision => u64::MAX,
                 GroupKind::Shard { .. } => 0,
             },
+            ageless_bytes: if kind == GroupKind::Catalog { CATALOG_BYTES } else { 0 },
             wanted: Wanted::default(),
             disk_bytes: files.iter().map(|it| it.bytes).sum(),
             files: files.into(),
@@ -130,6 +133,13 @@ impl Trail {
     /// Leaves a gap in place of the latest entries, which readers must not be given.
     pub fn leave_gap(&mut self) {
         (self.open.after, self.open.entries, self.open_bytes) = (self.end(), Vec::new(), 0);
+    }
+
+    /// The catalog's log has no holds and no clock, so its trail goes by the machine's.
+    pub(crate) fn note_date(&mut self, unix_ms: u64) {
+        if self.ageless_bytes > 0 {
+            (self.wanted.now_ms, self.wanted.since_ms) = (unix_ms, unix_ms.saturating_sub(DAY_MS));
+        }
     }
 
     pub fn keep(&mut self, wanted: Wanted) {
@@ -294,7 +304,8 @@ impl Trail {
             self.disk_bytes.saturating_sub(std::mem::take(&mut self.upkeep.owed_bytes));
         let (most_bytes, mut names) = (self.most_bytes(room).min(left_bytes), Vec::new());
         while let Some(gone) = self.files.pop_front_if(|it| {
-            self.disk_bytes > most_bytes || !is_wanted(it) || it.closed_ms < since_ms
+            let has_expired = it.closed_ms < since_ms && self.disk_bytes > self.ageless_bytes;
+            self.disk_bytes > most_bytes || !is_wanted(it) || has_expired
         }) {
             self.disk_bytes -= gone.bytes;
             if gone.closed_ms < since_ms {
@@ -349,7 +360,8 @@ impl Trail {
     }
 
     pub(crate) fn would_keep(&self, span: Span, room: &DiskSpace) -> bool {
-        span.closed_ms >= self.wanted.since_ms
+        (span.closed_ms >= self.wanted.since_ms
+            || self.disk_bytes + span.bytes <= self.ageless_bytes)
             && room.is_ample()
             && self.disk_bytes + span.bytes <= self.most_bytes(room)
     }

@@ -17,6 +17,7 @@ impl Replica {
         if let Some(read) = scrub.tick(&Files { disk, table, log, chunk_bytes, unix_ms }) {
             self.spawn(read, Finished::Scrubbed);
         }
+        self.lender.trail.note_date(unix_ms);
         if let Some(read) = self.lender.trail.tick(&self.room, self.tuning.scrub_rests) {
             self.spawn(read, Finished::Lending);
         }

@@ -4,7 +4,7 @@ use std::{cell::Cell, rc::Rc};
 
 use anyhow::{Result, ensure};
 use ledgerline_archive::{Archiver, Progress, restore::Instant};
-use ledgerline_model::layout::{Change, ClusterVersion, Versions};
+use ledgerline_model::layout::{Change, ClusterVersion, Stage, Versions};
 use ledgerline_model::{GroupId, Topology};
 use ledgerline_protocol::{Admin, DateQuestion, Request, Response};
 use ledgerline_sim::readers::{Consumer, Shelf, at_once, undone_after_a_loss};
@@ -118,6 +118,30 @@ fn a_halt_is_in_doubt_only_until_its_shard_has_answered() -> Result<()> {
     script.run_for(ms(1_000));
     script.copy_the_log(world, &shelf)?;
     script.restored_from(&shelf, Instant::At(sale), 1)?.finds_sold(&["1", "2"])
+}
+
+#[test]
+fn an_archiver_takes_a_base_after_a_split_only_if_that_has_hidden_a_loss() -> Result<()> {
+    for has_a_loss in [false, true] {
+        let mut script = Script::with(Setup::steady(Shape::default()).with_spares(6, 0));
+        let (seats, shelf) = (script.group_of(SEATS[0]), Shelf::new(script.tasks().world.clone()));
+        script.archive_to(&shelf)?;
+        script.sale_of("1")?;
+        if has_a_loss {
+            script.go_on_from(seats, Default::default());
+        }
+        for loss in script.cluster.replica(SEATS[1], seats).expect(LOST_TRACK).storage.losses {
+            script.cluster.admin(SEATS[1], Admin::ClearLoss(seats, loss.id));
+        }
+        script.ask_to_replace(&[seats], false);
+        script.await_stage("it is done", |it| it == Stage::Done)?;
+        script.archive_to(&shelf)?;
+        ensure!(shelf.files.borrow().contains_key("bases/000001") == has_a_loss);
+        let sale = script.sale_of("2")?;
+        script.archive_to(&shelf)?;
+        script.restored_from(&shelf, Instant::At(sale), 1)?.finds_sold(&["2"])?;
+    }
+    Ok(())
 }
 
 /// The place loses its last segment, and a second archiver writes that anew, with one more sale.

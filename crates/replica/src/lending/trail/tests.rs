@@ -119,3 +119,23 @@ fn a_disk_that_stays_crowded_takes_only_the_oldest_files() {
     assert_eq!([first_after(399, &room(0)), first_after(1, &room(1_000))], [0, 0]);
     assert_eq!([first_after(410, &crowded), first_after(900, &room(201))], [10, 10]);
 }
+
+#[test]
+fn the_catalog_keeps_all_of_its_last_day_and_some_of_what_is_older() {
+    let (disk, mut room) = (Arc::new(MemoryDisk::default()), DiskSpace::default());
+    room.note_space(Space { total_bytes: 1 << 40, free_bytes: 1 << 40 });
+    let mut own =
+        Trail::open(disk, GroupKind::Catalog, Position::default(), &Tuning::default()).unwrap();
+    own.note_date(DAY_MS);
+    let place = |index| Place { index, mark: Timestamp(0) };
+    for index in 0..3 {
+        let (after, through) = (place(index), place(index + 1));
+        own.add_file(Span { after, through, closed_ms: DAY_MS, bytes: CATALOG_BYTES });
+    }
+    let kept = [2 * DAY_MS, 2 * DAY_MS + 1].map(|unix_ms| {
+        own.note_date(unix_ms);
+        own.trim(&room);
+        own.files.len()
+    });
+    assert_eq!(kept, [3, 1]);
+}
