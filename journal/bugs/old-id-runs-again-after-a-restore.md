@@ -6,6 +6,10 @@
 
 **Cause.** Only its date says whether an id is from before the restore, and that may be three hours ahead.
 
-**Towards a fix.** Not tried: put the cluster's mark in the ids that the clients make. [The design](../ids-after-a-restore.md) has the other options.
+**Why the restored cluster cannot tell.** Assume that callers may make their own ids, that a cluster commits one at once though it is up to three hours ahead, and that no commit waits for the archive. Take an id dated a minute after the restore, which arrives then. In one history a fast clock made it, and it committed after the archive's end. In the other a right clock has just made it. The archive and the request are the same bytes in both. So to refuse the first is to refuse every such sale for three hours. Nobody else has tried to refute this.
+
+The restored stores have the purchase once, and its seat is checked again. Only what the application did on the first answer, such as sending a ticket, can happen twice.
+
+**Considered, and not built.** Refusing only ids that are still ahead when they arrive would pass the test, but the same id would run a minute later. Dropping an assumption means accepting ids only seconds ahead, or a cluster's mark in every id. Either breaks programs that follow the release's documents. [The design](../ids-after-a-restore.md) has the other options.
 
 **Expected to fail:** `open::archives::an_id_that_committed_after_the_archives_end_does_not_run_again`.
