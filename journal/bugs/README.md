@@ -196,6 +196,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [container-limits-misread](container-limits-misread.md): Two limits of containers were misread
 - [copied-witness-speaks-for-an-old-disk](copied-witness-speaks-for-an-old-disk.md): A witness that was copied and moved back spoke for an old disk
 - [corrected-clock-still-votes](corrected-clock-still-votes.md): Clocks that were wrong in turn made a majority
+- [covered-debit-waits-behind-a-stuck-one](covered-debit-waits-behind-a-stuck-one.md): A covered debit waited behind a stuck one
 - [credits-wait-behind-a-stuck-debit](credits-wait-behind-a-stuck-debit.md): Credits waited behind a debit that could not move
 - [cut-off-replica-breaks-a-pin](cut-off-replica-breaks-a-pin.md): A cut-off replica broke a pin
 - [damaged-head-stops-every-archiver](damaged-head-stops-every-archiver.md): A damaged head stopped every archiver
@@ -249,6 +250,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [old-root-token-outlasts-a-rolling-rekey](old-root-token-outlasts-a-rolling-rekey.md): The old root token outlasted a rolling rekey
 - [one-slow-clock-lapses-a-cart-early](one-slow-clock-lapses-a-cart-early.md): One slow clock made a cart lapse early
 - [outage-backdates-new-ids](outage-backdates-new-ids.md): An outage shortened the carts that were set after it
+- [parked-addition-starves-a-large-order](parked-addition-starves-a-large-order.md): A parked addition let small orders starve a large one
 - [parked-payment-is-applied-twice](parked-payment-is-applied-twice.md): A parked payment was applied twice
 - [pause-misdates-a-sale](pause-misdates-a-sale.md): A sale at the end of a pause was dated at its beginning
 - [pause-within-a-turn-misdates-a-sale](pause-within-a-turn-misdates-a-sale.md): A pause within a turn misdated a sale
@@ -274,8 +276,8 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [restore-redates-the-last-entries](restore-redates-the-last-entries.md): A restore redated the last entries
 - [restore-takes-the-emptied-catalog](restore-takes-the-emptied-catalog.md): A restore took the emptied catalog
 - [restored-cancellation-is-called-expired](restored-cancellation-is-called-expired.md): A restored cancellation was called expired
-- [revoked-tokens-timers-fire](revoked-tokens-timers-fire.md): A revoked token's timers still moved money
 - [restored-group-is-ignored](restored-group-is-ignored.md): Shards ignored a decision group that was resumed in an earlier term
+- [revoked-tokens-timers-fire](revoked-tokens-timers-fire.md): A revoked token's timers still moved money
 - [s3-refuses-the-usual-variables](s3-refuses-the-usual-variables.md): S3 refused the usual variables
 - [sale-is-dated-after-its-confirmation](sale-is-dated-after-its-confirmation.md): A sale was dated after its confirmation
 - [scan-locks-keys-beyond-its-bound](scan-locks-keys-beyond-its-bound.md): A scan held keys beyond its end
@@ -292,8 +294,8 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [store-node-poses-as-coordinator](store-node-poses-as-coordinator.md): A store node's certificate was good for a coordinator's URL
 - [store-scan-is-never-stale](store-scan-is-never-stale.md): A page of a whole store was never stale
 - [stray-task-commits-part-of-a-body](stray-task-commits-part-of-a-body.md): A body that left a task running committed only some of its writes
-- [tls-probe-blocks-the-first-bootstrap](tls-probe-blocks-the-first-bootstrap.md): A TLS probe blocked the first `bootstrap`
 - [stream-stays-with-a-cut-off-coordinator](stream-stays-with-a-cut-off-coordinator.md): A stream stayed with a coordinator that was cut off
+- [tls-probe-blocks-the-first-bootstrap](tls-probe-blocks-the-first-bootstrap.md): A TLS probe blocked the first `bootstrap`
 - [tokens-have-unlisted-limits](tokens-have-unlisted-limits.md): Tokens had limits that no document listed
 - [torn-vouch-loses-commits](torn-vouch-loses-commits.md): A word for a torn write could give up an acknowledged one
 - [twin-forms-after-a-rekey](twin-forms-after-a-rekey.md): A twin formed after a `rekey`

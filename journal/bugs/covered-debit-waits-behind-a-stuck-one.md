@@ -1,11 +1,11 @@
-# A covered debit waits behind a stuck one
+# A covered debit waited behind a stuck one
 
-**This is open.** No fix has been tried yet.
+**Found by** an independent check of the fixes to the lock table.
 
-**Found** by an independent check of the fixes to the lock table.
+**How it showed.** While a decision group was down, a debit that had become payable waited 2 s behind one that had not.
 
-**How it shows.** While a decision group is down, a debit that has become payable can wait 2 s behind one that has not.
+**Cause.** Only newcomers could pass. A queue's turn ended when its oldest waiter could not move.
 
-**Cause.** Only newcomers pass. `WaitQueues::stay` ends the turn when the oldest waiter cannot move.
+**Fix and cost.** Those of [a starved order](parked-addition-starves-a-large-order.md).
 
-**Expected to fail:** [`covered-debit-waits-behind-a-stuck-one.py`](../../testing/defects/covered-debit-waits-behind-a-stuck-one.py).
+**Tests.** `parked_keys::a_debit_that_has_become_payable_passes_one_that_has_not`, and [`covered-debit-waits-behind-a-stuck-one.py`](../../testing/defects/covered-debit-waits-behind-a-stuck-one.py).

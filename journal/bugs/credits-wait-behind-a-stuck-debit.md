@@ -6,7 +6,7 @@
 
 **Cause.** A key belongs to its waiters before any newcomer. That costs one commit's time, unless what they wait for does not end.
 
-**Fix** (`Locks::is_reserved`). While a counter has a parked addition, any other addition that is valid passes its waiters.
+**Fix** (`Locks::lane_for`). Any addition that is valid passes the waiters that depend on a parked one. At first it passed all of them, which [starved large orders](parked-addition-starves-a-large-order.md).
 
 We did not let credits pass debits always. A buyer cannot be told "sold out" while a refund is undecided, so a stream of refunds could keep every buyer of a counter waiting.
 

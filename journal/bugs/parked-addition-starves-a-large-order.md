@@ -1,11 +1,14 @@
-# A parked addition lets small orders starve a large one
+# A parked addition let small orders starve a large one
 
-**This is open.** It came with [the fix for credits](credits-wait-behind-a-stuck-debit.md). We kept that, since its bug slowed every sale of an event, and this one delays only an order that needs nearly all of a counter.
+**Found by** an independent check of the fixes to the lock table. It came with [the fix for credits](credits-wait-behind-a-stuck-debit.md).
 
-**Found** by an independent check of the fixes to the lock table.
+**How it showed.** While a counter had an addition in doubt from a decision group that was down, a stream of small additions kept a large one waiting until it got `busy`.
 
-**How it shows.** While a counter has an addition in doubt from a decision group that is down, a stream of small additions can keep a large one waiting until it gets `busy`.
+**Cause.** Every addition could pass every waiter of such a counter, even one that did not depend on the parked addition.
 
-**Cause.** `Locks::is_reserved` lets every addition pass once the counter has a parked one. It should pass only a waiter that depends on the parked one.
+**Fix** (`Locks::lane_for`). A waiter keeps its priority until only parked additions are in its way. Then it moves to a lane that holds up nobody. Everyone in that lane tries again
+when the counter changes, and has priority again if an addition that will soon end is then pending.
 
-**Expected to fail:** [`parked-addition-starves-a-large-order.py`](../../testing/defects/parked-addition-starves-a-large-order.py).
+**Cost.** Each such change costs one evaluation for each of those waiters. A newcomer may wait for one commit behind them.
+
+**Tests.** `parked_keys::nobody_passes_a_debit_that_does_not_depend_on_the_parked_addition`, and [`parked-addition-starves-a-large-order.py`](../../testing/defects/parked-addition-starves-a-large-order.py).

@@ -136,7 +136,7 @@ impl Changes {
     pub fn claim(&mut self, locks: &mut Locks) -> Result<(), Obstacle> {
         work::charge(TOUCH_WORK * (self.touched.len() + self.ranges.len()) as Work);
         let is_reserved = |(key, touch): &&(Key, Touch)| {
-            !touch.is_claimed && locks.is_reserved(key, touch.mode(), self.owner.ticket)
+            !touch.is_claimed && locks.queues.is_reserved(key, self.owner.ticket)
         };
         if let Some((key, touch)) = self.touched.iter().find(is_reserved) {
             probe!("a free key is left for an earlier waiter");

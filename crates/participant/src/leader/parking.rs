@@ -115,6 +115,7 @@ impl Leader {
         }
         self.parked.closings.insert(group, closing);
         self.keys.locks.parked_through = Some(self.next_ticket);
+        self.keys.locks.queues.wake_all();
     }
 
     pub(super) fn ask_for_parked_groups(&mut self, cx: &mut Context) {

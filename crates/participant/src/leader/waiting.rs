@@ -109,7 +109,6 @@ impl Leader {
         }
         let keeps_places =
             branch.missed_keys.contains(&obstacle.key) && !replay_limit::is_room(&obstacle);
-        let queues = &mut locks.queues;
         let is_same_key = |place: &Obstacle| place.key == obstacle.key;
         if obstacle.mode == LockMode::Confirm
             && (!branch.missed_keys.is_empty() || branch.obstacle.as_ref().is_some_and(is_same_key))
@@ -118,6 +117,8 @@ impl Leader {
             // end in a conflict. It could starve.
             obstacle.mode = LockMode::Exclusive;
         }
+        obstacle.mode = locks.lane_for(&obstacle, branch.ticket);
+        let queues = &mut locks.queues;
         cx.stats.queued += u64::from(branch.obstacle.is_none());
         let mut has_place = false;
         for place in branch.obstacle.take().into_iter().chain(mem::take(&mut branch.kept_places)) {

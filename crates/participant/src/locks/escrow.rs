@@ -64,8 +64,9 @@ impl Escrow {
         self.pending.is_empty()
     }
 
-    pub fn oldest(&self) -> Owner {
-        *self.pending.first_key().expect("some addition is pending")
+    pub fn oldest_and_newest(&self) -> [Owner; 2] {
+        let ends = [self.pending.first_key(), self.pending.last_key()];
+        ends.map(|it| *it.expect("some addition is pending"))
     }
 
     /// The lowest and the highest total that the pending additions could lead to.

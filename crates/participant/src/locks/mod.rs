@@ -154,14 +154,21 @@ impl Locks {
                 .any(|(_, ticket, end)| *ticket != asker.ticket && is_before(key, end.as_deref()))
     }
 
-    /// Whether a branch that could have the key now must leave it to those who wait. Beside a parked addition they may
-    /// wait for as long as its group is down, so other additions pass them.
-    pub fn is_reserved(&self, key: &Key, mode: LockMode, ticket: Ticket) -> bool {
-        let may_pass = || {
-            mode != LockMode::Exclusive
-                && matches!(self.changer(key), Some(Changer::Adders(it)) if Some(it.oldest().ticket) <= self.parked_through)
-        };
-        self.queues.is_reserved(key, ticket) && !may_pass()
+    /// The lane in which a branch waits. If only a parked addition is in its way, it must hold up nobody.
+    pub fn lane_for(&self, Obstacle { key, mode }: &Obstacle, ticket: Ticket) -> LockMode {
+        let Some(through) = self.parked_through else { return *mode };
+        let Some(Changer::Adders(escrow)) = self.changer(key) else { return *mode };
+        let [is_any_parked, are_all_parked] =
+            escrow.oldest_and_newest().map(|it| it.ticket <= through);
+        match mode {
+            LockMode::Exclusive if is_any_parked => LockMode::Confirm,
+            LockMode::Decrease | LockMode::Increase
+                if are_all_parked && !self.queues.is_reserved(key, ticket) =>
+            {
+                LockMode::Stuck
+            }
+            _ => *mode,
+        }
     }
 
     /// The caller has made sure that nobody else's claim is in the way. `counter` is what the key

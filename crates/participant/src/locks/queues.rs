@@ -32,6 +32,9 @@ pub enum LockMode {
     /// lane, because whoever overtakes it usually changes what it read, and then the answer is a
     /// conflict in any case.
     Confirm,
+    /// An addition that depends on a parked one, and so may wait for as long as a group is down. Nobody gives
+    /// way to this lane either, and all of it tries again whenever the counter changes.
+    Stuck,
 }
 
 impl LockMode {
@@ -72,11 +75,13 @@ pub struct WaitQueues {
 
 #[derive(Default)]
 struct Queue {
-    modes: [BTreeSet<Ticket>; 4],
+    modes: [BTreeSet<Ticket>; 5],
     /// The lane whose turn it is, and the last waiter that this turn includes.
     open: Option<(LockMode, Ticket)>,
     /// The first waiter in [`LockMode::Confirm`] has tried since the key last changed hands.
     is_confirm_blocked: bool,
+    /// From here on, those in [`LockMode::Stuck`] have not tried since then.
+    untried_from: Option<Ticket>,
     is_awake: bool,
 }
 
@@ -108,8 +113,15 @@ impl Queue {
         self.mode(LockMode::Confirm).first().copied().filter(|_| !self.is_confirm_blocked)
     }
 
+    fn next_stuck(&mut self) -> Option<Ticket> {
+        let next = self.mode(LockMode::Stuck).range(self.untried_from?..).next().copied();
+        self.untried_from = next.map(|it| it + 1);
+        next
+    }
+
     fn next_to_try(&mut self) -> Option<Ticket> {
-        self.first_to_confirm().or_else(|| self.first_in_open_lane()).or_else(|| {
+        let without_priority = self.first_to_confirm().or_else(|| self.next_stuck());
+        without_priority.or_else(|| self.first_in_open_lane()).or_else(|| {
             let (oldest, mode) = self.oldest()?;
             self.open = self.mode(mode).last().map(|&last| (mode, last));
             Some(oldest)
@@ -143,8 +155,10 @@ impl WaitQueues {
         self.waiters -= 1;
         if queue.len() == 0 {
             self.queues.remove(key);
+        } else {
+            queue.is_confirm_blocked = false;
+            self.keep_awake(key);
         }
-        self.wake(key, Urgency::Now);
     }
 
     /// Has the key's waiters try again, because something that was in their way has gone.
@@ -152,7 +166,7 @@ impl WaitQueues {
         let Some(queue) = self.queues.get_mut(key) else { return };
         match urgency {
             Urgency::Now => {
-                queue.is_confirm_blocked = false;
+                (queue.is_confirm_blocked, queue.untried_from) = (false, Some(0));
                 self.keep_awake(key);
             }
             Urgency::Later => drop(self.deferred.insert(Key::from_bytes(key))),
@@ -164,6 +178,11 @@ impl WaitQueues {
         let keys = self.iter_from(start).map(|(key, _)| key);
         let keys = keys.take_while(|key| is_before(key, end));
         keys.cloned().collect::<Vec<_>>().iter().for_each(|key| self.wake(key, urgency));
+    }
+
+    pub fn wake_all(&mut self) {
+        self.deferred.extend(self.queues.keys().cloned());
+        self.wake_deferred();
     }
 
     pub fn wake_deferred(&mut self) {
@@ -184,7 +203,7 @@ impl WaitQueues {
         let queue = self.queues.get_mut(key).expect("it joined");
         if *mode == LockMode::Confirm {
             queue.is_confirm_blocked = true;
-        } else {
+        } else if *mode != LockMode::Stuck {
             queue.open = None;
             if queue.oldest() == Some((ticket, *mode)) {
                 return;

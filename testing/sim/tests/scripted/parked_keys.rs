@@ -72,3 +72,46 @@ fn a_credit_passes_a_debit_that_waits_for_a_parked_one() -> Result<()> {
     }
     script.finish()
 }
+
+fn add(delta: i64) -> Vec<ledgerline_model::Op> {
+    vec![ops::add("gala", "takings", delta, Some(0), None)]
+}
+
+fn is_committed(response: Option<&Response>) -> bool {
+    matches!(response, Some(Response::Decided(Outcome::Committed(_))))
+}
+
+impl Script {
+    fn begin_adding(&mut self, delta: i64, then_ms: u64) -> ledgerline_protocol::RequestId {
+        let ask = self.led_by(C0, add(delta));
+        let sent = self.send(C0, ask, ms(5_000));
+        self.run_for(ms(then_ms));
+        sent
+    }
+}
+
+#[test]
+fn a_debit_that_has_become_payable_passes_one_that_has_not() -> Result<()> {
+    let mut script = Script::with_two_decision_groups();
+    let credit = script.led_by(C2, add(1_000));
+    script.leave_in_doubt(credit)?;
+    let [payout, refund, _] = [-900, -5, 5].map(|delta| script.begin_adding(delta, 100));
+    ensure!(script.response(payout).is_none(), "{LOST_TRACK}");
+    ensure!(is_committed(script.response(refund)), "the refund waits");
+    script.finish()
+}
+
+#[test]
+fn nobody_passes_a_debit_that_does_not_depend_on_the_parked_addition() -> Result<()> {
+    let mut script = Script::with_two_decision_groups();
+    let credit = script.led_by(C2, add(1));
+    script.leave_in_doubt(credit)?;
+    script.begin_adding(1_000, 100);
+    script.hold(|_, message| message.carries_a_finish());
+    let [_, large, small] = [10, -1_010, -10].map(|delta| script.begin_adding(delta, 20));
+    ensure!(script.response(small).is_none(), "a small order has passed the large one");
+    script.release();
+    script.run_for(ms(100));
+    ensure!(is_committed(script.response(large)));
+    script.finish()
+}
