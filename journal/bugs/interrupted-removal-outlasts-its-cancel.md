@@ -1,12 +1,14 @@
-# An interrupted removal outlasts its cancellation
-
-**This is open.** No fix has been tried yet.
+# An interrupted removal outlasted its cancellation
 
 **Found by** an independent check of the fixes for dates and orders. 372662da has it too.
 
-**How it shows.** A coordinator takes a node's removal while it is cut off from the others for 1.5 s. The operator hangs up, and cancels through another, which answers 200. The links recover, and the node is removed.
+**How it showed.** A coordinator took a node's removal while it was cut off from the others for 1.5 s. The operator hung up, and cancelled through another, which answered 200. The links recovered, and the node was removed.
 
-**Cause.** An order gets [its timestamp](late-copy-removes-a-kept-host.md) only once its gateway reaches the catalog, so the removal passes for the later of the two. The gateway also carries on without its caller.
-An order could carry its age, and count as late if a contrary one was heard within that time.
+**Cause.** An order gets [its timestamp](late-copy-removes-a-kept-host.md) only once its gateway reaches the catalog, so the removal passed for the later of the two.
 
-**Expected to fail:** [`interrupted-removal-outlasts-its-cancel.py`](../../testing/defects/interrupted-removal-outlasts-its-cancel.py).
+**Fix.** From cluster version 16, an order says how long it waited for its timestamp. A removal, split, merge or release of a pin changes nothing if a contrary order was heard within that time,
+or may have been heard by an earlier leader.
+
+**Cost.** Such an order gets 504 if it is sent while the catalog has no leader. The leader knows when it issued a timestamp only to within 100 ms, so orders that are sent closer together than that may still swap.
+
+**Tests.** `orders::nor_is_one_that_was_cancelled_while_it_waited_for_its_timestamp`, and [`interrupted-removal-outlasts-its-cancel.py`](../../testing/defects/interrupted-removal-outlasts-its-cancel.py).

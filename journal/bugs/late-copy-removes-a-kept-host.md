@@ -21,5 +21,5 @@ The commands repeat it. Until an upgrade is finished, only copies that reach the
 | A new timestamp after an election | The order could then act under both leaders, on either side of a cancellation. |
 | Remembering callers alone | A leader that returns has forgotten them, and an only copy can be late too. |
 
-**What remains.** A request that is held up before it reaches any coordinator is a new order when it arrives. So [a client's own copy](clients-late-copy-drops-a-pin.md) can act late, as can [an order at a coordinator that is cut off](interrupted-removal-outlasts-its-cancel.md).
+**What remains.** A request that is held up before it reaches any coordinator is a new order when it arrives. So [a client's own copy](clients-late-copy-drops-a-pin.md) can act late. One that waits at a coordinator [tells its age](interrupted-removal-outlasts-its-cancel.md).
 A change of the layout that reaches a leader in its first 3 s does not expire within them, since a removal must wait for the census. Any cancellation is queued behind it.

@@ -9,3 +9,6 @@
 **Towards a fix.** Not tried: a running node can tell a step of its wall clock from elapsed time. After a restart a step looks like an outage.
 
 **Expected to fail:** `open::clocks::no_timer_is_early_though_most_clocks_jump_ahead` and `open::clocks::no_good_id_is_called_invalid_though_most_clocks_jump_back`.
+
+**Seen in a random run.** On a draft of the fixes for resumed machines, `storm` 2000528 dated a sale 3.3 s early. One coordinator's clock had been stepped back by 36 hours, and another's was 4.4 s behind after its machine was resumed.
+That is a majority, though the checker did not count the second clock as wrong.

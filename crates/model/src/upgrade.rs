@@ -38,6 +38,8 @@ impl ClusterVersion {
     pub const BREAKS: Self = Self(15);
     /// Orders about the layout and pins carry a timestamp, so that no late copy acts.
     pub const STAMPED_ORDERS: Self = Self(15);
+    /// They also say how long they had waited for it.
+    pub const AGED_ORDERS: Self = Self(16);
     /// A timer under an old id is [lengthened](crate::timer::Change::Lengthened).
     pub const LENGTHENED_TIMERS: Self = Self(15);
     /// A newcomer that cannot join its group inherits its predecessor's files.

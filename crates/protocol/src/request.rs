@@ -62,6 +62,8 @@ pub enum Request {
     Pin(Box<crate::PinOrder>),
     /// Only from a gateway to the catalog. Answered as its order is.
     Stamped(Box<crate::StampedOrder>),
+    /// The same, with how long the order had waited for its timestamp.
+    Aged(Box<crate::StampedOrder>, std::time::Duration),
 }
 
 impl Request {

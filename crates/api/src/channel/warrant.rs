@@ -34,7 +34,8 @@ impl Warrant {
             Request::Reshape(_)
             | Request::MissingStore(_)
             | Request::Pin(_)
-            | Request::Stamped(_) => (true, true),
+            | Request::Stamped(_)
+            | Request::Aged(..) => (true, true),
             Request::Date(_)
             | Request::Lookup(_)
             | Request::Resolve(..)

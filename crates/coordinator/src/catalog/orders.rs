@@ -2,7 +2,8 @@
 //!
 //! A gateway sends an order again while it has no answer, and any copy may be held up. So the leader remembers the
 //! orders that it has heard, and gives a copy the first one's answer. An order's timestamp covers the rest: it says
-//! which leader the order is for, when its caller gives up, and which of two orders is the later.
+//! which leader the order is for, when its caller gives up, and which of two orders is the later. An order that had to
+//! wait for its timestamp may be older than that says, so it also yields to those that were heard during the wait.
 //!
 //! Changes to the registry have no timestamp. They name the removals that they have seen instead.
 
@@ -28,6 +29,8 @@ pub struct Orders {
     forgotten: u64,
     /// No order with this timestamp or a lower one may act.
     floor: Timestamp,
+    /// It remembers every order that any leader has heard since then.
+    remembers_from: Option<Moment>,
     /// The next timestamp to be issued, at moments as far back as any caller waits.
     samples: VecDeque<(Timestamp, Moment)>,
 }
@@ -36,6 +39,7 @@ struct Heard {
     caller: Caller,
     digest: u64,
     at: Option<Timestamp>,
+    when: Moment,
     stance: Option<Stance>,
     answer: Option<Response>,
 }
@@ -60,6 +64,7 @@ pub struct Queue<T, const MOST: usize>(pub VecDeque<(Ticket, T)>);
 impl Orders {
     /// `next` is the timestamp that the leader will issue next.
     pub fn advance(&mut self, next: Timestamp, now: Moment) {
+        self.remembers_from.get_or_insert(now);
         while let Some((old, _)) = self.samples.pop_front_if(|it| now - it.1 > limits::TIMEOUT) {
             self.floor = self.floor.max(Timestamp(old.0 - 1));
         }
@@ -83,30 +88,37 @@ impl Orders {
             first.answer.iter().for_each(|answer| shared.respond(caller, answer.clone()));
             return None;
         }
-        let (request, at, deadline) = match request {
-            Request::Stamped(it) if it.at >= next => return None,
-            Request::Stamped(it) => {
+        let waited = if let Request::Aged(_, it) = request { it } else { Duration::ZERO };
+        let (request, at, issued_by, deadline) = match request {
+            Request::Stamped(it) | Request::Aged(it, _) if it.at >= next => return None,
+            Request::Stamped(it) | Request::Aged(it, _) => {
                 let StampedOrder { order, at, patience } = *it;
                 let issued_by = self.samples.iter().find(|it| it.0 > at).map_or(now, |it| it.1);
-                (order.into(), Some(at), issued_by + patience)
+                (order.into(), Some(at), issued_by, issued_by + patience)
             }
-            request => (request, None, now + timeout),
+            request => (request, None, now, now + timeout),
         };
         let stance = Stance::of(&request);
+        let began_before =
+            |then: Moment| takes_away(&request) && !waited.is_zero() && then + waited > issued_by;
         let is_late = |at: Timestamp| {
-            let mut later = self.heard.iter().filter(|it| it.at > Some(at));
+            let mut later =
+                self.heard.iter().filter(|it| it.at > Some(at) || began_before(it.when));
             at.term() < next.term()
                 || deadline <= now
                 || at <= self.floor
+                || self.remembers_from.is_some_and(began_before)
                 || later.any(|it| it.stance.zip(stance).is_some_and(|(a, b)| a.opposes(b)))
         };
         let (number, is_late) = (self.forgotten + self.heard.len() as u64, at.is_some_and(is_late));
         // A late one may still be told that it would change nothing.
         let deadline = if is_late { now + timeout } else { deadline };
-        self.heard.push_back(Heard { caller, digest, at, stance, answer: None });
-        if self.heard.len() > REMEMBERED {
-            let oldest = self.heard.pop_front().and_then(|it| it.at).unwrap_or_default();
-            (self.floor, self.forgotten) = (self.floor.max(oldest), self.forgotten + 1);
+        self.heard.push_back(Heard { caller, digest, at, when: now, stance, answer: None });
+        if self.heard.len() > REMEMBERED
+            && let Some(oldest) = self.heard.pop_front()
+        {
+            self.floor = self.floor.max(oldest.at.unwrap_or_default());
+            (self.remembers_from, self.forgotten) = (Some(oldest.when), self.forgotten + 1);
         }
         Some((Ticket { caller, number, deadline, is_late }, request))
     }
@@ -176,6 +188,19 @@ impl<T, const MOST: usize> Queue<T, MOST> {
     /// Whoever has been told of a timeout does not expect the order to act whenever the log moves again.
     pub fn expire(&mut self, now: Moment) {
         self.0.retain(|(ticket, _)| now < ticket.deadline);
+    }
+}
+
+/// Whether it could do harm that its caller has since tried to prevent. The others may wait out an election.
+fn takes_away(request: &Request) -> bool {
+    match request {
+        Request::Pin(it) => it.ttl_s == 0,
+        Request::Reshape(change) => match &**change {
+            Change::RemoveHost(it) => !it.cancel,
+            Change::Replace(it, _) => !it.cancel,
+            _ => false,
+        },
+        _ => false,
     }
 }
 

@@ -67,7 +67,8 @@ pub fn group_for(request: &Request, topology: &Topology) -> Option<GroupId> {
         | Request::Reshape(_)
         | Request::Date(_)
         | Request::Pin(_)
-        | Request::Stamped(_) => Some(Topology::CATALOG),
+        | Request::Stamped(_)
+        | Request::Aged(..) => Some(Topology::CATALOG),
         Request::Follow(follow) => Some(follow.group),
         Request::Read(_) | Request::Leaders | Request::Admin(..) | Request::MissingStore(_) => None,
     }

@@ -2,6 +2,7 @@
 
 use std::mem;
 
+use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::{GroupId, Invalid, Rejection, Timestamp, Topology};
 use ledgerline_protocol::{
     Gathered, ReadFailure, ReadPlan, Readings, Request, Response, StampedOrder, Unavailable, probe,
@@ -26,11 +27,13 @@ impl Gateway {
             }
             let patience = call.deadline - shared.clock.now;
             let stamped = StampedOrder { order: order.clone(), at: fresh, patience };
-            return self.begin_again(
-                number,
-                Work::Forward(Request::Stamped(stamped.into())),
-                shared,
-            );
+            let request = if shared.topology.layout().versions.active >= ClusterVersion::AGED_ORDERS
+            {
+                Request::Aged(stamped.into(), shared.clock.now - call.began)
+            } else {
+                Request::Stamped(stamped.into())
+            };
+            return self.begin_again(number, Work::Forward(request), shared);
         }
         let Work::Stamp(plan) = &mut call.work else { return };
         let snapshot = plan.snapshot.unwrap_or(fresh);

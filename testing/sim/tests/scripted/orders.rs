@@ -83,6 +83,24 @@ fn a_removal_that_its_cancellation_has_overtaken_is_not_made() -> Result<()> {
 }
 
 #[test]
+fn nor_is_one_that_was_cancelled_while_it_waited_for_its_timestamp() -> Result<()> {
+    for has_an_election in [false, true] {
+        let mut script = with_a_spare();
+        script.hold(|(from, _), sent| from == C1 && sent.contains("Stamp {"));
+        ensure!(!remove(&mut script, C1, false, 60_000), LOST_TRACK);
+        ensure!(remove(&mut script, C2, true, 60_000));
+        if has_an_election {
+            script.cluster.crash(C0);
+            script.cluster.start(C0);
+            let until = script.now() + ms(6_000);
+            while script.cluster.run_until(until).is_some() {}
+        }
+        stays_after_the_release(script)?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_removal_that_arrives_after_its_timeout_is_not_made() -> Result<()> {
     let mut script = with_a_spare();
     script.hold(|_, sent| sent.is_forwarded_order());

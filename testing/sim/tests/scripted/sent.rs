@@ -64,7 +64,7 @@ impl<'a> Sent<'a> {
             protocol::Message::Request(_, Request::Resolve(..) | Request::ResolveAsAdmin(..), _),
         is_forwarded_registration: protocol::Message::Request(_, Request::Register { .. }, _),
         is_forwarded_order:
-            protocol::Message::Request(_, Request::Reshape(_) | Request::Pin(_) | Request::Stamped(_), _),
+            protocol::Message::Request(_, Request::Reshape(_) | Request::Pin(_) | Request::Stamped(_) | Request::Aged(..), _),
         is_committed_response:
             protocol::Message::Response(_, Response::Decided(Outcome::Committed(_))),
     }
