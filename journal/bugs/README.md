@@ -204,6 +204,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [date-runs-a-millisecond-ahead](date-runs-a-millisecond-ahead.md): A commit was dated in a second that had not begun
 - [dead-shard-holds-up-other-carts](dead-shard-holds-up-other-carts.md): Timers for a dead shard held up all others
 - [drained-node-leads-again](drained-node-leads-again.md): A drained node led again
+- [drained-peers-stop-a-removal](drained-peers-stop-a-removal.md): Drained peers stopped a removal
 - [earlier-restart-voids-a-farewell](earlier-restart-voids-a-farewell.md): An earlier restart voided a farewell
 - [election-forgets-a-missed-vouch](election-forgets-a-missed-vouch.md): An election forgot a missed vouch
 - [election-hides-a-loss-from-the-audit](election-hides-a-loss-from-the-audit.md): An election hid a loss from the audit

@@ -26,6 +26,8 @@ pub struct Census {
     nodes: ByNode<Answered>,
     /// By member: its holder's tenure, and the last round with any sign of that replica, or else the first to ask.
     sightings: ByGroup<Vec<(Timestamp, u64)>>,
+    /// For how many rounds each node has been leaving.
+    leaving_rounds: ByNode<u32>,
     /// What the last round said was pinned. All nodes hear of a change at once.
     pin: Option<Timestamp>,
 }
@@ -53,6 +55,7 @@ impl Census {
             round,
             nodes: ByNode::default(),
             sightings: ByGroup::default(),
+            leaving_rounds: ByNode::default(),
             pin: None,
         }
     }
@@ -69,6 +72,10 @@ impl Census {
             return false;
         }
         self.round.number += 1;
+        for node in topology.nodes() {
+            let rounds = &mut self.leaving_rounds[node];
+            *rounds = if topology.is_leaving(node) { rounds.saturating_add(1) } else { 0 };
+        }
         for group in topology.groups() {
             let sightings = &mut self.sightings[group.id];
             sightings.resize(group.members.len(), (Timestamp::MAX, 0));
@@ -167,6 +174,10 @@ impl Census {
         let sighting = self.sightings[group.id].get(member);
         let sighting = sighting.filter(|it| it.0 == group.tenure(member).since);
         sighting.map_or(Duration::ZERO, |it| self.since(it.1))
+    }
+
+    pub fn leaving_for(&self, node: NodeId) -> Duration {
+        ROUND.saturating_mul(self.leaving_rounds[node])
     }
 
     /// For how long the node has kept answering.

@@ -344,3 +344,18 @@ fn nor_if_it_had_joined_by_a_vouch_that_its_only_peer_has_missed() -> Result<()>
     it.script.lose_held();
     it.inherits_without_passing_for_rebooted(spare)
 }
+
+#[test]
+fn a_leader_whose_peers_are_drained_is_moved_without_a_handover() -> Result<()> {
+    for group in [DECISION, SHARD] {
+        let mut it = Move::of(group)?;
+        for peer in [it.leaving, it.third] {
+            it.script.cluster.admin(peer, Admin::Drain);
+        }
+        it.script.run_for(ms(4_000));
+        it.leaving = it.leader;
+        it.order();
+        it.ends_unaided(&["0"]).with_context(|| format!("group {group}"))?;
+    }
+    Ok(())
+}

@@ -16,6 +16,8 @@ use crate::catalog::census::Census;
 /// In multiples of [`View::replace_after`], so ten minutes. A member waits this long for a node in a fitting zone
 /// before any other will do, and a node must have been up this long to get a member that is well where it is.
 const LONG_WAIT: u32 = 20;
+/// A leaving node that still leads by then has nobody to hand over to, as when its peers are drained.
+const HANDOVER_WAIT: Duration = Duration::from_secs(10);
 
 /// Why a member is to move, the most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -187,6 +189,7 @@ fn reason(view: View, group: &Group, member: usize) -> Option<Reason> {
         // A leaving node hands over first, which is quicker than an election.
         Reason::Leaving
             if leader.leader == Some(holder)
+                && census.leaving_for(holder) < HANDOVER_WAIT
                 && group.members.iter().any(|&it| !topology.is_leaving(it)) =>
         {
             false
