@@ -1,6 +1,6 @@
 //! The branches that have arrived and have not been voted on: they wait for the thread, a key or the disk.
 
-use ledgerline_model::{GroupId, NodeId, TxnId};
+use ledgerline_model::{Action, GroupId, NodeId, TxnId, doc, kv};
 use ledgerline_protocol::{
     AttemptId, BranchBody, FeedOffset, Moment, Prepare, prefetch, work::Work,
 };
@@ -56,6 +56,15 @@ pub struct Branch {
 }
 
 impl Branch {
+    pub fn only_deletes(&self) -> bool {
+        let is_delete = |action: &Action| match action {
+            Action::Kv(op) => op.change == kv::Change::Delete,
+            Action::Doc(op) => op.change == doc::Change::Delete,
+            Action::Ledger(_) | Action::Signed(..) | Action::Timer(_) => false,
+        };
+        !self.body.steps.is_empty() && self.body.steps.iter().all(|it| is_delete(&it.action))
+    }
+
     pub fn new(
         ticket: Ticket,
         coordinator: NodeId,

@@ -100,9 +100,16 @@ impl Leader {
 
     /// Has the store type evaluate the branch's operations, and claims their keys if they are valid. A long branch
     /// is paused after a slice, and keeps its evaluation.
-    fn evaluate(&mut self, branch: &mut Branch, cx: &Context) -> Result<Verdict, Fault> {
+    fn evaluate(&mut self, branch: &mut Branch, cx: &mut Context) -> Result<Verdict, Fault> {
         // The log takes no new writes, as when the disks are nearly full.
-        if let Some(reason) = cx.replica.refusal() {
+        if let Some(reason) = cx.replica.refusal()
+            && !(branch.only_deletes()
+                && cx.replica.admit_deletes(if branch.evaluation.is_some() {
+                    0
+                } else {
+                    branch.body_bytes
+                }))
+        {
             return Ok(Verdict::Refused(reason, None));
         }
         let mut evaluation = match branch.evaluation.take() {

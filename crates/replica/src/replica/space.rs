@@ -18,9 +18,19 @@ impl Replica {
     /// Why a leader must refuse new work, if it must. Each cause lasts too long to wait for. It
     /// must still log whatever finishes the work that has begun.
     pub fn refusal(&self) -> Option<Reason> {
+        if self.lacks_majority_with_room() { Some(Reason::DiskFull) } else { self.own_refusal() }
+    }
+
+    /// Whether a leader that refuses new work may take so many bytes of deletes, which are what gives room back.
+    pub fn admit_deletes(&mut self, bytes: usize) -> bool {
+        self.own_refusal().is_none()
+            && self.room.admit_deletes(bytes as u64, self.table.disk_bytes())
+    }
+
+    fn own_refusal(&self) -> Option<Reason> {
         // A leader that is short hands over, but there may be nobody to take over.
         let owed_bytes = self.table.unwritten_bytes() + self.table.ahead().len() as u64;
-        if self.lacks_majority_with_room() || self.room.is_well_into_reserve(owed_bytes) {
+        if self.room.is_well_into_reserve(owed_bytes) {
             return Some(Reason::DiskFull);
         }
         let is_far_behind = self.is_behind_with_outcomes() && self.table.is_near_utmost_layers();

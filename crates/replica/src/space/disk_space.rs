@@ -55,6 +55,9 @@ pub struct DiskSpace {
     held_readings: u64,
     /// A job has found the disk full. For so many more readings it counts as full, whatever they say.
     full_readings: u64,
+    /// What has been admitted of deletes less what the table has shrunk by, and its size at the latest of them.
+    deletes_bytes: u64,
+    table_bytes: u64,
 }
 
 impl DiskSpace {
@@ -102,6 +105,17 @@ impl DiskSpace {
     /// Or it will be, once it has written what it owes.
     pub fn is_well_into_reserve(&self, owed_bytes: u64) -> bool {
         self.space.free_bytes < self.reserve_bytes() / 4 * 3 || self.for_catching_up(0) < owed_bytes
+    }
+
+    /// The followers may have less room than this leader. Each byte goes into their logs and their tables, so
+    /// deletes take at most a quarter of a reserve before they must have freed something.
+    pub fn admit_deletes(&mut self, bytes: u64, table_bytes: u64) -> bool {
+        let freed =
+            std::mem::replace(&mut self.table_bytes, table_bytes).saturating_sub(table_bytes);
+        self.deletes_bytes = self.deletes_bytes.saturating_sub(freed);
+        let fits = self.deletes_bytes + bytes <= self.reserve_bytes() / 8;
+        self.deletes_bytes += if fits { bytes } else { 0 };
+        fits
     }
 
     pub fn is_low(&self) -> bool {
@@ -258,6 +272,14 @@ mod tests {
             room.is_short()
         });
         assert_eq!(short, [true, true, false]);
+    }
+
+    #[test]
+    fn deletes_are_admitted_only_as_they_pay_for_themselves() {
+        let mut room = DiskSpace::default();
+        with_free(&mut room, 99);
+        let tries = [(12, 900), (1, 910), (6, 905), (5, 905)];
+        assert_eq!(tries.map(|it| room.admit_deletes(it.0, it.1)), [true, false, false, true]);
     }
 
     #[test]

@@ -7,9 +7,7 @@ use ledgerline_sim::{clients::ops, ms};
 use crate::room::with_small_disks;
 use crate::{C0, LOST_TRACK, SEATS};
 
-// Known issue: full-majority-takes-no-deletes
 #[test]
-#[should_panic(expected = "a delete is told Some(Decided(Aborted { reason: DiskFull")]
 fn a_shard_that_live_rows_have_filled_takes_a_delete() {
     let mut script = with_small_disks(1);
     let (mut key, mut refusals) = (script.fill(SEATS[0], 85, 0).unwrap(), 0);
@@ -29,6 +27,25 @@ fn a_shard_that_live_rows_have_filled_takes_a_delete() {
     let answer = script.call(C0, delete, ms(5_000));
     let is_deleted = matches!(answer, Some(Response::Decided(Outcome::Committed(_))));
     assert!(is_deleted, "a delete is told {answer:?}");
+}
+
+#[test]
+fn deletes_alone_make_a_full_shard_take_writes_again() {
+    let mut script = with_small_disks(1);
+    let commits = |it| matches!(it, Some(Response::Decided(Outcome::Committed(_))));
+    let (mut keys, mut refusals) = (script.fill(SEATS[0], 85, 0).unwrap(), 0);
+    while refusals < 3 {
+        keys += 1;
+        refusals = if commits(script.try_put(keys)) { 0 } else { refusals + 1 };
+        script.run_for(ms(30 + 1_000 * refusals));
+    }
+    for key in 0..keys / 2 {
+        let delete = ops::kv(&format!("block-{key}"), "1", kv::Change::Delete, None);
+        let ask = script.transaction(vec![delete]);
+        script.call(C0, ask, ms(5_000));
+    }
+    assert!(script.comes_true_within(ms(60_000), |it| it.percent_full(SEATS[0]) < 90));
+    assert!(script.comes_true_within(ms(10_000), |it| commits(it.try_put(0))));
 }
 
 /// Half of its disk holds the damaged files, which it could remove once it had rejoined.
