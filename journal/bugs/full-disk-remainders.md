@@ -7,6 +7,6 @@ Three related cases have no test here. A start without ballast waits likewise, a
 
 **Cause.** It must write a new identity before it can rejoin, and may remove those files only after it has rejoined.
 
-**Towards a fix.** Not tried: write the identity into the ballast's own blocks.
+**Towards a fix.** Not tried: write the identity and the first frames into the ballast's own blocks. That would let it start, but not recover: a program that takes the ballast's room would also take that of the damaged files before the copy could.
 
 **Expected to fail:** `open::full_disks::a_damaged_replica_starts_though_another_program_takes_the_room_of_its_ballast`.

@@ -7,5 +7,7 @@
 **Cause.** A spare may be the only node that knows of a store which old disks have forgotten, so its word is believed without proof.
 
 **Towards a fix.** [Not built](../a-layout-in-the-catalog.md): coordinators sign each layout.
+Nothing less will do. A liar can send all that an honest spare sends, a whole layout included, and the nodes that could confirm either are ones that old disks have never heard of.
+So the claim needs a mark that only coordinators can make and that their old disks can check, such as a MAC under a secret from the catalog's first entries. Released clusters have no such secret, so their older disks would still have to believe it.
 
 **Expected to fail:** `open::trust::a_spare_that_claims_a_later_layout_stops_no_sale`.
