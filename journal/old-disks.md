@@ -26,7 +26,7 @@ A replica that cannot vouch for its disk asks the others how far the group got, 
 | 8 | Entries are named by checksum too, and a replica has lost data if it is echoed a tick which it has not reached, or leads without an entry of its own term. Replicas [compare their histories](bugs/old-majority-reuses-a-term.md). | `entries-told-by-position`, `resumed-leader-is-followed`, `echo-ignored`, `resumed-leader-ignores-its-followers-logs`, `old-majority-outruns-the-marks`, `histories-not-compared` | not modelled |
 | 9 | Votes, reads and timestamps, which bypass the log, wait for the same evidence. And [any node that has heard from a process](bugs/brief-snapshot-forgets-a-vote.md) since its snapshot exposes it. | `resumed-shard-leader-votes`, `resumed-catalog-leader-stamps`, `clock-jump-ignored`, `gone-back-keeps-its-witness` | not modelled |
 | 10 | A witness that was put back from a copy can speak against a disk, but not for one. | `copied-witness-is-believed` | not modelled |
-| 11 | Until a group has served since all its machines booted, its roll call waits for every shard, the catalog waits for the decision groups, and nothing set aside is deleted. | `roll-call-gives-up`, `roll-call-ignores-a-replica-that-is-ahead`, `restored-catalog-stamps-at-once`, `strays-deleted-too-soon` | not modelled |
+| 11 | Until a group has served since most of its machines booted, its roll call waits for every shard, the catalog waits for the decision groups, and nothing set aside is deleted. | `roll-call-gives-up`, `roll-call-ignores-a-replica-that-is-ahead`, `restored-catalog-stamps-at-once`, `strays-deleted-too-soon` | not modelled |
 | 12 | Promises wait for [a seal](sealed-frames.md). A log whose end no tear explains is vouched for only with `--even-if-torn`. | `broken-end-is-vouched-for` | `sealing.py` |
 | 13 | **Past lives.** A replica that rejoins counts its vote in the highest term as spent. Nobody counts what it said before it restarted, once they know of that. | `rejoined-replica-votes-again`, `past-life-still-counts` | two leaders, or loses |
 | 14 | **Hearsay.** Those that it did not ask hear of it from those that it did, and then count nobody else until they have asked again. A restart is taken for such news. | `rejoin-unknown-to-the-fourth`, `news-lost-in-a-restart`, `leader-of-three-heeds-no-news` | two leaders, or loses |

@@ -186,6 +186,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [blocking-transact-skips-an-async-body](blocking-transact-skips-an-async-body.md): `transact` skipped an async body in a `lambda`
 - [carts-never-lapse-without-a-zone](carts-never-lapse-without-a-zone.md): No cart lapsed while a zone was lost
 - [chart-runs-removed-hosts](chart-runs-removed-hosts.md): The chart ran removed hosts
+- [catalogs-vouch-is-forgotten](catalogs-vouch-is-forgotten.md): A vouch for the catalog was forgotten
 - [checks-make-an-undone-line-too-long](checks-make-an-undone-line-too-long.md): Checks made an undone line too long
 - [client-keeps-a-wrong-clock](client-keeps-a-wrong-clock.md): Clients kept a clock that had been wrong
 - [clients-misread-an-authority-with-a-mark](clients-misread-an-authority-with-a-mark.md): Clients misread a `ca.crt` with a byte-order mark
@@ -198,6 +199,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [corrected-clock-still-votes](corrected-clock-still-votes.md): Clocks that were wrong in turn made a majority
 - [covered-debit-waits-behind-a-stuck-one](covered-debit-waits-behind-a-stuck-one.md): A covered debit waited behind a stuck one
 - [credits-wait-behind-a-stuck-debit](credits-wait-behind-a-stuck-debit.md): Credits waited behind a debit that could not move
+- [crossing-reading-lapses-a-cart](crossing-reading-lapses-a-cart.md): A reading that crossed a clock's leap lapsed a cart early
 - [cut-off-replica-breaks-a-pin](cut-off-replica-breaks-a-pin.md): A cut-off replica broke a pin
 - [damaged-head-stops-every-archiver](damaged-head-stops-every-archiver.md): A damaged head stopped every archiver
 - [damaged-log-revives-a-token](damaged-log-revives-a-token.md): A damaged log revived a token
@@ -214,6 +216,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [erased-last-frame](erased-last-frame.md): A last frame was erased without a trace, and then vouched for
 - [export-without-a-zone-stops-all-sales](export-without-a-zone-stops-all-sales.md): Failed exports stopped all sales
 - [feed-does-not-outlast-its-hosts](feed-does-not-outlast-its-hosts.md): The feed did not outlast its hosts
+- [false-two-histories](false-two-histories.md): A term that served nobody passed for a second history
 - [feed-hides-a-lost-log](feed-hides-a-lost-log.md): The feed hid a lost log
 - [feed-never-passes-a-slow-link](feed-never-passes-a-slow-link.md): The feed never passed a slow link
 - [feed-never-passes-the-first-coordinator](feed-never-passes-the-first-coordinator.md): The feed never passed a frozen first coordinator
@@ -240,6 +243,8 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [java-client-refuses-host-names](java-client-refuses-host-names.md): The Java client refused some host names
 - [java-client-stops-for-good](java-client-stops-for-good.md): The Java client stopped for good
 - [late-copy-removes-a-kept-host](late-copy-removes-a-kept-host.md): A late copy of an order undid the order after it
+- [late-leader-earns-a-longer-lease](late-leader-earns-a-longer-lease.md): A leader that was late in waves earned a longer lease
+- [late-word-clears-a-restored-group](late-word-clears-a-restored-group.md): A paused leader's word let a restored shard be refounded
 - [lone-newcomer-passes-for-rebooted](lone-newcomer-passes-for-rebooted.md): A lone newcomer passed for rebooted
 - [mirror-dies-of-the-databases-encoding](mirror-dies-of-the-databases-encoding.md): The mirror died of the database's encoding
 - [missed-vouch-is-forgiven](missed-vouch-is-forgiven.md): A missed vouch was forgiven
@@ -281,6 +286,8 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [restored-cancellation-is-called-expired](restored-cancellation-is-called-expired.md): A restored cancellation was called expired
 - [restored-group-is-ignored](restored-group-is-ignored.md): Shards ignored a decision group that was resumed in an earlier term
 - [revoked-tokens-timers-fire](revoked-tokens-timers-fire.md): A revoked token's timers still moved money
+- [restored-group-calls-a-sale-aborted](restored-group-calls-a-sale-aborted.md): One member that never rebooted spoke for a restored group
+- [retries-hide-a-stuck-follower](retries-hide-a-stuck-follower.md): Retries hid a follower that was stuck on a full disk
 - [s3-refuses-the-usual-variables](s3-refuses-the-usual-variables.md): S3 refused the usual variables
 - [sale-is-dated-after-its-confirmation](sale-is-dated-after-its-confirmation.md): A sale was dated after its confirmation
 - [scan-locks-keys-beyond-its-bound](scan-locks-keys-beyond-its-bound.md): A scan held keys beyond its end
@@ -288,6 +295,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [second-upgrade-counts-as-a-reboot](second-upgrade-counts-as-a-reboot.md): A second upgrade counted as a reboot
 - [short-pause-misdates-a-sale](short-pause-misdates-a-sale.md): A short pause misdated a sale
 - [spare-gets-any-stores-data](spare-gets-any-stores-data.md): Healing copied one team's store to another team's host
+- [sleeping-leader-leads-old-disks](sleeping-leader-leads-old-disks.md): A leader that had slept led old disks without a roll call
 - [split-copies-a-deleted-table](split-copies-a-deleted-table.md): A split copied a deleted table
 - [split-forgets-a-loss](split-forgets-a-loss.md): A split forgot a loss
 - [split-hides-a-loss-from-the-archiver](split-hides-a-loss-from-the-archiver.md): A split hid a loss from the archiver

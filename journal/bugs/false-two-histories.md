@@ -1,11 +1,11 @@
-# A term that served nobody passes for a second history
-
-**This is open.** [A fix](old-majorities.patch) exists, but is part of a change with which two other scripted tests failed.
+# A term that served nobody passed for a second history
 
 **Found** by an independent check of [vouches that need no flag](vouch-needs-no-flag.md).
 
-**How it shows.** After two lost disks of a shard are put back, `status` can report two histories, though one has only an empty entry.
+**How it showed.** After two lost disks of a shard were put back, `status` reported two histories, though one had only an empty entry.
 
-**Cause.** The third replica was elected and halted, and counts its entry as served on its own word that its group is in use.
+**Cause.** The third replica was elected and halted, and counted its entry as served on its own word that its group was in use.
 
-**Expected to fail:** `open::vouches::a_term_that_served_nobody_is_no_second_history`.
+**Fix.** [One member's word is not enough](restored-group-calls-a-sale-aborted.md). It costs a shard nothing.
+
+**Test.** `old_majorities::a_term_that_served_nobody_is_no_second_history`.

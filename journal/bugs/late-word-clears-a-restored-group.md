@@ -1,11 +1,13 @@
-# A paused leader's word lets a restored shard be refounded
+# A paused leader's word let a restored shard be refounded
 
-**Open. Found by** an independent check of suspected losses, on 372662da.
+**Found by** an independent check of suspected losses, on 372662da.
 
-**How it shows.** If most of a decision group and of a shard are put back on old disks, and the shard's paused leader runs once more, a sold seat can be sold again.
+**How it showed.** Most of a decision group and of a shard were put back on old disks, and the shard's paused leader ran once more. The old disks refounded the shard, and a sold seat was sold again.
 
-**Cause.** A coordinator takes any claim to lead for proof that the shard has had a leader since the restarts, and dates it by its arrival.
+**Cause.** A coordinator took any claim to lead for proof that the shard had had a leader since the restarts, and dated it by its arrival.
 
-**Tried.** [Demanding a majority's word](old-majorities.patch) ended the wrong answer. It is not in this build, because scripted tests of full disks and of slow links then failed, and the second was not traced.
+**Fix.** After each restart that it sees, a decision group's replica asks the shards with a new nonce. Only a leader that a majority has confirmed answers, and its place must be within the feed (`decision/restarts.rs`).
 
-**Test.** `testing/defects/late-word-clears-a-restored-group.py`, which is expected to fail.
+**Cost.** One question from each replica to each shard after a restart, and 13 a second to a shard that does not answer.
+
+**Tests.** `old_majorities::a_late_word_from_a_shards_leader_lets_no_old_disk_refound_it`, and [the script](../../testing/defects/late-word-clears-a-restored-group.py), which [needs a vouch](../corrected-checks/old-majorities-wait.md) to set its scene.

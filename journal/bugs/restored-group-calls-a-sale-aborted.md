@@ -1,14 +1,16 @@
-# One member that never rebooted speaks for a restored group
+# One member that never rebooted spoke for a restored group
 
-**Open. Found by** an independent check of suspected losses, on 372662da.
+**Found by** an independent check of suspected losses, on 372662da.
 
-**How it shows.** If most of a decision group is put back on old disks beside a member that never rebooted, it calls a paid order aborted while that order's shard is away.
+**How it showed.** Most of a decision group was put back on old disks, beside a member that never rebooted. It called a paid order aborted while that order's shard was away.
 
-**Cause.** A group gives up on silent shards as soon as any one member says that it is in use.
+**Cause.** A group gave up on silent shards as soon as any one member said that it was in use.
 
-**Tried.** [Demanding a majority's word](old-majorities.patch) ended the wrong answer. It is not in this build, because scripted tests of full disks and of slow links then failed, and the second was not traced.
+**Fix.** A group is in use only if every majority has a member that says so, since one of those has seen each commit. A new leader that has not lately heard that from enough members waits as after a reboot of all (`are_enough_in_use`). The catalog follows the same rule.
 
-**Test.** `testing/defects/restored-group-calls-a-sale-aborted.py`, which is expected to fail.
+**Cost.** After a majority of a decision group has rebooted at once, a shard without a majority [holds up its outcomes](roll-call-waits-for-a-dead-group.md) until it is back or an operator vouches. That used to take a reboot of every member.
 
-The two tests were `cramped::a_follower_that_can_merge_no_more_skips` and `sick::a_leader_behind_a_narrow_link_with_a_second_of_queue_is_replaced`. The first failed for 3 of 12 offsets of its start, and seems to be a gap of its own:
-a follower with 165 layers, no room and an empty memtable never counts as stuck in `note_if_stuck`.
+**What went wrong on the way.** The first draft believed a member's last word however old it was, and missed [a leader that needs no election](sleeping-leader-leads-old-disks.md).
+It also shifted the timing of two scripts, which then showed [a late leader's lease](late-leader-earns-a-longer-lease.md) and [a stuck follower](retries-hide-a-stuck-follower.md).
+
+**Tests.** `old_majorities::the_group_waits_for_the_shard_that_knows_better`, and [the script](../../testing/defects/restored-group-calls-a-sale-aborted.py).

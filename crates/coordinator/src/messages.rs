@@ -154,7 +154,7 @@ impl Coordinator {
         if let Some(decision_replica) = find(&mut self.decision_replicas, group) {
             decision_replica.handle_leads(leader, &mut self.shared);
         }
-        if self.shared.directory.learn(group, leader, self.shared.clock.now) {
+        if self.shared.directory.learn(group, leader) {
             self.gateway.handle_new_leader(group);
             if group == Topology::CATALOG {
                 self.shared.timestamp_client.handle_new_leader(self.shared.clock.now);

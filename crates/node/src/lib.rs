@@ -19,7 +19,8 @@ mod routing;
 mod surf;
 mod turns;
 
-use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{mem, sync::Arc, time::Duration};
 
 use ledgerline_coordinator::Coordinator;
 use ledgerline_model::layout::{ClusterVersion, Pool};
@@ -27,6 +28,7 @@ use ledgerline_model::{Group, GroupId, Invalid, NodeId, Topology};
 use ledgerline_protocol::{
     self as protocol, Clock, Moment, Outbox, Request, RequestId, Response, Tuning,
 };
+use ledgerline_replica::Round;
 pub use ledgerline_replica::{Done, Replica};
 use ledgerline_storage::{Disk, Fault, Job};
 
@@ -81,6 +83,7 @@ pub struct Node {
     turns: TurnLog,
     surf: Surf,
     digests: Digests,
+    unheard_vouches: BTreeMap<GroupId, (Asker, Round)>,
     clock_watch: ClockWatch,
     hypervisor: HypervisorWatch,
     newest_version: ClusterVersion,
@@ -152,6 +155,7 @@ impl Node {
             turns,
             surf: Surf::default(),
             digests,
+            unheard_vouches: BTreeMap::new(),
             clock_watch: ClockWatch::new(clock),
             hypervisor,
             newest_version: ClusterVersion::NEWEST,
@@ -275,6 +279,7 @@ impl Node {
     pub fn turn(&mut self, output: &mut Output) -> Result<Moment, Fault> {
         self.follow_layout(output).inspect_err(|fault| self.mark(fault))?;
         self.pursue_bequests(output);
+        self.confirm_vouches();
         self.placement.turn(&mut self.role, |to, group, signal| {
             output.messages.push((to, Message::Placement(group, signal)));
         });

@@ -1,4 +1,4 @@
-//! When a catalog whose machines have all rebooted may issue timestamps again.
+//! When a catalog, most of whose machines have rebooted, may issue timestamps again.
 //!
 //! Its disks may be from a backup. Its timestamps would then be below commits, which reads would miss,
 //! and it would have forgotten fences. A decision group that serves has held its own log against the

@@ -37,8 +37,10 @@ use crate::decision::roll_call::{RollCall, Trust};
 const ANNOUNCE_PERIOD: Duration = Duration::from_millis(500);
 /// Shards hear so many announcements in a row, and then only one in so many. Each wakes every shard's leader.
 const SHARDS_HEAR: u64 = 10;
-/// How often a leader that serves looks for members that have restarted. See `restarts`.
+/// How often a leader looks for members that have restarted. See `restarts`.
 const WATCH_PERIOD: Duration = Duration::from_millis(25);
+/// How often any replica then asks the shards that have yet to answer.
+const ASK_PERIOD: Duration = Duration::from_millis(75);
 
 pub struct DecisionReplica {
     pub replica: Replica,
@@ -56,6 +58,7 @@ pub struct DecisionReplica {
     lives: Vec<Life>,
     restarts: Restarts,
     watching: Every,
+    asking: Every,
     /// The highest timestamp that shards have named. Only a read may have had it.
     issued: Timestamp,
     /// The shards that have named a later term of this group while it was in use. Each is believed
@@ -85,6 +88,7 @@ impl DecisionReplica {
             lives: Vec::new(),
             restarts: Restarts::default(),
             watching: Every::new(WATCH_PERIOD),
+            asking: Every::new(ASK_PERIOD),
             issued: Timestamp::default(),
             believed: BTreeSet::new(),
             later_term: None,
@@ -169,8 +173,11 @@ impl DecisionReplica {
             }
         }
         self.answer_the_catalog(shared);
-        if self.watching.is_due(shared.clock.now) && self.is_serving(shared.clock.now) {
+        if self.watching.is_due(shared.clock.now) && !self.awaits_announcements() {
             self.note_restarts(shared);
+        }
+        if self.asking.is_due(shared.clock.now) {
+            self.ask_who_has_outlasted_them(shared);
         }
         if let Some(term) = self.replica.term().filter(|_| self.is_serving(shared.clock.now))
             && self.announcing.is_due(shared.clock.now)

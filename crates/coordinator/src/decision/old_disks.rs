@@ -4,7 +4,7 @@ use ledgerline_model::loss::Cause;
 use ledgerline_model::status::Halt;
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology};
 use ledgerline_protocol::{
-    FeedOffset, LayoutMark, Leader, Moment, Nonce, ShardMemory, ToCoordinator,
+    FeedOffset, LayoutMark, Leader, Moment, Nonce, ShardMemory, ToCoordinator, ToShard,
 };
 
 use super::DecisionReplica;
@@ -81,6 +81,7 @@ impl DecisionReplica {
         memory: ShardMemory,
         topology: &Topology,
     ) {
+        self.restarts.note_answer(shard, nonce, reached);
         let Some(roll_call) = self.roll_call.as_mut().filter(|it| it.nonce == nonce) else {
             return;
         };
@@ -200,10 +201,35 @@ impl DecisionReplica {
         self.replica.seen().iter().map(|it| (it.generation, it.life)).collect()
     }
 
-    /// The shards' leaders are asked to speak again, so that restarts do not add up over time.
+    /// Whether it looks for restarts only when a leader says that it serves. The restarts may have ended those.
+    pub(super) fn awaits_announcements(&self) -> bool {
+        let has_lost_its_leader =
+            matches!(self.trust, Trust::InUse) && self.replica.leader().is_none();
+        !self.replica.is_leader() && !has_lost_its_leader
+    }
+
     pub(super) fn note_restarts(&mut self, shared: &mut Shared) {
-        if self.restarts.note(&self.lives(), shared.clock.now) {
+        if self.restarts.note(&self.lives(), shared.nonce(Term::default())) {
             shared.topology.shards().iter().for_each(|shard| shared.directory.doubt(shard.id));
+            self.ask_who_has_outlasted_them(shared);
+        }
+    }
+
+    /// The shards' leaders are asked to speak again, so that restarts do not add up over time. Each keeps
+    /// only one question from this replica, so a roll call goes first.
+    pub(super) fn ask_who_has_outlasted_them(&mut self, shared: &mut Shared) {
+        let topology = shared.topology.clone();
+        for shard in topology.shards() {
+            let feed_end = self.state.feeds.end_of(shard.id, &topology);
+            if let Some(nonce) = self.restarts.question_for(shard.id, feed_end)
+                && self.roll_call.as_ref().is_none_or(|it| !it.is_asking(shard.id))
+            {
+                let leader = shared.directory.leader_of(shard.id);
+                let may_lead = |&member: &NodeId| leader.is_none_or(|it| it.node == member);
+                for member in shard.members.into_iter().filter(may_lead) {
+                    shared.send(member, ToShard::RollCall(self.replica.group(), nonce));
+                }
+            }
         }
     }
 
@@ -213,6 +239,7 @@ impl DecisionReplica {
         shared: &mut Shared,
     ) -> bool {
         self.note_restarts(shared);
-        shared.directory.last_led(shard).is_some_and(|it| !self.restarts.has_a_majority_since(it))
+        self.restarts
+            .has_outlasted_a_leader_of(shard, self.state.feeds.end_of(shard, &shared.topology))
     }
 }

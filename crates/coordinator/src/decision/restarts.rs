@@ -2,27 +2,67 @@
 //!
 //! It cannot if the group may be from the same backup. A replica that has run all along is no proof against that,
 //! since it may have been cut off. It takes that no majority has restarted since the shard last had a leader.
+//!
+//! A leader that was paused goes on saying that it leads. So after each restart the shards are asked as in a roll
+//! call, which a leader answers only once a majority has confirmed it, and with its place in the feed.
 
-use ledgerline_protocol::Moment;
+use std::collections::BTreeMap;
+
+use ledgerline_model::GroupId;
+use ledgerline_protocol::{FeedOffset, Nonce};
 
 /// A member's generation, and part of its process's random number.
 pub type Life = (u32, u16);
 
-/// By member: its life, and when this replica first saw that.
 #[derive(Default)]
-pub struct Restarts(Vec<(Life, Moment)>);
+pub struct Restarts {
+    /// By member: its life, and the number of the first question since this replica saw that.
+    lives: Vec<(Life, u64)>,
+    question: u64,
+    nonce: Option<Nonce>,
+    /// By shard: the last question that it has answered, and its place.
+    answers: BTreeMap<GroupId, (u64, FeedOffset)>,
+}
 
 impl Restarts {
     /// Returns whether any is new.
-    pub fn note(&mut self, lives: &[Life], now: Moment) -> bool {
+    pub fn note(&mut self, lives: &[Life], nonce: Nonce) -> bool {
+        if self.lives.iter().map(|it| &it.0).eq(lives) {
+            return false;
+        }
+        self.question += 1;
+        self.nonce = Some(Nonce { life: nonce.life ^ self.question, ..nonce });
         let since = |(member, &life): (usize, &Life)| {
-            self.0.get(member).copied().filter(|it| it.0 == life).unwrap_or((life, now))
+            self.lives
+                .get(member)
+                .copied()
+                .filter(|it| it.0 == life)
+                .unwrap_or((life, self.question))
         };
-        let latest = Vec::from_iter(lives.iter().enumerate().map(since));
-        std::mem::replace(&mut self.0, latest) != self.0
+        self.lives = lives.iter().enumerate().map(since).collect();
+        true
     }
 
-    pub fn has_a_majority_since(&self, then: Moment) -> bool {
-        self.0.iter().filter(|(_, since)| *since >= then).count() > self.0.len() / 2
+    /// `None` once the shard has answered with a place that the feed has reached.
+    pub fn question_for(&self, shard: GroupId, feed_end: FeedOffset) -> Option<Nonce> {
+        self.nonce.filter(|_| self.last_answered(shard, feed_end) != Some(self.question))
+    }
+
+    pub fn note_answer(&mut self, shard: GroupId, nonce: Nonce, reached: FeedOffset) {
+        if self.nonce == Some(nonce) {
+            self.answers.insert(shard, (self.question, reached));
+        }
+    }
+
+    pub fn has_outlasted_a_leader_of(&self, shard: GroupId, feed_end: FeedOffset) -> bool {
+        self.last_answered(shard, feed_end).is_some_and(|it| !self.has_a_majority_since(it))
+    }
+
+    fn last_answered(&self, shard: GroupId, feed_end: FeedOffset) -> Option<u64> {
+        self.answers.get(&shard).filter(|it| it.1 <= feed_end).map(|it| it.0)
+    }
+
+    fn has_a_majority_since(&self, question: u64) -> bool {
+        self.lives.iter().filter(|(_, since)| *since > question).count() > self.lives.len() / 2
     }
 }

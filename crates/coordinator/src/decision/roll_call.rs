@@ -5,7 +5,7 @@
 //! leader asks them. If one has logged more than there is, the leader *halts*: it serves nobody until an
 //! operator vouches. It tells its followers, so that its successor does not serve even for a moment.
 //!
-//! If the group has not served since all its machines booted, its leader waits for every answer. Otherwise
+//! If the group has not served since most of its machines booted, its leader waits for every answer. Otherwise
 //! a shard that is down must not hold up every outcome. So the first leader after a start serves after a
 //! moment, while it goes on asking. Later leaders do so at once, unless some member has restarted meanwhile.
 //!
@@ -204,6 +204,10 @@ impl RollCall {
     /// Whether it would wait without end for a layout that some node has named.
     pub fn lacks_a_layout(&self) -> bool {
         self.lacks_a_shard() || !self.later_layouts.is_empty() && !self.is_in_use
+    }
+
+    pub fn is_asking(&self, shard: GroupId) -> bool {
+        self.silent.contains_key(&shard)
     }
 
     pub fn note_missed_vouch(&mut self, shard: GroupId) {

@@ -146,6 +146,9 @@ impl Dates {
 
     pub fn hear(&mut self, coordinator: NodeId, unix_ms: u64, believed_ms: Option<u64>) {
         let mut offset = self.offset_of(unix_ms);
+        if self.has_just_leapt_to_join(coordinator, offset) {
+            return;
+        }
         let since = self.leaps.remove(&coordinator).map_or(self.now, |(_, since)| since);
         if let Some(&(before, _)) = self.heard.get(&coordinator)
             && offset > before.max(self.own) + JUMP_MS
@@ -156,6 +159,13 @@ impl Dates {
         self.heard.insert(coordinator, (offset, self.now));
         self.believed = self.believed.or(believed_ms.map(|it| self.offset_of(it)));
         self.sort();
+    }
+
+    /// That reading may have been on its way while the one clock was put right, and the other went wrong.
+    fn has_just_leapt_to_join(&self, coordinator: NodeId, offset: Offset) -> bool {
+        let before = self.step.as_ref().and_then(|it| it.others.get(&coordinator));
+        self.last_jump.is_some_and(|at| self.now - at <= BACKLOG)
+            && before.is_some_and(|&it| it.min(offset) >= self.own - JUMP_MS)
     }
 
     pub fn hear_of_log(&mut self, logged_ms: Option<u64>) {
@@ -401,6 +411,16 @@ mod tests {
             dates.hear(NodeId(1), WRONG_MS + at_ms - tick % 2, None);
         }
         assert_eq!(dates.for_a_deadline_ms(), Some(WRONG_MS + 59 * 250 - 1));
+    }
+
+    #[test]
+    fn a_wrong_reading_that_is_on_its_way_as_this_clock_leaps_makes_no_majority() {
+        let (mut dates, fast_ms) = (started(), WRONG_MS + 3_600_000);
+        dates.hear(NodeId(1), fast_ms, None);
+        dates.hear(NodeId(2), WRONG_MS, None);
+        dates.set_clock(Clock { unix_ms: fast_ms, ..Clock::default() });
+        (0..2).for_each(|node| dates.hear(NodeId(node), fast_ms, None));
+        assert!(dates.reached_ms() <= Some(WRONG_MS));
     }
 
     #[test]

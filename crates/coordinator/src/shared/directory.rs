@@ -23,7 +23,6 @@ const LOSSES_COUNT: u32 = 4;
 
 pub struct Directory {
     leaders: ByGroup<Option<Leader>>,
-    last_led: ByGroup<Option<Moment>>,
     /// The rounds since a decision leader last spoke. They are counted rather than
     /// timed, so that a node that was stalled blames nobody for it.
     silences: ByGroup<u32>,
@@ -38,7 +37,6 @@ pub struct Directory {
 impl Directory {
     pub fn new() -> Self {
         Self {
-            last_led: ByGroup::default(),
             silences: ByGroup::default(),
             unanswered: ByGroup::default(),
             leaders: ByGroup::default(),
@@ -55,11 +53,6 @@ impl Directory {
     /// Since a leader of the decision group last spoke.
     pub fn silence_of(&self, group: GroupId) -> Duration {
         ROUND * self.silences[group]
-    }
-
-    /// When the group's leader last spoke as such.
-    pub fn last_led(&self, group: GroupId) -> Option<Moment> {
-        self.last_led[group]
     }
 
     /// For clients, who choose their new ids by it. Requests still go to a leader that is silent.
@@ -84,7 +77,7 @@ impl Directory {
     }
 
     /// Returns whether that is news.
-    pub fn learn(&mut self, group: GroupId, leader: Leader, now: Moment) -> bool {
+    pub fn learn(&mut self, group: GroupId, leader: Leader) -> bool {
         let known = &mut self.leaders[group];
         let is_gone = self.silences[group] >= GONE_ROUNDS;
         // A term has a second leader only if the whole group has gone back to old disks.
@@ -95,7 +88,6 @@ impl Directory {
             self.lags[group] = Lag::default();
         }
         if *known == Some(leader) {
-            self.last_led[group] = Some(now);
             self.silences[group] = 0;
             self.unanswered[group] = 0;
         }

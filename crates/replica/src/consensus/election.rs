@@ -60,6 +60,8 @@ pub struct ElectionTimer {
     silent_ticks: usize,
     /// The lease that its earlier silences call for, times `FORGETTING_TICKS`.
     caution: usize,
+    /// The leader has gone on talking during this silence, but late.
+    is_leader_late: bool,
     /// Until it stands. This runs only while it has no leader.
     ticks_left: usize,
     rng: fastrand::Rng,
@@ -75,6 +77,7 @@ impl ElectionTimer {
             abstained_term: None,
             silent_ticks: 0,
             caution: 0,
+            is_leader_late: false,
             ticks_left,
             rng,
         }
@@ -83,12 +86,19 @@ impl ElectionTimer {
     /// A tick with a leader. Returns whether that has been silent for too long.
     pub fn tick_with_leader(&mut self, term: u64, silent_ticks: usize) -> bool {
         self.caution = self.caution.saturating_sub(1);
-        if silent_ticks < self.silent_ticks && term == self.term && self.elections == 0 {
+        let has_stumbled =
+            silent_ticks < self.silent_ticks && !std::mem::take(&mut self.is_leader_late);
+        if has_stumbled && term == self.term && self.elections == 0 {
             let lease = LONGEST_LEASE_TICKS.min(3 * self.silent_ticks);
             self.caution = self.caution.max(lease * FORGETTING_TICKS);
         }
         (self.term, self.elections, self.silent_ticks) = (term, 0, silent_ticks);
         silent_ticks >= LEASE_TICKS.max(self.caution / FORGETTING_TICKS)
+    }
+
+    /// A leader behind a queue is late in waves. It has not stumbled, and a longer lease would outlast each wave.
+    pub fn note_late_leader(&mut self) {
+        (self.caution, self.is_leader_late) = (0, true);
     }
 
     /// The elections that it took to get here say nothing about the next ones.

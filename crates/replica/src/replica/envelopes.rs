@@ -156,9 +156,7 @@ impl Replica {
         (link.fitness, link.is_hollow) = (envelope.fitness, envelope.fitness == Fitness::Hollow);
         self.note_holding(from, envelope.holding);
         self.is_excused |= envelope.is_excused;
-        if envelope.is_in_use {
-            self.note_in_use();
-        }
+        self.hear_of_use(from, envelope.is_in_use);
         Some(envelope.message)
     }
 

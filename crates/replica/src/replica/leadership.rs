@@ -281,6 +281,11 @@ impl Replica {
         let is_late_leader = lateness > TIMELY_TICKS && follows && message.term == raft.term();
         match message.msg_type {
             MessageType::MsgAppend | MessageType::MsgHeartbeat if is_late_leader => {
+                // One that was only stalled is late just once, as it wakes.
+                let earlier = self.ticks.saturating_sub(LEASE_TICKS as u64)..self.ticks;
+                if heard_late.is_some_and(|(at, _)| earlier.contains(&at)) {
+                    self.leadership.timer.note_late_leader();
+                }
                 *heard_late = Some((self.ticks, lateness));
                 raft.obey_only(message);
             }
@@ -375,6 +380,9 @@ impl Replica {
         assert!(std::mem::replace(&mut self.leadership.won_term, term) < term, "won twice");
         let tag = Tag::new(self.me, self.links[self.me.0].my_incarnation(), self.unix_ms);
         self.leadership.author = Author::new(tag);
+        if !self.are_enough_in_use() {
+            self.detector.suspend_use();
+        }
         // Its first check for a majority may come before their first answers can.
         for peer in self.peers().filter(|peer| self.links[peer.0].is_distant) {
             self.raft.presume_active(peer);

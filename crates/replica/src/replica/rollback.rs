@@ -7,7 +7,8 @@ use ledgerline_protocol::{Seen, probe};
 use ledgerline_storage::{Disk, Fault, Job, Lane, directory};
 
 use super::Replica;
-use crate::basics::{EntryId, Member};
+use crate::basics::{EntryId, Member, TICK};
+use crate::consensus::election::LEASE_TICKS;
 use crate::job::Finished;
 use crate::link::Link;
 use crate::message::Message;
@@ -168,10 +169,33 @@ impl Replica {
         }
     }
 
-    /// Whether the group has served since this machine booted, or has a member that never rebooted.
-    /// Until then all of its disks may be from one backup, which only other groups can tell.
+    /// Whether the group has served since this machine booted, or every majority has a member that says so.
+    /// Until then most of its disks may be from one backup, which only other groups can tell.
     pub fn is_in_use(&self) -> bool {
         self.detector.is_in_use()
+    }
+
+    pub(super) fn hear_of_use(&mut self, from: Member, is_in_use: bool) {
+        let link = &mut self.links[from.0];
+        let (life, earlier) = (link.their_incarnation(), link.in_use.map(|it| it.0));
+        link.in_use = (is_in_use || earlier == Some(life)).then_some((life, self.now));
+        let has_rebooted = earlier.is_some() && link.in_use.is_none();
+        if is_in_use && (self.raft.leader() == Some(from) || self.are_enough_in_use()) {
+            self.note_in_use();
+        } else if has_rebooted && self.is_leader() && !self.are_enough_in_use() {
+            // They may have had terms without it. Only a new leader holds its log against the other groups.
+            self.raft.step_down();
+            self.raft.drop_messages();
+            self.expect_no_leader();
+        }
+    }
+
+    /// Fewer may have been away while the others made commits, and then went back to old disks.
+    pub(super) fn are_enough_in_use(&self) -> bool {
+        // One that is silent may have rebooted since it spoke.
+        let words = self.peers().filter_map(|peer| self.links[peer.0].in_use);
+        let peers = words.filter(|&(_, at)| self.now - at <= TICK * LEASE_TICKS as u32);
+        peers.count() + usize::from(self.detector.has_been_in_use()) > self.group.members.minority()
     }
 
     /// An operator's word that the group may come into use without hearing from every other group. Each

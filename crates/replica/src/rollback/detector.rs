@@ -30,8 +30,10 @@ pub struct Detector {
     history: History,
     /// The last entry of the log that has been added to the history.
     outlined_index: u64,
-    /// Whether the group has served since this machine booted, or has a member that never rebooted.
+    /// Whether the group has served since this machine booted, or every majority has a member that says so.
     is_in_use: bool,
+    /// It has been elected, and too few of the others have borne that out.
+    is_use_suspended: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,7 +72,16 @@ impl Detector {
         history: History,
         is_in_use: bool,
     ) -> Self {
-        Self { me, size, is_shard, marks, history, outlined_index: 0, is_in_use }
+        Self {
+            me,
+            size,
+            is_shard,
+            marks,
+            history,
+            outlined_index: 0,
+            is_in_use,
+            is_use_suspended: false,
+        }
     }
 
     pub fn marks(&self) -> &Marks {
@@ -104,8 +115,16 @@ impl Detector {
         is_news
     }
 
+    pub fn has_been_in_use(&self) -> bool {
+        self.is_in_use || self.is_use_suspended
+    }
+
+    pub fn suspend_use(&mut self) {
+        self.is_use_suspended |= mem::take(&mut self.is_in_use);
+    }
+
     pub fn forget_use(&mut self) {
-        self.is_in_use = false;
+        (self.is_in_use, self.is_use_suspended) = (false, false);
     }
 
     pub fn claim_generation(&mut self, era: Term, unix_ms: u64) {

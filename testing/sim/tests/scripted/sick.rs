@@ -87,6 +87,28 @@ fn a_leader_behind_a_narrow_link_with_a_second_of_queue_is_replaced() -> Result<
     })
 }
 
+/// The queue empties whenever the shard stands still, so now and then a message is in time.
+#[test]
+fn a_leader_that_is_late_in_waves_earns_no_longer_lease() -> Result<()> {
+    for seed in 0..6 {
+        let mut script = Script::seeded(Setup::steady(Shape::default()), seed);
+        let (seats, node) = (script.group_of(SEATS[0]), SEATS[0]);
+        let before = script.term(SEATS[1], seats);
+        let bottleneck = Bottleneck { node, per_byte: us(1), longest: ms(1_000) };
+        for sale in 0..2_000 {
+            if sale == 1_000 {
+                script.cluster.network.narrow(Some(bottleneck));
+            }
+            let seat = ops::put("block", &sale.to_string(), &noise(1_000, sale));
+            let ask = script.transaction(vec![seat]);
+            script.send(C1, ask, BOUND);
+            script.run_for(ms(1));
+        }
+        ensure!(script.term(SEATS[1], seats) > before, "with seed {seed} it still leads");
+    }
+    Ok(())
+}
+
 #[test]
 fn a_busy_decision_leader_with_a_twelfth_of_a_core_is_replaced() -> Result<()> {
     let mut setup = Setup::steady(Shape::default());
