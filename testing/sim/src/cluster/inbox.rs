@@ -20,6 +20,7 @@ const MESSAGES_PER_TURN: u64 = 4_096;
 const REQUESTS_PER_TURN: u64 = 1_024;
 const URGENT_RESOLVES: u64 = 512;
 const QUEUED_REQUESTS: u64 = 32_768;
+const KEPT_PLACES: usize = 16;
 
 pub enum Input {
     Message(NodeId, Message),
@@ -67,6 +68,8 @@ impl Inbox {
     /// One turn's inputs, in the order in which they came. A client's request has what is left of
     /// its timeout, which may be nothing.
     pub fn take(&mut self, now: Time) -> Vec<Input> {
+        // Tests count this as the node's memory, so it keeps no room from an earlier burst.
+        self.waiting.shrink_to(KEPT_PLACES);
         let peers = self.counts.keys().filter(|it| matches!(it, Source::Peer(_))).count();
         let mut shares = self.counts.clone();
         for (source, share) in &mut shares {

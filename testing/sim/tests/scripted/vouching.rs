@@ -158,8 +158,10 @@ fn a_shard_that_needed_no_flag_halts_and_can_still_have_its_disks_back() -> Resu
     }
     SEATS.into_iter().for_each(|node| script.cluster.start(node));
     script.run_for(ms(2_000));
-    // The third began a term while the others were away, so an operator must choose.
-    script.expect_a_choice(a, seats);
+    // The third began a term while the others were away, but served nobody.
+    let is_forked =
+        |node| script.cluster.replica(node, seats).is_none_or(|it| it.storage.is_forked);
+    ensure!(!SEATS.into_iter().any(is_forked), "an operator is asked to choose");
     script.cluster.admin(a, Admin::Vouch(seats));
     script.wait(ms(5_000), |sim| sim.cluster.leader(seats).context("nobody serves"))?;
     script.finds_sold(&["1"])
