@@ -6,6 +6,6 @@
 
 **Cause.** The third replica was elected and halted, and counted its entry as served on its own word that its group was in use.
 
-**Fix.** [One member's word is not enough](restored-group-calls-a-sale-aborted.md). It costs a shard nothing. If the third never logged that its entry was replicated, the others still wait for that entry, until a `vouch --even-if-behind`.
+**Fix.** [One member's word is not enough](restored-group-calls-a-sale-aborted.md). It costs a shard nothing. The third gives way once it compares outlines, so a quiet log now records its outline even while no mark moves.
 
 **Test.** `old_majorities::a_term_that_served_nobody_is_no_second_history`.

@@ -51,6 +51,8 @@ pub struct Persistence {
 struct Logged {
     end: Position,
     marks: Marks,
+    /// The last index that is known to be replicated.
+    outlined: Option<u64>,
 }
 
 impl Persistence {
@@ -58,7 +60,7 @@ impl Persistence {
     pub fn new(last_frame: u64, end: Position, marks: Marks, is_sound: bool) -> Self {
         let witnessed_from = is_sound.then_some(0);
         let (waiting, write_began, write_ended) = Default::default();
-        let found = Logged { end, marks };
+        let found = Logged { end, marks, outlined: None };
         Self {
             waiting,
             needed_frame: last_frame,
@@ -175,7 +177,10 @@ impl Replica {
         let Persistence { write_ended, written, .. } = &self.persistence;
         // The others' marks never stop moving, and would fill the disk of a log that cannot be reused.
         let has_room = !self.room.is_short() || !self.log.is_outgrowing_its_file();
-        let has_news = written.marks != *self.detector.marks() && has_room;
+        // Until the group is in use no mark moves, and only the outline can show a fork after a restart.
+        let outlined = self.detector.history().reach().end();
+        let has_outlined = !self.is_in_use() && written.outlined.is_some_and(|it| it < outlined);
+        let has_news = (written.marks != *self.detector.marks() || has_outlined) && has_room;
         // A shard's log is not quiet merely because it is between two batches of a stream.
         let usual_gap = if self.is_streaming() { timing::SHARD_LOGS_AFTER } else { Duration::ZERO };
         self.now >= *write_ended + usual_gap + MARKS_AFTER && has_news
@@ -229,8 +234,11 @@ impl Replica {
         };
         self.spawn(job, |()| Finished::Frame);
         self.persistence.write_began = self.now;
-        self.persistence.written =
-            Logged { end: self.raft.store().end(), marks: *self.detector.marks() };
+        self.persistence.written = Logged {
+            end: self.raft.store().end(),
+            marks: *self.detector.marks(),
+            outlined: Some(self.detector.history().reach().end()),
+        };
         if has_news {
             self.persistence.last_batch_bytes = bytes;
         }
