@@ -416,11 +416,13 @@ mod tests {
     #[test]
     fn a_wrong_reading_that_is_on_its_way_as_this_clock_leaps_makes_no_majority() {
         let (mut dates, fast_ms) = (started(), WRONG_MS + 3_600_000);
+        let (now, unix_ms) = (Moment(3_000_000), WRONG_MS + 3_000);
+        dates.set_clock(Clock { now, unix_ms, ..Clock::default() });
+        [0, 2].into_iter().for_each(|node| dates.hear(NodeId(node), unix_ms, None));
         dates.hear(NodeId(1), fast_ms, None);
-        dates.hear(NodeId(2), WRONG_MS, None);
-        dates.set_clock(Clock { unix_ms: fast_ms, ..Clock::default() });
+        dates.set_clock(Clock { now, unix_ms: fast_ms, ..Clock::default() });
         (0..2).for_each(|node| dates.hear(NodeId(node), fast_ms, None));
-        assert!(dates.reached_ms() <= Some(WRONG_MS));
+        assert!(dates.reached_ms() <= Some(unix_ms));
     }
 
     #[test]

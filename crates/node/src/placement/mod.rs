@@ -281,7 +281,7 @@ impl Placement {
                 let excused =
                     Duration::from_millis(held_ms.into()) + self.cpu.own_share_of_round_trip();
                 let took = (self.now - sent).saturating_sub(excused);
-                let took = took.min(LONGEST_ROUND_TRIP);
+                let (sent, took) = (sent.min(self.now), took.min(LONGEST_ROUND_TRIP));
                 self.prober.note_pong(group, from, Pong { leads, sent, took, disk_ms });
             }
             (Signal::Compare { round, thorough, with_reads, suspects }, Some(replica))

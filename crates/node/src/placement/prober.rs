@@ -57,6 +57,8 @@ struct Answers {
     lag: Lag,
     /// By member: the last round in which it was pinged.
     pinged: [u64; Membership::MOST],
+    /// By member: when the latest ping that it has answered was sent.
+    answered: [Moment; Membership::MOST],
     /// The last round for which its answers were presumed, unless its leader has spoken since.
     presumed: Option<u64>,
     /// The last round in which it was suspected.
@@ -220,6 +222,11 @@ impl Prober {
         let Pong { leads, sent, took, disk_ms } = pong;
         let Some(seat) = group.members.iter().position(|&member| member == from) else { return };
         let answers = &mut self.answers[group.id];
+        // One that has been overtaken says nothing of the link as it is now.
+        if sent < answers.answered[seat] {
+            return;
+        }
+        answers.answered[seat] = sent;
         let echo = Echo { round: self.round, took, disk_ms };
         answers.members[seat] = answers.members[seat].max(echo);
         if leads {
@@ -347,6 +354,16 @@ mod tests {
         assert_eq!(prober.round_trips(shard, &topology), ms(2 + 3));
         (0..2).for_each(|_| prober.begin_round());
         assert_eq!(prober.round_trips(shard, &topology), ms(0), "old answers say nothing");
+    }
+
+    #[test]
+    fn a_pong_that_has_been_overtaken_shows_nothing() {
+        let (topology, mut prober) = (topology(), Prober::new());
+        let (shard, group) = (&topology.shards()[0], &topology.decision_groups()[0]);
+        prober.note_pong(group, group.members[0], Pong { sent: Moment(1), ..pong(true, 0) });
+        (0..FRESH_ROUNDS).for_each(|_| prober.begin_round());
+        prober.note_pong(group, group.members[0], pong(true, 900));
+        assert_eq!(prober.gaps(shard, &topology, FRESH_ROUNDS).leaders, 2);
     }
 
     #[test]
