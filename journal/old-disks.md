@@ -85,7 +85,7 @@ The page was followed again near the end, by somebody who had not written it, wi
 
 Not followed: `ssh`, `scp`, `systemctl`, new keys and tokens, `--even-if-torn`, `--even-if-behind`, a last replica that is still copying, and a commit that comes out differently.
 
-## What provably remains
+## What remains
 
 - [A snapshot that nobody present saw go further](bugs/unseen-snapshot.md#what-remains), in a group of odd size, under the assumptions on its page.
 - [A majority of old disks that nothing contradicts](bugs/unnoticed-old-majority.md).

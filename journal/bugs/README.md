@@ -245,7 +245,9 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [late-copy-removes-a-kept-host](late-copy-removes-a-kept-host.md): A late copy of an order undid the order after it
 - [late-leader-earns-a-longer-lease](late-leader-earns-a-longer-lease.md): A leader that was late in waves earned a longer lease
 - [late-word-clears-a-restored-group](late-word-clears-a-restored-group.md): A paused leader's word let a restored shard be refounded
+- [leaps-outrun-a-restored-group](leaps-outrun-a-restored-group.md): Leaps outran a restored group
 - [lone-newcomer-passes-for-rebooted](lone-newcomer-passes-for-rebooted.md): A lone newcomer passed for rebooted
+- [loss-goes-unreported](loss-goes-unreported.md): A wrong vouch for a reboot left no record
 - [mirror-dies-of-the-databases-encoding](mirror-dies-of-the-databases-encoding.md): The mirror died of the database's encoding
 - [missed-vouch-is-forgiven](missed-vouch-is-forgiven.md): A missed vouch was forgiven
 - [move-and-faults-strand-a-group](move-and-faults-strand-a-group.md): A newcomer waited for an entry that nobody had

@@ -8,6 +8,12 @@
 So a rebooted decision group [listens](slow-start-skips-the-listening.md) for 1.5 s before it answers for earlier ids, and stops whenever one of them is heard. An id that was asked about in between has been aborted.
 On a secure cluster, a node of a later host is believed only with a [ticket](../a-layout-in-the-catalog.md#nodes-that-the-coordinators-have-forgotten). One that has lost its tickets cannot be told from a stranger, and counts as silent.
 
-**Towards a fix.** Waiting for such nodes would stop for good a cluster that has none. No other way has been tried.
+**Tried in [a model](../../testing/models/restored.py).** Answering only once the shard has logged the commit saves every other store's sale, but not this one.
+
+**Why no rule in the nodes is enough.** Assume that every node that answers is from before the `store add`, that no other is heard, and that `resolve` names only an id.
+Take a second history, with a power cut at the time of the backup, and a client whose request under that id never arrived. The nodes' disks, clocks and messages are the same in both.
+In the second, the id is promised an outcome within five seconds, and that can only be "aborted". Nobody else has tried to refute this.
+
+**Left to try.** Drop the last assumption: a client that sends the latest timestamp or layout that it has seen would expose the old disks, unless it has restarted too.
 
 **Expected to fail:** `reshaping::an_added_stores_sale_survives_though_only_its_silent_nodes_know_of_it`.

@@ -1,11 +1,17 @@
-# A wrong vouch for a reboot leaves no record
+# A wrong vouch for a reboot left no record
 
-**Open.** It is what [the record of losses](vouched-cluster-hides-partial-sales.md) left out.
+**Found** by reading: [the record of losses](vouched-cluster-hides-partial-sales.md) left it out.
 
-**How it shows.** An operator says that some machines only rebooted, though their disks are old, and no node that knows better answers. Commits are gone, and `status` lists no loss.
+**How it showed.** An operator said that a decision group had only rebooted, though its disks were old and the shard that knew better was away. Commits were gone, and `status` listed no loss.
 
-**Cause.** Every node within reach has the same bytes as after a vouch that was true.
+**Cause.** Every node within reach has the same bytes as after a vouch that was true, so none was recorded.
 
-**Not tried.** To record a possible loss after every such vouch would show it, but also end each ordinary power cut with exit status 4 and an alert, which the manual says it does not.
+**Fix.** From cluster version 16, a vouch that ends a decision group's roll call records a possible loss, `unasked_shard`. After any other vouch for a reboot the shards are still heard, so an ordinary power cut records none.
+If they know no better, that is [another bug](unnoticed-old-majority.md).
 
-**Test.** The expected failure `open::vouches::a_vouch_that_wrongly_said_rebooted_is_reported`.
+To record the existing `unconfirmed_disk` needed no new version. But that expires the feed's cursors and breaks the archive, which would lose changes after a true vouch. Readers ignore the new cause.
+So they learn of a wrong vouch only when the shard returns, the group halts, and that loss is accepted.
+
+**Cost.** After such a vouch, even a true one, `status` exits with 4 and the alert fires until the record is cleared.
+
+**Test.** `old_majorities::a_vouch_that_wrongly_said_rebooted_is_reported`.

@@ -1,11 +1,23 @@
 # A catalog on old disks changes a snapshot that has been read
 
-**Open.** It was first filed under [unnoticed-old-majority](unnoticed-old-majority.md).
+**Fixed in part.** It was first filed under [unnoticed-old-majority](unnoticed-old-majority.md).
 
-**How it shows.** The catalog is put back on old disks. A later commit then appears in a snapshot that had been read without it. By [the design](../a-whole-group-on-old-disks.md), reads can also miss commits after a vouch, or if one member never rebooted, and revoked tokens can come back. Those have no test here.
+**How it showed.** The catalog was put back on old disks. A later commit then appeared in a snapshot that had been read without it.
 
-**Cause.** A read is not logged, so once every node that saw its timestamp has restarted, a restored catalog can issue lower ones.
+**Cause.** A read is not logged, so once every node that saw its timestamp had restarted, a restored catalog could issue lower ones.
 
-**Towards a fix.** Nothing has been built. [Recovery](../../docs/recovery.md#a-whole-group-on-old-disks) has the steps to take by hand.
+**Fix.** When a decision leader hears of a new term of the catalog, it fetches a timestamp and logs that as a watermark (`follow_the_catalog`). A rebooted catalog already asks each group for its newest, and so moves beyond the term.
 
-**Expected to fail:** `forgotten::a_snapshot_outlasts_a_restored_catalog_though_nobody_remembers_it`.
+**Cost.** One small entry in each idle decision group for each election of the catalog. Nobody waits for it.
+
+**Test.** `forgotten::a_snapshot_outlasts_a_restored_catalog_though_nobody_remembers_it`.
+
+## What remains
+
+- **A term that no decision group could log**, or in the moment before one has. [The model](../../testing/models/restored.py) shows that gap, and none if the catalog issues no timestamp until a group has logged its term.
+  That is left to build. The record must name the leader's nonce, or the catalog would take its own term for a repeat. It costs a sync in each failover, and all reads while no decision group serves.
+- By [the design](../a-whole-group-on-old-disks.md), reads can miss commits after a vouch, and revoked tokens can come back. Nothing has been tried for those, and they have no test here.
+
+[Recovery](../../docs/recovery.md#a-whole-group-on-old-disks) has the steps to take by hand.
+
+**Expected to fail:** `forgotten::so_does_one_that_was_read_while_no_decision_group_could_log`.

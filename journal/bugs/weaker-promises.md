@@ -5,7 +5,7 @@
 | | subject | state |
 |---|---|---|
 | S1 | Two bad disks of five | [Fixed](two-old-disks-of-five.md). |
-| S2 | A whole group on old disks | [Fixed](restored-group-answers-too-soon.md) where anybody knows better. Otherwise [impossible](unnoticed-old-majority.md). [A stall](restored-group-forgets-a-fence.md) after such a restore is open. |
+| S2 | A whole group on old disks | [Fixed](restored-group-answers-too-soon.md) where anybody knows better. Otherwise [open](unnoticed-old-majority.md). [A stall](restored-group-forgets-a-fence.md) after such a restore is open. |
 | S3 | A majority lose or damage their disks | Logs [are scrubbed](log-is-never-scrubbed.md), and what remains [is kept](short-logs-delete-table.md). Damage can still go unseen for a day, and three partly damaged copies are not pieced together: a missing feature. |
 | S4 | Nothing checks the operator's `vouch` | It [refuses a broken log](damaged-last-frame-passes-for-torn.md), and any risk [that its flags do not accept](vouch-needs-no-flag.md). [An erased last write](erased-last-frame.md) was called impossible to allow for, wrongly. |
 | S5 | Resumed snapshots, stale witnesses, disks that lie | [Fixed](resumed-snapshot.md) where a node that it talks to has evidence. Otherwise [fixed for a shard's votes, and open for the logs of odd groups](unseen-snapshot.md). |

@@ -50,7 +50,7 @@ impl Coordinator {
         match (group, &mut self.catalog) {
             (Topology::CATALOG, Some(it)) => it.excuse_silent_groups(),
             _ => find(&mut self.decision_replicas, group)
-                .is_some_and(DecisionReplica::excuse_silent_shards),
+                .is_some_and(|it| it.excuse_silent_shards(&self.shared.topology)),
         }
     }
 }

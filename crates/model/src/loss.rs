@@ -42,6 +42,9 @@ pub enum Cause {
     Diverged {
         transaction: TxnId,
     },
+    /// An operator has said that a decision group only rebooted, and some shard could not confirm it.
+    /// Nothing is lost if that was true, so feeds and archives go on.
+    UnaskedShard,
 }
 
 impl Cause {
@@ -55,6 +58,10 @@ impl Cause {
             }
             Self::UnconfirmedDisk => {
                 "went on from a disk that may be old, and may lack commits".into()
+            }
+            Self::UnaskedShard => {
+                "went on without hearing every shard, and lacks commits if its disks were old"
+                    .into()
             }
             Self::BrokenWrite => {
                 "went on without a broken write, which may have held commits".into()

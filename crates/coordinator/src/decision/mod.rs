@@ -64,10 +64,12 @@ pub struct DecisionReplica {
     /// The shards that have named a later term of this group while it was in use. Each is believed
     /// only once, or one that lies could depose every leader.
     believed: BTreeSet<GroupId>,
-    /// The latest such term, until this replica has moved on to it.
+    /// The latest such term, or that of a leap, until this replica has moved on to it.
     later_term: Option<Term>,
     /// A shard has named that term since the roll call. It is believed if this replica still leads after that round.
     ignored: Option<(Round, GroupId, Term)>,
+    /// An operator has had it go on without commits that a shard has.
+    reuses_places: bool,
     /// When the horizon last moved here.
     last_tick: Option<Moment>,
     questions: Questions,
@@ -93,6 +95,7 @@ impl DecisionReplica {
             believed: BTreeSet::new(),
             later_term: None,
             ignored: None,
+            reuses_places: false,
             roll_call: None,
             replica,
             state: State::new(topology),
@@ -144,6 +147,7 @@ impl DecisionReplica {
 
     pub fn turn(&mut self, shared: &mut Shared) -> Result<(), Fault> {
         self.heed_an_ignoring_shard();
+        self.believe_accepted_leap();
         if self.roll_call.as_ref().is_none_or(RollCall::may_step_down)
             && let Some(term) = self.later_term.take()
         {
@@ -169,7 +173,7 @@ impl DecisionReplica {
         if let Some(roll_call) = &mut self.roll_call {
             roll_call.turn(&self.state.feeds, &self.replica, shared);
             if roll_call.has_outlived_its_vouch() {
-                (self.trust, self.roll_call) = (Trust::InUse, None);
+                self.end_vouch();
             }
         }
         self.answer_the_catalog(shared);

@@ -1,5 +1,6 @@
 //! Whether the group may have gone back to old disks: what feeds its [roll call](super::roll_call), and the catalog's.
 
+use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::loss::Cause;
 use ledgerline_model::status::Halt;
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology};
@@ -15,6 +16,8 @@ use crate::decision::roll_call::{RollCall, Trust};
 
 /// How far ahead of its own log a decision group believes a shard about a term. A shard may lie, and terms can run out.
 const BELIEVED_TERMS: u64 = 4_096;
+/// The same once an operator has accepted that the log lacks vouches, of which there may be any number.
+const LEAPT_TERMS: u64 = 1 << 32;
 
 impl DecisionReplica {
     /// Whether it leads, but must answer nobody.
@@ -35,14 +38,34 @@ impl DecisionReplica {
             if roll_call.lacks_a_layout() {
                 self.replica.excuse();
             }
+            self.reuses_places |= roll_call.is_behind_a_shard();
             roll_call.accept_loss();
             self.trust = Trust::Vouched;
         }
     }
 
-    pub fn excuse_silent_shards(&mut self) -> bool {
+    /// No shard is ahead any more, so their places may again match the disks that were lost. A leap in the
+    /// term contradicts those. Until now, it could have elected a leader that would halt.
+    pub(super) fn end_vouch(&mut self) {
+        self.believe_accepted_leap();
+        (self.trust, self.roll_call) = (Trust::InUse, None);
+        if std::mem::take(&mut self.reuses_places) {
+            self.later_term = self.later_term.max(Some(self.replica.term_after_a_leap()));
+        }
+    }
+
+    pub(super) fn believe_accepted_leap(&mut self) {
+        self.later_term =
+            self.later_term.max(self.roll_call.as_mut().and_then(RollCall::take_accepted_leap));
+    }
+
+    pub fn excuse_silent_shards(&mut self, topology: &Topology) -> bool {
         let was_waiting = self.roll_call.as_mut().is_some_and(RollCall::excuse_the_silent);
         if was_waiting {
+            // Only the shards that it goes on without could have told a reboot from old disks.
+            if topology.layout().versions.active >= ClusterVersion::UNASKED_SHARDS {
+                self.replica.note_loss(Cause::UnaskedShard);
+            }
             self.replica.keep_set_aside();
             self.replica.note_in_use();
         }
@@ -100,7 +123,11 @@ impl DecisionReplica {
             self.issued.max(memory.issued.max(memory.layout.version).min(Timestamp(furthest)));
         let term = memory.group_term.min(Term(nonce.term.0 + BELIEVED_TERMS));
         let has_leapt = self.replica.has_missed_a_vouch(memory.group_term);
-        self.roll_call.iter_mut().filter(|_| has_leapt).for_each(|it| it.note_missed_vouch(shard));
+        let leap = memory.group_term.min(Term(nonce.term.0 + LEAPT_TERMS));
+        self.roll_call
+            .iter_mut()
+            .filter(|_| has_leapt)
+            .for_each(|it| it.note_missed_vouch(shard, leap));
         // Until then a shard could hold the group up anyway, by its silence.
         if !self.replica.is_in_use() && term > nonce.term && !has_leapt {
             self.replica.hear_of_term(term);

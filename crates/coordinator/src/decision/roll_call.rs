@@ -88,6 +88,8 @@ pub struct RollCall {
     lacks_a_shard: bool,
     /// A shard that has heard of a term from after a vouch, of which this leader knows nothing.
     missed_a_vouch: Option<GroupId>,
+    /// The latest such term.
+    leap: Option<Term>,
     is_vouched: bool,
 }
 
@@ -142,6 +144,7 @@ impl RollCall {
             named_by_others: shared.forgotten,
             lacks_a_shard: false,
             missed_a_vouch: None,
+            leap: None,
             by_replica: BTreeMap::new(),
             finding,
             unfenced: BTreeMap::new(),
@@ -210,8 +213,13 @@ impl RollCall {
         self.silent.contains_key(&shard)
     }
 
-    pub fn note_missed_vouch(&mut self, shard: GroupId) {
+    pub fn note_missed_vouch(&mut self, shard: GroupId, term: Term) {
         self.missed_a_vouch = Some(shard);
+        self.leap = self.leap.max(Some(term));
+    }
+
+    pub fn take_accepted_leap(&mut self) -> Option<Term> {
+        self.leap.take_if(|_| self.is_vouched)
     }
 
     fn silent_spares(&self) -> impl Iterator<Item = NodeId> {
@@ -262,8 +270,16 @@ impl RollCall {
 
     /// Whether some node knows of commits, a layout or a vouch that the group's disks lack.
     pub fn is_contradicted(&self) -> bool {
-        let is_one_ahead = self.silent.values().any(|&tally| tally == Tally::OneIsAhead);
-        !self.is_vouched && (is_one_ahead || self.lacks_a_layout() || self.missed_a_vouch.is_some())
+        !self.is_vouched
+            && (self.is_one_ahead() || self.lacks_a_layout() || self.missed_a_vouch.is_some())
+    }
+
+    fn is_one_ahead(&self) -> bool {
+        self.silent.values().any(|&tally| tally == Tally::OneIsAhead)
+    }
+
+    pub fn is_behind_a_shard(&self) -> bool {
+        self.finding.is_some() || self.is_one_ahead()
     }
 
     pub fn has_found_nothing(&self) -> bool {

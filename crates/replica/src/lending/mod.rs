@@ -201,7 +201,7 @@ impl Lender {
                 self.loans.end(reader);
                 Err(Lent::NotKept)
             }
-            Borrow::Losses => Err(Lent::Losses(losses.all().collect())),
+            Borrow::Losses => Err(Lent::Losses(losses.for_readers().collect())),
         }
     }
 }

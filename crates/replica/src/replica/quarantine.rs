@@ -18,7 +18,7 @@ impl Replica {
 
     /// Of every loss that the group has gone on from, cleared or not.
     pub fn accepted_losses(&self) -> impl Iterator<Item = AcceptedLoss> {
-        self.losses.all()
+        self.losses.for_readers()
     }
 
     pub fn clear_loss(&mut self, id: u32) {

@@ -11,6 +11,7 @@ use super::Replica;
 use crate::basics::{Member, Position, TICK};
 use crate::consensus::election::LEASE_TICKS;
 use crate::message::Message;
+use crate::rollback::history::LEAPS;
 use crate::rollback::rejoin::{AfterRound, Answer, Answerer, Asker};
 
 /// A minute.
@@ -55,6 +56,10 @@ impl Replica {
     /// Whether a term in which the group is known to have served shows that this log parted from another at a vouch.
     pub fn has_missed_a_vouch(&self, Term(served): Term) -> bool {
         self.detector.history().has_missed_a_vouch(served)
+    }
+
+    pub fn term_after_a_leap(&mut self) -> Term {
+        Term(self.raft.term() + self.rng.u64(LEAPS))
     }
 
     /// Vouches only if the replica has lost data, every other has answered, and one that has lost none has

@@ -74,7 +74,12 @@ impl Losses {
         Ok(losses)
     }
 
-    pub fn all(&self) -> impl Iterator<Item = AcceptedLoss> {
+    /// Those that readers of the log must not pass over, cleared or not.
+    pub fn for_readers(&self) -> impl Iterator<Item = AcceptedLoss> {
+        self.all().filter(|it| it.loss.cause != Cause::UnaskedShard)
+    }
+
+    fn all(&self) -> impl Iterator<Item = AcceptedLoss> {
         self.notes.values().filter_map(|note| {
             let Note::Accepted(loss) = *note else { return None };
             let is_cleared = self.notes.contains_key(&Note::Cleared(loss.id).file_name());

@@ -135,9 +135,7 @@ fn a_vouch_does_not_excuse_a_later_loss() -> Result<()> {
 }
 
 /// The same, but the shard's leader restarts too. A read is not logged, so nobody remembers it.
-// Known issue: restored-catalog-changes-snapshots
 #[test]
-#[should_panic(expected = "the snapshot has changed")]
 fn a_snapshot_outlasts_a_restored_catalog_though_nobody_remembers_it() {
     let mut script = Script::new();
     let read = |script: &mut Script, snapshot| {
@@ -151,6 +149,30 @@ fn a_snapshot_outlasts_a_restored_catalog_though_nobody_remembers_it() {
     let first = read(&mut script, None);
     script.restart(&SEATS);
     script.swap(Topology::CATALOG, backup, Cluster::cut_power);
+    script.run_for(ms(2_000));
+    script.sell_seat("2").unwrap();
+    script.restart_leaders(Topology::CATALOG, 5).unwrap();
+    let second = read(&mut script, Some(first.snapshot));
+    assert!(first.results == second.results, "the snapshot has changed");
+}
+
+// Known issue: restored-catalog-changes-snapshots
+#[test]
+#[should_panic(expected = "the snapshot has changed")]
+fn so_does_one_that_was_read_while_no_decision_group_could_log() {
+    let mut script = Script::new();
+    let read = |script: &mut Script, snapshot| {
+        let ask = Ask::Read(ReadRequest { snapshot, reads: vec![ops::get("block", "2")] });
+        let Some(Response::Read(read)) = script.call(C0, ask, ms(1_000)) else { panic!("no read") };
+        read
+    };
+    let backup = script.back_up(Topology::CATALOG);
+    script.hold(|_, message| message.is_within(GROUP));
+    script.restart_leaders(Topology::CATALOG, 4).unwrap();
+    let first = read(&mut script, None);
+    script.restart(&SEATS);
+    script.swap(Topology::CATALOG, backup, Cluster::cut_power);
+    script.lose_held();
     script.run_for(ms(2_000));
     script.sell_seat("2").unwrap();
     script.restart_leaders(Topology::CATALOG, 5).unwrap();

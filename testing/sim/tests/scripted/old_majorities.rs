@@ -1,11 +1,11 @@
-//! Most of a decision group goes back to old disks, beside a member that was down but never rebooted.
+//! Most of a decision group goes back to old disks.
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_model::{GroupId, NodeId, Topology, TxnId};
 use ledgerline_protocol::{Admin, Response};
-use ledgerline_sim::{clients::ops, ms};
+use ledgerline_sim::{clients::ops, cluster::Cluster, ms};
 
-use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
+use crate::{C0, C1, C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script};
 
 const DECISION: GroupId = GroupId(1);
 const SHARD: GroupId = GroupId(2);
@@ -147,4 +147,77 @@ fn a_leader_that_slept_while_its_followers_went_back_denies_no_sale() -> Result<
         script.denies_no_sale(id).with_context(|| format!("seats away: {are_seats_away}"))?;
     }
     Ok(())
+}
+
+#[test]
+fn a_group_from_before_many_vouches_sells_once_the_loss_is_accepted() -> Result<()> {
+    let mut script = Script::new();
+    let backup = script.back_up(DECISION);
+    for _ in 0..8 {
+        [C0, C1, C2].into_iter().for_each(|node| script.cluster.cut_power(node));
+        [C0, C2].into_iter().for_each(|node| script.cluster.start(node));
+        script.run_for(ms(500));
+        script.vouch_for_rebooted(&[C0, C2]);
+        script.cluster.start(C1);
+        script.run_for(ms(3_000));
+    }
+    script.swap(DECISION, backup, Cluster::cut_power);
+    for _ in 0..3 {
+        script.run_for(ms(2_000));
+        script.vouch(DECISION);
+    }
+    script.sell_seat("1").map(drop)
+}
+
+/// Each history has one sale, so the seats' place in the feed is the same in both.
+fn denies_no_sale_once_lost_disks_are_back(restarted: &[NodeId]) -> Result<()> {
+    let mut script = Script::new();
+    let backup = script.back_up(DECISION);
+    script.sell_seat("1")?;
+    let lost = script.swap(DECISION, backup, Cluster::cut_power);
+    script.vouch_once_halted(DECISION)?;
+    script.restart(&SEATS);
+    script.vouch_once_halted(SHARD)?;
+    let sale = script.sell_seat("2")?;
+    script.run_for(ms(1_000));
+    [C0, C1, C2].into_iter().for_each(|node| script.cluster.cut_power(node));
+    script.restart(restarted);
+    script.swap(DECISION, lost, Cluster::cut_power);
+    script.run_for(ms(2_000));
+    script.denies_no_sale(sale)
+}
+
+#[test]
+fn disks_from_before_an_accepted_loss_deny_no_later_sale() -> Result<()> {
+    denies_no_sale_once_lost_disks_are_back(&[])
+}
+
+// Known issue: merge-hides-a-gap
+#[test]
+#[should_panic(expected = "it was told Some(Decided(Aborted")]
+fn nor_do_they_if_every_store_has_restarted() {
+    denies_no_sale_once_lost_disks_are_back(&[SEATS, PAYMENTS, ORDERS].concat()).unwrap();
+}
+
+#[test]
+fn a_vouch_that_wrongly_said_rebooted_is_reported() {
+    let mut script = Script::new();
+    script.cluster.crash(C1);
+    script.sell_seat("0").unwrap();
+    script.run_for(ms(500));
+    let backups =
+        [C0, C2].map(|it| script.cluster.host(it).drive.state().directory(DECISION).copy());
+    let sale = script.sell_seat("1").unwrap();
+    script.cluster.has_lost_data = true;
+    SEATS.into_iter().chain([C0, C1, C2]).for_each(|node| script.cluster.cut_power(node));
+    for (node, files) in [C0, C2].into_iter().zip(backups) {
+        script.cluster.swap_files(node, DECISION, files);
+    }
+    [C0, C1, C2].into_iter().for_each(|node| script.cluster.start(node));
+    script.run_for(ms(3_000));
+    script.vouch_for_rebooted(&[C0, C1, C2]);
+    let leader = script.await_leader(DECISION).unwrap();
+    let is_denied = script.denies_no_sale(sale).is_err();
+    let losses = script.cluster.replica(leader, DECISION).unwrap().storage.losses;
+    assert!(!is_denied || !losses.is_empty(), "the sale is gone, and no loss is reported");
 }

@@ -5,8 +5,9 @@
 
 use std::time::Duration;
 
-use ledgerline_model::Timestamp;
+use ledgerline_model::{Term, Timestamp, Topology};
 use ledgerline_protocol::lending::{Follow, Hold};
+use ledgerline_protocol::timing::RESEND_AFTER;
 use ledgerline_protocol::{Moment, Response, Unavailable};
 
 use super::{Context, DecisionLeader};
@@ -29,6 +30,8 @@ pub struct Following {
     unmet: Option<(Timestamp, Moment)>,
     through: Timestamp,
     quiet_until: Moment,
+    /// When it may next fetch a timestamp only for its term.
+    asks_at: Moment,
 }
 
 impl DecisionLeader {
@@ -55,7 +58,28 @@ impl DecisionLeader {
         }
     }
 
-    pub(super) fn oblige_readers(&mut self, cx: &Context) {
+    /// A read is not logged, so the mark follows each term of the catalog. On old disks that then
+    /// [learns](crate::catalog::roll_call) which it has had. No copy of a formed catalog lacks the first.
+    fn follow_the_catalog(&mut self, cx: &mut Context) {
+        let logged = self.stamping.latest().max(self.following.through).term().max(Term(1));
+        let timestamp_client = &mut cx.shared.timestamp_client;
+        if timestamp_client.issued().term() > logged {
+            self.following.through = timestamp_client.issued();
+        } else if cx
+            .shared
+            .directory
+            .leader_of(Topology::CATALOG)
+            .is_some_and(|it| it.term > logged)
+            && !timestamp_client.is_fetching()
+            && cx.now >= self.following.asks_at
+        {
+            self.following.asks_at = cx.now + RESEND_AFTER;
+            timestamp_client.order();
+        }
+    }
+
+    pub(super) fn oblige_readers(&mut self, cx: &mut Context) {
+        self.follow_the_catalog(cx);
         let (latest, is_idle) = (self.stamping.latest(), self.attempts() == 0);
         let Following { holds, unmet, through, quiet_until, .. } = &mut self.following;
         unmet.take_if(|(wish, _)| *wish <= latest);

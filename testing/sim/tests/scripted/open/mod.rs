@@ -9,7 +9,6 @@ mod healing;
 mod old_disks;
 mod slowness;
 mod trust;
-mod vouches;
 mod waits;
 
 use std::time::Duration;
