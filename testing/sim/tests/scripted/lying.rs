@@ -42,6 +42,8 @@ impl Script {
     fn exchange(&mut self, disks: [Directory; 3]) -> [Directory; 3] {
         self.cluster.has_lost_data = true;
         COORDINATORS.into_iter().for_each(|node| self.cluster.cut_power(node));
+        // Nothing that they have sent each other outlasts the reboot.
+        self.run_for(ms(10));
         let mut disks = disks.into_iter();
         let own = COORDINATORS.map(|it| self.cluster.swap_files(it, GROUP, disks.next().unwrap()));
         COORDINATORS.into_iter().for_each(|node| self.cluster.start(node));
@@ -68,6 +70,8 @@ fn a_group_that_is_formed_anew_halts_and_so_does_its_predecessor_if_that_comes_b
         let first = script.form_anew_and_sell()?;
         script.hold(|(from, _), message| SEATS.contains(&from) && message.is_any_survey_answer());
         script.exchange(first);
+        // Or they would remember the successor's term, and the seats would not be alone in knowing better.
+        script.restart(&[PAYMENTS, ORDERS].concat());
         script.run_for(ms(2_000));
         if is_excused {
             script.tell_the_group(Admin::VouchRebooted);
