@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 import httpx
+import tomllib
 
 Json = dict[str, Any]
 T = TypeVar("T")
@@ -89,7 +90,7 @@ class Cluster:
         if keys.exists():
             scheme = "https"
             headers = bearer((keys / "root.token").read_text().strip())
-            tls.load_verify_locations(keys / "ca.crt")
+            tls.load_verify_locations(cadata=tomllib.loads(text)["security"]["authority"])
             # The certificates are for the hosts and the date at which the cluster was made.
             tls.check_hostname = False
             tls.verify_flags |= NO_CHECK_TIME
