@@ -13,7 +13,7 @@ WRITES = ("write:seats", "write:orders")
 DELAY_S = 5
 
 
-def outlasts_its_token(cluster, successors_rights, id_age_s=0):
+def outlasts_its_token(cluster, successors_rights, id_age_s=0, app="shop"):
     def token(*words):
         return subprocess.check_output([BINARY, "token", *words], env=cluster.env, text=True)
 
@@ -25,9 +25,9 @@ def outlasts_its_token(cluster, successors_rights, id_age_s=0):
         return not timer or timer.failure
 
     keys = cluster.directory / "keys"
-    first = token("create", "--app", "shop", *WRITES)
-    (listed,) = (it for it in token("list").splitlines() if "shop" in it)
-    token("create", "--app", "shop", *successors_rights)
+    first = token("create", "--app", app, *WRITES)
+    (listed,) = (it for it in token("list").splitlines() if WRITES[0] in it)
+    token("create", "--app", app, *successors_rights)
     with connect((keys / "root.token").read_text()) as root, connect(first) as shop:
         id = new_id()
         time.sleep(id_age_s)
@@ -51,3 +51,7 @@ def test_a_timer_fails_once_its_application_has_lost_a_right_that_it_needs(
 @pytest.mark.parametrize("id_age_s", [0, 2])
 def test_a_timer_outlasts_the_replacement_of_its_token(secure_cluster, id_age_s):
     assert outlasts_its_token(secure_cluster, WRITES, id_age_s)
+
+
+def test_a_token_that_is_named_root_does_not_pass_for_the_root_token(secure_cluster):
+    assert not outlasts_its_token(secure_cluster, WRITES[:1], app="root")

@@ -309,6 +309,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [store-scan-is-never-stale](store-scan-is-never-stale.md): A page of a whole store was never stale
 - [stray-task-commits-part-of-a-body](stray-task-commits-part-of-a-body.md): A body that left a task running committed only some of its writes
 - [stream-stays-with-a-cut-off-coordinator](stream-stays-with-a-cut-off-coordinator.md): A stream stayed with a coordinator that was cut off
+- [timers-go-by-the-wrong-tokens](timers-go-by-the-wrong-tokens.md): A timer was judged by the wrong tokens
 - [tls-probe-blocks-the-first-bootstrap](tls-probe-blocks-the-first-bootstrap.md): A TLS probe blocked the first `bootstrap`
 - [tokens-have-unlisted-limits](tokens-have-unlisted-limits.md): Tokens had limits that no document listed
 - [torn-vouch-loses-commits](torn-vouch-loses-commits.md): A word for a torn write could give up an acknowledged one
@@ -323,6 +324,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [undone-list-hides-a-gap](undone-list-hides-a-gap.md): The undone list hid a gap
 - [undone-list-repeats-payments](undone-list-repeats-payments.md): The undone list repeated payments
 - [unread-health-watch-hangs-readyz](unread-health-watch-hangs-readyz.md): An unread health watch hung `/readyz`
+- [upgrade-fails-open-carts](upgrade-fails-open-carts.md): The upgrade failed carts whose token had been revoked before it
 - [upgrade-takes-an-old-loss-for-new](upgrade-takes-an-old-loss-for-new.md): An upgrade took an old loss for new
 - [upgraded-cluster-heals-into-one-zone](upgraded-cluster-heals-into-one-zone.md): An upgraded cluster healed into one zone
 - [vouch-overrides-a-later-layout](vouch-overrides-a-later-layout.md): A vouch for a reboot gave up a later layout

@@ -9,7 +9,8 @@
 **Fix.** A coordinator fires a timer only if its application's tokens, taken together, still allow its operations. Otherwise the timer fails as `cancelled`, and raises the alert.
 It fires on a list of tokens that is under ten seconds old, as any commit does, and fails only on one under a second old. Otherwise it waits.
 
-A transfer has always named its application. From cluster version 16 any other timer has the application after its encoding, under its seal, so that its shard cannot take that off.
+From cluster version 16 a timer has its token's application after its encoding, under its seal, so that its shard cannot take that off.
+The first try went by the application that a transfer has always named, which was wrong in [two](timers-go-by-the-wrong-tokens.md) [ways](upgrade-fails-open-carts.md).
 
 | option | verdict |
 |---|---|
@@ -18,8 +19,8 @@ A transfer has always named its application. From cluster version 16 any other t
 | A new reason for the failure | Released clients know only the twelve. |
 
 **Limit.** Timers belong to an application, as ids do. To replace a stolen token by one with the same name and rights takes the very commands of a routine replacement, after which carts must lapse. So no rule can stop only the thief's.
-[The steps after a theft](../../docs/security.md#permissions) therefore use a new name. A timer without a transfer that was set before version 16 names nobody, and fires.
+[The steps after a theft](../../docs/security.md#permissions) therefore use a new name. A timer that was set before version 16 names nobody, and fires.
 
-**Cost.** Up to ten bytes and one step for a timer without a transfer. A cart that falls due while its application has no token keeps its seats until it is cancelled.
+**Cost.** Up to ten bytes and one step for each timer that such a token sets. A cart that falls due while its application has no token keeps its seats until it is cancelled.
 
 **Tests.** `test_a_revoked_token_moves_no_money`, and `tests/test_revoked_timers.py`.

@@ -60,7 +60,7 @@ pub enum TimerChange {
     /// that the timer counts from its arrival. Only the change feed needs it, to show what was sent.
     Lengthened(u64),
     /// Puts the application after the stored timer that this transaction sets, where the seal covers it too.
-    /// A timer with a [signed](Action::Signed) transfer needs none.
+    /// It is that of the token which sent it, if that can be revoked.
     SetBy(Seal, AppId),
 }
 

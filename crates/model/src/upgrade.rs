@@ -46,7 +46,7 @@ impl ClusterVersion {
     pub const BEQUESTS: Self = Self(15);
     /// Each frame of a log says that its writer promises nothing on the word of the newest.
     pub const SEALED_FRAMES: Self = Self(16);
-    /// Every timer [names](crate::timer::Change::SetBy) the application that set it.
+    /// A timer [names](crate::timer::Change::SetBy) the application whose token set it.
     pub const TIMERS_SETTERS: Self = Self(16);
     /// In a cluster that began with one store, that store's timers have a registrar in the next one too.
     pub const SECOND_REGISTRARS: Self = Self(16);

@@ -73,18 +73,34 @@ fn change_in(step: &mut Step) -> Option<&mut Change> {
 #[cfg(test)]
 mod tests {
     use ledgerline_model::cluster::{ClusterFile, StoreEntry};
-    use ledgerline_model::{AppId, Op, StoreKind, Timestamp, Transaction, kv};
+    use ledgerline_model::{AppId, Op, StoreKind, Timestamp, Transaction, kv, ledger};
 
     use super::*;
     use crate::changes::LoggedCommit;
 
     #[test]
-    fn the_change_feed_shows_the_delay_that_was_sent() {
+    fn a_signed_transfer_names_no_setter() {
+        let (from, to) = ("held".into(), "ann".into());
+        let transfer = ledger::Op::Transfer { from, to, amount: 1, memo: Default::default() };
+        let ops = vec![Op { store: "s".into(), action: Action::Signed(AppId(7), transfer) }];
+        let set_by = (TxnId::from_parts(1_000, 1), 0);
+        let timer = codec::encode(&Timer { set_by, partition: "p", key: "k", after_ms: 1, ops });
+        for setter in [None, Some(AppId(8))] {
+            let stored = Timer::with_setter(timer.clone(), setter);
+            assert_eq!(Timer::decode(&stored, &one_store(StoreKind::Ledger)).unwrap().1, setter);
+        }
+    }
+
+    fn one_store(kind: StoreKind) -> Topology {
         let members = |group: &str| Vec::from([0, 1, 2].map(|member| format!("{group}{member}")));
-        let store =
-            StoreEntry { name: "s".into(), kind: StoreKind::Kv, shards: vec![members("s")] };
+        let store = StoreEntry { name: "s".into(), kind, shards: vec![members("s")] };
         let file = ClusterFile::of_groups(members("c"), vec![members("c")], vec![store]);
-        let topology = Topology::new(file).unwrap();
+        Topology::new(file).unwrap()
+    }
+
+    #[test]
+    fn the_change_feed_shows_the_delay_that_was_sent() {
+        let topology = one_store(StoreKind::Kv);
         let op = |action| Op { store: "s".into(), action };
         let set = |(key, after_ms): (&str, u64)| {
             let (partition, key) = ("carts".into(), key.into());

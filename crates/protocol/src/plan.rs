@@ -98,6 +98,16 @@ impl Branch {
 
 impl CommitPlan {
     pub fn new(topology: &Topology, app: AppId, txn: &Transaction) -> Result<Self, Invalid> {
+        Self::with_setter(topology, app, None, txn)
+    }
+
+    /// Its timers will fire only while the tokens of `setter` allow them.
+    pub fn with_setter(
+        topology: &Topology,
+        app: AppId,
+        setter: Option<AppId>,
+        txn: &Transaction,
+    ) -> Result<Self, Invalid> {
         let snapshot = txn.basis.as_ref().map(|basis| basis.snapshot);
         let conditions_first = txn.basis.as_ref().is_some_and(|basis| basis.conditions_first);
         let reads = txn.basis.as_ref().map_or(&[][..], |basis| &basis.reads);
@@ -108,7 +118,7 @@ impl CommitPlan {
         let (mut ops, reads) =
             (check::canonical_ops(limits, &txn.ops)?, check::canonical_reads(limits, reads)?);
         let key = TxnKey { id: txn.id, app };
-        timer::seal_all(topology, key, &mut ops)?;
+        timer::seal_all(topology, key, setter, &mut ops)?;
         // Each has the number of the operation that it goes with, which is blamed if it fails.
         let registrations = Vec::from_iter(
             (0..).zip(&*ops).filter(|(_, op)| matches!(op.action, Action::Timer(_))).flat_map(

@@ -76,7 +76,7 @@ impl Timer {
         }));
         let is_sound =
             ops.len() < limits.ops && ops.iter().all(|op| check::op(topology, op).is_ok());
-        let setter = signer(&ops).or_else(|| codec::decode(rest).ok());
+        let setter = codec::decode(rest).ok();
         is_sound.then_some((Self { set_by, partition, key, after_ms, ops }, setter))
     }
 
@@ -102,15 +102,22 @@ impl Timer {
 }
 
 /// Checks and seals each timer that is set, and puts its pledges after all of the client's operations.
-pub(crate) fn seal_all(topology: &Topology, txn: TxnKey, ops: &mut Cow<[Op]>) -> Checked {
+pub(crate) fn seal_all(
+    topology: &Topology,
+    txn: TxnKey,
+    setter: Option<AppId>,
+    ops: &mut Cow<[Op]>,
+) -> Checked {
     let later: usize = ops.iter().map(|op| op.action.later().len()).sum();
     if later == 0 {
         return Ok(());
     }
     check::count("ops", ops.len() + later, 0, topology.limits().ops)?;
+    let setter =
+        setter.filter(|_| topology.layout().versions.active >= ClusterVersion::TIMERS_SETTERS);
     let mut pledges = Vec::new();
     for (index, op) in ops.to_mut().iter_mut().enumerate() {
-        seal(topology, txn, index as u16, op, &mut pledges)
+        seal(topology, txn, setter, index as u16, op, &mut pledges)
             .map_err(|it| it.within("ops", index))?;
     }
     ops.to_mut().append(&mut pledges);
@@ -120,6 +127,7 @@ pub(crate) fn seal_all(topology: &Topology, txn: TxnKey, ops: &mut Cow<[Op]>) ->
 fn seal(
     topology: &Topology,
     txn: TxnKey,
+    setter: Option<AppId>,
     index: u16,
     op: &mut Op,
     pledges: &mut Vec<Op>,
@@ -142,9 +150,6 @@ fn seal(
     let timer = Timer { set_by: (txn.id, index), partition, key, after_ms: *after_ms, ops: &ops };
     let encoded = codec::encode(&timer);
     length("ops", encoded.len(), topology.limits().value_bytes)?;
-    let names_setters = topology.layout().versions.active >= ClusterVersion::TIMERS_SETTERS;
-    let setter =
-        (names_setters && txn.app != AppId::default() && signer(ops).is_none()).then_some(txn.app);
     *seal = Seal::of(&op.store, &Timer::with_setter(encoded, setter));
     pledges.extend(at_each_partition(ops, Change::Pledge(*seal)));
     pledges.extend(setter.map(|app| {
@@ -156,10 +161,6 @@ fn seal(
         Op { store: op.store.clone(), action: Action::Timer(note) }
     }));
     Ok(())
-}
-
-fn signer(ops: &[Op]) -> Option<AppId> {
-    ops.iter().find_map(|op| if let Action::Signed(app, _) = op.action { Some(app) } else { None })
 }
 
 fn at_each_partition(ops: &[Op], change: Change) -> impl Iterator<Item = Op> {

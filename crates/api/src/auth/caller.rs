@@ -26,6 +26,8 @@ pub struct Caller {
     pub hash: Option<Arc<str>>,
     /// Of that entry in the registry, by which a decision group's leader checks it again.
     pub credential: Option<Credential>,
+    /// Whose that entry is, whichever application the request is for.
+    pub tokens_app: Option<AppId>,
     pub lease: Lease,
     /// An administrator has said whose ids the request means.
     pub names_its_app: bool,
@@ -54,7 +56,7 @@ pub enum Need {
 impl Caller {
     pub fn commit(&self, topology: &Topology, txn: &Transaction) -> Result<Request, Denial> {
         self.may(Need::Data)?;
-        let plan = match CommitPlan::new(topology, self.app, txn) {
+        let plan = match CommitPlan::with_setter(topology, self.app, self.tokens_app, txn) {
             Ok(plan) => plan,
             Err(invalid) => return Ok(MissingStore::in_commit(topology, txn, invalid)?),
         };

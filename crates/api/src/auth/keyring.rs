@@ -150,8 +150,14 @@ impl Keyring {
                     let (app, permissions) = (app_id(&app), Some(permissions.into()));
                     let tag = EntryTag::of(&format!("{REGISTRY_PREFIX}{hash}"));
                     let credential = Some(Credential { tag, removals: removals(&registry) });
-                    let caller =
-                        Caller { app, permissions, credential, lease, ..Caller::default() };
+                    let caller = Caller {
+                        app,
+                        tokens_app: Some(app),
+                        permissions,
+                        credential,
+                        lease,
+                        ..Caller::default()
+                    };
                     callers.insert(hash.into(), Caller { hash: Some(hash.into()), ..caller });
                 }
                 names.extend(former_apps(&registry).map(Text::from));

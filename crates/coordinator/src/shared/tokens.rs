@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledgerline_model::access::{Grant, Permission, ROOT_APP, app_id};
+use ledgerline_model::access::{Grant, Permission, app_id};
 use ledgerline_model::{AppId, Op, Operation, form::require};
 use ledgerline_protocol::timing::{TOKEN_LEASE, TOKEN_SETTLING};
 use ledgerline_protocol::{CommitPlan, Credential, EntryTag, Moment, Registry, removals};
@@ -41,9 +41,6 @@ impl Tokens {
     /// Whether the application could still send these, as it could when it put them in a timer.
     /// `None` while the copy is too old to tell.
     pub fn still_allow(&self, app: AppId, ops: &[Op], now: Moment) -> Option<bool> {
-        if app == app_id(ROOT_APP) {
-            return Some(true);
-        }
         let permissions = self.permissions.get(&app).map_or(&[][..], Vec::as_slice);
         let is_allowed = |op: &Op| {
             let has =
