@@ -276,6 +276,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [python-misreads-a-joined-authority](python-misreads-a-joined-authority.md): Python and TypeScript misread a joined `ca.crt`
 - [python-returns-to-a-frozen-coordinator](python-returns-to-a-frozen-coordinator.md): The Python client went back to a frozen coordinator
 - [python-sale-ends-in-runtime-error](python-sale-ends-in-runtime-error.md): A sale in Python ended in a `RuntimeError`
+- [removal-opens-a-stores-own-host](removal-opens-a-stores-own-host.md): Removing a node opened its store's own host
 - [removed-node-runs-on](removed-node-runs-on.md): A node that was removed while it was down ran on
 - [renewed-pins-make-a-gap](renewed-pins-make-a-gap.md): Renewed pins made a gap in the archive
 - [replay-after-a-loss-sells-a-seat-twice](replay-after-a-loss-sells-a-seat-twice.md): A replay after a loss sold a seat twice

@@ -6,7 +6,7 @@
 
 **Cause.** A spare belonged to no store, so any could take it.
 
-**Fix** (`crates/model/src/layout/owners.rs`). A host is a store's own if the cluster file has put only that store on it, and it has no coordinator. Its spares go to that store alone.
+**Fix** (`crates/model/src/layout/owners.rs`). A host is a store's own if the cluster file has put that store on it, and beside no other anywhere, and it has no coordinator. Its spares go to that store alone.
 
 | option | verdict |
 |---|---|
@@ -14,7 +14,7 @@
 | Give a store only to hosts that have had it | `init` gives most hosts two stores of three by chance, so a third of the spares would be out of reach. |
 | Let `host add` name a store | A feature. Without it, a host that has only spares is for every store, as the documents say. |
 
-**Cost.** `init` can leave a host with one store by chance, and its spares then heal no other. `status` says when no spare fits.
+**Cost.** `init` can keep a store apart by chance, and [its hosts' spares then heal no other](default-spares-heal-nothing.md). `status` says when no spare fits.
 
 **Tests.** `homes::healing_gives_no_store_to_a_host_that_only_another_store_has_used`, and `spares_on_one_stores_own_hosts_go_to_its_splits_and_to_no_new_store` in `crates/model`.
 

@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 
 use ledgerline_model::cluster::{ClusterFile, NodeEntry, StoreEntry};
-use ledgerline_model::layout::{Change, Layout, NewHost, NewStore, OldShards, SLOTS, Stage};
-use ledgerline_model::{GroupId, Invalid, StoreKind, Topology};
+use ledgerline_model::layout::{
+    Change, Homes, Layout, NewHost, NewStore, OldShards, Pool, SLOTS, Stage, Zones,
+};
+use ledgerline_model::{GroupId, Invalid, NodeId, StoreKind, Timestamp, Topology};
 
 /// `home` is `HOST` or `HOST@ZONE`.
 fn node(number: usize, home: &str) -> NodeEntry {
@@ -180,4 +182,39 @@ fn spares_on_one_stores_own_hosts_go_to_its_splits_and_to_no_new_store() {
         topology.spares().collect(),
     );
     split.apply(&topology, GroupId(0)).unwrap();
+}
+
+/// After the coordinators' homes come three of seats, three of payments, and those of spares.
+fn payments_could_heal(homes: &str, change: impl Fn(&mut Layout)) -> bool {
+    let mut file = cluster(homes).file().clone();
+    for name in ["seats", "payments"] {
+        let shards = vec![file.spares[..3].iter().map(|it| it.name.clone()).collect()];
+        file.nodes.extend(file.spares.drain(..3));
+        file.stores.push(StoreEntry { name: name.into(), kind: StoreKind::Kv, shards });
+    }
+    let first = Topology::new(file).unwrap();
+    let mut layout = first.layout().clone();
+    change(&mut layout);
+    let topology = first.with_layout(layout).unwrap();
+    !Homes::new(&topology, |_| true).best_first(&topology.shards()[1], 0, Zones::Any).is_empty()
+}
+
+#[test]
+fn stores_that_share_a_host_share_all_their_spares() {
+    assert!(payments_could_heal("a b c d e f f g h d", |_| {}));
+}
+
+#[test]
+fn a_host_stays_its_stores_own_when_its_first_node_is_removed() {
+    assert!(!payments_could_heal("a b c d e f g h i d d", |layout| {
+        layout.reseat(GroupId(2), 0, NodeId(9), Timestamp(1));
+        layout.node_mut(NodeId(3)).pool = Pool::Removed;
+    }));
+}
+
+// Known issue: default-spares-heal-nothing
+#[test]
+#[should_panic(expected = "no spare fits")]
+fn stores_that_are_apart_by_chance_share_their_spares() {
+    assert!(payments_could_heal("a b c d e f g h i d e f h i", |_| {}), "no spare fits");
 }

@@ -1,6 +1,6 @@
 //! The hosts that belong to one store, whose team the other stores may not trust.
 //!
-//! Such a host has no coordinator, and the cluster file has put only that store on it. What its spares have been
+//! Such a host has no coordinator, and the cluster file has put that store on it, and beside no other anywhere. What its spares have been
 //! given since does not count, or the first of them to be used would claim a host that was added for all.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,12 +19,18 @@ impl<'a> Owners<'a> {
         let coordinators = topology.coordinators().iter();
         let mut stores =
             BTreeMap::from_iter(coordinators.map(|&it| (topology.node(it).host(), None)));
+        let (mut first_stores, mut mixed) = (BTreeMap::new(), BTreeSet::new());
         for (store, entry) in topology.file().stores.iter().enumerate() {
             let names = BTreeSet::from_iter(entry.shards.iter().flatten());
-            for node in topology.nodes().filter(|&it| names.contains(&topology.node(it).name)) {
-                let owner = stores.entry(topology.node(node).host()).or_insert(Some(store));
-                owner.take_if(|it| *it != store);
+            for node in topology.file().nodes.iter().filter(|it| names.contains(&it.name)) {
+                let first = *first_stores.entry(node.host()).or_insert(store);
+                if first != store {
+                    mixed.extend([first, store]);
+                }
             }
+        }
+        for (host, store) in first_stores.into_iter().filter(|it| !mixed.contains(&it.1)) {
+            stores.entry(host).or_insert(Some(store));
         }
         Self { topology, stores }
     }
