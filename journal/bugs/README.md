@@ -184,6 +184,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [backup-waits-for-one-cut-off-coordinator](backup-waits-for-one-cut-off-coordinator.md): A backup waited for one cut-off coordinator
 - [bench-writes-to-real-data](bench-writes-to-real-data.md): `bench` wrote to real data
 - [blocking-transact-skips-an-async-body](blocking-transact-skips-an-async-body.md): `transact` skipped an async body in a `lambda`
+- [both-twins-exit](both-twins-exit.md): Both machines that ran one coordinator exited
 - [carts-never-lapse-without-a-zone](carts-never-lapse-without-a-zone.md): No cart lapsed while a zone was lost
 - [chart-runs-removed-hosts](chart-runs-removed-hosts.md): The chart ran removed hosts
 - [catalogs-vouch-is-forgotten](catalogs-vouch-is-forgotten.md): A vouch for the catalog was forgotten

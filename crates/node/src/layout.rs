@@ -55,7 +55,8 @@ impl Node {
 
     /// Whether another machine runs this node too. The two would displace each other for as long as both ran.
     pub fn has_a_living_twin(&mut self) -> bool {
-        self.role.replicas().any(|it| it.has_a_living_twin())
+        // Only one group decides, or each machine could lose in another, and both give way.
+        self.role.replicas().min_by_key(|it| it.group()).is_some_and(|it| it.has_a_living_twin())
     }
 
     /// Whether its cluster seems to run elsewhere, on hosts that this node has never heard of.
