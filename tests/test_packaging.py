@@ -93,6 +93,16 @@ def test_the_chart_leaves_out_a_removed_host_even_after_another_has_been_added(t
     assert budget["minAvailable"] == len(pods) - 1
 
 
+def test_a_removal_keeps_the_cluster_files_mode(tmp_path):
+    with dev(tmp_path / "cluster", "--spares", "1") as cluster:
+        file = cluster.directory / "cluster.toml"
+        file.chmod(0o644)
+        removal = [BINARY, "host", "remove", "spare-0"]
+        subprocess.run(removal, env=cluster.env, check=True, umask=0o077)
+        assert file.read_text().endswith("# Removed: spare-0\n")
+        assert file.stat().st_mode & 0o777 == 0o644
+
+
 def free_address():
     with socket.create_server(("127.0.0.1", 0)) as server:
         return f"127.0.0.1:{server.getsockname()[1]}"

@@ -148,7 +148,11 @@ pub fn note_removals(names: &[String], path: &Path) -> Result<()> {
     let old = fs::read_to_string(path)?;
     let lines = names.iter().map(|name| format!("{REMOVED}{name}"));
     let new = lines.filter(|line| old.lines().all(|it| it != line));
-    replace(path, &new.fold(format!("{}\n", old.trim_end()), |text, line| text + &line + "\n"))
+    let start = if old.ends_with('\n') { "" } else { "\n" };
+    // In place, so that the file keeps its owner and its mode.
+    let mut file = File::options().append(true).open(path)?;
+    file.write_all(new.fold(start.to_owned(), |text, line| text + &line + "\n").as_bytes())?;
+    Ok(file.sync_all()?)
 }
 
 pub fn replace(path: &Path, text: &str) -> Result<()> {
