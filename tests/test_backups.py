@@ -8,12 +8,14 @@ import subprocess
 import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import psycopg
 import pytest
 
+import mirror_to_postgres
 from harness import PATIENCE, ROOT, dev, eventually, orders, payments, running, seats, tool
-from ledgerline import Client, Unresolvable
+from ledgerline import Client, Rejected, Unresolvable
 
 NOBODY = 65_534
 
@@ -145,3 +147,41 @@ def test_the_mirror_takes_any_text_or_refuses_the_database(cluster, client, post
         eventually("the copy", report)
         client.commit(orders.patch("ann", "1", {"note": "aisle\0"}))
         eventually("the patch", lambda: report() == [("Łucja", "aisle\u2400")])
+
+
+def test_the_mirrors_of_two_databases_have_different_pins(client, postgres, monkeypatch):
+    names, pin = [], client.pin
+    monkeypatch.setattr(client, "pin", lambda it, **terms: names.append(it) or pin(it, **terms))
+    for database in ("postgres", "template1"):
+        with psycopg.connect(f"{postgres[0]} dbname={database}") as db:
+            db.execute(mirror_to_postgres.TABLES)
+            mirror_to_postgres.copy(db, client)
+    assert len(set(names)) == 2
+
+
+def test_the_mirrors_first_copy_outlasts_an_outage(cluster, client, postgres, monkeypatch):
+    client.commit(seats.put("gala", "1", "ann"))
+    _, db = postgres
+    db.execute(mirror_to_postgres.TABLES)
+    with Client(cluster.urls, timeout=3) as hasty, ExitStack() as outage:
+        outage.enter_context(cluster.paused("seats-0a", "seats-0b", "seats-0c"))
+        # The outage ends when the mirror reports it.
+        monkeypatch.setattr(
+            mirror_to_postgres, "print", lambda *_, **__: outage.close(), raising=False
+        )
+        mirror_to_postgres.copy(db, hasty)
+    assert db.execute("SELECT value FROM seats").fetchall() == [("ann",)]
+
+
+def test_a_ledgers_entries_refuse_the_cursor_of_a_restore_with_later_terms(cluster, tmp_path):
+    ledgerline(cluster, "backup", "--to", tmp_path / "archive")
+    with (
+        dev(tmp_path / "new", "--restore-from", tmp_path / "archive") as new,
+        Client(new.urls, timeout=PATIENCE) as client,
+    ):
+        ours = open_shop(client)[0].timestamp
+        assert len(client.read(payments.entries("gala", after=ours)).items) == 9
+        theirs = f"{int(ours, 16) + (1_000 << 40):016x}"
+        with pytest.raises(Rejected) as refusal:
+            client.read(payments.entries("gala", after=theirs))
+        assert refusal.value.status == 410

@@ -1,8 +1,10 @@
 """Addresses that are not a coordinator's."""
 
+import subprocess
+
 import pytest
 
-from harness import PATIENCE, seats
+from harness import PATIENCE, seats, tool
 from ledgerline import Client, Rejected, Unresolvable
 
 SALE, LOOK = seats.add("A", "sold", 1), seats.get("A", "sold")
@@ -27,3 +29,11 @@ def test_a_client_that_has_only_store_nodes_is_told_so(cluster):
             client.commit(SALE)
         with pytest.raises(Unresolvable, match="store node"):
             client.resolve(client.new_id())
+
+
+def test_an_authority_may_be_in_openssls_trusted_form(secure_cluster, tmp_path):
+    env, trusted = secure_cluster.env, tmp_path / "trusted.crt"
+    words = ["x509", "-in", env["LEDGERLINE_CA"], "-addtrust", "serverAuth", "-out", trusted]
+    subprocess.run([tool("openssl"), *words], check=True)
+    with Client(secure_cluster.urls, token=env["LEDGERLINE_TOKEN"], ca_file=trusted) as client:
+        assert client.read_all() == []

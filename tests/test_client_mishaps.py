@@ -97,7 +97,7 @@ def test_a_child_reads_dates_though_it_was_forked_while_a_thread_parsed_one(clie
     assert os.waitpid(child, 0)[1] == 0
 
 
-def test_a_connection_is_not_used_again_after_a_timeout_at_its_coordinator(client, monkeypatch):
+def test_a_connection_is_not_used_again_after_a_timeout_at_its_coordinator(cluster, monkeypatch):
     """Through a balancer, it would go on reaching a coordinator that is cut off."""
     send, connections = httpx.Client.send, []
 
@@ -108,5 +108,6 @@ def test_a_connection_is_not_used_again_after_a_timeout_at_its_coordinator(clien
         return send(connection, request, **options)
 
     monkeypatch.setattr(httpx.Client, "send", first_is_cut_off)
-    assert client.read(seats.get("p", "n")) is None
+    with Client(cluster.urls[0]) as client:
+        assert client.read(seats.get("p", "n")) is None
     assert connections.count(connections[0]) == 1

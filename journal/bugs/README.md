@@ -190,6 +190,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [catalogs-vouch-is-forgotten](catalogs-vouch-is-forgotten.md): A vouch for the catalog was forgotten
 - [checks-make-an-undone-line-too-long](checks-make-an-undone-line-too-long.md): Checks made an undone line too long
 - [client-keeps-a-wrong-clock](client-keeps-a-wrong-clock.md): Clients kept a clock that had been wrong
+- [clients-late-copy-drops-a-pin](clients-late-copy-drops-a-pin.md): A client's late copy of a release dropped a new pin
 - [clients-misread-an-authority-with-a-mark](clients-misread-an-authority-with-a-mark.md): Clients misread a `ca.crt` with a byte-order mark
 - [clients-outlive-their-coordinators](clients-outlive-their-coordinators.md): Most clients never learnt of other coordinators
 - [clients-refuse-an-authority-in-utf-16](clients-refuse-an-authority-in-utf-16.md): Clients refused a `ca.crt` in UTF-16
@@ -214,7 +215,10 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [emptied-newcomer-passes-for-rebooted](emptied-newcomer-passes-for-rebooted.md): A newcomer that had lost its disk passed for rebooted
 - [emptied-replica-cancels-a-split](emptied-replica-cancels-a-split.md): A replica on an empty disk cancelled a split
 - [entries-are-misdated](entries-are-misdated.md): Sales were dated at the beginning of an outage
+- [entries-take-another-restores-cursor](entries-take-another-restores-cursor.md): A ledger's entries took another restore's cursor
+- [entry-loses-its-apps-name](entry-loses-its-apps-name.md): A ledger's entry lost its application's name
 - [erased-last-frame](erased-last-frame.md): A last frame was erased without a trace, and then vouched for
+- [export-resumes-at-an-old-snapshot](export-resumes-at-an-old-snapshot.md): An export as of now resumed at an old snapshot
 - [export-without-a-zone-stops-all-sales](export-without-a-zone-stops-all-sales.md): Failed exports stopped all sales
 - [feed-does-not-outlast-its-hosts](feed-does-not-outlast-its-hosts.md): The feed did not outlast its hosts
 - [false-two-histories](false-two-histories.md): A term that served nobody passed for a second history
@@ -222,6 +226,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [feed-never-passes-a-slow-link](feed-never-passes-a-slow-link.md): The feed never passed a slow link
 - [feed-never-passes-the-first-coordinator](feed-never-passes-the-first-coordinator.md): The feed never passed a frozen first coordinator
 - [feed-read-keeps-nothing](feed-read-keeps-nothing.md): A read of the feed kept nothing
+- [feed-refuses-an-added-store](feed-refuses-an-added-store.md): The feed refused a store that had been added
 - [first-hosts-form-a-twin](first-hosts-form-a-twin.md): A rerun of the install script formed a second cluster
 - [forked-client-hangs-on-dates](forked-client-hangs-on-dates.md): A forked Python client hung on its first date
 - [former-shards-keep-their-threads](former-shards-keep-their-threads.md): Former shards kept their threads
@@ -249,6 +254,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [leaps-outrun-a-restored-group](leaps-outrun-a-restored-group.md): Leaps outran a restored group
 - [lone-newcomer-passes-for-rebooted](lone-newcomer-passes-for-rebooted.md): A lone newcomer passed for rebooted
 - [loss-goes-unreported](loss-goes-unreported.md): A wrong vouch for a reboot left no record
+- [mass-deletion-recipe-loses-sales](mass-deletion-recipe-loses-sales.md): The steps after a mass deletion lost sales
 - [mirror-dies-of-the-databases-encoding](mirror-dies-of-the-databases-encoding.md): The mirror died of the database's encoding
 - [missed-vouch-is-forgiven](missed-vouch-is-forgiven.md): A missed vouch was forgiven
 - [move-and-faults-strand-a-group](move-and-faults-strand-a-group.md): A newcomer waited for an entry that nobody had
@@ -275,9 +281,11 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [put-back-place-pays-twice](put-back-place-pays-twice.md): A restore paid twice after an archive's place went back
 - [python-client-stays-with-a-dead-coordinator](python-client-stays-with-a-dead-coordinator.md): The Python client stayed with a frozen coordinator
 - [python-misreads-a-joined-authority](python-misreads-a-joined-authority.md): Python and TypeScript misread a joined `ca.crt`
+- [python-refuses-a-trusted-certificate](python-refuses-a-trusted-certificate.md): The Python client refused an authority in OpenSSL's trusted form
 - [python-returns-to-a-frozen-coordinator](python-returns-to-a-frozen-coordinator.md): The Python client went back to a frozen coordinator
 - [python-sale-ends-in-runtime-error](python-sale-ends-in-runtime-error.md): A sale in Python ended in a `RuntimeError`
 - [removal-opens-a-stores-own-host](removal-opens-a-stores-own-host.md): Removing a node opened its store's own host
+- [read-aborts-on-a-store-scan](read-aborts-on-a-store-scan.md): `read` aborted on a scan of a whole store
 - [removed-node-runs-on](removed-node-runs-on.md): A node that was removed while it was down ran on
 - [renewed-pins-make-a-gap](renewed-pins-make-a-gap.md): Renewed pins made a gap in the archive
 - [replay-after-a-loss-sells-a-seat-twice](replay-after-a-loss-sells-a-seat-twice.md): A replay after a loss sold a seat twice
@@ -296,6 +304,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [s3-refuses-the-usual-variables](s3-refuses-the-usual-variables.md): S3 refused the usual variables
 - [sale-is-dated-after-its-confirmation](sale-is-dated-after-its-confirmation.md): A sale was dated after its confirmation
 - [scan-locks-keys-beyond-its-bound](scan-locks-keys-beyond-its-bound.md): A scan held keys beyond its end
+- [second-mirror-drops-the-firsts-pin](second-mirror-drops-the-firsts-pin.md): A second mirror dropped the first one's pin
 - [second-restore-takes-old-cursors](second-restore-takes-old-cursors.md): A second restore took the cursors of the first
 - [second-upgrade-counts-as-a-reboot](second-upgrade-counts-as-a-reboot.md): A second upgrade counted as a reboot
 - [short-pause-misdates-a-sale](short-pause-misdates-a-sale.md): A short pause misdated a sale
@@ -321,6 +330,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [typescript-empties-other-objects](typescript-empties-other-objects.md): TypeScript emptied other objects
 - [typescript-outlives-close](typescript-outlives-close.md): A TypeScript process outlived `close()`
 - [typescript-respells-big-numbers](typescript-respells-big-numbers.md): The TypeScript client respelled large numbers
+- [typescript-spoils-a-cloned-price](typescript-spoils-a-cloned-price.md): The TypeScript client spoilt a cloned price, and emptied private fields
 - [undated-answer-has-a-false-id](undated-answer-has-a-false-id.md): A coordinator without a date made up an id
 - [undated-spell-refuses-pins](undated-spell-refuses-pins.md): No snapshot could be pinned while commits went undated
 - [undone-list-hides-a-gap](undone-list-hides-a-gap.md): The undone list hid a gap

@@ -30,6 +30,8 @@ class StreamRelay:
         # The ids of the commits in each message that had any, and how many probes were answered.
         self.batches: list[list[bytes]] = []
         self.probes = 0
+        # The requests that set or release a pin.
+        self.pins: list[Any] = []
         self._held: list[tuple[queue.Queue[Any], Any]] | None = None
         self._lock = threading.Lock()
         self._channel = grpc.insecure_channel(url.split("//")[1], [("grpc.enable_http_proxy", 0)])
@@ -100,6 +102,7 @@ class StreamRelay:
     def _take(self, calls: list[Any], onward: queue.Queue[Any], back: queue.Queue[Any]) -> None:
         if ids := [call.commit.id for call in calls if call.HasField("commit")]:
             self.batches.append(ids)
+        self.pins += [call.read for call in calls if call.read.HasField("pin")]
         passed = []
         for call in calls:
             if call.HasField("commit") and self.to_turn_away:

@@ -160,6 +160,16 @@ def test_a_balancer_is_asked_for_another_coordinator_than_one_that_is_cut_off(
         eventually("a read", lambda: "results" in driver.call("read", reads=[], timeout_ms=300))
 
 
+def test_a_late_copy_of_a_release_spares_the_next_pin(cluster, relayed, relays, name):
+    assert relayed.call("unpin", key=name) == {}
+    release = next(it for relay in relays for it in relay.pins)
+    pinned = relayed.call("pin", key=name, for_ms=60_000)["snapshot"]
+    address = cluster.urls[0].split("//")[1]
+    with grpc.insecure_channel(address, [("grpc.enable_http_proxy", 0)]) as channel:
+        services.LedgerlineStub(channel).Read(release)
+    assert relayed.call("pin", key=name, for_ms=1_000)["snapshot"] == pinned
+
+
 def test_each_decision_group_is_said_to_be_here_by_its_leader_alone(cluster):
     def places_at(url):
         with grpc.insecure_channel(url.split("//")[1], [("grpc.enable_http_proxy", 0)]) as channel:

@@ -75,7 +75,13 @@ func (s Snapshot) Pin(ctx context.Context, name string, ttl time.Duration) error
 
 // Unpin releases a pin, if there is one of that name.
 func (c *Client) Unpin(ctx context.Context, name string) error {
-	_, err := c.sendRead(ctx, &pb.ReadRequest{Pin: &pb.Pin{Name: name}})
+	ctx, cancel := context.WithDeadline(ctx, c.deadline(ctx))
+	defer cancel()
+	// A copy that is held up must not release a later pin.
+	now, err := c.Read(ctx)
+	if err == nil {
+		_, err = c.sendRead(ctx, &pb.ReadRequest{Snapshot: new(uint64(now)), Pin: &pb.Pin{Name: name}})
+	}
 	return err
 }
 

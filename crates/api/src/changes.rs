@@ -11,7 +11,7 @@ use ledgerline_model::{
     Changes, Committed, GroupId, Invalid, NodeId, Rejection, Timestamp, Topology, limits,
 };
 use ledgerline_protocol::lending::{Borrow, Hold, Lent};
-use ledgerline_protocol::{Admin, Request, Response, Unavailable};
+use ledgerline_protocol::{Admin, MissingStore, Request, Response, Unavailable};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
@@ -74,16 +74,19 @@ impl Feed {
 }
 
 impl Subscription {
-    pub fn check(&self, topology: &Topology) -> Result<(), Response> {
+    pub async fn check(&self, api: &Api) -> Result<(), Response> {
         self.caller.may_follow(&self.stores)?;
         let invalid = |field, problem| Err(Response::Rejected(Invalid::new(field, problem).into()));
         if self.limit.is_some_and(|it| !(1..=MOST_TRANSACTIONS).contains(&it)) {
             return invalid("limit", format!("must be from 1 to {MOST_TRANSACTIONS}"));
         }
-        if self.stores.len() > topology.stores().len()
-            || self.stores.iter().any(|name| topology.store_named(name).is_none())
-        {
-            return invalid("stores", "must name stores of this cluster, each once".into());
+        let (topology, problem) = (api.topology(), "must name stores of this cluster, each once");
+        if self.stores.iter().any(|name| topology.store_named(name).is_none()) {
+            let (layout, invalid) = (topology.version(), Invalid::new("stores", problem));
+            let question = Request::MissingStore(MissingStore { layout, invalid }.into());
+            return Err(api.node.call(question, limits::TIMEOUT_DEFAULT).await);
+        } else if self.stores.len() > topology.stores().len() {
+            return invalid("stores", problem.into());
         }
         Ok(())
     }
@@ -153,7 +156,7 @@ impl Api {
         awaited: &mut Option<Timestamp>,
         encode: fn(Committed) -> T,
     ) -> Result<Changes<T>, Response> {
-        wanted.check(&self.topology())?;
+        wanted.check(self).await?;
         let fresh = || self.fresh_timestamp(limits::TIMEOUT_DEFAULT);
         let mut kept = after.and_then(|it| self.feed.take_backlog(it));
         // A consumer that is a page behind waits for neither the catalog nor the leaders.
@@ -206,7 +209,7 @@ impl Api {
             .map_err(|_| LATE)?
             .map_err(|NotKept| Response::Rejected(Rejection::CursorExpired))?;
         let (topology, wanted) = (self.topology(), wanted.clone());
-        wanted.check(&topology)?;
+        wanted.check(self).await?;
         let bytes = backlog.bytes();
         let take =
             move || backlog.take_page(topology.layout(), most, |it| wanted.wants(it), encode);

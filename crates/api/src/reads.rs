@@ -62,6 +62,11 @@ impl Api {
             .filter_map(|it| if let Answer::Entries(page) = it { Some(page) } else { None });
         let mut entries = Vec::from_iter(pages.flat_map(|page| &mut page.items));
         entries.sort_by_key(|entry| entry.timestamp);
+        if entries.iter().flat_map(|it| &it.app).any(|it| self.keyring.name_of(it).is_none())
+            && timeout_at(deadline, self.keyring.await_names(Instant::now())).await.is_err()
+        {
+            return Response::Unavailable(Unavailable::TimedOut);
+        }
         let mut rest = &mut entries[..];
         while !rest.is_empty() {
             let stamps: Vec<Timestamp> =

@@ -58,7 +58,7 @@ pub fn run(Args { cluster, store, snapshot, parts, to }: Args) -> Result<()> {
         let cluster = client.topology().file().id.clone();
         let is_the_same = |it: &Progress| {
             (&it.cluster, &it.store) == (&cluster, &store)
-                && snapshot.is_none_or(|at| at == it.snapshot)
+                && snapshot.map_or(it.is_of_now, |at| at == it.snapshot)
         };
         if let Some(to) = &to
             && let Some(Progress { pin, rows, snapshot, .. }) =
@@ -72,13 +72,16 @@ pub fn run(Args { cluster, store, snapshot, parts, to }: Args) -> Result<()> {
                 return Ok(());
             }
         }
+        // Another's pin may have kept the snapshot readable, but it no longer passes for the present.
+        let is_recent = to.as_deref().and_then(file::idle_for).is_some_and(|it| it < FILE_PIN);
+        let may_go_on = |it: &Progress| is_the_same(it) && (is_recent || snapshot.is_some());
         let open = |to: PathBuf| UnfinishedFile::open(&to).context(to.display().to_string());
         let file = to.map(open).transpose()?.map(Arc::new);
         let export = async |progress: Progress| {
             let (client, file, progress) = (client.clone(), file.clone(), progress.into());
             Arc::new(Export { client, file, progress }).run().await
         };
-        if let Some(earlier) = file.as_ref().and_then(|it| it.progress()).filter(is_the_same) {
+        if let Some(earlier) = file.as_ref().and_then(|it| it.progress()).filter(may_go_on) {
             note!("Going on after {} rows", earlier.rows);
             match export(earlier).await {
                 Err(error) if has_expired(&error) => {
@@ -90,8 +93,20 @@ pub fn run(Args { cluster, store, snapshot, parts, to }: Args) -> Result<()> {
         let (pin, left) =
             (format!("export-{}", TxnId::generate()), (0..parts).map(|it| (it, None)).collect());
         let result = async {
+            let is_of_now = snapshot.is_none();
             let snapshot = client.pin(&pin, PIN, snapshot).await?;
-            export(Progress { cluster, store, pin, snapshot, parts, left, rows: 0, bytes: 0 }).await
+            export(Progress {
+                cluster,
+                store,
+                pin,
+                snapshot,
+                is_of_now,
+                parts,
+                left,
+                rows: 0,
+                bytes: 0,
+            })
+            .await
         };
         let result = result.await;
         match file.filter(|_| result.as_ref().is_err_and(is_final)) {

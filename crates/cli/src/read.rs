@@ -164,7 +164,9 @@ fn show((answer, flag): (Answer, &str)) -> String {
                 [[version.to_string(), due.to_string(), state]].into_iter(),
             )
         }
-        Answer::Rows(_) => unreachable!("only `export` scans a whole store"),
+        Answer::Rows(rows) => page(["ROW"], rows, flag, |row| {
+            [serde_json::to_string(&json::Item::from(row)).expect("plain data")]
+        }),
         Answer::Balance(None) => "no such account".into(),
         Answer::Balance(Some(balance)) => format!("balance {balance}"),
         Answer::Values(values) => page(["KEY", "VERSION", "VALUE"], values, flag, |item| {

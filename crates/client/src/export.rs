@@ -5,6 +5,7 @@ use std::time::Duration;
 use ledgerline_model::export::{Row, StoreScan};
 use ledgerline_model::{Answer, Page, Query, Read, Timestamp};
 use ledgerline_proto::pb;
+use tokio::time::Instant;
 
 use crate::{Client, Error};
 
@@ -24,7 +25,11 @@ impl Client {
     }
 
     pub async fn unpin(&self, name: &str) -> Result<(), Error> {
-        self.pin(name, Duration::ZERO, None).await.map(drop)
+        // A copy that is held up must not release a later pin.
+        let began = Instant::now();
+        let now = self.read(Vec::new()).await?.snapshot;
+        let client = self.with_timeout(self.timeout.saturating_sub(began.elapsed()));
+        client.pin(name, Duration::ZERO, Some(now)).await.map(drop)
     }
 
     /// One page of a whole store.

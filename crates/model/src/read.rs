@@ -85,6 +85,13 @@ impl Query {
             ..Scan::new(self.kind(), partition, after.as_ref(), *limit)
         })
     }
+
+    /// The commit from which a page of a ledger's entries goes on. A bare timestamp in `before` may be a mere bound.
+    pub fn entries_cursor(&self) -> Option<Timestamp> {
+        let scan = self.as_scan().filter(|it| it.kind == StoreKind::Ledger)?;
+        let cursors = scan.after.into_iter().chain(scan.before.filter(|it| it.len() > 16));
+        cursors.filter_map(|it| it.get(..16)?.parse().ok()).max()
+    }
 }
 
 /// Evaluates the expression with whichever [`Question`] the query holds.

@@ -12,7 +12,7 @@ pub struct PinOrder {
     /// Each application has names of its own.
     pub app: AppId,
     pub name: String,
-    /// 0 releases it.
+    /// 0 releases it, unless it is of a later snapshot than this order's.
     pub ttl_s: u32,
     /// Without one, a pin that exists keeps its own, and a new one gets the present.
     pub snapshot: Option<Timestamp>,

@@ -220,9 +220,12 @@ impl<'a> Riskiest<'a> {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ReadPlan {
     pub snapshot: Option<Timestamp>,
+    /// The latest among those of a ledger's entries. Only the gateway looks at it.
+    #[serde(skip)]
+    pub cursor: Option<Timestamp>,
     pub parts: Vec<ReadPart>,
 }
 
@@ -258,7 +261,8 @@ impl ReadPlan {
         }
         let parts = Vec::from_iter(parts.0.into_iter().map(ReadPart::encode));
         check::size(topology.limits(), "reads", parts.iter().map(|part| part.queries.len()).sum())?;
-        Ok(Self { snapshot: request.snapshot, parts })
+        let cursor = reads.iter().filter_map(|read| read.query.entries_cursor()).max();
+        Ok(Self { snapshot: request.snapshot, cursor, parts })
     }
 }
 

@@ -1786,7 +1786,8 @@ func (x *ReadRequest) GetPin() *Pin {
 type Pin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// 0 releases it.
+	// 0 releases it, unless it is of a later snapshot than the request's. Give a fresh one there, so
+	// that a copy which is held up cannot release the next pin of this name.
 	TtlS          uint32 `protobuf:"varint,2,opt,name=ttl_s,json=ttlS,proto3" json:"ttl_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -9,6 +9,7 @@ instant, and each change is applied exactly once, however often this program is 
 
 import sys
 import time
+from collections.abc import Iterator
 from typing import Any
 
 import psycopg
@@ -16,7 +17,7 @@ import psycopg
 from ledgerline import Client, Documents, Json, Kv, Ledger, Unavailable, dumps, loads
 
 Connection = psycopg.Connection[Any]
-STORES = [Kv("seats"), Ledger("payments"), Documents("orders")]
+STORES: list[Kv | Ledger | Documents] = [Kv("seats"), Ledger("payments"), Documents("orders")]
 NAMES = [store.name for store in STORES]
 PIN_S = 600
 TABLES = """
@@ -80,19 +81,38 @@ def apply(db: Connection, op: dict[str, Json]) -> None:
             db.execute("DELETE FROM orders" + AT, place)
 
 
+def rows(
+    client: Client, store: Kv | Ledger | Documents, snapshot: str
+) -> Iterator[dict[str, Json]]:
+    """A copy can take hours, so it goes on from its last page after an outage."""
+    after = None
+    while True:
+        try:
+            page = client.read(store.rows(after=after, limit=1_000), snapshot=snapshot)
+        except Unavailable as failure:
+            print(f"{failure}. Trying again.", file=sys.stderr)
+            continue
+        yield from page.items
+        if (after := page.next) is None:
+            return
+
+
 def copy(db: Connection, client: Client) -> str:
     """Fills the empty tables, and returns the instant that they are of."""
     # Reading the feed has the cluster keep it from now on.
     next(client.changes("now", stores=NAMES))
-    client.unpin("mirror")
-    snapshot, pinned = client.pin("mirror", seconds=PIN_S), time.monotonic()
+    # Each database has a pin of its own, which the next try releases if this one is killed.
+    server = db.execute("SELECT md5(pg_postmaster_start_time() || current_database())").fetchall()
+    pin = f"mirror-{server[0][0]}"
+    client.unpin(pin)
+    snapshot, pinned = client.pin(pin, seconds=PIN_S), time.monotonic()
     for store, op in zip(STORES, ["kv.put", "ledger.open", "doc.put"], strict=True):
-        for row in client.scan(store.rows(limit=1_000), snapshot=snapshot):
+        for row in rows(client, store, snapshot):
             apply(db, row | {"op": op})
             if time.monotonic() > pinned + PIN_S / 2:
-                client.pin("mirror", seconds=PIN_S, snapshot=snapshot)
+                client.pin(pin, seconds=PIN_S, snapshot=snapshot)
                 pinned = time.monotonic()
-    client.unpin("mirror")
+    client.unpin(pin)
     db.execute("INSERT INTO mirrored VALUES (%s)", [snapshot])
     return snapshot
 

@@ -119,7 +119,11 @@ export class Client implements Disposable {
 
   /** Releases a pin, if there is one of that name. */
   async unpin(name: string, options: CallOptions = {}): Promise<void> {
-    await this.#requests(options).sendRead({ pin: { name, ttlS: 0 } });
+    const requests = this.#requests(options);
+    const deadline = requests.deadline();
+    // A copy that is held up must not release a later pin.
+    const { snapshot } = await requests.sendRead({}, deadline);
+    await requests.sendRead({ pin: { name, ttlS: 0 }, snapshot }, deadline);
   }
 
   /** Gives an id's final outcome. An id that had none is cancelled, and can never commit. */

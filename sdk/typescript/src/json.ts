@@ -78,7 +78,17 @@ function isLost(given: unknown, value: unknown, isInArray: boolean): boolean {
   if (value === null) return Number.isNaN(given?.valueOf?.());
   if (["undefined", "function", "symbol"].includes(typeof value)) return isInArray;
   const isOrdinary = /^\[object (Object|Array|String|Number|Boolean)]$/;
-  return typeof value === "object" && !isOrdinary.test(tagOf(value)) && !Object.keys(value).length;
+  if (typeof value !== "object" || Object.keys(value).length > 0) return false;
+  return (
+    !isOrdinary.test(tagOf(value)) || (tagOf(value) === "[object Object]" && hasMembers(value))
+  );
+}
+
+/** Whether its class has getters or methods, through which it may show private fields. */
+function hasMembers(value: object): boolean {
+  const prototype: object | null = Object.getPrototypeOf(value);
+  if (!prototype || !Object.getPrototypeOf(prototype)) return false;
+  return Reflect.ownKeys(prototype).some((it) => it !== "constructor") || hasMembers(prototype);
 }
 
 function tagOf(value: unknown): string {

@@ -74,12 +74,11 @@ export class Requests {
     return this.sendRead({ reads, snapshot });
   }
 
-  async sendRead(content: Partial<pb.ReadRequest>): Promise<pb.ReadResponse> {
-    const call = new Call(
-      { $case: "read", value: { ...READ, ...content } },
-      undefined,
-      this.deadline(),
-    );
+  async sendRead(
+    content: Partial<pb.ReadRequest>,
+    deadline: number = this.deadline(),
+  ): Promise<pb.ReadResponse> {
+    const call = new Call({ $case: "read", value: { ...READ, ...content } }, undefined, deadline);
     const { response, cause } = await this.dispatcher.send(call, this.signal);
     if (response?.$case === "rejected") throw rejectedError(response.value);
     if (response?.$case !== "read") throw new UnavailableError(cause);

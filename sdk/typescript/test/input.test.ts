@@ -132,3 +132,14 @@ test("a body that is a generator is refused", async () => {
   });
   await assert.rejects(checkout, /would never run/);
 });
+
+test("an object whose content is in private fields is refused", () => {
+  class Money {
+    #pence = 1990;
+    get pence() {
+      return this.#pence;
+    }
+  }
+  assert.throws(() => stringifyJson({ total: new (class extends Money {})() }), TypeError);
+  assert.equal(stringifyJson([{}, [], Object.create(null), new (class {})()]), "[{},[],{},{}]");
+});

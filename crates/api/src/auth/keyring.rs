@@ -130,6 +130,15 @@ impl Keyring {
         self.copy.as_ref()?.borrow().apps.get(alias).cloned()
     }
 
+    /// Waits for a copy that has the name of every application that can have committed by then.
+    pub async fn await_names(&self, then: Instant) {
+        if let Some(copy) = &self.copy {
+            let has_them =
+                |copy: &Copy| copy.asked.is_some_and(|asked| asked + TOKEN_SETTLING > then);
+            let _ = copy.subscribe().wait_for(has_them).await;
+        }
+    }
+
     pub fn is_loaded(&self) -> bool {
         self.copy.as_ref().is_none_or(|copy| copy.borrow().asked.is_some())
     }

@@ -142,7 +142,7 @@ mod tests {
     /// Offers `count` reads of `bytes` each, all with this tag. Returns how many were shed.
     fn offer(queue: &mut Queue, mailbox: &Mailbox, tag: u64, count: usize, bytes: usize) -> usize {
         let part = ReadPart { shard: GroupId(0), indexes: vec![], queries: vec![0; bytes].into() };
-        let request = Request::Read(ReadPlan { snapshot: None, parts: vec![part] });
+        let request = Request::Read(ReadPlan { parts: vec![part], ..ReadPlan::default() });
         let letter = || Letter::new(tag, request.clone(), Duration::MAX);
         let mut shed = 0;
         queue.push(mailbox, (0..count).map(|_| letter()), Instant::now(), |_| shed += 1);

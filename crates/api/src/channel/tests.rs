@@ -21,7 +21,7 @@ impl Wake for Wakes {
 }
 
 fn work() -> Request {
-    Request::Read(ledgerline_protocol::ReadPlan { snapshot: None, parts: Vec::new() })
+    Request::Read(ledgerline_protocol::ReadPlan::default())
 }
 
 fn letters(count: usize, request: Request) -> impl Iterator<Item = Letter> {

@@ -128,7 +128,7 @@ impl Ledgerline for Api {
         let (api, caller, pb::ChangesRequest { after, stores, limit }) = self.admit(request)?;
         let stores = stores.into_iter().map(String::from).collect();
         let wanted = Subscription { caller, stores, limit: (limit > 0).then_some(limit) };
-        wanted.check(&self.topology()).map_err(failure)?;
+        wanted.check(&api).await.map_err(failure)?;
         let mut response = tonic::Response::new(empty());
         response.extensions_mut().insert(changes::Pages::new(api, wanted, Timestamp(after)));
         Ok(response)

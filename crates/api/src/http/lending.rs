@@ -42,7 +42,7 @@ pub async fn borrow(api: Api, group: Segment, body: Body) -> Result<Vec<u8>, Pro
 impl Api {
     /// It is above every commit that has been acknowledged.
     pub(crate) async fn fresh_timestamp(&self, timeout: Duration) -> Result<Timestamp, Response> {
-        let nothing = Request::Read(ReadPlan { snapshot: None, parts: Vec::new() });
+        let nothing = Request::Read(ReadPlan::default());
         self.answer_read(Ok(nothing), timeout, |response| response.snapshot).await
     }
 

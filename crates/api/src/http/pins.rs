@@ -1,6 +1,6 @@
 //! Pinning snapshots.
 
-use axum::{Extension, Json};
+use axum::{Extension, Json, http::Uri};
 use ledgerline_model::{Invalid, Timestamp};
 use ledgerline_protocol::Response;
 use serde::{Deserialize, Serialize};
@@ -57,16 +57,19 @@ pub async fn pin(
 }
 
 /// Release a pin
-#[utoipa::path(delete, path = "/v1/pins/{name}", params(("name" = String, Path), schemas::Timeout),
-    responses((status = 200, description = "There is no such pin now.", body = Done)),
+#[utoipa::path(delete, path = "/v1/pins/{name}", params(("name" = String, Path), schemas::Timeout,
+    ("snapshot" = Option<schemas::Timestamp>, Query, description = "A pin of a later snapshot is kept.")),
+    responses((status = 200, description = "It is released, if there was one.", body = Done)),
 )]
 pub async fn unpin(
     api: Api,
     caller: Extension<Caller>,
     Segment(name): Segment,
     Timeout(timeout): Timeout,
+    uri: Uri,
 ) -> Result<Json<Done>, Problem> {
-    match api.call(caller.pin(name, 0, None), timeout).await {
+    let snapshot = decode::in_query(&uri, "snapshot", "must be a timestamp")?;
+    match api.call(caller.pin(name, 0, snapshot), timeout).await {
         Response::Read(_) => done(Response::Done),
         other => Err(other.into()),
     }

@@ -7,7 +7,7 @@ use ledgerline_protocol::timing::TOKEN_SETTLING;
 use ledgerline_protocol::{Registry, Request, Response, Unavailable, removals};
 use ledgerline_security::Token;
 use serde::Serialize;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use utoipa::ToSchema;
 
 use super::decode::{self, Body, Segment};
@@ -116,19 +116,27 @@ pub async fn revoke(
     let found = grants(&registry).find(|(hash, _)| hash[..ID_DIGITS] == id);
     let (hash, grant) =
         found.ok_or_else(|| Invalid::new("id", "is not that of a token in force"))?;
-    remember(&api, &registry, grant.app).await;
+    remember(&api, registry.clone(), grant.app).await;
     let done = done(register(&api, &caller, hash, None, &registry).await)?;
     sleep(TOKEN_SETTLING).await;
     Ok(done)
 }
 
-/// Lets an operator go on naming the application. A failure must not stop a revocation, and costs
-/// little: a new token for the application makes its name known again.
-async fn remember(api: &Api, registry: &Registry, app: String) {
-    if former_apps(registry).all(|it| it != app) && former_apps(registry).count() < FORMER_APPS {
+/// Keeps the application's name, for its entries and for operators. A failure must not stop a revocation.
+async fn remember(api: &Api, mut seen: Registry, app: String) {
+    let deadline = Instant::now() + limits::TIMEOUT_DEFAULT;
+    while former_apps(&seen).all(|it| it != app) && former_apps(&seen).count() < FORMER_APPS {
         let (name, value) = (format!("{APP_PREFIX}{app}"), Some(Default::default()));
-        let request = Request::Register { name, value, removals: removals(registry), by: None };
-        api.node.call(request, limits::TIMEOUT_DEFAULT).await;
+        let request = Request::Register { name, value, removals: removals(&seen), by: None };
+        let response = api.node.call(request, limits::TIMEOUT_DEFAULT).await;
+        if !matches!(response, Response::Rejected(_)) || Instant::now() >= deadline {
+            return;
+        }
+        // It is refused if another token was revoked meanwhile, or else if the registry is full.
+        match registry(api).await {
+            Ok(later) if removals(&later) != removals(&seen) => seen = later,
+            _ => return,
+        }
     }
 }
 

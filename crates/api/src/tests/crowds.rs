@@ -269,7 +269,7 @@ async fn lone_calls_that_are_stuck_keep_out_no_others() {
     let (handle, mut inbox) = channel(|| ());
     for _ in 0..3 * SECOND {
         for _ in 0..CAPACITY {
-            let (handle, plan) = (handle.clone(), ReadPlan { snapshot: None, parts: Vec::new() });
+            let (handle, plan) = (handle.clone(), ReadPlan::default());
             tokio::spawn(async move { handle.exchange(Request::Read(plan), 100 * TICK).await });
         }
         sleep(TICK).await;

@@ -5,6 +5,7 @@ use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::ErrorKind;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_local::replace_file;
@@ -21,6 +22,9 @@ pub struct Progress {
     pub store: String,
     pub pin: String,
     pub snapshot: Timestamp,
+    /// The snapshot was the present, and not one that the command named.
+    #[serde(default)]
+    pub is_of_now: bool,
     pub parts: u32,
     /// The parts that have not ended, each with its last page's `next`.
     pub left: BTreeMap<u32, Option<Text>>,
@@ -88,6 +92,11 @@ pub fn finished(path: &Path) -> Option<Progress> {
     let (dir, file) = (directory_for(path), path.symlink_metadata().ok()?);
     noted_in(&dir)
         .filter(|it| it.left.is_empty() && it.bytes == file.len() && !dir.join(ROWS).exists())
+}
+
+/// How long ago an export to this file last noted its progress.
+pub fn idle_for(path: &Path) -> Option<Duration> {
+    directory_for(path).join(PROGRESS).metadata().ok()?.modified().ok()?.elapsed().ok()
 }
 
 /// Removes what an export keeps beside this file, and nothing else that may have been put there.

@@ -54,7 +54,10 @@ impl Pins {
         let snapshot = snapshot.or(held).unwrap_or(fresh);
         let of_the_app = self.0.keys().filter(|it| it.0 == app).count();
         if ttl_s == 0 {
-            self.0.remove(&key);
+            // A pin of a later snapshot was made after this release, of which this is a late copy.
+            if held <= Some(snapshot) {
+                self.0.remove(&key);
+            }
         } else if topology.is_of_another_restore(snapshot, fresh) {
             return Err(Rejection::SnapshotExpired);
         } else if snapshot > fresh {

@@ -41,6 +41,8 @@ impl Gateway {
             self.time_out(number, shared);
         } else if shared.topology.is_of_another_restore(snapshot, fresh) {
             self.end(number, Response::Rejected(Rejection::SnapshotExpired), shared);
+        } else if plan.cursor.is_some_and(|it| shared.topology.is_of_another_restore(it, fresh)) {
+            self.end(number, Response::Rejected(Rejection::CursorExpired), shared);
         } else if snapshot > fresh {
             probe!("a snapshot has not been issued");
             let invalid = Invalid::new("snapshot", "has not been issued yet");

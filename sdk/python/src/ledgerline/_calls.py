@@ -314,9 +314,14 @@ class Cluster:
 
     def pin(self, name: str, order: Json) -> Call[str]:
         """Without an order, it releases the pin."""
-        method, body = ("PUT", encode(order)) if order else ("DELETE", None)
-        path = PINS_PATH + quote(name, safe="").replace(".", "%2E")
-        exchange = yield from self._exchange(method, path, body, None)
+        path, began = PINS_PATH + quote(name, safe="").replace(".", "%2E"), time.monotonic()
+        if order:
+            exchange = yield from self._exchange("PUT", path, encode(order), None)
+        else:
+            # A copy that is held up must not release a later pin.
+            path += "?snapshot=" + (yield from self.read([], None)).snapshot
+            spent = time.monotonic() - began
+            exchange = yield from self._exchange("DELETE", path, None, None, spent=spent)
         if exchange.status != 200:
             raise exchange.rejection() or Unavailable(exchange.failure)
         return str(exchange.body.get("snapshot"))

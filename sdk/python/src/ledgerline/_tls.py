@@ -14,15 +14,19 @@ NODE = re.compile(r"([^.]+)\..*\.ledgerline\.internal", re.IGNORECASE)
 COORDINATOR = re.compile(r"coordinator(-[0-9]+)?", re.IGNORECASE)
 
 
-def authorities_in(ca_file: str | os.PathLike[str]) -> str:
+def authorities_in(ca_file: str | os.PathLike[str]) -> dict[str, str]:
+    """As arguments for `ssl`."""
     # PEM is ASCII. This drops byte-order marks, and the zeros of UTF-16.
     pem = Path(ca_file).read_bytes().decode("ascii", "ignore").replace("\0", "")
+    # OpenSSL reads this form only from a file.
+    if "BEGIN TRUSTED CERTIFICATE" in pem:
+        return {"cafile": os.path.abspath(ca_file)}
     # Empty data would mean the system's authorities.
-    return pem + "\n"
+    return {"cadata": pem + "\n"}
 
 
-def trusting(given: str | None, added: str = "") -> ssl.SSLContext:
-    context = ssl.create_default_context(cadata=given)
+def trusting(given: dict[str, Any], added: str = "") -> ssl.SSLContext:
+    context = ssl.create_default_context(**given)
     if added:
         context.load_verify_locations(cadata=added)
     # The cluster's authority may be an intermediate one. This is the default from Python 3.13.

@@ -177,7 +177,7 @@ impl Replicas for World {
 impl Source for World {
     async fn follow(&self, holds: Vec<(GroupId, Hold)>) -> Result<(Timestamp, Arc<Layout>)> {
         let node = self.any_coordinator();
-        let nothing = Request::Read(ReadPlan { snapshot: None, parts: Vec::new() });
+        let nothing = Request::Read(ReadPlan::default());
         let through = match self.call(node, nothing).await {
             Some(Response::Read(response)) => response.snapshot,
             other => bail!("{other:?}"),

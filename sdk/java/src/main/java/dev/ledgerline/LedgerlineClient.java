@@ -130,7 +130,15 @@ public final class LedgerlineClient extends Reader implements AutoCloseable {
 
   /** Releases a pin, if there is one of that name. */
   public void unpin(String name) {
-    pinning(name, Duration.ZERO, Optional.empty());
+    String whole = Texts.whole(name);
+    // A copy that is held up must not release a later pin.
+    blocking()
+        .await(
+            requests ->
+                requests
+                    .read(Optional.empty(), List.of())
+                    .thenCompose(
+                        now -> requests.pin(whole, Duration.ZERO, Optional.of(now.snapshot()))));
   }
 
   /** Returns a reader at an earlier read's snapshot, or a commit's. It lasts for about a minute. */

@@ -1,0 +1,199 @@
+"""docs/backup.md's steps after a mass deletion, on the example shop under load."""
+
+import json
+import random
+import re
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import pytest
+
+from harness import BINARY, PATIENCE, ROOT, dev, eventually, orders, payments, seats
+from ledgerline import ABSENT, Aborted, Client
+from ticket_shop import CURRENCY, Refused, Shop
+
+BLOCK, PRICE, CART_S = "gala/A", 100, 2
+BUYERS = [f"buyer-{n}" for n in range(6)]
+FATES = ["paid", "lapsed", "refunded"]
+SED = re.search(r"`sed '(.*?)' \|", (ROOT / "docs/backup.md").read_text())[1]
+
+
+class Sale:
+    """A crowd buys throughout. Beside it, each kind of holder meets each kind of second buyer."""
+
+    def __init__(self, client):
+        self.client, self.shop = client, Shop(client, "gala", PRICE, most_each=1_000)
+        # The carts whose buyers believe that they have the seats.
+        self.promised, self.bad, self.freed = {}, set(), set()
+        self.shop.open()
+        client.commit(*(payments.open(it, overdraft=True, currency=CURRENCY) for it in BUYERS))
+
+    def buy(self, fate, *numbers, buyer=BUYERS[0]):
+        with suppress(Refused):
+            return self.end(self.shop.fill_cart(buyer, "A", numbers, CART_S), fate)
+
+    def end(self, cart, fate):
+        with suppress(Refused):
+            if cart and fate != "lapsed":
+                self.shop.pay(cart)
+                self.promised[cart.order] = cart
+            if cart and fate == "refunded":
+                # A refund is aborted if its seats have been deleted.
+                with suppress(Aborted):
+                    self.shop.refund(cart.buyer, cart.order)
+                    del self.promised[cart.order]
+        return cart
+
+    def crowd(self, buyer, has_ended):
+        dice = random.Random(buyer)
+        for _ in range(12):
+            numbers = map(str, dice.sample(range(100), 2))
+            self.buy(dice.choice(FATES), *numbers, buyer=buyer)
+            has_ended.wait(0.02)
+
+    def delete(self, is_hit):
+        keys = [it.key for it in self.client.scan(seats.scan(BLOCK)) if is_hit(it.key)]
+        deletes = [seats.delete(BLOCK, it) for it in [*keys, "none"]]
+        self.bad.add(self.client.commit(*deletes).id)
+        self.freed.update(keys)
+
+    def run(self):
+        firsts, seconds = ["paid", "lapsed", "paid late"], [*FATES, "nobody"]
+        scenes = {f"{a}, {b}": (a, b) for a in firsts for b in seconds}
+        with ThreadPoolExecutor() as pool:
+            has_ended = threading.Event()
+            crowd = [pool.submit(self.crowd, it, has_ended) for it in BUYERS]
+            fate_of = {"paid late": "lapsed"}
+            carts = {it: self.buy(fate_of.get(a, a), it) for it, (a, _) in scenes.items()}
+            self.buy("paid", "twice")
+            self.delete(lambda _: True)
+            self.buy("paid", "twice")
+            self.buy("paid", "between")
+            self.delete(lambda key: key in ("twice", "between"))
+            self.buy("paid", "slow")
+            for seat, (first, second) in scenes.items():
+                if second != "nobody":
+                    self.buy(second, seat)
+                if first == "paid late":
+                    self.end(carts[seat], "paid")
+            has_ended.set()
+            [it.result() for it in crowd]
+
+    def audit(self, client, told):
+        """`told` are the orders that the steps have turned up, and whose buyers hear of it."""
+        kept = {order: cart for order, cart in self.promised.items() if order not in told}
+        owed = sorted((seat, order) for order, cart in kept.items() for seat in cart.numbers)
+        assert [(it.key, it.value) for it in client.scan(seats.scan(BLOCK))] == owed
+        rows = client.scan(orders.rows())
+        assert {it["key"] for it in rows if it["body"]["state"] == "paid"} == kept.keys()
+        balances = client.read_all(payments.balance("gala"), payments.balance(self.shop.reserve))
+        assert balances == [PRICE * len(owed), 0]
+        lost = [cart for order, cart in self.promised.items() if order in told]
+        assert lost and all(self.freed.intersection(cart.numbers) for cart in lost)
+
+
+def ops_of(line, name):
+    return [op for op in json.loads(line)["ops"] if op["op"] == name]
+
+
+def send(cluster, line):
+    body = subprocess.check_output(["sed", SED], input=line, text=True)
+    words = [BINARY, "send", "-", "--cluster", cluster.directory / "cluster.toml"]
+    done = subprocess.run(words, input=body, text=True, capture_output=True)
+    assert done.returncode in (0, 3), done.stderr
+    return done.returncode == 0
+
+
+def timers_set_in(lines, client):
+    sets = [op for line in lines for op in ops_of(line, "timer.set")]
+    timers = client.read_all(*(seats.timer(op["partition"], op["key"]) for op in sets))
+    return [(op, timer) for op, timer in zip(sets, timers, strict=True) if timer]
+
+
+def await_the_carts(lines, client):
+    eventually("the carts", lambda: all(it.failure for _, it in timers_set_in(lines, client)))
+
+
+def put_the_keys_back(sale, restored, undone):
+    export = subprocess.check_output([BINARY, "export", "seats"], env=restored.env, text=True)
+    values = {it["key"]: it["value"] for it in map(json.loads, export.splitlines())}
+    deleted, told = [], set()
+    for line in map(json.loads, undone):
+        for op in line["ops"]:
+            if op["op"] == "kv.put":
+                values[op["key"]] = op["value"]
+            elif op["op"] == "kv.delete":
+                value = values.pop(op["key"], None)
+                deleted += [(op["key"], value)] if value and line["id"] in sale.bad else []
+    for seat, order in reversed(deleted):
+        try:
+            sale.client.commit(seats.put(BLOCK, seat, order, if_=ABSENT))
+        except Aborted:
+            told.add(order)
+    for cart in [sale.promised[it] for it in told & sale.promised.keys()]:
+        holders = sale.client.read_all(*(seats.get(BLOCK, it) for it in cart.numbers))
+        sale.client.commit(
+            *(seats.delete(BLOCK, it.key) for it in holders if it and it.value == cart.order),
+            payments.transfer("gala", cart.buyer, cart.total),
+            orders.patch(cart.buyer, cart.order, {"state": "refunded"}),
+        )
+    return told
+
+
+def replay(sale, restored, client, undone):
+    setters, told = {}, set()
+    for line in undone:
+        sets, paid = ops_of(line, "timer.set"), ops_of(line, "doc.put")
+        setters |= {op["key"]: line for op in sets}
+        if json.loads(line)["id"] not in sale.bad and not send(restored, line) and paid:
+            setter = setters.get(paid[0]["key"])
+            if not (setter and send(restored, setter) and send(restored, line)):
+                told.add(paid[0]["key"])
+        # In a real sale, the lines between a cart and its payment take longer than it lasts.
+        if sets and '"slow"' in line:
+            await_the_carts([line], client)
+    return told
+
+
+def end_the_failed_carts(cluster, client, lines):
+    await_the_carts(lines, client)
+    for timer, _ in timers_set_in(lines, client):
+        ops = [{"op": "timer.cancel"} | {it: timer[it] for it in ("store", "partition", "key")}]
+        for op in timer["ops"]:
+            seat = op["op"] == "kv.delete" and client.read(seats.get(BLOCK, op["key"]))
+            if seat is False or (seat and seat.value == timer["key"]):
+                ops.append(op)
+        assert send(cluster, json.dumps({"ops": ops}))
+
+
+@pytest.mark.parametrize("way", ["put the keys back", "move"])
+def test_afterwards_each_seat_has_one_buyer_and_each_buyer_a_seat_or_the_money(way, tmp_path):
+    place = tmp_path / "archive"
+    with dev(tmp_path / "old", "--archive", place) as old, Client(old.urls, timeout=PATIENCE) as it:
+
+        def ledgerline(*words):
+            return subprocess.check_output([BINARY, *words], env=old.env, text=True).splitlines()
+
+        sale = Sale(it)
+        start = it.commit(seats.put("sale", "state", "open")).timestamp
+        sale.run()
+        await_the_carts(ledgerline("changes", "--after", start), it)
+        ledgerline("backup", "--to", place)
+
+        ledgerline("restore", "--from", place, "--at", start, "--dir", tmp_path / "first")
+        listed = (tmp_path / "first/undone.jsonl").read_text().splitlines()
+        commits = list(map(json.loads, listed))
+        good = commits[[it["id"] in sale.bad for it in commits].index(True) - 1]["timestamp"]
+        with (
+            dev(tmp_path / "new", "--restore-from", place, "--at", good) as new,
+            Client(new.urls, timeout=PATIENCE) as restored,
+        ):
+            undone = (tmp_path / "new/undone.jsonl").read_text().splitlines()
+            if way == "move":
+                cluster, client, told = new, restored, replay(sale, new, restored, undone)
+            else:
+                cluster, client, told = old, it, put_the_keys_back(sale, new, undone)
+            end_the_failed_carts(cluster, client, listed)
+            sale.audit(client, told)
