@@ -7,7 +7,7 @@ import uuid
 import pytest
 
 from drivers import driving
-from harness import eventually, tool
+from harness import eventually, seats, tool
 from steps import add, balance, on_key, open_account, set_timer, transfer
 from test_data import aborted, committed
 from test_security import ledgerline
@@ -15,7 +15,7 @@ from test_security import ledgerline
 HOUR_MS = 3_600_000
 
 
-def test_a_cart_lapses_whole_unless_it_is_paid_for(driver, name):
+def test_a_cart_lapses_whole_unless_it_is_paid_for(driver, auditor, name):
     buyer = f"{name}-buyer"
     committed(driver.commit(open_account(buyer, overdraft=True), open_account(name)))
 
@@ -28,10 +28,14 @@ def test_a_cart_lapses_whole_unless_it_is_paid_for(driver, name):
             set_timer(name, key, after_ms, *undo, note),
         )
 
-    kept, _ = cart("kept", HOUR_MS, 1), committed(cart("left", 0, 2**53 + 1))
+    kept, answered = cart("kept", HOUR_MS, 1), time.time()
+    committed(cart("left", 0, 2**53 + 1))
     timers = [on_key("timer.get", name, key) for key in ("kept", "left")]
     eventually("the cart to lapse", lambda: driver.read(timers[1]) == [None])
-    due_ms = (uuid.UUID(kept["id"]).int >> 80) + HOUR_MS
+    due_ms = round(1000 * auditor.read(seats.timer(name, "kept")).due.timestamp())
+    # It counts from the arrival, or from the id's date if that is no more than 20 ms before.
+    dated_ms, from_ms = uuid.UUID(kept["id"]).int >> 80, due_ms - HOUR_MS
+    assert from_ms == dated_ms or dated_ms + 20 <= from_ms <= 1000 * answered + 1
     pending = {"due_ms": due_ms, "version": committed(kept), "reason": "", "op": -1}
     seat, note = on_key("kv.get", name, "left"), on_key("doc.get", name, "left")
     assert driver.read(timers[0], seat, balance(name)) == [pending, None, "1"]
