@@ -170,7 +170,10 @@ final class Requests {
     }
   }
 
-  /** Whatever has gone wrong in the client, the caller of a commit must get its id. */
+  /**
+   * Whatever has gone wrong in the client, the caller of a commit must get its id, even if that
+   * means waiting for memory.
+   */
   private RuntimeException failureAfter(Throwable cause) {
     cancel();
     while (true) {
@@ -182,13 +185,12 @@ final class Requests {
         } else if (cause instanceof OutcomeUnknownException) {
           return new CompletionException(cause.fillInStackTrace());
         }
-        // `+` is linked on its first use, which fails for good if memory is short.
-        String why = "the client failed with ".concat(cause.toString());
+        String why = "the client failed with " + cause;
         return lastId.isEmpty()
             ? new UnavailableException(why)
             : new CompletionException(new OutcomeUnknownException(Ids.uuid(lastId), why));
       } catch (OutOfMemoryError full) {
-        if (System.nanoTime() - deadline > GRACE) {
+        if (lastId.isEmpty()) {
           throw full;
         }
         LockSupport.parkNanos(Link.SWEEP);
