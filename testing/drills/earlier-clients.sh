@@ -34,7 +34,12 @@ for word; do
 done
 exec "${words[@]}"
 END
-printf '#!/bin/sh\nexec %s/bin/earlier %s/bin/released "$@"\n' "$scratch" "$scratch" > bin/old
+# It also says that earlier commands need `nodes-ca.crt`, to call store nodes that have new keys.
+cat > bin/old <<END
+#!/bin/sh
+case "\${LEDGERLINE_CA-}" in */keys/ca.crt) LEDGERLINE_CA="\${LEDGERLINE_CA%ca.crt}nodes-ca.crt" ;; esac
+exec "$scratch/bin/earlier" "$scratch/bin/released" "\$@"
+END
 chmod +x bin/ledgerline bin/earlier bin/old
 unset "${!LEDGERLINE_@}"
 export PATH="$scratch/bin:$PATH" LEDGERLINE_RUNTIME_DIR="$scratch" LEDGERLINE_REQUIRE_TOOLS=1
