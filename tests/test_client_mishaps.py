@@ -12,7 +12,7 @@ import httpx
 import pytest
 
 from harness import PATIENCE, seats
-from ledgerline import Client, OutcomeUnknown
+from ledgerline import Client, OutcomeUnknown, Unavailable
 from ledgerline._calls import Favourite
 from ledgerline._window import Window
 
@@ -111,3 +111,17 @@ def test_a_connection_is_not_used_again_after_a_timeout_at_its_coordinator(clust
     with Client(cluster.urls[0]) as client:
         assert client.read(seats.get("p", "n")) is None
     assert connections.count(connections[0]) == 1
+
+
+def test_a_last_try_that_runs_out_of_time_does_not_hide_the_cause(monkeypatch):
+    failures = [httpx.ConnectError("a bad certificate")]
+
+    def fail(_, request, **__):
+        if failures:
+            raise failures.pop()
+        time.sleep(request.extensions["timeout"]["connect"])
+        raise httpx.ConnectTimeout("")
+
+    monkeypatch.setattr(httpx.Client, "send", fail)
+    with Client("db.invalid", timeout=0.9) as client, pytest.raises(Unavailable, match="certific"):
+        client.read_all()

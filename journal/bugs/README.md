@@ -280,6 +280,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [prune-trusts-the-archivers-clock](prune-trusts-the-archivers-clock.md): Pruning trusted the archiver's clock
 - [put-back-place-pays-twice](put-back-place-pays-twice.md): A restore paid twice after an archive's place went back
 - [python-client-stays-with-a-dead-coordinator](python-client-stays-with-a-dead-coordinator.md): The Python client stayed with a frozen coordinator
+- [python-hides-the-cause-behind-a-timeout](python-hides-the-cause-behind-a-timeout.md): The Python client hid a failure's cause behind a timeout
 - [python-misreads-a-joined-authority](python-misreads-a-joined-authority.md): Python and TypeScript misread a joined `ca.crt`
 - [python-refuses-a-trusted-certificate](python-refuses-a-trusted-certificate.md): The Python client refused an authority in OpenSSL's trusted form
 - [python-returns-to-a-frozen-coordinator](python-returns-to-a-frozen-coordinator.md): The Python client went back to a frozen coordinator

@@ -403,7 +403,9 @@ class Cluster:
                         break
                     reply = Silence(reply.body["detail"], is_taken)
                 exchange.unanswered |= reply.may_have_arrived
-                exchange.failure = f"{urls[index]}: {reply.why}"
+                # A try that the deadline has cut short says less than the one before it.
+                if tries == 1 or not reply.timed_out or time.monotonic() < deadline:
+                    exchange.failure = f"{urls[index]}: {reply.why}"
                 silences += reply.timed_out and patient is None
                 yield back_off(tries)
         except Exception as mishap:
