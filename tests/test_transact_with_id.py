@@ -97,3 +97,14 @@ def test_only_one_call_gets_the_value_of_a_body_that_only_writes(cluster, client
     assert [client.transact(sell, id=id) for _ in range(2)] == ["receipt", None]
     assert asyncio.run(race(new_id())).count("receipt") == 1
     assert client.read(seats.get("A", "sold")).value == 2
+
+
+def test_a_repeat_that_writes_other_keys_is_not_told_that_it_failed(client):
+    """To the cluster, these are the calls of two purchases that share an id by mistake."""
+    free_seats, id = iter("12"), new_id()
+
+    def buy_any_seat(txn):
+        txn.write(seats.put("A", seat := next(free_seats), "ann"))
+        return seat
+
+    assert [client.transact(buy_any_seat, id=id) for _ in range(2)] == ["1", None]

@@ -6,6 +6,12 @@
 
 **Cause.** A true repeat sees what the first run wrote, so its content differs too. The client therefore [only asks whether the id has committed](../clients-that-cannot-mislead.md).
 
-**Towards a fix.** Not tried: let the caller name the purchase, and compare that. Only Python is tested.
+**A failed attempt.** Python was made to raise the 422 whenever the run's content differed. The test below then passed, and four of the five in `tests/test_transact_with_id.py` failed: each told a buyer who had paid that the call was rejected.
+
+**No finer comparison can be right.** A body that picks any free seat, or draws its order's key, writes other keys each time. 372662da's guide promises that its repeat returns `None`.
+`test_a_repeat_that_writes_other_keys_is_not_told_that_it_failed` is such a program, and it makes the same calls as the test below: one id, seat 1, and then seat 2. The buyer's name differs, but so would a date or an order's key in a true repeat.
+Any rule of the client or the cluster must fail one of the two. The present one misleads only a program that has used an id twice. The other would have a right program report a failure after a payment, and its buyer pay again.
+
+**Towards a fix.** The caller must say which purchase it means, and the cluster must keep that with the outcome. That is a new argument in five clients and a new stored field, and it would not help a program that leaves the argument out. Only Python is tested.
 
 **Expected to fail:** `test_another_purchase_under_a_used_id_does_not_pass_for_committed` in `tests/test_open_bugs.py`.
