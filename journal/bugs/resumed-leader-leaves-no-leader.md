@@ -16,7 +16,10 @@ That assumes that one log is kept and the other dropped. The two could be merged
 
 **Tried.** Letting the former leader stand is the planted bug `either-life-is-elected`. That test catches it.
 
-**In an even group the wait is needless,** since only one life can have had a majority. Of 24 histories in a group of six, three or four ended without a leader, by the timing, and none lost an outcome.
+**In an even group the wait is needless,** since only one life can have had a majority. So a candidate now counts the vote of a replica whose last entry differs from one that the candidate knows to be replicated. That replica then gives up its log.
+Of 600 random resumptions under load in groups of six, 22 had ended without a leader, and 8 still do. The test is `resumed_even::it_does_if_the_first_lifes_entries_are_known_to_be_replicated`.
+
+It does not help if nobody knows either entry to be replicated. Of 24 such histories, three or four ended without a leader, by the timing, and none lost an outcome.
 Only the side with the longer log can see that the two differ, and a replica that rejoins takes that log for its floor. Not built: a replica that sees half of the group without its entry gives it up, and floors name entries by checksum.
 The first makes several disks empty at once, and the second changes the rule for rejoining, so both want the model first.
 

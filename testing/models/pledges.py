@@ -4,6 +4,7 @@ Each model has a leader, and a group of coordinators of some size that hears fro
 
 - `votes`: a shard's leader pledges its votes, as in crates/protocol/src/pledge.rs.
 - `stamps`: the catalog's leader is held against the decision logs.
+- `repeats`: it gives out timestamps only once a majority has heard from it.
 - `aborts`: a decision leader frees keys only once a majority has heard from it.
 - `log`: Raft itself, whose only help is that majorities may share two members.
 
@@ -136,6 +137,10 @@ def aborts(size: int, way: str) -> str:
     return two_lives(size, "free the seat", "commit", needs_a_majority=way != "sent-at-once")
 
 
+def repeats(size: int, way: str) -> str:
+    return two_lives(size, "stamp a read", "stamp another", needs_a_majority=way != "sent-at-once")
+
+
 def log(size: int, _way: str) -> str:
     return two_lives(size, "commit", "elect a leader without it", needs_a_majority=True)
 
@@ -145,7 +150,7 @@ SOUND = [
     (votes, 4, "as-built"),
     (votes, 5, "as-built"),
     (votes, 4, "one-notary-forgets"),
-    *((model, size, "as-built") for model in (stamps, aborts, log) for size in (4, 6)),
+    *((model, size, "as-built") for model in (stamps, repeats, aborts, log) for size in (4, 6)),
 ]
 UNSOUND = [
     (votes, 4, "asked-beside-the-vote"),
@@ -154,7 +159,8 @@ UNSOUND = [
     (votes, 3, "one-notary-forgets"),
     (stamps, 6, "logs-not-heeded"),
     (aborts, 6, "sent-at-once"),
-    *((model, size, "as-built") for model in (stamps, aborts, log) for size in (3, 5)),
+    (repeats, 6, "sent-at-once"),
+    *((model, size, "as-built") for model in (stamps, repeats, aborts, log) for size in (3, 5)),
 ]
 
 if __name__ == "__main__":

@@ -51,17 +51,21 @@ impl Coordinator {
         count: u32,
         asked: Option<ForNotary>,
     ) {
+        let notary = asked.as_ref().map(|it| self.answer_as_notary(it));
         let Some(catalog) = &mut self.catalog else { return };
         if let Some(asked) = asked.as_ref().filter(|it| it.above > Timestamp::default()) {
             catalog.hear_of(asked.above);
         }
         let Some((term, stamps)) = catalog.stamp(count, &mut self.shared) else { return };
         let seen = catalog.replica.seen();
-        match asked.map(|it| self.answer_as_notary(&it)) {
-            Some(notary) => {
-                self.shared.send(from, AboutPledges::Stamped { batch, term, stamps, seen, notary })
-            }
-            None => self.shared.send(from, ToCoordinator::Stamped { batch, term, stamps, seen }),
+        let has_stamps = stamps.is_some();
+        let answer = match notary {
+            Some(notary) => AboutPledges::Stamped { batch, term, stamps, seen, notary }.into(),
+            None => ToCoordinator::Stamped { batch, term, stamps, seen }.into(),
+        };
+        match has_stamps {
+            true => catalog.withheld.send(from, answer, &mut catalog.replica, &mut self.shared),
+            false => self.shared.send(from, answer),
         }
     }
 

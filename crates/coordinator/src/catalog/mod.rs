@@ -19,6 +19,7 @@ mod reshaping;
 pub mod restored;
 pub mod roll_call;
 pub mod successions;
+mod withheld;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::{cmp::Ordering, mem, sync::Arc, time::Duration};
@@ -63,6 +64,7 @@ pub struct Catalog {
     closings: Closings,
     pins: Pins,
     reign: Option<Reign>,
+    pub withheld: withheld::Withheld,
     timestamps: u64,
 }
 
@@ -165,6 +167,7 @@ impl Catalog {
             closings: Closings::default(),
             pins: Pins::default(),
             reign: None,
+            withheld: <_>::default(),
             timestamps: 0,
         }
     }
@@ -332,6 +335,7 @@ impl Catalog {
 
     pub fn turn(&mut self, shared: &mut Shared) -> Result<(), Fault> {
         self.follow_log(shared);
+        self.withheld.release(&self.replica, shared);
         self.open_if_confirmed(shared);
         if let Some(Reign { census, is_plan_due, .. }) = &mut self.reign {
             let pin = self.pins.oldest(self.calendar.latest().unwrap_or_default().unix_s);

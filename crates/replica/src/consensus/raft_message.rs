@@ -71,6 +71,10 @@ impl RaftMessage {
         self.term
     }
 
+    pub fn is_from_a_voter(&self) -> bool {
+        matches!(self.kind, Kind::MsgRequestPreVoteResponse | Kind::MsgRequestVoteResponse)
+    }
+
     pub fn is_about_votes(&self) -> bool {
         use Kind::*;
         matches!(

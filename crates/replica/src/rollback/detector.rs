@@ -309,8 +309,14 @@ impl Detector {
         log: OwnLog,
     ) -> Option<Finding> {
         let (term, is_about_votes) = (message.term(), message.is_about_votes());
+        // In an even group only one of a leader's two lives can have had a majority.
+        let is_refuted = |it: EntryId| {
+            self.size.is_multiple_of(2) && message.is_from_a_voter() && log.contradicts(it)
+        };
         // Each would take the other's log for as good as its own, and one of them is false.
-        if self.history.is_forked || is_about_votes && last.is_some_and(|it| log.differs_from(it)) {
+        if self.history.is_forked
+            || is_about_votes && last.is_some_and(|it| log.differs_from(it) && !is_refuted(it))
+        {
             return Some(Finding::Disagreement);
         }
         // A founder need not have heard of every generation. If this replica joined its era in silence, a machine

@@ -3,10 +3,12 @@
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_history::Ask;
-use ledgerline_model::{GroupId, NodeId, Outcome, TxnId};
+use ledgerline_model::{GroupId, NodeId, Outcome, ReadRequest, Topology, TxnId};
 use ledgerline_protocol::{RequestId, Response};
+use ledgerline_sim::clients::{Clients, Everyday, ops};
+use ledgerline_sim::cluster::network::both_ways;
 use ledgerline_sim::cluster::resumption::WallClock::Behind;
-use ledgerline_sim::{Setup, Shape, clients::ops, ms};
+use ledgerline_sim::{Dice, Setup, Shape, ms};
 
 use crate::{LOST_TRACK, Script};
 
@@ -163,4 +165,77 @@ fn a_group_forgets_no_outcome_though_its_followers_have_entries_of_two_lives() -
 fn and_elects_a_leader() {
     assert!(outlasts_two_lives(6, [4, 1], [2, 1]).unwrap(), "{LOST_TRACK}");
     assert!(outlasts_two_lives(6, [3, 2], [2, 1]).unwrap(), "nobody leads");
+}
+
+#[test]
+fn it_does_if_the_first_lifes_entries_are_known_to_be_replicated() -> Result<()> {
+    let (mut script, members) = settled(6);
+    let (leader, (first, second)) = (members[0], members.split_at(4));
+    script.cluster.has_lost_data = true;
+    script.expect_exposure(&members, GROUP);
+    script.cut(first, second);
+    for seat in ["1", "2", "3"] {
+        let sale = script.led_by(leader, vec![ops::take("block", seat, "ann")]);
+        script.decide(leader, sale)?;
+    }
+    let nodes = Vec::from_iter(script.setup.topology.nodes());
+    script.cut(&[leader], &nodes);
+    script.run_for(ms(2));
+    script.cluster.thaw(settled(6).0.cluster.freeze(leader), Behind);
+    live(&mut script, leader, second, 1);
+    script.finish()
+}
+
+/// Only reads have had the first life's timestamps, so no log shows them.
+#[test]
+fn the_catalogs_leader_repeats_no_timestamp_that_a_read_has_had() -> Result<()> {
+    let (mut script, _) = settled(6);
+    let members = script.setup.topology.group(Topology::CATALOG).members;
+    let read = || Ask::Read(ReadRequest { snapshot: None, reads: vec![ops::get("block", "1")] });
+    script.cut(&members[..1], &members[2..]);
+    for _ in 0..4 {
+        script.call(members[1], read(), ms(20));
+    }
+    script.cluster.network.heal();
+    script.cut(&members[..1], &members[1..2]);
+    script.cluster.thaw(settled(6).0.cluster.freeze(members[0]), Behind);
+    script.call(members[2], read(), ms(3_000));
+    script.finish()
+}
+
+/// Under load, a leader goes back by a moment. Its two lives reach different nodes, chosen at random.
+fn resume_a_leader_among_cuts(group: GroupId, seed: u64) -> Result<()> {
+    let loaded = || {
+        let (mut script, _) = settled(6);
+        let mut dice = Dice::new(seed);
+        let mut clients = Clients::new(&mut script, Everyday::new, dice.fork());
+        let (now, snapshot) = (script.now(), script.now() + dice.span(ms(100), ms(200)));
+        clients.plan(now, now + ms(600), &[snapshot]);
+        clients.run_until(&mut script, snapshot);
+        (script, clients, dice)
+    };
+    let (mut script, mut clients, mut dice) = loaded();
+    let topology = script.setup.topology.clone();
+    let node = topology.group(group).members[0];
+    let (first, second): (Vec<_>, Vec<_>) =
+        topology.nodes().filter(|&it| it != node).partition(|_| dice.bool());
+    script.cut(&[node], &second);
+    let until = script.now() + dice.span(ms(2), ms(80));
+    clients.run_until(&mut script, until);
+    script.cut(&[node], &first);
+    clients.run_until(&mut script, until + ms(2));
+    script.cluster.network.mend(&both_ways(&[node], &second));
+    script.cluster.has_lost_data = true;
+    topology.groups_of(node).for_each(|group| script.expect_exposure(&group.members, group.id));
+    script.cluster.thaw(loaded().0.cluster.freeze(node), Behind);
+    clients.run_until(&mut script, until + ms(600));
+    script.finish()
+}
+
+/// A decision leader could leave its group without another, as above.
+#[test]
+fn a_shards_or_the_catalogs_leader_may_be_resumed_under_load_among_random_cuts() -> Result<()> {
+    (0..8).try_for_each(|seed| {
+        resume_a_leader_among_cuts(GroupId([0, 3, 4, 5][seed % 4]), seed as u64).context(seed)
+    })
 }
