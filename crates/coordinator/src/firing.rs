@@ -182,15 +182,14 @@ impl Firing {
             self.clearing.1 += bytes_of(offer);
             return None;
         }
-        if shared.dates.reached_ms()? < timer.due().0 {
-            return None;
-        }
-        let allows = |app| shared.tokens.still_allow(app, &timer.ops, shared.clock.now);
-        let is_allowed = setter.map_or(Some(true), allows)?;
-        let ops = timer.firing(&store.name, seal);
-        let preamble = (ops.len() - timer.ops.len()) as u16;
-        let tried = Try { store: store.name.as_str().into(), seal, timer, preamble };
-        if !is_allowed {
+        let (ops, tried) = (shared.dates.reached_ms()? >= timer.due().0).then(|| {
+            let ops = timer.firing(&store.name, seal);
+            let preamble = (ops.len() - timer.ops.len()) as u16;
+            (ops, Try { store: store.name.as_str().into(), seal, timer, preamble })
+        })?;
+        if let Some(app) = setter
+            && !shared.tokens.still_allow(app, &tried.timer.ops, shared.clock.now)?
+        {
             self.failed.push_back((tried, Failure { reason: Reason::Cancelled, op: None }));
             return None;
         }

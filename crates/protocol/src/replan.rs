@@ -43,15 +43,18 @@ impl CommitPlan {
 
     /// `latest` is the version of the latest layout that any node has.
     pub fn may_lack_registrations(&self, topology: &Topology, latest: Timestamp) -> bool {
-        let Omitted { first, second } = self.omitted();
-        (first || second && topology.file().stores.len() < 2) && latest > topology.version()
+        (self.is_unregistered() || self.omitted().second && topology.file().stores.len() < 2)
+            && latest > topology.version()
             || self.lacks_registrations(topology)
     }
 
+    fn is_unregistered(&self) -> bool {
+        self.omitted().first
+    }
+
     fn lacks_registrations(&self, topology: &Topology) -> bool {
-        let Omitted { first, second } = self.omitted();
-        first && registrar::registers_settings(topology)
-            || second && registrar::has_second_registrars(topology)
+        self.is_unregistered() && registrar::registers_settings(topology)
+            || self.omitted().second && registrar::has_second_registrars(topology)
     }
 
     /// Returns whether it has changed. The topology must know each of its shards.
