@@ -3,6 +3,9 @@
 import json
 import re
 import subprocess
+import time
+from contextlib import closing
+from http.client import HTTPConnection
 
 import httpx
 
@@ -67,6 +70,16 @@ def test_an_id_from_the_command_commits_once_however_it_is_sent(cluster, client)
     code, why = ledgerline(cluster, "send", "-", "--id", other, stdin=json.dumps(sale | {"id": id}))
     assert code == 1 and "differs" in why
     assert client.read(seats.get("p", "n")).value == 1
+
+
+def test_a_connection_outlasts_a_refusal_whose_body_comes_late(cluster):
+    with closing(HTTPConnection(cluster.urls[0].removeprefix("http://"))) as http:
+        http.request("POST", "/v1/transactions?id=1", headers={"Content-Length": "2"})
+        time.sleep(0.3)
+        http.send(b"{}")
+        assert json.load(http.getresponse())["field"] == "query"
+        http.request("GET", "/healthz")
+        assert http.getresponse().status == 200
 
 
 def test_no_document_shows_a_commit_without_an_id():

@@ -186,8 +186,8 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [blocking-transact-skips-an-async-body](blocking-transact-skips-an-async-body.md): `transact` skipped an async body in a `lambda`
 - [both-twins-exit](both-twins-exit.md): Both machines that ran one coordinator exited
 - [carts-never-lapse-without-a-zone](carts-never-lapse-without-a-zone.md): No cart lapsed while a zone was lost
-- [chart-runs-removed-hosts](chart-runs-removed-hosts.md): The chart ran removed hosts
 - [catalogs-vouch-is-forgotten](catalogs-vouch-is-forgotten.md): A vouch for the catalog was forgotten
+- [chart-runs-removed-hosts](chart-runs-removed-hosts.md): The chart ran removed hosts
 - [checks-make-an-undone-line-too-long](checks-make-an-undone-line-too-long.md): Checks made an undone line too long
 - [client-keeps-a-wrong-clock](client-keeps-a-wrong-clock.md): Clients kept a clock that had been wrong
 - [clients-late-copy-drops-a-pin](clients-late-copy-drops-a-pin.md): A client's late copy of a release dropped a new pin
@@ -220,8 +220,8 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [erased-last-frame](erased-last-frame.md): A last frame was erased without a trace, and then vouched for
 - [export-resumes-at-an-old-snapshot](export-resumes-at-an-old-snapshot.md): An export as of now resumed at an old snapshot
 - [export-without-a-zone-stops-all-sales](export-without-a-zone-stops-all-sales.md): Failed exports stopped all sales
-- [feed-does-not-outlast-its-hosts](feed-does-not-outlast-its-hosts.md): The feed did not outlast its hosts
 - [false-two-histories](false-two-histories.md): A term that served nobody passed for a second history
+- [feed-does-not-outlast-its-hosts](feed-does-not-outlast-its-hosts.md): The feed did not outlast its hosts
 - [feed-hides-a-lost-log](feed-hides-a-lost-log.md): The feed hid a lost log
 - [feed-never-passes-a-slow-link](feed-never-passes-a-slow-link.md): The feed never passed a slow link
 - [feed-never-passes-the-first-coordinator](feed-never-passes-the-first-coordinator.md): The feed never passed a frozen first coordinator
@@ -232,8 +232,8 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [former-shards-keep-their-threads](former-shards-keep-their-threads.md): Former shards kept their threads
 - [full-archive-cannot-be-pruned](full-archive-cannot-be-pruned.md): A full archive could not be pruned
 - [full-catalog-misdates-a-restore](full-catalog-misdates-a-restore.md): Full disks misdated a restore
-- [full-moment-deletes-the-trail](full-moment-deletes-the-trail.md): A disk that was full for a moment cost the whole trail
 - [full-majority-takes-no-deletes](full-majority-takes-no-deletes.md): A full shard refused the deletes that would free it
+- [full-moment-deletes-the-trail](full-moment-deletes-the-trail.md): A disk that was full for a moment cost the whole trail
 - [go-alters-or-refuses-documents](go-alters-or-refuses-documents.md): The Go client altered documents, or could not write them back
 - [go-still-replaces-bad-text](go-still-replaces-bad-text.md): Two more ways for Go to respell a document
 - [going-back-to-the-copies-serves-nothing](going-back-to-the-copies-serves-nothing.md): Going back from the upgrade served nothing
@@ -267,8 +267,8 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [old-root-token-outlasts-a-rolling-rekey](old-root-token-outlasts-a-rolling-rekey.md): The old root token outlasted a rolling rekey
 - [one-slow-clock-lapses-a-cart-early](one-slow-clock-lapses-a-cart-early.md): One slow clock made a cart lapse early
 - [outage-backdates-new-ids](outage-backdates-new-ids.md): An outage shortened the carts that were set after it
-- [parked-addition-starves-a-large-order](parked-addition-starves-a-large-order.md): A parked addition let small orders starve a large one
 - [overtaken-pong-hides-a-cut](overtaken-pong-hides-a-cut.md): An overtaken pong hid a cut
+- [parked-addition-starves-a-large-order](parked-addition-starves-a-large-order.md): A parked addition let small orders starve a large one
 - [parked-payment-is-applied-twice](parked-payment-is-applied-twice.md): A parked payment was applied twice
 - [pause-misdates-a-sale](pause-misdates-a-sale.md): A sale at the end of a pause was dated at its beginning
 - [pause-within-a-turn-misdates-a-sale](pause-within-a-turn-misdates-a-sale.md): A pause within a turn misdated a sale
@@ -285,8 +285,9 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [python-refuses-a-trusted-certificate](python-refuses-a-trusted-certificate.md): The Python client refused an authority in OpenSSL's trusted form
 - [python-returns-to-a-frozen-coordinator](python-returns-to-a-frozen-coordinator.md): The Python client went back to a frozen coordinator
 - [python-sale-ends-in-runtime-error](python-sale-ends-in-runtime-error.md): A sale in Python ended in a `RuntimeError`
-- [removal-opens-a-stores-own-host](removal-opens-a-stores-own-host.md): Removing a node opened its store's own host
 - [read-aborts-on-a-store-scan](read-aborts-on-a-store-scan.md): `read` aborted on a scan of a whole store
+- [refusal-closes-its-connection](refusal-closes-its-connection.md): A refusal closed its connection without notice
+- [removal-opens-a-stores-own-host](removal-opens-a-stores-own-host.md): Removing a node opened its store's own host
 - [removed-node-runs-on](removed-node-runs-on.md): A node that was removed while it was down ran on
 - [renewed-pins-make-a-gap](renewed-pins-make-a-gap.md): Renewed pins made a gap in the archive
 - [replay-after-a-loss-sells-a-seat-twice](replay-after-a-loss-sells-a-seat-twice.md): A replay after a loss sold a seat twice
@@ -298,10 +299,10 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [restore-redates-the-last-entries](restore-redates-the-last-entries.md): A restore redated the last entries
 - [restore-takes-the-emptied-catalog](restore-takes-the-emptied-catalog.md): A restore took the emptied catalog
 - [restored-cancellation-is-called-expired](restored-cancellation-is-called-expired.md): A restored cancellation was called expired
-- [restored-group-is-ignored](restored-group-is-ignored.md): Shards ignored a decision group that was resumed in an earlier term
-- [revoked-tokens-timers-fire](revoked-tokens-timers-fire.md): A revoked token's timers still moved money
 - [restored-group-calls-a-sale-aborted](restored-group-calls-a-sale-aborted.md): One member that never rebooted spoke for a restored group
+- [restored-group-is-ignored](restored-group-is-ignored.md): Shards ignored a decision group that was resumed in an earlier term
 - [retries-hide-a-stuck-follower](retries-hide-a-stuck-follower.md): Retries hid a follower that was stuck on a full disk
+- [revoked-tokens-timers-fire](revoked-tokens-timers-fire.md): A revoked token's timers still moved money
 - [s3-refuses-the-usual-variables](s3-refuses-the-usual-variables.md): S3 refused the usual variables
 - [sale-is-dated-after-its-confirmation](sale-is-dated-after-its-confirmation.md): A sale was dated after its confirmation
 - [scan-locks-keys-beyond-its-bound](scan-locks-keys-beyond-its-bound.md): A scan held keys beyond its end
@@ -309,8 +310,8 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [second-restore-takes-old-cursors](second-restore-takes-old-cursors.md): A second restore took the cursors of the first
 - [second-upgrade-counts-as-a-reboot](second-upgrade-counts-as-a-reboot.md): A second upgrade counted as a reboot
 - [short-pause-misdates-a-sale](short-pause-misdates-a-sale.md): A short pause misdated a sale
-- [spare-gets-any-stores-data](spare-gets-any-stores-data.md): Healing copied one team's store to another team's host
 - [sleeping-leader-leads-old-disks](sleeping-leader-leads-old-disks.md): A leader that had slept led old disks without a roll call
+- [spare-gets-any-stores-data](spare-gets-any-stores-data.md): Healing copied one team's store to another team's host
 - [split-copies-a-deleted-table](split-copies-a-deleted-table.md): A split copied a deleted table
 - [split-forgets-a-loss](split-forgets-a-loss.md): A split forgot a loss
 - [split-hides-a-loss-from-the-archiver](split-hides-a-loss-from-the-archiver.md): A split hid a loss from the archiver

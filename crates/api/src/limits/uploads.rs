@@ -208,6 +208,11 @@ impl HttpBody for Metered {
     type Data = Bytes;
     type Error = Status;
 
+    fn size_hint(&self) -> hyper::body::SizeHint {
+        let holds_nothing = self.rest.is_empty() && self.message.kept.is_empty();
+        self.body.as_ref().filter(|_| holds_nothing).map(|it| it.size_hint()).unwrap_or_default()
+    }
+
     fn poll_frame(
         mut self: Pin<&mut Self>,
         context: &mut Context,
