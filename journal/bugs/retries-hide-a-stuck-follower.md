@@ -8,4 +8,4 @@
 
 **Fix.** Such a checkpoint is no progress (`cannot_merge`). It costs nothing. Two wrong guesses came first: that the follower did not count as having too many layers, or as lacking room to merge.
 
-**Test.** `cramped::so_it_does_whenever_its_room_is_taken`.
+**Test.** `cramped::so_does_one_that_has_nothing_to_flush`.

@@ -98,24 +98,27 @@ fn a_follower_whose_checkpoints_are_behind_too_leaves_them_room() -> Result<()> 
 /// Another program takes the room of its ballast too, so only a copy can make its table smaller.
 #[test]
 fn a_follower_that_can_merge_no_more_skips() -> Result<()> {
-    skips_once_it_can_merge_no_more(with_small_disks(1))
+    skips_once_it_can_merge_no_more(false)
 }
 
-/// At some of these moments it has nothing to flush, and no merge has begun.
 #[test]
-fn so_it_does_whenever_its_room_is_taken() -> Result<()> {
-    (1..12).try_for_each(|step| {
-        let mut script = with_small_disks(1);
-        script.run_for(ms(7 * step));
-        skips_once_it_can_merge_no_more(script).with_context(|| format!("at step {step}"))
-    })
+fn so_does_one_that_has_nothing_to_flush() -> Result<()> {
+    skips_once_it_can_merge_no_more(true)
 }
 
-fn skips_once_it_can_merge_no_more(mut script: Script) -> Result<()> {
-    let node = SEATS[1];
+fn skips_once_it_can_merge_no_more(has_flushed: bool) -> Result<()> {
+    let (mut script, node) = (with_small_disks(1), SEATS[1]);
     script.limit_disks(&[SEATS[0], SEATS[2]], 100 * DISK_BYTES);
     script.cluster.stall(node, &[Lane::Merge]);
     script.fill(node, 50, 0)?;
+    for key in (0..).take_while(|_| has_flushed) {
+        script.run_for(ms(500));
+        if script.storage(node)?.table_memory_bytes == 0 {
+            break;
+        }
+        ensure!(key < 20, "{LOST_TRACK}");
+        script.commit(C0, put(key, 2))?;
+    }
     script.cluster.host(node).drive.state().has_greedy_neighbour = true;
     script.cluster.stall(node, &[]);
     script.run_for(ms(1_000));
