@@ -39,7 +39,7 @@ class Coordinators:
         # The last that this client has asked about.
         self.layout: str | None = None
         self._cluster = self._version = ""
-        self._authorities = authorities_in(ca_file) if ca_file else {}
+        self._authorities = authorities_in(ca_file) if ca_file else None
         bearer = {"Authorization": f"Bearer {token}"} if token else {}
         self._options: dict[str, Any] = {
             "headers": {"Content-Type": "application/json"} | bearer,

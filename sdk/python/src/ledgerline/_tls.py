@@ -25,8 +25,8 @@ def authorities_in(ca_file: str | os.PathLike[str]) -> dict[str, str]:
     return {"cadata": pem + "\n"}
 
 
-def trusting(given: dict[str, Any], added: str = "") -> ssl.SSLContext:
-    context = ssl.create_default_context(**given)
+def trusting(given: dict[str, Any] | None, added: str = "") -> ssl.SSLContext:
+    context = ssl.create_default_context(**(given or {}))
     if added:
         context.load_verify_locations(cadata=added)
     # The cluster's authority may be an intermediate one. This is the default from Python 3.13.
