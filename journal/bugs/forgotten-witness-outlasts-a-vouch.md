@@ -31,6 +31,7 @@ A shard needs nothing of the kind: its new leader holds its log against the feed
 
 **No rule within the group can close it.** Take a second history, in which M and W are merely killed and started again, and A dies. Their disks, witnesses and messages are the same in both, and in the second they are promised to go on.
 So only a node outside the group can tell the two apart. If the leader waited for such nodes without end, one dead shard would stop every outcome after a plain restart.
+That assumes that the first machine keeps its disk and its witness, that neither it nor W hears from the second before A dies, and that a plain restart may take any time. So it rests on no clock, and on nothing that the hypervisor could say.
 To have the shards log the term would cover their restarts, though not their absence. That is not built.
 
 **Tests.** `contradicted::a_machine_that_was_replaced_under_a_vouch_denies_no_sale`, and the expected failure `nor_if_every_store_has_restarted_too`. In the script the old disk still starts as sound, and its group now answers nobody.
