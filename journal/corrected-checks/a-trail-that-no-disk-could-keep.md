@@ -33,4 +33,6 @@ No scripted test holds the excuse to its bounds, and `false_excuses.rs` should h
 
 A member now [keeps its files through a short spell without room](../bugs/full-moment-deletes-the-trail.md), and seed 2000137 passes with no excuse. Without any, one of 405 runs failed: in seed 2000221 all three disks were full while checkpoints passed three of the catalog's entries, and each node then stopped.
 
-So a common gap is now excused only if its last entry never had an intact file on any member's disk, and those disks were once all full or harmed. A file that a node has removed excuses nothing, as `backfill::full_disks_excuse_no_gap_whose_entries_had_intact_files` shows. The gap need no longer end by a noted entry. This has had no review yet.
+So a common gap is now excused only if its last entry never had an intact file on any member's disk, and those disks were once all full or harmed. A gap that only a node's removals have made is not, as `backfill::full_disks_excuse_no_gap_whose_entries_had_intact_files` shows.
+
+**A review** by reading found that this also excused any later gap without a file. The gap must now have begun by the time that room returned. One that then goes on for too long still passes, as does whatever lies before an excused gap. That change has had no review.

@@ -6,4 +6,4 @@ Each demanded the opposite of an expected failure in the same scene, so no fix c
 
 **`backfill::nothing_is_fetched_before_the_upgrade_is_finished`** guarded builds that cannot read the request. No release is one, and [the wait lost the feed](../bugs/feed-does-not-outlast-its-hosts.md). It now demands that a new member fetches at the first version. The planted mistake `backfill-before-its-version` went with the rule.
 
-**Review.** None yet.
+**Review.** A reader who wrote neither found both old tests wrong, and the new ones as strict as the new rules allow. Only a unit test now shows that the trail gives way before writes are refused, and no test here runs a node of 372662da.

@@ -53,8 +53,8 @@ pub struct Cluster {
     pub harmed_groups: BTreeSet<GroupId>,
     /// Otherwise no shard may ever find that a commit is lost.
     pub has_lost_data: bool,
-    /// The groups whose disks have all been full or harmed at once.
-    pub once_without_room: std::collections::BTreeSet<GroupId>,
+    /// For a group whose disks were all full or harmed at once: the last entry with a file of the trail by then.
+    pub without_room_after: BTreeMap<GroupId, u64>,
     pub clock_errors: ledgerline_history::Clocks,
     pub urgent_checkpoints: u64,
     /// Whether every turn must keep to [`growth::most_work`]. With tiny files it cannot, because
@@ -124,7 +124,7 @@ impl Cluster {
             silenced: BTreeSet::new(),
             eras: eras::Eras::default(),
             has_lost_data: false,
-            once_without_room: Default::default(),
+            without_room_after: BTreeMap::new(),
             clock_errors: Default::default(),
             urgent_checkpoints: 0,
             checks_turns: false,

@@ -32,7 +32,7 @@ pub fn check_trails_with(sim: &mut Sim, group: GroupId, refuses: Refuses) -> Res
     })?
 }
 
-/// A full disk takes no new file. If no other member's can keep one either, a checkpoint may pass an entry that has none.
+/// For both ends of the spell. A full disk takes no new file. If no other member's can keep one either, a checkpoint may pass an entry that has none.
 pub(crate) fn note_full_disk(cluster: &mut Cluster, node: NodeId) {
     for group in cluster.topology.clone().groups_of(node) {
         let keeps_none = |member| {
@@ -40,22 +40,31 @@ pub(crate) fn note_full_disk(cluster: &mut Cluster, node: NodeId) {
             host.drive.state().full || host.doubts.get(&group.id) == Some(&Doubt::Harmed)
         };
         if group.members.into_iter().all(keeps_none) {
-            cluster.once_without_room.insert(group.id);
+            let filed = end_of_files(&ever_filed(cluster, group), u64::MAX);
+            cluster.without_room_after.insert(group.id, filed);
         }
     }
 }
 
+fn ever_filed(cluster: &mut Cluster, group: &Group) -> Vec<Range<u64>> {
+    let names = |node| cluster.host(node).drive.state().directory(group.id).trails.clone();
+    group.members.into_iter().flat_map(names).filter_map(|it| cursors_of(&it)).collect()
+}
+
+/// Of those that begin before that index.
+fn end_of_files(files: &[Range<u64>], index: u64) -> u64 {
+    files.iter().filter(|it| it.start < index).map(|it| it.end).max().unwrap_or(0)
+}
+
 /// The last start before which the trail may have a gap. Nothing is fetched across one.
 fn owed_after(sim: &mut Sim, group: &Group, starts: &[LogCursor]) -> u64 {
-    if !sim.cluster.once_without_room.contains(&group.id) {
-        return 0;
-    }
-    let names = |node| sim.cluster.host(node).drive.state().directory(group.id).trails.clone();
-    let files =
-        Vec::from_iter(group.members.into_iter().flat_map(names).filter_map(|it| cursors_of(&it)));
-    let never_had_a_file =
-        |index: &u64| !files.iter().any(|it| it.start < *index && *index <= it.end);
-    starts.iter().map(|it| it.index).rfind(never_had_a_file).unwrap_or(0)
+    let Some(&filed) = sim.cluster.without_room_after.get(&group.id) else { return 0 };
+    let files = ever_filed(&mut sim.cluster, group);
+    let is_excused = |&index: &u64| {
+        let gap_after = end_of_files(&files, index);
+        gap_after < index && gap_after <= filed
+    };
+    starts.iter().map(|it| it.index).rfind(is_excused).unwrap_or(0)
 }
 
 /// The outer error may pass, and the inner will not.

@@ -145,7 +145,7 @@ fn files_that_only_the_page_caches_have_intact_are_written_again() -> Result<()>
 #[test]
 fn full_disks_excuse_no_gap_whose_entries_had_intact_files() -> Result<()> {
     let (mut script, group) = Script::with_an_unread_feed(ClusterVersion::NEWEST)?;
-    script.cluster.once_without_room.insert(group);
+    script.cluster.without_room_after.insert(group, u64::MAX);
     for node in [C0, C1, C2] {
         let is_spared = |name: &String, _: &mut _| !name.starts_with(&format!("{TRAIL}2"));
         script.cluster.host(node).drive.state().directory(group).files.retain(is_spared);
