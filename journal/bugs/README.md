@@ -185,6 +185,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [bench-writes-to-real-data](bench-writes-to-real-data.md): `bench` wrote to real data
 - [blocking-transact-skips-an-async-body](blocking-transact-skips-an-async-body.md): `transact` skipped an async body in a `lambda`
 - [both-twins-exit](both-twins-exit.md): Both machines that ran one coordinator exited
+- [broken-pin-is-renewed](broken-pin-is-renewed.md): A broken pin was renewed
 - [carts-never-lapse-without-a-zone](carts-never-lapse-without-a-zone.md): No cart lapsed while a zone was lost
 - [catalogs-vouch-is-forgotten](catalogs-vouch-is-forgotten.md): A vouch for the catalog was forgotten
 - [chart-runs-removed-hosts](chart-runs-removed-hosts.md): The chart ran removed hosts
@@ -222,6 +223,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [export-without-a-zone-stops-all-sales](export-without-a-zone-stops-all-sales.md): Failed exports stopped all sales
 - [false-two-histories](false-two-histories.md): A term that served nobody passed for a second history
 - [feed-does-not-outlast-its-hosts](feed-does-not-outlast-its-hosts.md): The feed did not outlast its hosts
+- [feed-hides-a-loss-before-the-upgrade](feed-hides-a-loss-before-the-upgrade.md): The feed hid a loss from before the upgrade
 - [feed-hides-a-lost-log](feed-hides-a-lost-log.md): The feed hid a lost log
 - [feed-never-passes-a-slow-link](feed-never-passes-a-slow-link.md): The feed never passed a slow link
 - [feed-never-passes-the-first-coordinator](feed-never-passes-the-first-coordinator.md): The feed never passed a frozen first coordinator

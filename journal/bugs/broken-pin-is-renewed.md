@@ -1,11 +1,13 @@
-# A broken pin is renewed
+# A broken pin was renewed
 
-**Open. Found by** independent checks of backups and of storage, beside [two](restart-breaks-a-pin.md) [other](pin-fails-on-an-empty-small-disk.md) bugs.
+**Found by** independent checks of backups and of storage, beside [two](restart-breaks-a-pin.md) [other](pin-fails-on-an-empty-small-disk.md) bugs.
 
-**Seen.** A filling disk breaks a pin, as documented. Its renewal still gets 200, and only reads get 410. No read is wrong, and the replica logs a warning.
+**Seen.** A filling disk broke a pin, as documented. Its renewal still got 200, and only reads got 410.
 
-**Cause.** The catalog grants pins, and never hears of a replica's horizon.
+**Cause.** The catalog grants pins, and never heard of a replica's horizon.
 
-**Not tried.** The census could carry each horizon. But a pin is of all stores, so one shard's disk would then also end the exports of the others.
+**Fix.** While anything is pinned, each replica sends its horizon with its answer to the census. A renewal gets 410 once a shard's leader or majority has passed its snapshot. The pin is extended all the same, so that one shard's disk does not end a running export of another store.
 
-**Test.** `archives::a_pin_that_a_filling_disk_has_broken_cannot_be_renewed` is expected to fail.
+**Cost.** One more small message a second from each store node, and it needs cluster version 16. The catalog hears up to a second late. An interrupted export of any store begins again.
+
+**Test.** `archives::a_pin_that_a_filling_disk_has_broken_cannot_be_renewed`.

@@ -8,6 +8,6 @@
 
 **Fix.** The leader logs a *break* for each loss, and then a fresh timestamp. Earlier cursors get 410. A replica that knows of a loss lends no changes until it has both records. [The design](../one-history-for-each-base.md) has the options.
 
-**Cost.** It [needs cluster version 15](feed-hides-a-loss-before-the-upgrade.md). A decision group with a loss that [still stands](upgrade-takes-an-old-loss-for-new.md) logs its break when the upgrade is finished, which expires the cursors once.
+**Cost.** It needs cluster version 15, and [a stopgap](feed-hides-a-loss-before-the-upgrade.md) until then. A decision group with a loss that [still stands](upgrade-takes-an-old-loss-for-new.md) logs its break when the upgrade is finished, which expires the cursors once.
 
 **Test.** `archived_histories::a_cursor_from_before_a_lost_log_expires_and_a_later_one_does_not`. The script is `testing/defects/feed-hides-a-lost-log.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** A leader that knew a loss to be cleared before version 15 was active logs `Break::Waived` for it. Waiving every cleared loss would be wrong, since a new one can be cleared before there is a leader.
 
-**Cost.** One more record in cluster version 15. A loss that still stands gets its break at `upgrade finish`, and so does a cleared one if the group changes its leader just then. A cursor from before a waived loss [is not expired](feed-hides-a-loss-before-the-upgrade.md).
+**Cost.** One more record in cluster version 15. A loss that still stands gets its break at `upgrade finish`, and so does a cleared one if the group changes its leader just then. A cursor from before a waived loss [is expired only if that loss is recent](feed-hides-a-loss-before-the-upgrade.md).
 
 **Test.** `archived_losses::finishing_an_upgrade_expires_cursors_only_for_a_loss_that_stands`. The script is `testing/defects/upgrade-takes-an-old-loss-for-new.py`.

@@ -1,6 +1,6 @@
 //! Hands each message from another node to the part that it is for, if its sender may say such a thing.
 
-use ledgerline_model::{Date, GroupId, NodeId, Topology};
+use ledgerline_model::{Date, GroupId, NodeId, Timestamp, Topology};
 use ledgerline_protocol::closing::AboutClosing;
 use ledgerline_protocol::{
     CensusRound, HeirReport, Inquiry, LayoutMark, Leader, NodeReport, Nonce, ToCoordinator, ToShard,
@@ -182,6 +182,10 @@ impl Coordinator {
         if let Some(census) = self.catalog.as_mut().and_then(Catalog::census) {
             census.note(from, round, report, &self.shared.topology);
         }
+    }
+
+    pub fn handle_horizon(&mut self, from: NodeId, shard: GroupId, horizon: Timestamp) {
+        self.catalog.iter_mut().for_each(|it| it.note_horizon(from, shard, horizon));
     }
 
     pub fn handle_forgotten_node(&mut self, its_layout: LayoutMark) {

@@ -54,6 +54,8 @@ impl ClusterVersion {
     pub const PLEDGES: Self = Self(16);
     /// A vouch that ends a roll call is [recorded](crate::loss::Cause::UnaskedShard).
     pub const UNASKED_SHARDS: Self = Self(16);
+    /// A shard's replicas tell the catalog which snapshots they no longer have.
+    pub const HORIZONS: Self = Self(16);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
     pub const NEWEST: Self = Self(16);

@@ -2,6 +2,7 @@
 
 use std::mem;
 
+use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::layout::Pool;
 use ledgerline_model::{GroupId, NodeId, Topology};
 use ledgerline_protocol::{
@@ -81,6 +82,12 @@ impl Node {
             (Census(AboutCensus::Ask(round, pin)), role) if self.topology.is_coordinator(from) => {
                 if let Role::Store(shard) = role {
                     shard.pin(pin);
+                    if pin.is_some()
+                        && self.topology.layout().versions.active >= ClusterVersion::HORIZONS
+                    {
+                        let horizon = AboutCensus::Horizon(shard.replica.group(), shard.horizon());
+                        self.outbox.push((from, Census(horizon)));
+                    }
                 }
                 let replicas = role.report();
                 let report = NodeReport { layout: self.topology.version(), replicas };
@@ -88,6 +95,9 @@ impl Node {
             }
             (Census(AboutCensus::Answer(round, report)), Role::Coordinator(it)) => {
                 it.handle_report(from, round, report);
+            }
+            (Census(AboutCensus::Horizon(shard, horizon)), Role::Coordinator(it)) => {
+                it.handle_horizon(from, shard, horizon);
             }
             // A spare only answers operators. From here on, a sender without a shard is trusted.
             (message, _)

@@ -13,6 +13,9 @@ pub enum AboutCensus {
     /// With it goes the oldest snapshot that is pinned.
     Ask(CensusRound, Option<Timestamp>),
     Answer(CensusRound, NodeReport),
+    /// Goes with the answer while anything is pinned: the sender's replica of this shard has no earlier snapshot.
+    /// It needs cluster version 16.
+    Horizon(GroupId, Timestamp),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -328,6 +328,12 @@ impl Catalog {
         }
     }
 
+    pub fn note_horizon(&mut self, from: NodeId, shard: GroupId, horizon: Timestamp) {
+        if let Some(reign) = &mut self.reign {
+            reign.pinning.horizons.0.insert(from, (shard, horizon));
+        }
+    }
+
     pub fn is_healing(&self, shared: &Shared) -> bool {
         let (topology, after) = (&shared.topology, shared.tuning.replace_after);
         self.reign.as_ref().is_some_and(|it| planner::has_repairs_due(topology, &it.census, after))
@@ -403,6 +409,7 @@ impl Catalog {
             return Ok(Some(reign.pinning.propose(
                 &self.pins,
                 Present { unix_s, start_s, fresh, oldest_safe },
+                &reign.census,
                 &shared.topology,
             )));
         }

@@ -4,10 +4,13 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_model::{AppId, Invalid, ReadResponse, Rejection, Timestamp, Topology};
+use ledgerline_model::{
+    AppId, GroupId, Invalid, NodeId, ReadResponse, Rejection, Timestamp, Topology,
+};
 use ledgerline_protocol::{PinOrder, Response};
 use serde::{Deserialize, Serialize};
 
+use super::census::Census;
 use super::orders::{Orders, Queue, Ticket};
 use crate::Shared;
 
@@ -24,7 +27,12 @@ pub struct Pins(BTreeMap<(AppId, String), (Timestamp, u64)>);
 pub struct Pinning {
     pub orders: Queue<PinOrder, QUEUED_ORDERS>,
     proposed: Vec<(Ticket, Response)>,
+    pub horizons: Horizons,
 }
+
+/// What each store node last said: its shard, and the earliest snapshot that it has. A filling disk breaks pins.
+#[derive(Default)]
+pub struct Horizons(pub BTreeMap<NodeId, (GroupId, Timestamp)>);
 
 #[derive(Clone, Copy)]
 pub struct Present {
@@ -75,18 +83,46 @@ impl Pins {
     }
 }
 
+impl Horizons {
+    /// Whether some shard lacks the snapshot at its leader, or at a majority.
+    fn have_passed(&self, snapshot: Timestamp, census: &Census, topology: &Topology) -> bool {
+        topology.layout().serving_shards().any(|shard| {
+            let lacks_it = |node: &NodeId| {
+                self.0.get(node).is_some_and(|it| it.0 == shard.id && it.1 > snapshot)
+            };
+            census.leader(shard).and_then(|it| it.leader).as_ref().is_some_and(lacks_it)
+                || shard.members.into_iter().filter(lacks_it).count() >= shard.members.majority()
+        })
+    }
+}
+
 impl Pinning {
     /// The pins for an entry that is about to be proposed, when no other is under way.
-    pub fn propose(&mut self, pins: &Pins, present: Present, topology: &Topology) -> Pins {
+    pub fn propose(
+        &mut self,
+        pins: &Pins,
+        present: Present,
+        census: &Census,
+        topology: &Topology,
+    ) -> Pins {
         let mut pins = pins.clone();
         pins.0.retain(|_, (_, until_s)| *until_s >= present.unix_s);
         let done =
             |snapshot| Response::Read(ReadResponse { snapshot, results: Vec::new(), stale: false });
         for (ticket, order) in self.orders.0.drain(..) {
-            self.proposed.push((
-                ticket,
-                pins.obey(order, present, topology).map_or_else(Response::Rejected, done),
-            ));
+            let is_release = order.ttl_s == 0;
+            let answer = match pins.obey(order, present, topology) {
+                // It is logged all the same, since a reader may need only the other stores.
+                Ok(it)
+                    if !is_release
+                        && it < present.oldest_safe
+                        && self.horizons.have_passed(it, census, topology) =>
+                {
+                    Response::Rejected(Rejection::SnapshotExpired)
+                }
+                result => result.map_or_else(Response::Rejected, done),
+            };
+            self.proposed.push((ticket, answer));
         }
         pins
     }

@@ -1,8 +1,9 @@
 //! Saves the state beside each checkpoint of the table, and takes it back after a restart or a copy.
 
-use ledgerline_model::{Topology, layout::ClusterVersion};
+use ledgerline_model::layout::ClusterVersion;
 
 use super::DecisionReplica;
+use crate::Shared;
 use crate::decision::outcomes::State;
 
 impl DecisionReplica {
@@ -20,10 +21,14 @@ impl DecisionReplica {
         trail.keep(self.state.holds.wanted(trail.is_young()));
     }
 
-    pub(super) fn pass_on_breaks(&mut self, topology: &Topology) {
-        let awaits_one = topology.layout().versions.active >= ClusterVersion::BREAKS
-            && self.state.breaks.unlogged(&self.replica).is_some();
-        self.replica.lender.whole_after = self.state.breaks.whole_after().filter(|_| !awaits_one);
+    pub(super) fn pass_on_breaks(&mut self, shared: &mut Shared) {
+        let has_breaks = shared.topology.layout().versions.active >= ClusterVersion::BREAKS;
+        let (breaks, replica) = (&self.state.breaks, &mut self.replica);
+        replica.lender.shows_breaks = has_breaks;
+        replica.lender.whole_after = match has_breaks {
+            true => breaks.whole_after().filter(|_| breaks.unlogged(replica).is_none()),
+            false => self.stopgap.whole_after(replica, shared),
+        };
     }
 
     pub(super) fn begin_checkpoint(&mut self) {

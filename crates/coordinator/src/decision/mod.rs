@@ -73,6 +73,7 @@ pub struct DecisionReplica {
     /// When the horizon last moved here.
     last_tick: Option<Moment>,
     questions: Questions,
+    stopgap: breaks::Stopgap,
     /// The catalog's leader, if it has asked who serves.
     callers: Callers,
     announcing: Every,
@@ -109,6 +110,7 @@ impl DecisionReplica {
             announcements: 0,
             new_outcomes: 0,
             stats: Default::default(),
+            stopgap: Default::default(),
         }
     }
 
@@ -168,7 +170,7 @@ impl DecisionReplica {
         }
         self.follow_log(shared);
         self.pass_on_holds();
-        self.pass_on_breaks(&shared.topology);
+        self.pass_on_breaks(shared);
         self.complete_checkpoint();
         if let Some(roll_call) = &mut self.roll_call {
             roll_call.turn(&self.state.feeds, &self.replica, shared);

@@ -43,6 +43,8 @@ pub struct Lender {
     pub trail: Trail,
     /// The log has every commit above this. `None` while its owner cannot tell, after a loss.
     pub whole_after: Option<Timestamp>,
+    /// Otherwise the log does not say where it went on from a loss, so an archiver must not read across that either.
+    pub shows_breaks: bool,
     loans: Loans,
     chunk_bytes: usize,
     asked: Vec<(Reader, Moment, Borrow, Extract)>,
@@ -93,7 +95,16 @@ impl Lender {
     pub(crate) fn new(trail: Trail, tuning: &Tuning) -> Self {
         let (loans, asked, reads, answers) = Default::default();
         let whole_after = Some(Timestamp::default());
-        Self { trail, whole_after, loans, chunk_bytes: tuning.chunk_bytes, asked, reads, answers }
+        Self {
+            trail,
+            whole_after,
+            shows_breaks: true,
+            loans,
+            chunk_bytes: tuning.chunk_bytes,
+            asked,
+            reads,
+            answers,
+        }
     }
 
     /// The answer is ready after this turn's flush, or a later one up to the deadline.
@@ -156,6 +167,12 @@ impl Lender {
             _ if !cx.is_trusted || self.reads.len() >= MOST_READS => Err(Lent::NotYet),
             Borrow::End | Borrow::Checkpoint { .. } if !cx.is_whole => Err(Lent::NotYet),
             Borrow::End => Err(Lent::End(end)),
+            Borrow::Log { .. } if !self.shows_breaks && self.whole_after.is_none() => {
+                Err(Lent::NotYet)
+            }
+            Borrow::Log { after } if !self.shows_breaks && Some(after.mark) < self.whole_after => {
+                Err(Lent::NotKept)
+            }
             // A log that is no longer, and yet has got further or ends otherwise, is of another history.
             Borrow::Log { after } if after.index >= end.index => {
                 let is_further = end.mark > after.mark || end.term > after.term;

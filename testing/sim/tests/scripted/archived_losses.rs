@@ -273,9 +273,7 @@ fn finishing_an_upgrade_expires_cursors_only_for_a_loss_that_stands() -> Result<
     Ok(())
 }
 
-// Known issue: feed-hides-a-loss-before-the-upgrade
 #[test]
-#[should_panic(expected = "the feed has passed over a sale")]
 fn a_cursor_from_before_a_lost_log_expires_though_the_upgrade_is_unfinished() {
     let (mut script, consumer) = (Script::before_breaks(), Consumer::default());
     assert_eq!(script.expiries_of(&consumer), 0, "{LOST_TRACK}");
@@ -283,4 +281,39 @@ fn a_cursor_from_before_a_lost_log_expires_though_the_upgrade_is_unfinished() {
     script.sale_of("1").unwrap();
     script.go_on_from(DECISIONS, old);
     assert_eq!(script.expiries_of(&consumer), 1, "the feed has passed over a sale");
+}
+
+#[test]
+fn it_stays_expired_though_the_loss_is_cleared_before_restarts_and_the_upgrade() -> Result<()> {
+    let (mut script, consumer) = (Script::before_breaks(), Consumer::default());
+    ensure!(script.expiries_of(&consumer) == 0, "{LOST_TRACK}");
+    let old = script.back_up(DECISIONS);
+    script.sale_of("1")?;
+    script.go_on_from(DECISIONS, old);
+    for loss in script.cluster.replica(C1, DECISIONS).expect(LOST_TRACK).storage.losses {
+        script.cluster.admin(C1, Admin::ClearLoss(DECISIONS, loss.id));
+    }
+    let required = ClusterVersion::NEWEST;
+    for active in [ClusterVersion::BACKFILL, required] {
+        let change = Change::Upgrade(Versions { required, active });
+        script.cluster.ask(C0, Request::Reshape(change.into()));
+        script.run_for(ms(2_000));
+        script.restart(&[C0, C1, C2]);
+        script.run_for(ms(3_000));
+    }
+    ensure!(script.expiries_of(&consumer) == 1, "the feed has passed over a sale");
+    Ok(())
+}
+
+#[test]
+fn nor_does_an_archiver_that_was_behind_read_across_such_a_loss() -> Result<()> {
+    let mut script = Script::before_breaks();
+    let shelf = Shelf::new(script.tasks().world.clone());
+    script.archive_to(&shelf)?;
+    script.run_for(ms(1_000));
+    let old = script.back_up(DECISIONS);
+    script.sale_of("1")?;
+    script.go_on_from(DECISIONS, old);
+    script.archive_to(&shelf)?;
+    script.restored_from(&shelf, Instant::Latest, 1)?.finds_sold(&["1"])
 }

@@ -279,9 +279,7 @@ fn a_pin_holds_on_an_empty_disk_that_is_smaller_than_the_logs_memory() -> Result
     Ok(())
 }
 
-// Known issue: broken-pin-is-renewed
 #[test]
-#[should_panic(expected = "a broken pin was renewed")]
 fn a_pin_that_a_filling_disk_has_broken_cannot_be_renewed() {
     let (mut script, snapshot) = Script::with_a_pin(600).unwrap();
     for node in SEATS {
