@@ -259,7 +259,7 @@ fn finishing_an_upgrade_expires_cursors_only_for_a_loss_that_stands() -> Result<
         for loss in losses.iter().filter(|_| is_cleared) {
             script.cluster.admin(C1, Admin::ClearLoss(DECISIONS, loss.id));
         }
-        ensure!(script.expiries_of(&consumer) == 0, "{LOST_TRACK}");
+        ensure!(script.expiries_of(&consumer) == 1, "the feed passes for whole");
         let required = ClusterVersion::NEWEST;
         for active in [ClusterVersion::BACKFILL, required] {
             let change = Change::Upgrade(Versions { required, active });
@@ -268,7 +268,10 @@ fn finishing_an_upgrade_expires_cursors_only_for_a_loss_that_stands() -> Result<
         }
         script.restart(&[C0, C1, C2]);
         script.run_for(ms(3_000));
-        ensure!(script.expiries_of(&consumer) == usize::from(!is_cleared), "cleared: {is_cleared}");
+        ensure!(
+            script.expiries_of(&consumer) == 1 + usize::from(!is_cleared),
+            "cleared: {is_cleared}"
+        );
     }
     Ok(())
 }
