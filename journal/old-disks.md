@@ -27,7 +27,7 @@ A replica that cannot vouch for its disk asks the others how far the group got, 
 | 9 | Votes, reads and timestamps, which bypass the log, wait for the same evidence. And [any node that has heard from a process](bugs/brief-snapshot-forgets-a-vote.md) since its snapshot exposes it. | `resumed-shard-leader-votes`, `resumed-catalog-leader-stamps`, `clock-jump-ignored`, `gone-back-keeps-its-witness` | not modelled |
 | 10 | A witness that was put back from a copy can speak against a disk, but not for one. | `copied-witness-is-believed` | not modelled |
 | 11 | Until a group has served since most of its machines booted, its roll call waits for every shard, the catalog waits for the decision groups, and nothing set aside is deleted. | `roll-call-gives-up`, `roll-call-ignores-a-replica-that-is-ahead`, `restored-catalog-stamps-at-once`, `strays-deleted-too-soon` | not modelled |
-| 12 | Promises wait for [a seal](sealed-frames.md). A log whose end no tear explains is vouched for only with `--even-if-torn`. | `broken-end-is-vouched-for` | `sealing.py` |
+| 12 | Promises wait for [a seal](sealed-frames.md). A log that ends in a broken frame is vouched for only with `--even-if-torn`. | `broken-end-is-vouched-for` | `sealing.py` |
 | 13 | **Past lives.** A replica that rejoins counts its vote in the highest term as spent. Nobody counts what it said before it restarted, once they know of that. | `rejoined-replica-votes-again`, `past-life-still-counts` | two leaders, or loses |
 | 14 | **Hearsay.** Those that it did not ask hear of it from those that it did, and then count nobody else until they have asked again. A restart is taken for such news. | `rejoin-unknown-to-the-fourth`, `news-lost-in-a-restart`, `leader-of-three-heeds-no-news` | two leaders, or loses |
 | 15 | A leader counts its own disk only beside followers that have [answered it since its sync](bugs/replaced-machine-returns.md#a-leader-that-was-stopped-in-mid-write). | `paused-leader-counts-old-acknowledgments` | loses |

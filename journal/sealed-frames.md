@@ -8,15 +8,15 @@ A frame is *sealed* once the next is synced. Acknowledgments, votes, requests fo
 So a frame that is lost alone either held no promise, or leaves a gap, and the replica then knows that it has lost data.
 
 - **Freeing files does not wait.** If the frame is then lost, a start misses the files. And a full disk must not need a page to free one.
-- **Earlier builds.** A seal is an ordinary frame, so the rule holds from a node's first start, and a rollback reads it. From cluster version 16 each frame also has a record that earlier builds refuse. Only after such a frame is a tear known to be harmless.
-- **`--even-if-torn` stays**, for an end that no tear explains: a spoilt header, a broken frame of one sector, a file that is cut short, or anything beyond the broken frame. A frame and its seal are neighbours, so one accident can take both.
+- **Earlier builds.** A seal is an ordinary frame, so the rule holds from a node's first start, and a rollback reads it.
+- **`--even-if-torn` stays** for any broken end. A frame and its seal are neighbours, so one accident can take both.
 - **Very slow disks.** Once a sync takes 300 ms, a frame of up to 256 KiB is written twice, on pages of its own each time, before one sync, and either copy will do. That needs version 16, and room.
 
-`testing/models/sealing.py` has crashes, tears, rollbacks and harm at every step, over six frames. The design holds in 404,153 states, and each of five weakened ones fails.
+`testing/models/sealing.py` has crashes, tears, rollbacks and harm at every step, over six frames. The design holds, and each of three weakened ones fails.
 
 ## The limit
 
-A disk that drops both writes without a trace has the bytes of one that never got them. That is an old disk, and any rule of *k* writes falls to *k* erased. The model's `two-frames-vanish` shows it.
+A disk that drops both writes without a trace has the bytes of one that never got them. [That is open](bugs/two-lost-writes.md). Any rule of *k* writes falls to *k* erased. The model's `two-frames-vanish` shows it.
 In a file that is being reused, garbage over both headers leaves no trace. Nor does cutting a shard's or the catalog's file at a page. Where syncs take 300 ms or more, a sync that lies is not covered, since it drops both copies.
 
 ## Options
@@ -26,7 +26,7 @@ In a file that is being reused, garbage over both headers leaves no trace. Nor d
 | Only a second sync | Built first. With syncs of 1.8 s no commit came within five seconds, which two existing tests demand. It halves the slowest disk on which a failover is in time. |
 | Always two copies and one sync | Argued. It adds no wait, but doubles the log, does nothing before the upgrade is finished, and falls to one false sync. |
 | A seal that the next frame overwrites | Argued. Under load a power cut tears that frame, and so takes the seal just when it is needed. |
-| No flag at all | Argued. Garbage over the last pages would then lose commits in silence, where it was refused before. |
+| No flag for an end that a tear explains | Built, and [undone](bugs/damage-over-a-seal-passes-for-torn.md): it lost a sale in silence. |
 
 ## What else had to change
 

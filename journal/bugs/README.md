@@ -204,6 +204,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [credits-wait-behind-a-stuck-debit](credits-wait-behind-a-stuck-debit.md): Credits waited behind a debit that could not move
 - [crossing-reading-lapses-a-cart](crossing-reading-lapses-a-cart.md): A reading that crossed a clock's leap lapsed a cart early
 - [cut-off-replica-breaks-a-pin](cut-off-replica-breaks-a-pin.md): A cut-off replica broke a pin
+- [damage-over-a-seal-passes-for-torn](damage-over-a-seal-passes-for-torn.md): Damage over a frame and its seal passed for a tear
 - [damaged-head-stops-every-archiver](damaged-head-stops-every-archiver.md): A damaged head stopped every archiver
 - [damaged-log-revives-a-token](damaged-log-revives-a-token.md): A damaged log revived a token
 - [date-runs-a-millisecond-ahead](date-runs-a-millisecond-ahead.md): A commit was dated in a second that had not begun

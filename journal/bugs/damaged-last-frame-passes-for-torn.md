@@ -10,7 +10,7 @@ A log that has been quiet for 100 ms gets one more frame, so that damage to olde
 
 **Tests.** `disks::a_word_for_a_rebooted_replica_does_not_cover_a_broken_last_write`, `a_last_frame_that_is_not_intact_is_a_broken_end`, and `a_broken_last_write_needs_its_own_flag_and_status_names_it`.
 
-**Cost.** After a power cut under load, with a machine away, the command could need that flag, until frames were [sealed](../sealed-frames.md). That also replaced the frame after 100 ms.
+**Cost.** After a power cut under load, with a machine away, the command may need that flag. [Sealed frames](../sealed-frames.md) have since lowered its risk, and replaced the frame after 100 ms.
 
 An independent check found that a first version missed a file that was cut short or overwritten with garbage, and let `vouch --name` skip the check. Both are fixed.
 

@@ -8,7 +8,7 @@
 
 **A wrong argument.** This page said that no fix was possible, since any record of the write would be another write, which can be lost too. But to lose both is a second fault.
 
-**Fix.** Nothing is promised until its frame is [sealed](../sealed-frames.md). A disk that drops two writes without a trace is an old one, and [still must not be vouched for](loss-goes-unreported.md).
+**Fix.** Nothing is promised until its frame is [sealed](../sealed-frames.md). [Two lost writes](two-lost-writes.md) can still cost a commit.
 
 **Cost.** A second sync in each commit and each vote.
 

@@ -6,6 +6,6 @@
 
 **The change.** It zeroes the last write, in a copy from after the sale. Its steps, timing and demand are the same.
 
-**Is it as strict?** For the fault in its name, yes: without the seal it fails as before. It no longer covers a disk that is put back and vouched for as rebooted. That is [loss-goes-unreported](../bugs/loss-goes-unreported.md), which has a test of its own.
+**Is it as strict?** For the fault in its name, yes: without the seal it fails as before. The old body stays as the expected failure of [two-lost-writes](../bugs/two-lost-writes.md).
 
-**Review.** None yet.
+**Review.** An independent check played the story on real processes, with and without the seal, and found the replacement justified and as strict. At its request the old body was kept, and the new one demands a commit, not only no abort. It also noted that nothing checks that the erased write has one page.

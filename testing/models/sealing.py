@@ -1,6 +1,6 @@
 """One replica's log under crashes, power cuts, rollbacks and a disk that harms a synced frame.
 
-It models crates/replica/src/replica/persist.rs and crates/storage/src/log/ending.rs. A start must
+It models crates/replica/src/replica/persist.rs and crates/storage/src/log.rs. A start must
 never take a log for whole if a frame is missing from it on whose word something was promised. In
 each outage the disk may harm any one write, or any run of them if that leaves a trace.
 
@@ -18,7 +18,7 @@ MOST_FRAMES = 6
 
 class Frame(NamedTuple):
     has_news: bool  # An entry, a vote or a generation.
-    is_marked: bool  # It has the record that earlier builds cannot read.
+    is_marked: bool  # It is from after the upgrade, so no earlier build has relied on it.
     is_doubled: bool = False  # It has two intact copies.
 
 
@@ -28,7 +28,7 @@ class Log(NamedTuple):
     promised: int = 0  # So many frames are relied on.
     build: str = "old"  # Or "new", or "none" while no process runs.
     is_finished: bool = False  # The upgrade.
-    ending: str = "clean"  # Or "torn", or "damaged" if no tear explains it.
+    ending: str = "clean"  # Or "torn", as any damage may look.
     found: int = 0  # How many frames the start found.
     may_harm: bool = True  # Not again until a frame has been synced.
     is_fooled: bool = False
@@ -39,7 +39,7 @@ def running(log: Log, design: str) -> Iterator[tuple[str, Log]]:
     if log.writing:
         yield "sync", log._replace(frames=(*log.frames, log.writing), writing=None, may_harm=True)
     elif synced < MOST_FRAMES:
-        is_marked = is_new and (log.is_finished or design == "marked-before-the-finish")
+        is_marked = is_new and log.is_finished
         yield "write news", log._replace(writing=Frame(True, is_marked))
         if is_marked:
             yield "write news twice", log._replace(writing=Frame(True, is_marked, is_doubled=True))
@@ -71,19 +71,12 @@ def stopped(log: Log, design: str) -> Iterator[tuple[str, Log]]:
         yield "lose one copy", log._replace(frames=(*log.frames[:-1], half), may_harm=False)
     for count in range(1, len(log.frames) + 1 if log.may_harm else 0):
         is_silent = (count == 1 and not is_doubled) or design == "two-frames-vanish"
-        for ending in ["damaged", *(["clean", "torn"] if is_silent else [])]:
+        for ending in ["torn", "clean"] if is_silent else ["torn"]:
             # Nothing can help a log that an earlier build wrote last, if its frame just vanishes.
             if ending != "clean" or log.frames[-1].is_marked:
                 harmed = log._replace(frames=log.frames[:-count], ending=ending, may_harm=False)
                 yield f"lose {count}, which looks {ending}", harmed
-    is_marked = bool(log.frames) and log.frames[-1].is_marked
-    tear_is_harmless = is_marked or design == "any-tear-is-harmless"
-    is_whole = {
-        "clean": True,
-        "torn": tear_is_harmless,
-        "damaged": tear_is_harmless and design == "damage-passes-for-a-tear",
-    }[log.ending]
-    if is_whole:
+    if log.ending == "clean" or design == "a-tear-is-harmless":
         found = len(log.frames)
         started = log._replace(ending="clean", found=found, is_fooled=found < log.promised)
         yield "start", started._replace(build="new")
@@ -101,9 +94,7 @@ def model(design: str) -> str:
 UNSOUND = [
     "no-seal",
     "start-trusts-its-last-frame",
-    "any-tear-is-harmless",
-    "marked-before-the-finish",
-    "damage-passes-for-a-tear",
+    "a-tear-is-harmless",
     "two-frames-vanish",
 ]
 

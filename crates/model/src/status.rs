@@ -259,8 +259,8 @@ pub struct StorageStats {
     pub lacks_a_marked_entry: bool,
     /// Its log does not follow on from its table, so it cannot refound a shard.
     pub is_hollow: bool,
-    /// After a reboot, the log ended in broken writes that may have been acknowledged: no power cut
-    /// explains them, or an earlier build may have made them. This ends when the replica is sound.
+    /// After a reboot, the log ended in a write that is not intact. It was torn by the power cut, or
+    /// else it was damaged later and may have been acknowledged. This ends when the replica is sound.
     pub has_broken_end: bool,
     /// Those of its group that no operator has cleared.
     pub losses: Vec<Loss>,

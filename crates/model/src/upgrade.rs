@@ -44,7 +44,7 @@ impl ClusterVersion {
     pub const LENGTHENED_TIMERS: Self = Self(15);
     /// A newcomer that cannot join its group inherits its predecessor's files.
     pub const BEQUESTS: Self = Self(15);
-    /// Each frame of a log says that its writer promises nothing on the word of the newest.
+    /// On a very slow disk, a frame of the log is sealed by a second copy of itself.
     pub const SEALED_FRAMES: Self = Self(16);
     /// A timer [names](crate::timer::Change::SetBy) the application whose token set it.
     pub const TIMERS_SETTERS: Self = Self(16);

@@ -33,9 +33,6 @@ pub enum Record {
     Cut { base: Position, first_frame: u64 },
     /// In every frame, once a member has changed hands.
     Tenures(Tenures),
-    /// In every frame, once earlier builds are shut out. Whoever wrote the next frame promised nothing
-    /// on its word until it was sealed.
-    Sealing,
 }
 
 /// What the log records of a copy that is under way.

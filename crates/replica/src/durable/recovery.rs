@@ -73,7 +73,7 @@ fn replay(
     let (mut checkpoint, mut start, mut needed_from) =
         (Manifest::default(), Position::default(), 1);
     let (mut progress, mut tenures) = (None, Tenures::default());
-    let (mut logged, mut last_sealing) = (BTreeMap::new(), None);
+    let mut logged = BTreeMap::new();
     let first_number = frames.first().map(|first| first.number);
     for frame in frames {
         for record in codec::decode_each(&frame.records) {
@@ -92,7 +92,6 @@ fn replay(
                 }
                 Record::Cut { base, first_frame } => (start, needed_from) = (base, first_frame),
                 Record::Tenures(latest) => tenures = latest,
-                Record::Sealing => last_sealing = Some(frame.number),
                 Record::DurableState(latest) => durable_state = *latest,
             }
         }
@@ -126,11 +125,7 @@ fn replay(
     let is_current = provenance == Provenance::Current;
     let is_settled = Quarantine::find(&**disk, durable_state.last_loss)?.is_settled();
     clear_strays(&**disk, &table, &copied, is_current && is_settled)?;
-    let may_lack_promises = match last_sealing == Some(log.synced_frame()) {
-        true => log.has_damaged_end(),
-        false => log.has_broken_end(),
-    };
-    let has_broken_end = !is_current && (durable_state.has_broken_end || may_lack_promises);
+    let has_broken_end = !is_current && (durable_state.has_broken_end || log.has_broken_end());
 
     let set_aside = Quarantine::find(&**disk, durable_state.last_loss)?;
     let (lost, unused) = (durable_state.lost, durable_state.term == 0 && set_aside.is_empty());

@@ -204,9 +204,6 @@ impl Replica {
         if !has_news && self.persistence.needed_frame <= self.log.sealed_frame() {
             return;
         }
-        if self.active_version >= ClusterVersion::SEALED_FRAMES {
-            self.log.append(&Record::Sealing);
-        }
         if self.tenures != Tenures::default() {
             self.log.append(&Record::Tenures(self.tenures));
         }

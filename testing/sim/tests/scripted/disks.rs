@@ -255,6 +255,28 @@ fn a_sale_survives_a_vouch_for_a_disk_that_has_lost_its_last_write_without_a_tra
     script.run_for(ms(500));
     script.vouch_for_rebooted(&[C0, C1]);
     let response = script.call(C0, ledgerline_history::Ask::Resolve(id), ms(3_000));
+    let stands = matches!(response, Some(Response::Decided(Outcome::Committed(_))));
+    assert!(stands, "it was acknowledged, and now it is {response:?}");
+}
+
+// Known issue: two-lost-writes
+#[test]
+#[should_panic(expected = "it was acknowledged, and now")]
+fn a_sale_survives_a_vouch_for_a_disk_that_has_lost_its_frame_and_its_seal() {
+    let (mut script, group) = (Script::new(), GroupId(1));
+    script.run_for(ms(500));
+    script.cluster.cut_power(C0);
+    script.run_for(ms(1_500));
+    let before = script.cluster.host(C1).drive.state().directory(group).copy();
+    let sale = script.transaction(vec![ops::take("block", "1", "ann")]);
+    let id = sale.id().expect("it is a commit");
+    script.decide(C2, sale).unwrap();
+    [C1, C2, SEATS[0]].into_iter().for_each(|node| script.cluster.cut_power(node));
+    script.cluster.swap_files(C1, group, before);
+    [C0, C1].into_iter().for_each(|node| script.cluster.start(node));
+    script.run_for(ms(500));
+    script.vouch_for_rebooted(&[C0, C1]);
+    let response = script.call(C0, ledgerline_history::Ask::Resolve(id), ms(3_000));
     let is_aborted = matches!(response, Some(Response::Decided(Outcome::Aborted { .. })));
     assert!(!is_aborted, "it was acknowledged, and now it is {response:?}");
 }

@@ -96,22 +96,20 @@ fn a_vote_outlasts_the_last_write() -> Result<()> {
     Ok(())
 }
 
-/// Until then, an earlier build may have written that frame, and acknowledged it.
 #[test]
-fn a_torn_write_needs_no_word_of_its_own_once_the_upgrade_is_finished() -> Result<()> {
-    for (version, is_accepted) in VERSIONS.into_iter().zip([false, true]) {
-        let mut script = Script::with_c0_away(version);
-        script.cluster.cut_power(C1);
-        let log = script.cluster.host(C1).drive.state().directory(DECISIONS).files["log-0"].clone();
-        let end = log.content().bytes.iter().rposition(|&it| it != 0).context(LOST_TRACK)?;
-        // Only the third sector has arrived.
-        log.content().bytes[(end + 1).next_multiple_of(PAGE_BYTES) + 1_024..][..512].fill(7);
-        script.cluster.start(C1);
-        script.run_for(ms(500));
-        let response = script.cluster.admin(C1, Admin::VouchRebooted(DECISIONS));
-        ensure!(matches!(response, Some(Response::Done)) == is_accepted, "{version}: {response:?}");
-        let losses = script.cluster.replica(C1, DECISIONS).context(LOST_TRACK)?.storage.losses;
-        ensure!(losses.is_empty(), "it reports {losses:?}");
-    }
+fn damage_to_a_frame_and_its_seal_needs_a_word_of_its_own() -> Result<()> {
+    let mut script = Script::with_c0_away(ClusterVersion::NEWEST);
+    let note = crate::sick::noise(2 * PAGE_BYTES, 1);
+    script.commit_unlogged(C2, vec![ops::take("block", "1", &note)])?;
+    script.cluster.cut_power(C1);
+    let log = script.cluster.host(C1).drive.state().directory(DECISIONS).files["log-0"].clone();
+    let start = log.content().bytes.windows(16).position(|it| it == &note.as_bytes()[..16]);
+    log.content().bytes[start.context(LOST_TRACK)?.next_multiple_of(PAGE_BYTES)..].fill(0);
+    script.cluster.start(C1);
+    script.run_for(ms(500));
+    let response = script.cluster.admin(C1, Admin::VouchRebooted(DECISIONS));
+    ensure!(matches!(response, Some(Response::Rejected(_))), "it said {response:?}");
+    let response = script.cluster.admin(C1, Admin::VouchTorn(DECISIONS));
+    ensure!(matches!(response, Some(Response::Done)), "{LOST_TRACK}: {response:?}");
     Ok(())
 }

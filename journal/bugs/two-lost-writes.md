@@ -1,0 +1,11 @@
+# A disk that loses a frame and its seal can cost a commit
+
+**Open.** It is what remains of [erased-last-frame](erased-last-frame.md) and [torn-vouch-loses-commits](torn-vouch-loses-commits.md). An independent check showed it on real processes.
+
+**How it shows.** In a power cut a disk loses its last two writes, and the only other replica with their commit stays away. A vouch then gives that commit up. It needs `--even-if-torn` if they left a trace, and no flag if they did not. Where syncs take 300 ms or more, one sync that lies is enough.
+
+**Cause.** The disk has the bytes of one that never got those writes, or tore the first, and for that one the vouch must work. The same holds for any number of [seals](../sealed-frames.md).
+
+**Tried.** Telling a tear from damage by its bytes [failed](damage-over-a-seal-passes-for-torn.md). Not tried: a seal far from its frame, so that one spoilt stretch cannot take both.
+
+**Expected to fail:** `disks::a_sale_survives_a_vouch_for_a_disk_that_has_lost_its_frame_and_its_seal`.
