@@ -98,10 +98,11 @@ fn a_vote_outlasts_the_last_write() -> Result<()> {
 
 #[test]
 fn damage_to_a_frame_and_its_seal_needs_a_word_of_its_own() -> Result<()> {
-    let mut script = Script::with_c0_away(ClusterVersion::NEWEST);
+    let mut script = Script::new();
+    script.cluster.cut_power(C0);
     let note = crate::sick::noise(2 * PAGE_BYTES, 1);
     script.commit_unlogged(C2, vec![ops::take("block", "1", &note)])?;
-    script.cluster.cut_power(C1);
+    [C1, C2].into_iter().for_each(|node| script.cluster.cut_power(node));
     let log = script.cluster.host(C1).drive.state().directory(DECISIONS).files["log-0"].clone();
     let start = log.content().bytes.windows(16).position(|it| it == &note.as_bytes()[..16]);
     log.content().bytes[start.context(LOST_TRACK)?.next_multiple_of(PAGE_BYTES)..].fill(0);
@@ -109,7 +110,6 @@ fn damage_to_a_frame_and_its_seal_needs_a_word_of_its_own() -> Result<()> {
     script.run_for(ms(500));
     let response = script.cluster.admin(C1, Admin::VouchRebooted(DECISIONS));
     ensure!(matches!(response, Some(Response::Rejected(_))), "it said {response:?}");
-    let response = script.cluster.admin(C1, Admin::VouchTorn(DECISIONS));
-    ensure!(matches!(response, Some(Response::Done)), "{LOST_TRACK}: {response:?}");
+    ensure!(script.cluster.replica(C1, DECISIONS).is_some_and(|it| it.is_torn()), "{LOST_TRACK}");
     Ok(())
 }
