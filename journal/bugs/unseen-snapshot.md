@@ -29,6 +29,7 @@ So a commit's timestamp is now always asked for after its last vote. That let [t
 Followers of a decision group that are in the catalog decode most entries twice. Replies are longer by 4 bytes for each pledge since the last.
 
 **Tests.** `testing/models/pledges.py` holds the rules in groups of three to six, and breaks fifteen near misses. The simulator has `pledges.rs` and `resumed_even.rs`. Three tests of `resumed.rs` were expected failures, and are otherwise unchanged.
+Pledges hid ten planted bugs in the older rules, such as fences, from their tests. `unpledged.rs` tells those stories again without pledges.
 
 In 600 random runs with groups of six, some group's leader was resumed under load, and its two lives reached different nodes. Eight broke the order of timestamps, which the decision logs had been thought to cover. With the fourth fix none gave a wrong answer,
 and eight [ended without a leader](resumed-leader-leaves-no-leader.md). No real process was resumed.

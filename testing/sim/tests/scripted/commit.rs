@@ -33,7 +33,7 @@ fn a_stage_request_that_its_abort_overtook_holds_nothing() -> Result<()> {
 /// The check is lost with the leader that made it, so its vote must not count, even for a
 /// coordinator that has heard of no other leader.
 #[test]
-fn a_branch_that_only_checks_does_not_outlive_a_failover() -> Result<()> {
+pub fn a_branch_that_only_checks_does_not_outlive_a_failover() -> Result<()> {
     for hears_of_it in [true, false] {
         let mut script = Script::with_two_decision_groups();
         script.hold(move |(from, to), message| {

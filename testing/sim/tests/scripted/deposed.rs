@@ -31,7 +31,7 @@ fn read(reads: Vec<Read>) -> Ask {
 }
 
 #[test]
-fn a_shard_leader_answers_no_read() -> Result<()> {
+pub fn a_shard_leader_answers_no_read() -> Result<()> {
     let mut script = Script::new();
     // So that this coordinator never hears of the new leader.
     script.cut(&[C0], &SEATS[1..]);
@@ -74,7 +74,7 @@ fn a_snapshot_is_stale_though_the_shard_has_not_heard_of_the_commit() -> Result<
 }
 
 #[test]
-fn a_shard_leader_answers_no_read_under_the_next_catalog_leader() -> Result<()> {
+pub fn a_shard_leader_answers_no_read_under_the_next_catalog_leader() -> Result<()> {
     let mut script = Script::new();
     script.cut(&[C1], &SEATS[1..]);
     let seats = (SEATS[0], script.group_of(SEATS[0]));
@@ -113,7 +113,8 @@ fn a_shard_leader_has_no_successor_until_the_catalog_knows() -> Result<()> {
 
 /// A follower can then answer a fence that the leader, which issues the timestamps, has not applied.
 #[test]
-fn a_shard_leader_answers_no_read_while_the_catalog_leader_is_behind_its_followers() -> Result<()> {
+pub fn a_shard_leader_answers_no_read_while_the_catalog_leader_is_behind_its_followers()
+-> Result<()> {
     let mut script = Script::new();
     depose_but_for_the_catalog(&mut script);
     script.cluster.stall(C0, &[Lane::Log]);
@@ -126,7 +127,7 @@ fn a_shard_leader_answers_no_read_while_the_catalog_leader_is_behind_its_followe
 }
 
 #[test]
-fn a_shard_leader_refuses_nothing() -> Result<()> {
+pub fn a_shard_leader_refuses_nothing() -> Result<()> {
     for is_fenced_in_this_term in [true, false] {
         let mut script = Script::with_two_decision_groups();
         script.commit(C0, vec![ops::take("block", "1", "ann")])?;

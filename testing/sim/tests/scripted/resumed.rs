@@ -69,7 +69,7 @@ fn sells_no_seat_again_through_another_group(
 }
 
 #[test]
-fn a_shards_leader_whose_clock_shows_a_resumption_sells_no_seat_again_through_another_group()
+pub fn a_shards_leader_whose_clock_shows_a_resumption_sells_no_seat_again_through_another_group()
 -> Result<()> {
     sells_no_seat_again_through_another_group(Right, Silent)
 }

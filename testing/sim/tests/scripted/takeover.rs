@@ -221,7 +221,7 @@ fn a_commit_that_is_overtaken_is_not_taken_for_logged() -> Result<()> {
 /// The commit has left the feed, so the answer would be "aborted". The old leader would then answer
 /// a read that it took while it still led.
 #[test]
-fn a_fenced_leader_is_not_told_what_became_of_its_votes() -> Result<()> {
+pub fn a_fenced_leader_is_not_told_what_became_of_its_votes() -> Result<()> {
     let (mut script, old) = (Script::new(), SEATS[0]);
     let seats = script.group_of(old);
     // So that this coordinator never hears of the new leader.

@@ -1,0 +1,38 @@
+//! Pledges would make these stories end well even without the rule that each is about. But notaries forget when
+//! they restart, so those rules are still needed. Here each story is told again at a version without pledges.
+
+use std::cell::Cell;
+
+use anyhow::Result;
+use ledgerline_model::layout::ClusterVersion;
+use ledgerline_sim::Setup;
+
+thread_local! {
+    static IS_RETOLD: Cell<bool> = const { Cell::new(false) };
+}
+
+pub fn adapt(setup: Setup) -> Setup {
+    let earlier = ClusterVersion(ClusterVersion::PLEDGES.0 - 1);
+    if IS_RETOLD.get() { setup.with_first_version(earlier) } else { setup }
+}
+
+macro_rules! retell {
+    ($($module:ident::$story:ident,)*) => {$(
+        #[test]
+        fn $story() -> Result<()> {
+            IS_RETOLD.set(true);
+            crate::$module::$story()
+        }
+    )*};
+}
+
+retell! {
+    commit::a_branch_that_only_checks_does_not_outlive_a_failover,
+    deposed::a_shard_leader_answers_no_read,
+    deposed::a_shard_leader_answers_no_read_under_the_next_catalog_leader,
+    deposed::a_shard_leader_answers_no_read_while_the_catalog_leader_is_behind_its_followers,
+    deposed::a_shard_leader_refuses_nothing,
+    gone_back::a_catalog_leader_that_is_resumed_from_a_snapshot_repeats_no_timestamp,
+    resumed::a_shards_leader_whose_clock_shows_a_resumption_sells_no_seat_again_through_another_group,
+    takeover::a_fenced_leader_is_not_told_what_became_of_its_votes,
+}
