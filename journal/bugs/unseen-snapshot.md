@@ -35,6 +35,7 @@ In 600 random runs with groups of six, some group's leader was resumed under loa
 and eight [ended without a leader](resumed-leader-leaves-no-leader.md). No real process was resumed.
 
 **Wrong guesses.** The question to a shard's leader first named only the notaries' links. In the model the second life then cleared the first life's vote, so it names the vote's link too.
+Reads first brought the links of the latest batch. An independent check saw, by reading, that an earlier one can have later timestamps.
 An attempt in doubt first waited for the next batch, and a slow coordinator repeated each batch five times to all twelve. Under overload a key was then held for 3 s, and `floods::overloaded_groups_of_twelve_hold_no_key_for_long` failed.
 Now the shard's answer ends the wait, and a batch is repeated no sooner than the last two took.
 
@@ -62,7 +63,7 @@ A notary that counted only once it had learnt the chains again could not do so i
 
 **By reading, with no test:**
 
-- A resumed shard leader can [park a closed group](../closing-a-decision-group.md) without a vote that it has forgotten. That needs a decision group that is down while the catalog is up.
+- A resumed shard leader can [park a closed group](../closing-a-decision-group.md), or [bid farewell](../a-leaders-farewell.md), without a vote that it has forgotten. Either does harm only if a decision group is down while the catalog is up.
 - A leader takes a link on trust once it has made 65,536 more.
 - Whether a split or merge is safe from a parent's resumed leader was not examined.
 

@@ -1,15 +1,16 @@
 //! The shards' [pledges](ledgerline_protocol::pledge) to this node, and how far the notaries have cleared them.
 
-use ledgerline_model::{ByGroup, GroupId, Term};
+use ledgerline_model::{ByGroup, GroupId, Term, Timestamp};
 use ledgerline_protocol::pledge::{Chain, Deposit, ForNotary, FromNotary, Pledge};
 use ledgerline_protocol::{ToShard, probe};
 
 #[derive(Default)]
 pub struct Deposits {
     heard: ByGroup<Heard>,
-    /// What the notaries held for the newest batch that had reads, in order, and that batch's number.
+    /// What the notaries held for the reads with the highest timestamps, in order, and the first of those.
+    /// A batch that was asked for again can have higher ones than the next.
     tips: Vec<(GroupId, Pledge)>,
-    tips_batch: u64,
+    tips_as_of: Timestamp,
     news: u64,
     /// For the shards' leaders, to be drained.
     pub questions: Vec<(GroupId, ToShard)>,
@@ -67,7 +68,7 @@ impl Deposits {
     /// Takes a majority's answers.
     pub fn handle_answers<'a>(
         &mut self,
-        batch: u64,
+        first: Timestamp,
         asked: &ForNotary,
         answers: impl Iterator<Item = &'a FromNotary> + Clone,
     ) {
@@ -82,8 +83,8 @@ impl Deposits {
                 self.questions.push((shard, ToShard::Acknowledge(tip, others)));
             }
         }
-        if asked.has_reads && batch > self.tips_batch {
-            (self.tips, self.tips_batch) = (sorted(answers.flat_map(|it| &it.tips)), batch);
+        if asked.has_reads && first > self.tips_as_of {
+            (self.tips, self.tips_as_of) = (sorted(answers.flat_map(|it| &it.tips)), first);
         }
     }
 
@@ -111,4 +112,21 @@ fn sorted<'a>(pledges: impl Iterator<Item = &'a (GroupId, Pledge)>) -> Vec<(Grou
 fn of_shard(sorted: &[(GroupId, Pledge)], shard: GroupId) -> Vec<Pledge> {
     let rest = &sorted[sorted.partition_point(|it| it.0 < shard)..];
     rest.iter().take_while(|it| it.0 == shard).map(|it| it.1).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_show_the_tips_that_came_with_the_highest_timestamps() {
+        let (mut deposits, shard) = (Deposits::default(), GroupId(2));
+        let asked = ForNotary { deposits: [].into(), has_reads: true, above: Timestamp(0) };
+        let pledge = |number| Pledge { term: Term(1), number, digest: [0; 4] };
+        for first in [2, 3, 1] {
+            let answer = FromNotary { tips: vec![(shard, pledge(first))], ..FromNotary::default() };
+            deposits.handle_answers(Timestamp(first), &asked, [&answer].into_iter());
+        }
+        assert_eq!(deposits.tips_of(shard), [pledge(3)]);
+    }
 }

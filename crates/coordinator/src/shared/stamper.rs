@@ -303,7 +303,7 @@ impl TimestampClient {
             return Vec::new();
         }
         if let Some(asked) = &batch.notary {
-            self.deposits.handle_answers(number, asked, agreeing().map(|answer| &answer.notary));
+            self.deposits.handle_answers(first, asked, agreeing().map(|answer| &answer.notary));
         }
         for (unasked, answer) in self.unasked.iter_mut().zip(&batch.answers[..members.len()]) {
             *unasked = answer.as_ref().is_none_or(|answer| answer.term != term);
