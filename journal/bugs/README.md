@@ -243,6 +243,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [group-waits-for-a-hollow-newcomer](group-waits-for-a-hollow-newcomer.md): A group waited for entries that only a hollow newcomer had
 - [guides-queue-blames-a-finished-item](guides-queue-blames-a-finished-item.md): The guide's queue blamed an item that a rival had done
 - [guides-queue-jams-in-silence](guides-queue-jams-in-silence.md): The guide's queues jammed in silence
+- [halted-group-spoils-the-archive](halted-group-spoils-the-archive.md): A halted group spoiled the archive
 - [hollow-vouch-gives-up-too-much](hollow-vouch-gives-up-too-much.md): A vouch for the last table gave up commits that another replica had
 - [host-added-during-a-rekey-is-shut-out](host-added-during-a-rekey-is-shut-out.md): A host that was added during a `rekey` was shut out
 - [host-remove-says-unchanged](host-remove-says-unchanged.md): A refused removal was made after all

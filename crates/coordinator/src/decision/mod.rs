@@ -165,6 +165,7 @@ impl DecisionReplica {
         if let Some((decision_leader, mut cx)) = self.decision_leader(shared) {
             if !is_held_up {
                 decision_leader.resume_cold_requests(&mut cx)?;
+                decision_leader.follow_the_catalog(&mut cx);
             }
             decision_leader.turn(&mut cx)?;
         }

@@ -221,3 +221,19 @@ fn a_vouch_that_wrongly_said_rebooted_is_reported() {
     let losses = script.cluster.replica(leader, DECISION).unwrap().storage.losses;
     assert!(!is_denied || !losses.is_empty(), "the sale is gone, and no loss is reported");
 }
+
+/// With one it would move its mark past the sale, and an archiver would take its log for whole.
+#[test]
+fn a_halted_group_fetches_no_timestamp() -> Result<()> {
+    let mut script = Script::new();
+    let backup = script.back_up(DECISION);
+    script.sell_seat("1")?;
+    script.swap(DECISION, backup, Cluster::cut_power);
+    script.hold(|_, message| message.contains("Stamp {"));
+    script.run_for(ms(2_000));
+    let has_halted =
+        |node| script.cluster.replica(node, DECISION).is_some_and(|it| it.halt().is_some());
+    ensure!([C0, C1, C2].into_iter().any(has_halted), "{LOST_TRACK}");
+    ensure!(script.cluster.held.is_empty(), "it has asked for a timestamp");
+    Ok(())
+}

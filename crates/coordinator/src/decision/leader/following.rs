@@ -60,7 +60,9 @@ impl DecisionLeader {
 
     /// A read is not logged, so the mark follows each term of the catalog. On old disks that then
     /// [learns](crate::catalog::roll_call) which it has had. No copy of a formed catalog lacks the first.
-    fn follow_the_catalog(&mut self, cx: &mut Context) {
+    ///
+    /// Not for a leader that is held up: the mark would tell archivers that its log lacks no commit.
+    pub fn follow_the_catalog(&mut self, cx: &mut Context) {
         let logged = self.stamping.latest().max(self.following.through).term().max(Term(1));
         let timestamp_client = &mut cx.shared.timestamp_client;
         if timestamp_client.issued().term() > logged {
@@ -78,8 +80,7 @@ impl DecisionLeader {
         }
     }
 
-    pub(super) fn oblige_readers(&mut self, cx: &mut Context) {
-        self.follow_the_catalog(cx);
+    pub(super) fn oblige_readers(&mut self, cx: &Context) {
         let (latest, is_idle) = (self.stamping.latest(), self.attempts() == 0);
         let Following { holds, unmet, through, quiet_until, .. } = &mut self.following;
         unmet.take_if(|(wish, _)| *wish <= latest);
