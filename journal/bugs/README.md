@@ -249,7 +249,6 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [host-remove-says-unchanged](host-remove-says-unchanged.md): A refused removal was made after all
 - [idle-clocks-have-no-vote](idle-clocks-have-no-vote.md): Three clocks of seven set the date
 - [idle-feed-streams-keep-their-pages](idle-feed-streams-keep-their-pages.md): Idle streams of the feed kept their pages
-- [interrupted-removal-outlasts-its-cancel](interrupted-removal-outlasts-its-cancel.md): An interrupted removal outlasted its cancellation
 - [java-client-refuses-host-names](java-client-refuses-host-names.md): The Java client refused some host names
 - [java-client-stops-for-good](java-client-stops-for-good.md): The Java client stopped for good
 - [late-copy-removes-a-kept-host](late-copy-removes-a-kept-host.md): A late copy of an order undid the order after it

@@ -1,5 +1,7 @@
 # An interrupted removal outlasted its cancellation
 
+**One case is open.**
+
 **Found by** an independent check of the fixes for dates and orders. 372662da has it too.
 
 **How it showed.** A coordinator took a node's removal while it was cut off from the others for 1.5 s. The operator hung up, and cancelled through another, which answered 200. The links recovered, and the node was removed.
@@ -7,8 +9,13 @@
 **Cause.** An order gets [its timestamp](late-copy-removes-a-kept-host.md) only once its gateway reaches the catalog, so the removal passed for the later of the two.
 
 **Fix.** From cluster version 16, an order says how long it waited for its timestamp. A removal, split, merge or release of a pin changes nothing if a contrary order was heard within that time,
-or may have been heard by an earlier leader.
+or if it began over 2 s before this leader's term.
 
-**Cost.** Such an order gets 504 if it is sent while the catalog has no leader. The leader knows when it issued a timestamp only to within 100 ms, so orders that are sent closer together than that may still swap.
+**Cost.** Such an order gets 504 if it waits over 2 s for the catalog to have a leader. The leader knows when it issued a timestamp only to within 100 ms, so orders that are sent closer together than that may still swap.
 
 **Tests.** `orders::nor_is_one_that_was_cancelled_while_it_waited_for_its_timestamp`, and [`interrupted-removal-outlasts-its-cancel.py`](../../testing/defects/interrupted-removal-outlasts-its-cancel.py).
+
+**What is open.** A new leader knows nothing of a cancellation that changed nothing, since that is not logged. So the removal is still made if the cancellation and an election both follow it within 2 s.
+To refuse every order from before the term was tried. A removal that followed another was then refused, since the first moves the catalog's leader, and a test of `backfill` failed. Logging cancellations has not been tried.
+
+**Expected to fail:** `orders::not_even_if_the_catalog_changes_its_leader_right_after_the_cancellation`.

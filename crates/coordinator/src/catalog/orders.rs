@@ -19,6 +19,8 @@ use crate::{Caller, Shared};
 const REMEMBERED: usize = 1_024;
 /// So closely it knows when a timestamp was issued.
 const SAMPLE_PERIOD: Duration = Duration::from_millis(100);
+/// An order may have waited so long for this leader. Or else every change of leader would fail some.
+const ELECTION: Duration = Duration::from_secs(2);
 /// It says nothing of what became of the order, which an earlier leader may have carried out.
 pub const TOO_LATE: Response = Response::Unavailable(Unavailable::TimedOut);
 
@@ -99,15 +101,18 @@ impl Orders {
             request => (request, None, now, now + timeout),
         };
         let stance = Stance::of(&request);
-        let began_before =
-            |then: Moment| takes_away(&request) && !waited.is_zero() && then + waited > issued_by;
+        let began_before = |then: Moment, waited: Duration| {
+            takes_away(&request) && !waited.is_zero() && then + waited > issued_by
+        };
         let is_late = |at: Timestamp| {
             let mut later =
-                self.heard.iter().filter(|it| it.at > Some(at) || began_before(it.when));
+                self.heard.iter().filter(|it| it.at > Some(at) || began_before(it.when, waited));
             at.term() < next.term()
                 || deadline <= now
                 || at <= self.floor
-                || self.remembers_from.is_some_and(began_before)
+                || self
+                    .remembers_from
+                    .is_some_and(|it| began_before(it, waited.saturating_sub(ELECTION)))
                 || later.any(|it| it.stance.zip(stance).is_some_and(|(a, b)| a.opposes(b)))
         };
         let (number, is_late) = (self.forgotten + self.heard.len() as u64, at.is_some_and(is_late));
@@ -191,7 +196,7 @@ impl<T, const MOST: usize> Queue<T, MOST> {
     }
 }
 
-/// Whether it could do harm that its caller has since tried to prevent. The others may wait out an election.
+/// Whether it could do harm that its caller has since tried to prevent.
 fn takes_away(request: &Request) -> bool {
     match request {
         Request::Pin(it) => it.ttl_s == 0,

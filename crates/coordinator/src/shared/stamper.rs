@@ -184,7 +184,7 @@ impl TimestampClient {
         }
     }
 
-    /// The decision group's latest closing, as of the timestamps that can be [taken](Self::take).
+    /// The decision group's latest closing, as of the timestamps that can be taken.
     pub fn closing_of(&self, group: GroupId) -> Timestamp {
         self.closings[group]
     }
