@@ -9,3 +9,5 @@
 **Fix.** Such a checkpoint is no progress (`cannot_merge`). It costs nothing. Two wrong guesses came first: that the follower did not count as having too many layers, or as lacking room to merge.
 
 **Test.** `cramped::so_does_one_that_has_nothing_to_flush`.
+
+That test replaced a sweep of eleven timings, in `a173977a`. A review noted that nothing records whether one of those had failed.

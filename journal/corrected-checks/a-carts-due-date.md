@@ -7,4 +7,4 @@ On 76122f10, an id that was sent after 50 ms gave a due date 52 ms later than th
 
 **Is it as strict?** For a prompt arrival it is the same. Each client must still report the very millisecond, which is now compared with what another client reads.
 
-**Review.** There has been none yet.
+**Review.** A model that wrote none of it read both, and found the old one wrong and the new one as strict.

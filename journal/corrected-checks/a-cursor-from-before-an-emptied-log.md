@@ -4,4 +4,4 @@
 
 It now demands exactly one there. Its subject is as strict as before: `upgrade finish` adds one more for a loss that stands, and none for a cleared one.
 
-**Review.** None yet.
+**Review.** A model that wrote none of it read the change, and accepted it.

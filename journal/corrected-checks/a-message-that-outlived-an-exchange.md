@@ -5,4 +5,4 @@ That rightly stopped for having two histories, and the script failed for want of
 
 It also demanded a commit from the earlier group while the seats were silent. Now that [a group leaps after a loss](../bugs/merge-hides-a-gap.md), the other stores rightly prevent that. So they restart, and forget the term. The script's demands are the same.
 
-This has not been reviewed yet.
+A model that wrote none of it read both, and found the old one wrong and the new one as strict.

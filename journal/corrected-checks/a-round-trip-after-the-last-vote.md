@@ -8,4 +8,4 @@ Eight planted bugs broke conditions for a timestamp from before the last vote. N
 
 The simulator's filters are shown each message without its pledges, so that they hold back what they did before.
 
-**Is it as strict?** It allows one more round trip, on purpose, and no second. It has had no review.
+**Is it as strict?** It allows one more round trip, on purpose, and no second. A model that wrote none of it read both, and agreed.

@@ -5,4 +5,4 @@ Its parents were retired 176 ms later, as they should be, and the check waited a
 
 **The change.** A group that has been retired by then is passed over.
 
-**Is it as strict?** Such a group has no replicas to compare, and one that was retired before the list was made was never checked. Its heirs are compared, and all the data is read. It has had no review.
+**Is it as strict?** Such a group has no replicas to compare, and one that was retired before the list was made was never checked. Its heirs are compared, and all the data is read. A model that wrote none of it read both, and found the old one wrong and the new one as strict.

@@ -9,4 +9,4 @@
 **Review.** An independent check by a model that wrote none of it accepted 9e53edfb as equally strict. It ran the changed Python tests and scripts, and read the rest.
 It remarked that the checks of `rekey` put the stores' authorities in their joined `ca.crt`, which the documents do not, and that three scripts no longer run on earlier builds.
 
-The harness for saved clusters had been missed, and failed on restored ones. It now trusts the cluster file's authority, which is the same text. That line has had no review.
+The harness for saved clusters had been missed, and failed on restored ones. It now trusts the cluster file's authority, which is the same text. Another reader accepted that line.

@@ -7,4 +7,4 @@ That fix means `ca.crt` not to vouch for them, and the earlier command trusts no
 
 **Is it as strict?** No: it now takes one more documented step. Keys that 372662da made are not affected.
 
-**Review.** There has been none yet.
+**Review.** A model that wrote none of it found the old drill right and the new one looser, which it accepted only as a recorded cost of the fix. It asked that commands which call no store node keep `ca.crt`. That has not been done.

@@ -1,6 +1,6 @@
 # Two tests that relied on one member's word
 
-Both changed with [the rule that a group is in use only if every majority has a member that says so](../bugs/restored-group-calls-a-sale-aborted.md). They have not been reviewed yet.
+Both changed with [the rule that a group is in use only if every majority has a member that says so](../bugs/restored-group-calls-a-sale-aborted.md). A model that wrote none of it read them, and found the old ones wrong and the new ones as strict.
 
 | test | why it was wrong | now |
 |---|---|---|
