@@ -233,6 +233,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [first-hosts-form-a-twin](first-hosts-form-a-twin.md): A rerun of the install script formed a second cluster
 - [forked-client-hangs-on-dates](forked-client-hangs-on-dates.md): A forked Python client hung on its first date
 - [former-shards-keep-their-threads](former-shards-keep-their-threads.md): Former shards kept their threads
+- [founder-waits-for-a-hopeless-rejoining](founder-waits-for-a-hopeless-rejoining.md): A founder waited for a rejoining that could not happen
 - [full-archive-cannot-be-pruned](full-archive-cannot-be-pruned.md): A full archive could not be pruned
 - [full-catalog-misdates-a-restore](full-catalog-misdates-a-restore.md): Full disks misdated a restore
 - [full-majority-takes-no-deletes](full-majority-takes-no-deletes.md): A full shard refused the deletes that would free it

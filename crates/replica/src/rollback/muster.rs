@@ -159,7 +159,11 @@ impl Muster {
             return None;
         }
         let can_elect = count(|it| it.is_sound) > size / 2;
-        let can_rejoin = count(|_| true) == size && count(|it| it.is_lost) <= size / 2;
+        // One that is fetching what it lost confirms nobody until it has a leader.
+        let is_deadlocked =
+            count(|it| it.is_lost && !it.is_suspect) > 0 && count(|it| it.is_suspect) > size / 2;
+        let can_rejoin =
+            count(|_| true) == size && count(|it| it.is_lost) <= size / 2 && !is_deadlocked;
         let should_manage = (can_elect || can_rejoin) && count(|it| !it.is_outdated) > 0;
         let is_better = |(member, _, it): &(Member, u64, Report)| {
             it.can_found() && (it.end, Reverse(member.0)) > (own.end, Reverse(me.0))
@@ -210,5 +214,11 @@ mod tests {
         assert_eq!(wait(sound(4), &[rebooted(5), Report { is_lost: true, ..rebooted(0) }]), None);
         assert_eq!(wait(Report { is_lost: true, ..rebooted(5) }, &[sound(4)]), None);
         assert_eq!(wait(Report { is_whole: false, ..sound(5) }, &[rebooted(4)]), None);
+    }
+
+    #[test]
+    fn rebooted_replicas_do_not_wait_to_rejoin_beside_one_that_needs_a_leader() {
+        let fetching = Report { is_lost: true, is_suspect: false, ..rebooted(0) };
+        assert_eq!(wait(rebooted(14), &[rebooted(11), fetching]), Some(0));
     }
 }
