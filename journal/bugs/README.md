@@ -286,9 +286,11 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [python-client-stays-with-a-dead-coordinator](python-client-stays-with-a-dead-coordinator.md): The Python client stayed with a frozen coordinator
 - [python-hides-the-cause-behind-a-timeout](python-hides-the-cause-behind-a-timeout.md): The Python client hid a failure's cause behind a timeout
 - [python-misreads-a-joined-authority](python-misreads-a-joined-authority.md): Python and TypeScript misread a joined `ca.crt`
+- [python-refuses-a-finished-body](python-refuses-a-finished-body.md): The asyncio client refused bodies that had no work left
 - [python-refuses-a-trusted-certificate](python-refuses-a-trusted-certificate.md): The Python client refused an authority in OpenSSL's trusted form
 - [python-returns-to-a-frozen-coordinator](python-returns-to-a-frozen-coordinator.md): The Python client went back to a frozen coordinator
 - [python-sale-ends-in-runtime-error](python-sale-ends-in-runtime-error.md): A sale in Python ended in a `RuntimeError`
+- [python-waits-for-unreachable-coordinators](python-waits-for-unreachable-coordinators.md): The Python client left its coordinator for learnt ones that it could not reach
 - [read-aborts-on-a-store-scan](read-aborts-on-a-store-scan.md): `read` aborted on a scan of a whole store
 - [refusal-closes-its-connection](refusal-closes-its-connection.md): A refusal closed its connection without notice
 - [removal-opens-a-stores-own-host](removal-opens-a-stores-own-host.md): Removing a node opened its store's own host

@@ -3,6 +3,7 @@
 **Open.** It is what remains of [stray-task-commits-part-of-a-body](stray-task-commits-part-of-a-body.md).
 
 **How it shows.** A body starts a thread, a goroutine or a JavaScript promise, and returns while that waits for something other than a read. The earlier writes commit. The late one throws, or in Go panics.
+The same goes for an asyncio task that the body did not start, such as a queue's worker that is handed the transaction.
 
 **Cause.** When the body returns, the client has seen the same calls as from a body that is done. These runtimes do not say who else holds the transaction.
 

@@ -7,7 +7,7 @@
 **Cause.** The client committed what had been written when the body returned.
 
 **Fix.** Python, Go and Java now refuse a body that returns while one of its reads is unanswered, as TypeScript did. Python and Java also refuse one that returns an unfinished future, and TypeScript one that is a generator.
-With asyncio the client can see more: it refuses while any other task has the transaction in a variable, even one that has not begun. In Rust a read borrows the transaction, so the compiler refuses.
+With asyncio the client can see more: it refuses while [a task that the body started](python-refuses-a-finished-body.md) has the transaction in a variable, even one that has not begun. In Rust a read borrows the transaction, so the compiler refuses.
 
 **Not chosen.** To search threads' frames too. A thread that has written, and signalled that it has, may still be in its frame, so a right program would be refused now and then.
 

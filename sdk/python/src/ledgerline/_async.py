@@ -14,6 +14,7 @@ from ._connections import AsyncConnections, Local, Sort, import_early, this_proc
 from ._interactive import Interactive
 from ._outcomes import Aborted, Committed, Rejected
 from ._stores import Op, Page, Read
+from ._tasks import end_by_cancellation, is_cancelling, is_marked, mark_new_tasks
 
 T = TypeVar("T")
 
@@ -170,14 +171,20 @@ class AsyncTransaction(Interactive):
                 return await self._client._run(self._read(reads))
 
     async def _run(self, body: Callable[["AsyncTransaction"], Awaitable[T]]) -> T:
+        mark_new_tasks(self)
         references = sys.getrefcount(self)
         value = await body(self)
         # There may be thousands of tasks, so they are searched only if something still has this.
-        tasks = asyncio.all_tasks() if sys.getrefcount(self) > references else set()
-        if strays := list(filter(self._is_used_by, tasks - {asyncio.current_task()})):
-            # One that the body has cancelled needs another turn to end.
-            await asyncio.sleep(0)
-        return self._end(value, not all(it.cancelled() for it in strays))
+        while sys.getrefcount(self) > references and (strays := self._strays()):
+            if not await end_by_cancellation(strays, self._cluster.timeout):
+                return self._end(value, has_stray_task=True)
+        return self._end(value)
+
+    def _strays(self) -> list["asyncio.Task[Any]"]:
+        """An older task, such as a queue's worker, may name this long after its work is done."""
+        others = asyncio.all_tasks() - {asyncio.current_task()}
+        users = filter(self._is_used_by, others)
+        return [it for it in users if is_marked(it, self) or is_cancelling(it)]
 
     def _is_used_by(self, task: "asyncio.Task[Any]") -> bool:
         awaited: object = task.get_coro()

@@ -91,10 +91,11 @@ class Favourite:
     """The coordinator that is asked first: the last to answer, unless it keeps answering slowly.
 
     Any coordinator takes any request, so a needless move costs no more than a connection.
+    That holds only for the first `proven` of them, so a slow one is left for no other.
     """
 
     def __init__(self, count: int) -> None:
-        self.index, self.count = random.randrange(count), count
+        self.index, self.count, self.proven = random.randrange(count), count, count
         self.quickest, self._slow_answers = math.inf, 0
         self._last_answer, self._silence = -math.inf, 0.0
 
@@ -104,16 +105,16 @@ class Favourite:
         is_slow = index == self.index and seconds > 2 * self.quickest + SLOW_MARGIN
         self.index, self._slow_answers = index, self._slow_answers + 1 if is_slow else 0
         if self._slow_answers == SLOW_ANSWERS:
-            self._leave(index)
+            self._leave(index, self.proven or self.count)
 
     def note_silence(self, index: int, since: float) -> None:
         if index == self.index:
             self._silence += time.monotonic() - max(since, self._last_answer)
             if self._silence >= LONGEST_SILENCE:
-                self._leave(index)
+                self._leave(index, self.count)
 
-    def _leave(self, index: int) -> None:
-        self.index, self._slow_answers, self._silence = (index + 1) % self.count, 0, 0.0
+    def _leave(self, index: int, among: int) -> None:
+        self.index, self._slow_answers, self._silence = (index + 1) % among, 0, 0.0
 
 
 @dataclass(slots=True)
@@ -286,13 +287,13 @@ class Cluster:
         )
         body = f'{{"reads":[{",".join(texts)}]}}'
         exchange = Exchange("POST", READS_PATH, body, None, len(reads), sent + wait)
-        urls = self.coordinators.urls
+        urls = self.coordinators.order()
         send = exchange.send_to(urls[index % len(urls)], wait, "shared")
         send.reads = texts
         if isinstance(reply := (yield send), Answer) and reply.status == 200:
             exchange.status, exchange.body = 200, reply.body
             self._deciding = reply.headers.get(DECIDING_HEADER, "")
-            self._favourite.note_answer(index, time.monotonic() - sent)
+            self._note_answer(send.coordinator, sent)
             yield from self._follow_layout(send.coordinator, reply, sent + self.timeout)
         return exchange
 
@@ -357,7 +358,7 @@ class Cluster:
         which must be waited for. So after one, a *patient* send stays open, for twice as long each
         time, while short ones go round the coordinators.
         """
-        began, first, urls = time.monotonic(), self._favourite.index, self.coordinators.urls
+        began, first, urls = time.monotonic(), self._favourite.index, self.coordinators.order()
         deadline = began + self.timeout - spent
         exchange = Exchange(method, path, body, id, results, deadline)
         short, tries, silences = PATIENCE + len(body or "") / SLOW_UPLOAD, 0, 0
@@ -368,10 +369,16 @@ class Cluster:
             while (left := deadline - time.monotonic()) > 0 or (patient and patient.done()):
                 index, sent = (first + tries) % len(urls), time.monotonic()
                 if patient is None and silences:
+                    # Patience that is spent behind a firewall is lost to a slow answer.
+                    is_proven = urls[index] in self.coordinators.proven()
+                    if not is_proven and not (yield from self._is_up(urls[index], left)):
+                        tries += 1
+                        yield back_off(tries)
+                        continue
                     send = exchange.send_to(urls[index], short * 2**silences, "patient")
                     patient = yield Start(send)
                     patient_index, patient_sent, tries = index, sent, tries + 1
-                    yield Wait(patient, min(left, short))
+                    yield Wait(patient, min(deadline - time.monotonic(), short))
                     continue
                 if patient and patient.done():
                     index, sent, reply, patient = (
@@ -396,7 +403,7 @@ class Cluster:
                         is_taken = not candidates
                     if reply.status < 500 and is_taken:
                         exchange.status, exchange.body = reply.status, reply.body
-                        self._favourite.note_answer(index, time.monotonic() - sent)
+                        self._note_answer(urls[index], sent)
                         if body is not None:
                             self._deciding = reply.headers.get(DECIDING_HEADER, "")
                         yield from self._follow_layout(urls[index], reply, deadline)
@@ -421,6 +428,15 @@ class Cluster:
                 patient.cancel()
         return exchange
 
+    def _note_answer(self, url: str, sent: float) -> None:
+        index = self.coordinators.note_answer(url)
+        self._count_coordinators()
+        self._favourite.note_answer(index, time.monotonic() - sent)
+
+    def _count_coordinators(self) -> None:
+        self._favourite.count = len(self.coordinators.order())
+        self._favourite.proven = len(self.coordinators.proven())
+
     def _follow_layout(self, url: str, answer: Answer, deadline: float) -> Call[None]:
         """The call has its answer, which nothing here may spoil. A later one can ask again."""
 
@@ -437,7 +453,8 @@ class Cluster:
                 reply = yield Send("GET", url, COORDINATORS_PATH, None, wait, accepts, "again")
                 if isinstance(reply, Answer):
                     known.learn(url, reply.body)
-                    self._favourite.count, has_learnt = len(known.urls), True
+                    self._count_coordinators()
+                    has_learnt = True
         finally:
             if not has_learnt:
                 known.layout = None

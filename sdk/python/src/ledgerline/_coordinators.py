@@ -36,6 +36,10 @@ class Coordinators:
         if token and not all(url.lower().startswith("https://") for url in self._given):
             raise ValueError("a token is never sent in the clear, so every URL must be https://")
         self.urls = self._given
+        self._answered: set[str] = set()
+        # The given ones that the cluster has ever listed, and those that it has since dropped.
+        self._listed: set[str] = set()
+        self._removed: set[str] = set()
         # The last that this client has asked about.
         self.layout: str | None = None
         self._cluster = self._version = ""
@@ -52,6 +56,26 @@ class Coordinators:
     def http_options(self, url: str) -> dict[str, Any]:
         return self._options if url in self._given else self._learnt_options
 
+    def proven(self) -> list[str]:
+        """Those that were given or have answered. A firewall may hide any of the others."""
+        return [
+            it
+            for it in self.urls
+            if (it in self._answered or it in self._given) and it not in self._removed
+        ]
+
+    def order(self) -> list[str]:
+        """The round that calls go. All the proven ones come before each one that is not."""
+        proven = self.proven()
+        others = [it for it in self.urls if it not in proven]
+        return [it for other in others for it in (*proven, other)] or proven
+
+    def note_answer(self, url: str) -> int:
+        """Returns its place in the order."""
+        self._answered.add(url)
+        order = self.order()
+        return order.index(url) if url in order else 0
+
     def learn(self, teller: str, told: Json) -> None:
         """One that is not called at its own address is behind a proxy, which is never bypassed."""
         scheme = teller.split("://")[0]
@@ -65,6 +89,9 @@ class Coordinators:
             options["headers"] = options["headers"] | {"Expected-Cluster": told["cluster"]}
             if is_direct and told["authorities"]:
                 options["verify"] = trusting(self._authorities, told["authorities"])
+            earlier = self._listed if told["cluster"] == self._cluster else set()
+            self._listed = earlier | set(self._given).intersection(listed)
+            self._removed = earlier.difference(listed)
             self._cluster, self._version = told["cluster"], told["version"]
             self._learnt_options = options
             self.urls = self._given + [it for it in listed if is_direct and it not in self._given]

@@ -1,0 +1,44 @@
+"""Which asyncio tasks a body has started, and whether it has cancelled them."""
+
+import asyncio
+import gc
+import sys
+import weakref
+from collections.abc import Sequence
+from contextvars import Context, ContextVar
+from typing import Any
+
+# A cancellation takes a turn of the loop to pass from a task to one that it waits for. Turns are
+# counted, and not seconds, in which a task's own timeout could cancel it with its work undone.
+TURNS = 50
+
+_marks: ContextVar[tuple["weakref.ref[Any]", ...]] = ContextVar("ledgerline_marks", default=())
+
+
+def mark_new_tasks(owner: object) -> None:
+    """The tasks that this one starts from now on inherit the mark, and so do theirs."""
+    _marks.set((*[it for it in _marks.get() if it() is not None], weakref.ref(owner)))
+
+
+def is_marked(task: "asyncio.Task[Any]", owner: object) -> bool:
+    # `Task.get_context` needs Python 3.12. Only a task that is written in Python has `_context`.
+    parts = [*gc.get_referents(task), getattr(task, "_context", None)]
+    return any(weakref.ref(owner) in it.get(_marks, ()) for it in parts if isinstance(it, Context))
+
+
+def is_cancelling(task: "asyncio.Task[Any]") -> bool:
+    if sys.version_info >= (3, 11):
+        return task.cancelling() > 0
+    return False
+
+
+async def end_by_cancellation(tasks: Sequence["asyncio.Task[Any]"], timeout: float) -> bool:
+    """Whether all were cancelled and have ended. It waits for those that are clearing up."""
+    for _ in range(TURNS):
+        await asyncio.sleep(0)
+        if all(it.cancelled() or is_cancelling(it) for it in tasks):
+            _, running = await asyncio.wait(tasks, timeout=timeout)
+            return not running and all(
+                it.cancelled() or (is_cancelling(it) and not it.exception()) for it in tasks
+            )
+    return False
