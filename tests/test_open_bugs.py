@@ -67,6 +67,30 @@ def test_a_body_that_leaves_a_task_running_commits_all_of_its_writes_or_none(clu
 
 
 @known_issue("late-thread-misses-its-commit")
+def test_a_body_that_leaves_an_older_task_at_work_commits_all_or_nothing(cluster, client):
+    async def work():
+        jobs = asyncio.Queue()
+
+        async def body(txn):
+            txn.write(seats.put("A", "1", "ann"))
+            jobs.put_nowait(txn)
+            await asyncio.sleep(0)
+
+        async with AsyncClient(cluster.urls, timeout=PATIENCE) as buyer:
+            call = asyncio.create_task(buyer.transact(body))
+            txn = await jobs.get()
+            with contextlib.suppress(RuntimeError):
+                await call
+                txn.write(orders.put("ann", "1", {}))
+
+    asyncio.run(work())
+    seat, order = client.read_all(seats.get("A", "1"), orders.get("ann", "1"))
+    if seat and not order:
+        raise StillBroken("the seat is sold, and has no order")
+    assert bool(seat) == bool(order)
+
+
+@known_issue("late-thread-misses-its-commit")
 def test_a_body_that_leaves_a_thread_waiting_commits_all_of_its_writes_or_none(client):
     def write_the_order(txn):
         has_returned.wait(PATIENCE)

@@ -9,4 +9,4 @@ The same goes for an asyncio task that the body did not start, such as a queue's
 
 **Towards a fix.** Refusing the transaction to other threads comes too late, since the first use is the late write. Only a new interface would do, in which a body declares its end or starts its tasks through the client.
 
-**Expected to fail:** `test_a_body_that_leaves_a_thread_waiting_commits_all_of_its_writes_or_none` in `tests/test_open_bugs.py`.
+**Expected to fail:** `test_a_body_that_leaves_a_thread_waiting_commits_all_of_its_writes_or_none` and `test_a_body_that_leaves_an_older_task_at_work_commits_all_or_nothing` in `tests/test_open_bugs.py`.
