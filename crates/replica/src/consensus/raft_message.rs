@@ -49,6 +49,10 @@ kinds! {
 }
 
 impl RaftMessage {
+    pub fn answers_a_leader(&self) -> bool {
+        matches!(self.kind, Kind::MsgAppendResponse | Kind::MsgHeartbeatResponse)
+    }
+
     pub fn from_raft(message: eraftpb::Message, entry_id: Option<EntryId>) -> Option<Self> {
         let position = match message.snapshot.as_ref().map(|it| it.get_metadata()) {
             Some(skip) => Position { term: skip.term, index: skip.index },

@@ -7,6 +7,7 @@
 mod control;
 pub mod drive;
 mod eras;
+mod followings;
 mod host;
 mod hypervisor;
 mod idleness;
@@ -69,6 +70,7 @@ pub struct Cluster {
     pub held: Vec<(Link, Vec<u8>)>,
     /// The story and seed, by which a [second run](resumption) can be made.
     pub run: Option<(Story, u64)>,
+    pub(crate) followings: followings::Followings,
     now: Time,
     pace: Pace,
     dice: Dice,
@@ -132,6 +134,7 @@ impl Cluster {
             hold: None,
             held: Vec::new(),
             run: None,
+            followings: followings::Followings::default(),
             now: Time::ZERO,
             pace: setup.pace,
             dice,
@@ -209,13 +212,16 @@ impl Cluster {
             Event::Message(link, _, sent) if !self.passes(link, sent) => {
                 self.idleness.note_trouble(link, self.now);
             }
-            Event::Message((from, to), bytes, _) => {
+            Event::Message((from, to), bytes, sent) => {
                 let message: Message =
                     codec::decode(&bytes).expect("a message decodes as it was encoded");
                 trace!(self.now, "{from} -> {to} {message:?}");
                 let topology = self.topology_of(to);
                 if message.fits(&topology, [to, from]) {
                     self.idleness.note_arrived(&topology, from, &message);
+                }
+                if self.host(to).is_up() && !self.host(to).paused {
+                    self.followings.note_arrived((from, to), &message, sent);
                 }
                 self.deliver(to, Input::Message(from, message));
             }

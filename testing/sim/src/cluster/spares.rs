@@ -111,7 +111,7 @@ impl Cluster {
         trace!(self.now, "FAULT: the machine that {node} has replaced comes back");
         self.crash(node);
         let gained = self.gained_since(&original);
-        self.exchange(node, original.host);
+        self.exchange(node, Host { came_back_at: Some(self.now), ..original.host });
         for group in gained {
             self.harmed_groups.insert(group);
             self.host(node).doubt(group, Doubt::Harmed);

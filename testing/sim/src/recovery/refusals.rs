@@ -11,15 +11,21 @@ use crate::{Sim, Time, ms};
 
 /// A restart that came so long before a leader was last heard may count as later (`docs/recovery.md`).
 const MARGIN: Time = ms(200);
+/// An idle leader hears its followers this often.
+const HEARTBEAT: Time = ms(50);
 
-/// A majority of some decision group has restarted since it last heard the shard's leader.
+/// A majority of some decision group has restarted since it last heard a leader that most of the shard followed.
 /// A member that is not among the `healed` cannot show that it has not.
 pub fn may_be_refused(sim: &mut Sim, shard: GroupId, healed: &[NodeId]) -> bool {
+    let followed = sim.cluster.followings.last_majority(sim.cluster.topology.group(shard));
     sim.cluster.topology.clone().decision_groups().iter().any(|group| {
-        let heard = last_heard(sim, group, shard);
+        let voted = last_heard(sim, group, shard);
+        // A leader that has lost its followers goes on voting, and so would one that they had deposed.
+        let heard = if voted.saturating_sub(followed) > HEARTBEAT { followed } else { voted };
         let disturbed = group.members.into_iter().filter(|node| {
             let host = sim.cluster.host(*node);
-            let began = host.started_at.max(host.warned_at.unwrap_or_default());
+            let began =
+                host.started_at.max(host.warned_at.max(host.came_back_at).unwrap_or_default());
             !healed.contains(node) || !host.is_up() || began + MARGIN >= heard
         });
         disturbed.count() >= group.members.majority()

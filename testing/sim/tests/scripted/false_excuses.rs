@@ -100,6 +100,23 @@ fn a_shard_may_not_await_a_decision_group_that_nothing_has_happened_to() -> Resu
 }
 
 #[test]
+fn nor_one_that_restarted_while_the_shards_leader_still_had_its_followers() -> Result<()> {
+    let mut script = Script::in_use()?;
+    script.restart(&[C0, C1, C2]);
+    script.run_for(ms(1_000));
+    recovery::all_within_five_seconds(&mut script)?;
+    script.cut(&ORDERS[..1], &ORDERS[1..]);
+    script.run_for(ms(100));
+    let id = script.new_id(0);
+    let writes = recovery::write_everywhere(&script, id);
+    script.commit(C0, writes)?;
+    script.unseat_the_orders();
+    script.hold(|(_, to), sent| ORDERS.contains(&to) && sent.contains("has_known_a_leader"));
+    assert_says(recovery::all_within_five_seconds(&mut script), "no decision group has cause");
+    Ok(())
+}
+
+#[test]
 fn a_timer_may_not_hold_keys_because_a_shard_waits_that_it_does_not_touch() -> Result<()> {
     let mut script = Script::with_a_timer_beside_stranded_orders()?;
     let (is_lossy, world) = (Rc::new(Cell::new(false)), script.tasks().world.clone());
