@@ -40,3 +40,5 @@ Duplicates multiplied those chains. A stale message is now answered once in a ti
 
 An independent check killed, paused, wiped or rolled back the largest minority of groups of 12, 8 and 6 on real processes, sixteen times each, under sales. With twelve, outcomes took 1.3 s at most.
 None of 7,391 seats was lost or sold twice.
+
+**Measured.** With this default, one machine [carried 66,000–72,000 of the peak's 81,000 a second](../runs/second-fixes-after-372662da.md#what-they-cost), with clean audits.

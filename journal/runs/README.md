@@ -32,6 +32,7 @@ Each page records runs as they went, failures included, with the commit and the 
 - [The check of the promises, on `aedfa938` and `fbbd0de3`](promises-at-version-14.md)
 - [Sorting the bugs that were known at `372662da`](sorting-the-known-bugs.md)
 - [The first fixes after `372662da`: their cost, and the leads that are left](first-fixes-after-372662da.md)
+- [The second fixes after `372662da`: their cost, and the leads that are left](second-fixes-after-372662da.md)
 
 Three of their results have not been explained or cured:
 
