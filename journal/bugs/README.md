@@ -42,6 +42,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 
 - [slow-start-skips-the-listening](slow-start-skips-the-listening.md): A slow start used up the time for which a coordinator listens
 - [unregistered-timer-never-ends](unregistered-timer-never-ends.md): A timer that was planned before an upgrade could never end
+- [python-stays-with-the-old-cluster](python-stays-with-the-old-cluster.md): The Python client went on selling in a cluster that its address had left
 - [forked-client-swaps-answers](forked-client-swaps-answers.md): Forked processes took each other's answers
 - [securing-forgets-ids](securing-forgets-ids.md): Securing a cluster forgot its ids
 - [admin-calls-a-sale-cancelled](admin-calls-a-sale-cancelled.md): An administrator was told that a paid order was cancelled

@@ -16,9 +16,10 @@ from urllib.parse import quote, urlencode
 
 from ._batches import MOST_READS_EACH
 from ._changes import Changes, change_from
-from ._coordinators import COORDINATORS_PATH, LAYOUT_HEADER, Coordinators
+from ._coordinators import LAYOUT_HEADER, Coordinators, ask_for_coordinators
 from ._ids import DECIDING_HEADER, is_same_id, new_id_among
 from ._json import Json, encode
+from ._lookout import Lookout
 from ._outcomes import Aborted, Committed, OutcomeUnknown, Rejected, Unavailable, Unresolvable
 from ._sends import COMMIT_PATH, READS_PATH, Answer, Kind, Pending, Send, Silence, Start, Step, Wait
 from ._stores import Op, Page, Read
@@ -40,6 +41,8 @@ LONGEST_SILENCE = 0.3
 CROWD, SHARED_PAGE = 2, 100
 # It is sent again alone if that takes this much more than two of the quickest answers.
 SHARED_WAIT = 0.1
+# A given address has this much more than four of the quickest answers to name its cluster.
+GIVEN_WAIT = 0.2
 LONGEST_SERVER_TIMEOUT = 60.0
 # The cluster gets this share of the time that is left, so that its last word can still arrive.
 SERVER_SHARE = 0.9
@@ -193,6 +196,7 @@ class Cluster:
     ) -> None:
         self.coordinators = Coordinators(urls, token, ca_file)
         self._favourite = Favourite(len(self.coordinators.urls))
+        self._lookout = Lookout(self.coordinators)
         self._deciding = ""
         self._readers: set[object] = set()
         self.timeout = timeout
@@ -280,15 +284,13 @@ class Cluster:
 
     def _share(self, reads: Sequence[Read[Any]], wait: float) -> Call[Exchange]:
         """Only a success counts: a rejection or a delay may be due to another call's reads."""
-        texts, index, sent = (
-            [encode(it.json) for it in reads],
-            self._favourite.index,
-            time.monotonic(),
-        )
+        urls = self.coordinators.order()
+        url = urls[self._favourite.index % len(urls)]
+        yield from self._look_before(url, self.timeout)
+        texts, sent = [encode(it.json) for it in reads], time.monotonic()
         body = f'{{"reads":[{",".join(texts)}]}}'
         exchange = Exchange("POST", READS_PATH, body, None, len(reads), sent + wait)
-        urls = self.coordinators.order()
-        send = exchange.send_to(urls[index % len(urls)], wait, "shared")
+        send = exchange.send_to(url, wait, "shared")
         send.reads = texts
         if isinstance(reply := (yield send), Answer) and reply.status == 200:
             exchange.status, exchange.body = 200, reply.body
@@ -367,7 +369,10 @@ class Cluster:
 
         try:
             while (left := deadline - time.monotonic()) > 0 or (patient and patient.done()):
-                index, sent = (first + tries) % len(urls), time.monotonic()
+                index = (first + tries) % len(urls)
+                yield from self._look_before(urls[index], left)
+                sent = time.monotonic()
+                left = max(deadline - sent, 0.001)
                 if patient is None and silences:
                     # Patience that is spent behind a firewall is lost to a slow answer.
                     is_proven = urls[index] in self.coordinators.proven()
@@ -428,6 +433,11 @@ class Cluster:
                 patient.cancel()
         return exchange
 
+    def _look_before(self, url: str, left: float) -> Call[None]:
+        """If the client changes cluster here, the old one's node turns the send away."""
+        if url not in self.coordinators.given:
+            yield from self._lookout.check(min(GIVEN_WAIT + 4 * self._favourite.quickest, left / 2))
+
     def _note_answer(self, url: str, sent: float) -> None:
         index = self.coordinators.note_answer(url)
         self._count_coordinators()
@@ -439,18 +449,13 @@ class Cluster:
 
     def _follow_layout(self, url: str, answer: Answer, deadline: float) -> Call[None]:
         """The call has its answer, which nothing here may spoil. A later one can ask again."""
-
-        def accepts(status: int, body: Json) -> bool:
-            return status == 200 and isinstance(body, dict) and "addresses" in body
-
         known, layout = self.coordinators, answer.headers.get(LAYOUT_HEADER)
         if layout in (None, known.layout) or (left := deadline - time.monotonic()) <= 0:
             return
         known.layout, has_learnt = layout, False
         try:
             with suppress(Exception):
-                wait = min(left, PATIENCE)
-                reply = yield Send("GET", url, COORDINATORS_PATH, None, wait, accepts, "again")
+                reply = yield ask_for_coordinators(url, min(left, PATIENCE))
                 if isinstance(reply, Answer):
                     known.learn(url, reply.body)
                     self._count_coordinators()

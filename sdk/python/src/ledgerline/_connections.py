@@ -25,6 +25,7 @@ from ._sends import Pending, Reply, Send, Silence, Start, Step, Wait, leaves_con
 from ._window import Window
 
 C = TypeVar("C")
+H = TypeVar("H", httpx.Client, httpx.AsyncClient)
 # Each sort of call has a window of its own.
 Sort: TypeAlias = Literal["commit", "read", "question"]
 
@@ -110,6 +111,14 @@ class Idle(Generic[C]):
     def close(self) -> list[C]:
         self._most = 0
         return [it for url in list(self._kept) for it in iter(partial(self.take, url), None)]
+
+
+def _ready(idle: H | None, make: type[H], options: dict[str, Any]) -> H:
+    """The headers name the cluster, which may have changed since a connection was made."""
+    if idle is None:
+        return make(**options)
+    idle.headers.update(options["headers"])
+    return idle
 
 
 def _in_thread(delay: float, work: Callable[[], object]) -> None:
@@ -225,7 +234,7 @@ class Connections:
         return UNANSWERED
 
     def _connect(self, coordinator: str) -> httpx.Client:
-        return self._idle.take(coordinator) or httpx.Client(**self._options(coordinator))
+        return _ready(self._idle.take(coordinator), httpx.Client, self._options(coordinator))
 
     def _release(self, coordinator: str, connection: httpx.Client, has_answered: bool) -> None:
         if spare := self._idle.keep(coordinator, connection) if has_answered else connection:
@@ -351,7 +360,7 @@ class AsyncConnections:
         return UNANSWERED
 
     def _connect(self, coordinator: str) -> httpx.AsyncClient:
-        return self._idle.take(coordinator) or httpx.AsyncClient(**self._options(coordinator))
+        return _ready(self._idle.take(coordinator), httpx.AsyncClient, self._options(coordinator))
 
     async def _release(
         self, coordinator: str, connection: httpx.AsyncClient, has_answered: bool

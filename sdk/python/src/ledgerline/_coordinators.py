@@ -7,10 +7,18 @@ from typing import Any
 import httpx
 
 from ._json import Json
+from ._sends import Send
 from ._tls import authorities_in, trusting
 
 LAYOUT_HEADER = "ledgerline-layout"
 COORDINATORS_PATH = "/v1/coordinators"
+
+
+def ask_for_coordinators(url: str, wait: float) -> Send:
+    def accepts(status: int, body: Json) -> bool:
+        return status == 200 and isinstance(body, dict) and "addresses" in body
+
+    return Send("GET", url, COORDINATORS_PATH, None, wait, accepts, "again")
 
 
 class Coordinators:
@@ -32,17 +40,17 @@ class Coordinators:
         # Credentials never travel in the clear just because a scheme was left out.
         scheme = "https://" if token or ca_file else "http://"
         given = [url.strip() for url in (urls.split(",") if isinstance(urls, str) else urls)]
-        self._given = [(url if "://" in url else scheme + url).rstrip("/") for url in given]
-        if token and not all(url.lower().startswith("https://") for url in self._given):
+        self.given = [(url if "://" in url else scheme + url).rstrip("/") for url in given]
+        if token and not all(url.lower().startswith("https://") for url in self.given):
             raise ValueError("a token is never sent in the clear, so every URL must be https://")
-        self.urls = self._given
+        self.urls = self.given
         self._answered: set[str] = set()
         # The given ones that the cluster has ever listed, and those that it has since dropped.
         self._listed: set[str] = set()
         self._removed: set[str] = set()
         # The last that this client has asked about.
         self.layout: str | None = None
-        self._cluster = self._version = ""
+        self.cluster = self._version = ""
         self._authorities = authorities_in(ca_file) if ca_file else None
         bearer = {"Authorization": f"Bearer {token}"} if token else {}
         self._options: dict[str, Any] = {
@@ -54,14 +62,14 @@ class Coordinators:
         self._learnt_options = self._options
 
     def http_options(self, url: str) -> dict[str, Any]:
-        return self._options if url in self._given else self._learnt_options
+        return self._options if url in self.given else self._learnt_options
 
     def proven(self) -> list[str]:
         """Those that were given or have answered. A firewall may hide any of the others."""
         return [
             it
             for it in self.urls
-            if (it in self._answered or it in self._given) and it not in self._removed
+            if (it in self._answered or it in self.given) and it not in self._removed
         ]
 
     def order(self) -> list[str]:
@@ -80,18 +88,20 @@ class Coordinators:
         """One that is not called at its own address is behind a proxy, which is never bypassed."""
         scheme = teller.split("://")[0]
         listed = [f"{scheme}://{address}" for address in told["addresses"]]
-        is_direct = teller in listed or teller not in self._given
-        is_news = told["cluster"] != self._cluster or (
-            is_direct and told["version"] >= self._version
-        )
+        is_direct = teller in listed or teller not in self.given
+        if told["cluster"] == self.cluster:
+            is_news = is_direct and told["version"] >= self._version
+        else:
+            # From a learnt address, this is a late answer of the cluster that has been left.
+            is_news = teller in self.given
         if is_news and teller in self.urls:
             options = self._options.copy()
             options["headers"] = options["headers"] | {"Expected-Cluster": told["cluster"]}
             if is_direct and told["authorities"]:
                 options["verify"] = trusting(self._authorities, told["authorities"])
-            earlier = self._listed if told["cluster"] == self._cluster else set()
-            self._listed = earlier | set(self._given).intersection(listed)
+            earlier = self._listed if told["cluster"] == self.cluster else set()
+            self._listed = earlier | set(self.given).intersection(listed)
             self._removed = earlier.difference(listed)
-            self._cluster, self._version = told["cluster"], told["version"]
+            self.cluster, self._version = told["cluster"], told["version"]
             self._learnt_options = options
-            self.urls = self._given + [it for it in listed if is_direct and it not in self._given]
+            self.urls = self.given + [it for it in listed if is_direct and it not in self.given]
