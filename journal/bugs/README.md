@@ -337,6 +337,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [twins-displace-each-other](twins-displace-each-other.md): Two machines that ran one node kept displacing each other
 - [typescript-copies-lose-exact-numbers](typescript-copies-lose-exact-numbers.md): A copy of a document lost its exact numbers in TypeScript
 - [typescript-empties-other-objects](typescript-empties-other-objects.md): TypeScript emptied other objects
+- [typescript-leaks-sockets-after-a-restart](typescript-leaks-sockets-after-a-restart.md): After a coordinator's restart, a TypeScript program outlived `close`
 - [typescript-outlives-close](typescript-outlives-close.md): A TypeScript process outlived `close()`
 - [typescript-respells-big-numbers](typescript-respells-big-numbers.md): The TypeScript client respelled large numbers
 - [typescript-spoils-a-cloned-price](typescript-spoils-a-cloned-price.md): The TypeScript client spoilt a cloned price, and emptied private fields

@@ -3,7 +3,7 @@
  * leaves a socket that is still connecting or shaking hands, and that keeps the process alive.
  */
 
-import type { Socket } from "node:net";
+import type { Socket, TcpNetConnectOpts } from "node:net";
 import { type ChannelOptions, Client, experimental } from "@grpc/grpc-js";
 import type { Endpoint } from "./endpoint.js";
 
@@ -45,6 +45,23 @@ class SocketResolver implements experimental.Resolver {
 
 experimental.registerResolver(SCHEME, SocketResolver);
 
+/**
+ * grpc-js may dial once more after `close`, and Node.js revives a socket whose signal was aborted
+ * from the start. So such a socket gets a signal that aborts just after it is made.
+ */
+function socketOptions({ host, port }: Endpoint, life: AbortSignal): TcpNetConnectOpts {
+  return {
+    host,
+    port,
+    get signal(): AbortSignal {
+      if (!life.aborted) return life;
+      const late = new AbortController();
+      process.nextTick(() => late.abort());
+      return late.signal;
+    },
+  };
+}
+
 export class Connection {
   readonly client: Client;
   readonly #life = new AbortController();
@@ -52,7 +69,7 @@ export class Connection {
   #bytesNoted = 0;
 
   constructor(endpoint: Endpoint) {
-    const [{ host, port }, credentials] = [endpoint, endpoint.credentials()];
+    const credentials = endpoint.credentials();
     const makeConnector = credentials._createSecureConnector.bind(credentials);
     credentials._createSecureConnector = (...given) => {
       const connector = makeConnector(...given);
@@ -66,7 +83,7 @@ export class Connection {
     this.client = new Client(`${SCHEME}:${endpoint.address}`, credentials, {
       ...CHANNEL_OPTIONS,
       "grpc.ssl_target_name_override": endpoint.serverName,
-      [SOCKET_OPTIONS]: { host, port, signal: this.#life.signal },
+      [SOCKET_OPTIONS]: socketOptions(endpoint, this.#life.signal),
     });
   }
 
