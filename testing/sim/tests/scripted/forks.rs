@@ -207,13 +207,31 @@ fn two_old_disks_beside_a_current_one_need_one_word() -> Result<()> {
 /// Those two know no more than they would with the third away.
 #[test]
 fn a_lost_disk_does_not_verify_the_rebooted_ones_that_gave_it_its_floor() -> Result<()> {
+    [false, true].into_iter().try_for_each(reboot_two_beside_a_lost_disk)
+}
+
+fn reboot_two_beside_a_lost_disk(may_refound: bool) -> Result<()> {
     let (mut script, seats) = (Script::new(), GroupId(2));
     script.sell_seat("2")?;
+    if !may_refound {
+        script.hold(|_, message| message.is_extent());
+    }
     SEATS.iter().for_each(|&node| script.cluster.cut_power(node));
     script.boot_from(SEATS[2], seats, Directory::default());
     SEATS.iter().for_each(|&node| script.cluster.start(node));
-    script.run_for(ms(3_000));
-    ensure!(script.cluster.leader(seats).is_none(), "it has not waited");
+    for _ in 0..3_000 {
+        script.run_for(ms(1));
+        for node in SEATS {
+            let is_unproved = script.cluster.replica(node, seats).is_some_and(|it| {
+                it.standing == Standing::Sound && it.term.era() == Default::default()
+            });
+            ensure!(!is_unproved, "it has not waited for a founder");
+        }
+    }
+    if !may_refound {
+        ensure!(script.cluster.leader(seats).is_none(), "it has not waited");
+        script.release();
+    }
     script.finish()
 }
 
