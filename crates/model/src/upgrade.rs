@@ -58,7 +58,7 @@ impl ClusterVersion {
     pub const HORIZONS: Self = Self(16);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
-    pub const NEWEST: Self = Self(16);
+    pub const NEWEST: Self = Self(17);
 
     pub(crate) fn is_first(&self) -> bool {
         *self == Self::FIRST
