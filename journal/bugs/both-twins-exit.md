@@ -8,4 +8,6 @@
 
 **Fix.** Only the node's first group decides.
 
+**Cost.** None that is known.
+
 **Test.** [`both-twins-exit.py`](../../testing/defects/both-twins-exit.py). It is a race between processes, and no quick test shows it.

@@ -9,4 +9,6 @@
 **Fix.** `host remove` ends by adding `# Removed: NAME` to the file for each node. Later commands keep those lines, and the chart leaves those nodes out.
 It is a comment because released nodes and Rust clients refuse a field that they do not know. The entries cannot go, since the fingerprint covers the first nodes.
 
+**Cost.** One comment in the cluster file for each removed node.
+
 **Tests.** `test_the_chart_leaves_out_a_removed_host_even_after_another_has_been_added`, and [`chart-runs-removed-hosts.py`](../../testing/defects/chart-runs-removed-hosts.py).

@@ -8,4 +8,6 @@
 
 **Fix.** For 300 ms after its leap, it ignores clocks that were that far ahead already. If they are right, it learns so that much later.
 
+**Cost.** Those 300 ms.
+
 **Test.** `dates::tests::a_wrong_reading_that_is_on_its_way_as_this_clock_leaps_makes_no_majority`.

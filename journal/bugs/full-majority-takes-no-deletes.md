@@ -11,4 +11,6 @@ and stops at an eighth of a reserve until its table has shrunk. Otherwise delete
 
 **Limit.** The room comes back only after `retention.versions_s` and the next compaction. A disk that another program has filled to the end takes no deletes either.
 
+**Cost.** Deletes can use an eighth of the reserve.
+
 **Tests.** `open::full_disks::a_shard_that_live_rows_have_filled_takes_a_delete`, and the one after it.

@@ -8,4 +8,6 @@
 
 **Fix.** The cluster file alone says whose a host is.
 
+**Cost.** That host's spares heal no other store.
+
 **Tests.** `a_host_stays_its_stores_own_when_its_first_node_is_removed` in `crates/model`, and [`removal-opens-a-stores-own-host.py`](../../testing/defects/removal-opens-a-stores-own-host.py).

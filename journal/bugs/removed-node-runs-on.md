@@ -11,4 +11,6 @@ So it deletes nothing: only a layout can show that its files are not the last of
 
 **Limit.** It must reach a coordinator that it knows, and that still trusts its authority.
 
+**Cost.** One message for each hello of a removed node.
+
 **Test.** `test_a_node_that_was_removed_while_it_was_down_exits_when_it_returns`.

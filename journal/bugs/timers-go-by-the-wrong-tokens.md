@@ -8,4 +8,6 @@
 
 **Fix.** It names the application of the token that sent it, and only if that token can be revoked.
 
+**Cost.** None beyond that of the check itself.
+
 **Tests.** `test_a_token_that_is_named_root_does_not_pass_for_the_root_token`, and [`timers-go-by-the-wrong-tokens.py`](../../testing/defects/timers-go-by-the-wrong-tokens.py).

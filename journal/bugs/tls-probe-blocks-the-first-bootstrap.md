@@ -8,4 +8,6 @@
 
 **Fix.** It counts only if the caller asked for a node's name, as every node does. A probe asks for a host, or for nothing.
 
+**Cost.** None that is known.
+
 **Tests.** `secure::a_caller_that_asks_for_no_nodes_name_is_not` in `crates/server`, and [`tls-probe-blocks-the-first-bootstrap.py`](../../testing/defects/tls-probe-blocks-the-first-bootstrap.py).

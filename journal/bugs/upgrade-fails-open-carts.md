@@ -8,4 +8,6 @@
 
 **Fix.** Only a timer that was set under cluster version 16 names a setter.
 
+**Cost.** A stolen token's timers from before `upgrade finish` still fire.
+
 **Tests.** `a_signed_transfer_names_no_setter` in `crates/protocol`, and [`upgrade-fails-open-carts.py`](../../testing/defects/upgrade-fails-open-carts.py).
