@@ -42,7 +42,6 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 
 - [slow-start-skips-the-listening](slow-start-skips-the-listening.md): A slow start used up the time for which a coordinator listens
 - [unregistered-timer-never-ends](unregistered-timer-never-ends.md): A timer that was planned before an upgrade could never end
-- [python-stays-with-the-old-cluster](python-stays-with-the-old-cluster.md): The Python client went on selling in a cluster that its address had left
 - [forked-client-swaps-answers](forked-client-swaps-answers.md): Forked processes took each other's answers
 - [securing-forgets-ids](securing-forgets-ids.md): Securing a cluster forgot its ids
 - [admin-calls-a-sale-cancelled](admin-calls-a-sale-cancelled.md): An administrator was told that a paid order was cancelled
@@ -231,6 +230,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [feed-never-passes-the-first-coordinator](feed-never-passes-the-first-coordinator.md): The feed never passed a frozen first coordinator
 - [feed-read-keeps-nothing](feed-read-keeps-nothing.md): A read of the feed kept nothing
 - [feed-refuses-an-added-store](feed-refuses-an-added-store.md): The feed refused a store that had been added
+- [feed-stays-with-the-old-cluster](feed-stays-with-the-old-cluster.md): An open feed stays with a cluster that its client has left
 - [first-hosts-form-a-twin](first-hosts-form-a-twin.md): A rerun of the install script formed a second cluster
 - [forked-client-hangs-on-dates](forked-client-hangs-on-dates.md): A forked Python client hung on its first date
 - [former-shards-keep-their-threads](former-shards-keep-their-threads.md): Former shards kept their threads
@@ -291,6 +291,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [python-refuses-a-trusted-certificate](python-refuses-a-trusted-certificate.md): The Python client refused an authority in OpenSSL's trusted form
 - [python-returns-to-a-frozen-coordinator](python-returns-to-a-frozen-coordinator.md): The Python client went back to a frozen coordinator
 - [python-sale-ends-in-runtime-error](python-sale-ends-in-runtime-error.md): A sale in Python ended in a `RuntimeError`
+- [python-stays-with-the-old-cluster](python-stays-with-the-old-cluster.md): The Python client went on selling in a cluster that its address had left
 - [python-waits-for-unreachable-coordinators](python-waits-for-unreachable-coordinators.md): The Python client left its coordinator for learnt ones that it could not reach
 - [read-aborts-on-a-store-scan](read-aborts-on-a-store-scan.md): `read` aborted on a scan of a whole store
 - [refusal-closes-its-connection](refusal-closes-its-connection.md): A refusal closed its connection without notice

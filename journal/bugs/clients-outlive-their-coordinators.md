@@ -7,7 +7,7 @@
 **Cause.** Only [the Rust client](client-outlives-its-coordinators.md) followed the layout. The new test showed that even there a new feed began from the first layout.
 
 **Fix.** A coordinator lists the others, and the authorities of added hosts: in a stream's first answer to a probe and after each change, and at `/v1/coordinators`, which Python calls when an answer's header names a new layout.
-A client keeps the addresses that it was given, and adds the listed ones. Three rules keep that safe:
+A client keeps the addresses that it was given, and adds the listed ones, which get calls [once a given one has been removed](python-stays-with-the-old-cluster.md). Three rules keep that safe:
 
 - It learns only from a coordinator that it calls at that one's own address, so a proxy is never bypassed.
 - The added authorities are trusted only for learnt addresses, and only until the next list.

@@ -12,7 +12,7 @@
 **Causes.** Once the favourite is a learnt address, as after five polls of the feed, nothing asks the given one while the favourite answers promptly.
 And `Expected-Cluster` is a default header of each `httpx.Client`. `learn` leaves the idle ones as they are, and `leaves_connection_fit` keeps a connection after its 503.
 
-**Fix.** Before a send to a learnt address, `Lookout` asks each given one for its cluster, unless it did so under 0.2 s ago. That covers a call that fails over, and a given coordinator that has been removed.
+**First fix.** Before a send to a learnt address, `Lookout` asks each given one for its cluster, unless it did so under 0.2 s ago. That covers a call that fails over, and a given coordinator that has been removed.
 Only a given address can change the client's cluster. A connection takes the present headers each time that it is used.
 
 **Not chosen.** To begin each call at a given address. A frozen one would cost every call a second. A first version waited for every question, even to a silent address, which would have stalled calls once in 1.2 s.
@@ -20,9 +20,17 @@ Only a given address can change the client's cluster. A connection takes the pre
 **Cost.** While it calls learnt addresses, a client makes up to five more requests a second of each given one, and calls wait for the answers.
 One that falls silent holds them up for 0.2 s and four round trips, or half their time if that is less. That happens once, and again after each idle second.
 
-**Limit.** No client can tell a move from a failure until the given address answers. Until then, and up to the next question, it uses the old cluster. So stop the old cluster before a restored one sells.
+**That was not enough.** No client can tell a move from a failure until the given address answers. Until then Python, Go, TypeScript and Java all sold in the old cluster, where 372662da's clients had sold nothing.
 
-**Other clients.** Go, TypeScript and Java keep a stream to each given address, so their commits and reads move. That was run for TypeScript, and read for the others. [Their open feeds do not](feed-stays-with-the-old-cluster.md).
-Rust is given a cluster file, with every coordinator, so it has no one address to follow. By reading, it sends no `Expected-Cluster`, even to coordinators that were added later. What it does if one of those passes to another cluster was not tried.
+**Second fix.** Learnt addresses were added so that a client outlasts the *removal* of its coordinators. To use them when a given one is merely down was never promised, and is what did the harm.
+So they now stand by, and get no call, while the cluster lists every given address. They are only asked for the list, which is how a client hears that a dead coordinator has been removed.
 
-**Tests.** `tests/test_client_moves.py`. The script is [`python-stays-with-the-old-cluster.py`](../../testing/defects/python-stays-with-the-old-cluster.py).
+**Its cost.** A client that is given one coordinator stops while that is down, as with 372662da. A commit whose leader is on an added coordinator takes one more hop.
+
+**Where it ends.** Once a given coordinator has been removed, its successors count as given. If the remaining given ones then fall silent, the client sells through the successors, since "any one may be down" is promised and it sees the same bytes either way.
+That is the case of a client which still has an address of the old cluster, and the manual says to stop that cluster. An address that the cluster never listed counts as removed, as it must for a program that is restarted with old settings.
+
+**Other clients.** Go, TypeScript and Java keep a stream to each given address, so their commits and reads move. [Their open feeds did not](feed-stays-with-the-old-cluster.md).
+Rust knows every coordinator from the start, so it has no one address to follow. Without TLS it sold in whichever cluster had an address, so in both. It now sends `Expected-Cluster`, and stays with its own.
+
+**Tests.** `sdk/conformance/test_moves.py`, which all five failed, and `tests/test_client_moves.py`. The script is [`python-stays-with-the-old-cluster.py`](../../testing/defects/python-stays-with-the-old-cluster.py).

@@ -9,7 +9,7 @@ from urllib.parse import urlsplit
 
 
 class Wires:
-    def __init__(self, urls: Sequence[str], host: str = "127.0.0.1") -> None:
+    def __init__(self, urls: Sequence[str], host: str = "127.0.0.1", port: int = 0) -> None:
         self.urls: list[str] = []
         self.heard = bytearray()
         self.alter_answers: Callable[[bytes], bytes] = bytes
@@ -18,7 +18,7 @@ class Wires:
         # Where each relay's new connections go.
         self.targets = list(urls)
         for index, url in enumerate(map(urlsplit, urls)):
-            self._listeners.append(listener := socket.create_server((host, 0)))
+            self._listeners.append(listener := socket.create_server((host, port)))
             self.urls.append(f"{url.scheme}://{host}:{listener.getsockname()[1]}")
             _spawn(self._accept, listener, index)
 

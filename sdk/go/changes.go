@@ -19,6 +19,8 @@ import (
 // A coordinator that is well sends a page every second, if only an empty one.
 const feedSilence = 3 * time.Second
 
+var errMoved = errors.New("the client has moved to another cluster")
+
 // A Change is a committed transaction, with its operations on the stores that were asked for.
 type Change struct {
 	Committed
@@ -48,7 +50,7 @@ func (c *Client) Changes(ctx context.Context, after Timestamp, stores ...string)
 		}
 		for {
 			source := c.dispatcher.feedSource(failed)
-			err := source.follow(ctx, request, take)
+			err := c.dispatcher.follow(ctx, source, request, take)
 			// However short the timeout, one coordinator's silence does not end the feed.
 			isLate := failed != "" && time.Since(heard) > c.timeout
 			failed = source.address
@@ -66,7 +68,7 @@ func (c *Client) Changes(ctx context.Context, after Timestamp, stores ...string)
 }
 
 // follow returns nil once take has returned false.
-func (e endpoint) follow(ctx context.Context, request *pb.ChangesRequest, take func(*pb.ChangePage) bool) error {
+func (d *dispatcher) follow(ctx context.Context, source endpoint, request *pb.ChangesRequest, take func(*pb.ChangePage) bool) error {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	var flow inflow
@@ -83,7 +85,7 @@ func (e endpoint) follow(ctx context.Context, request *pb.ChangesRequest, take f
 			}
 		}
 	}()
-	ctx, service, err := e.connect(ctx, &flow)
+	ctx, service, err := source.connect(ctx, &flow)
 	if err != nil {
 		return err
 	}
@@ -94,7 +96,9 @@ func (e endpoint) follow(ctx context.Context, request *pb.ChangesRequest, take f
 	for {
 		page, err := stream.Recv()
 		silence.Stop()
-		if err != nil || !take(page) {
+		if source.learntFrom != nil && source.learntFrom.GetCluster() != d.cluster() {
+			return errMoved
+		} else if err != nil || !take(page) {
 			return err
 		}
 		flow.reset()

@@ -21,6 +21,9 @@ func (d *dispatcher) addLink(to endpoint) {
 
 // learn keeps a link to each coordinator that the cluster has, besides those that were given.
 // A coordinator that is not called at its own address is behind a proxy, which must not be bypassed.
+//
+// The learnt ones stand by while the cluster lists every given address. One of those that is down
+// may be passing to a restored cluster, and a sale in the old one would then be lost.
 func (d *dispatcher) learn(teller *link, told *pb.Coordinators) {
 	teller.isDirect = teller.learntFrom != nil || slices.Contains(told.GetAddresses(), teller.address)
 	isNews := told.GetCluster() != d.told.GetCluster() || teller.isDirect && told.GetVersion() >= d.told.GetVersion()
@@ -49,18 +52,33 @@ func (d *dispatcher) learn(teller *link, told *pb.Coordinators) {
 			d.addLink(sibling)
 		}
 	}
+	hasLostGiven := slices.ContainsFunc(d.links, func(l *link) bool { return !slices.Contains(addresses, l.address) })
+	for _, l := range d.links {
+		l.isStandby = l.learntFrom != nil && !hasLostGiven
+	}
 	d.routes.Store(chooseRoutes(d.links))
+}
+
+func inService(links []*link) []*link {
+	return slices.DeleteFunc(slices.Clone(links), func(l *link) bool { return l.isStandby })
+}
+
+// cluster is the one that calls go to. It is empty until a coordinator has answered.
+func (d *dispatcher) cluster() string {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.told.GetCluster()
 }
 
 // feedSource draws a coordinator that seems well, and if possible not the one that has just failed.
 func (d *dispatcher) feedSource(failed string) endpoint {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for _, links := range [][]*link{d.routes.Load().informed, d.links} {
+	for _, links := range [][]*link{d.routes.Load().informed, inService(d.links)} {
 		others := slices.DeleteFunc(slices.Clone(links), func(l *link) bool { return l.address == failed })
 		if len(others) > 0 {
 			return others[rand.N(len(others))].endpoint
 		}
 	}
-	return d.links[0].endpoint
+	return inService(d.links)[0].endpoint
 }

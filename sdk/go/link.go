@@ -45,6 +45,8 @@ type link struct {
 	endpoint
 	// isDirect says that the address is known to be the coordinator's own.
 	isDirect bool
+	// isStandby says that it gets no calls, and is kept only to hear of a given coordinator's removal.
+	isStandby bool
 	// drop ends the link for good.
 	drop   context.CancelFunc
 	health health

@@ -40,6 +40,7 @@ const (
 )
 
 func chooseRoutes(links []*link) *routes {
+	links = inService(links)
 	r, wanted, count, needed := &routes{}, silent, 0, 0
 	for _, l := range links {
 		wanted = max(wanted, l.health)

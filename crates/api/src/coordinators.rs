@@ -2,12 +2,10 @@
 
 use axum::http::{HeaderMap, HeaderName, HeaderValue};
 use ledgerline_model::{Timestamp, Topology};
-use ledgerline_proto::pb;
+use ledgerline_proto::{EXPECTED_CLUSTER, pb};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-/// An address that a client has learnt may since have passed to another cluster.
-pub const EXPECTED_CLUSTER: &str = "expected-cluster";
 /// Its value changes whenever [`Coordinators`] does.
 pub const LAYOUT_HEADER: HeaderName = HeaderName::from_static("ledgerline-layout");
 
@@ -28,7 +26,7 @@ impl Coordinators {
     pub fn of(topology: &Topology) -> Self {
         let addresses = topology.coordinators().iter().map(|&it| topology.node(it).api.clone());
         Self {
-            cluster: cluster_of(topology),
+            cluster: topology.cluster_name(),
             version: topology.version(),
             addresses: addresses.collect(),
             authorities: topology.with_added_authorities(String::new()),
@@ -49,14 +47,10 @@ impl From<Coordinators> for pb::Coordinators {
 }
 
 pub fn layout_tag(topology: &Topology) -> HeaderValue {
-    let tag = format!("{}-{}", cluster_of(topology), topology.version());
+    let tag = format!("{}-{}", topology.cluster_name(), topology.version());
     tag.try_into().expect("it is plain text")
 }
 
 pub fn is_for_another_cluster(topology: &Topology, headers: &HeaderMap) -> bool {
-    headers.get(EXPECTED_CLUSTER).is_some_and(|it| *it != cluster_of(topology))
-}
-
-fn cluster_of(topology: &Topology) -> String {
-    format!("{:016x}", topology.fingerprint())
+    headers.get(EXPECTED_CLUSTER).is_some_and(|it| *it != topology.cluster_name())
 }

@@ -11,10 +11,10 @@ use axum::extract::{Query, Request};
 use axum::http::{self, HeaderMap, HeaderName, HeaderValue, Method, Uri};
 use axum::response::{IntoResponse, Response};
 use ledgerline_model::{Invalid, TxnId};
+use ledgerline_proto::EXPECTED_CLUSTER;
 use ledgerline_security::APP_HEADER;
 
 use crate::auth::guard;
-use crate::coordinators::EXPECTED_CLUSTER;
 use crate::problem::Problem;
 
 const ID_HEADER: &str = "idempotency-key";

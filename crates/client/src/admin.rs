@@ -177,7 +177,8 @@ impl NodeClient {
     /// For calls to the HTTP API that this crate has no method for.
     pub async fn connect(&self) -> Result<HttpConnection, Error> {
         let Self { client, node } = self;
-        let dialler = Dialler::node(client.topology(), *node, &client.shared.credentials);
+        let dialler =
+            Dialler::node(client.topology(), *node, &client.shared.credentials).of_any_cluster();
         Ok(HttpConnection { channel: dialler.connect().await?, headers: dialler.headers() })
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use http::{HeaderMap, HeaderName, HeaderValue, header::AUTHORIZATION};
 use ledgerline_model::{Invalid, NodeId, Rejection, Topology};
-use ledgerline_proto::{FRAME_BYTES, WINDOW_BYTES};
+use ledgerline_proto::{EXPECTED_CLUSTER, FRAME_BYTES, WINDOW_BYTES};
 use ledgerline_security::{APP_HEADER, Token, authorities, tls};
 use tokio::time::{sleep, timeout};
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
@@ -34,6 +34,8 @@ pub struct Dialler {
     address: String,
     tls: Option<(Expected, Option<Token>)>,
     app: Option<String>,
+    /// A node of any other cluster turns the call away.
+    cluster: Option<String>,
 }
 
 /// Whose certificate the other end must show.
@@ -64,7 +66,7 @@ impl Dialler {
             .as_deref()
             .map(without_marks)
             .map(|authority| (Expected::AnyCoordinator { authority }, token.clone()));
-        Self { address: address.into(), tls, app: app.clone() }
+        Self { address: address.into(), tls, app: app.clone(), cluster: None }
     }
 
     /// The certificate must be that very node's.
@@ -91,11 +93,17 @@ impl Dialler {
                 credentials.token.as_ref().map(shown),
             )
         });
-        Self { address: entry.api.clone(), tls, app: credentials.app.clone() }
+        let cluster = Some(topology.cluster_name());
+        Self { address: entry.api.clone(), tls, app: credentials.app.clone(), cluster }
+    }
+
+    /// For the operator's commands, which tell of a node that belongs to another cluster.
+    pub fn of_any_cluster(self) -> Self {
+        Self { cluster: None, ..self }
     }
 
     pub async fn connect(&self) -> Result<Channel, Error> {
-        let Self { address, tls, app } = self;
+        let Self { address, tls, app, .. } = self;
         let invalid = |field, problem: String| Rejection::from(Invalid::new(field, problem));
         if app.as_ref().is_some_and(|app| !app.bytes().all(|byte| byte.is_ascii_graphic())) {
             return Err(invalid("app", "is not an application's name".into()).into());
@@ -130,7 +138,9 @@ impl Dialler {
         };
         let app = self.app.as_ref().and_then(|app| app.try_into().ok());
         let app = app.map(|app| (HeaderName::from_static(APP_HEADER), app));
-        token.map(header).into_iter().chain(app).collect()
+        let cluster = self.cluster.as_ref().and_then(|it| it.try_into().ok());
+        let cluster = cluster.map(|it| (HeaderName::from_static(EXPECTED_CLUSTER), it));
+        token.map(header).into_iter().chain(app).chain(cluster).collect()
     }
 
     pub fn request<T>(&self, message: T) -> tonic::Request<T> {

@@ -218,6 +218,11 @@ impl Topology {
         self.origin.fingerprint
     }
 
+    /// How clients and nodes name this cluster to each other.
+    pub fn cluster_name(&self) -> String {
+        format!("{:016x}", self.fingerprint())
+    }
+
     /// What a replica's directory records of whose it is.
     pub fn describe_replica(&self, group: &Group, node: NodeId) -> String {
         self.describe_replica_of(&group.name, node)

@@ -36,6 +36,8 @@ pub const MESSAGE_BYTES: usize = limits::REQUEST_BYTES + 2 * BATCH_BYTES;
 pub const WINDOW_BYTES: u32 = 8 << 20;
 /// The least that HTTP/2 allows. A connection keeps a buffer as large as its largest frame.
 pub const FRAME_BYTES: u32 = 16 << 10;
+/// This header names the caller's cluster, since an address may have passed to another.
+pub const EXPECTED_CLUSTER: &str = "expected-cluster";
 
 /// The `Call` of the `.proto` file, with its request left encoded; on the wire they are the same.
 /// A client thus encodes a request once however often it is sent, and a server decodes one

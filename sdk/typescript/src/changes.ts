@@ -63,6 +63,7 @@ export async function* follow(
     try {
       for await (const page of pagesOf(source, { ...request, limit: 0 }, signals)) {
         throwIfEnded();
+        if (dispatcher.hasLeft(source)) break;
         yield { transactions: page.transactions.map(changeOf), through: timestampOf(page.through) };
         [request.after, heard, failed] = [page.through, performance.now(), undefined];
       }

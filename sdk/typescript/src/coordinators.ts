@@ -11,9 +11,21 @@ export class Coordinators {
     for (const endpoint of given) this.#add(endpoint);
   }
 
+  get inService(): Link[] {
+    return this.links.filter((link) => !link.isStandby);
+  }
+
+  /** Whether it was learnt from a cluster that calls no longer go to. */
+  hasLeft({ learntFrom }: Endpoint): boolean {
+    return learntFrom !== undefined && learntFrom.cluster !== this.#told?.cluster;
+  }
+
   /**
    * Returns the links that it has dropped. A coordinator that is not called at its own address is
    * behind a proxy, which must not be bypassed.
+   *
+   * The learnt ones stand by while the cluster lists every given address. One of those that is down
+   * may be passing to a restored cluster, and a sale in the old one would then be lost.
    */
   learn(teller: Link, told: pb.Coordinators): Link[] {
     const listed = new Map(teller.endpoint.siblings(told).map((it) => [it.address, it]));
@@ -34,6 +46,10 @@ export class Coordinators {
     this.links = this.links.filter((link) => !dropped.includes(link));
     for (const [address, endpoint] of listed) {
       if (!this.links.some((link) => link.endpoint.address === address)) this.#add(endpoint);
+    }
+    const hasLostGiven = this.links.some((link) => !listed.has(link.endpoint.address));
+    for (const link of this.links) {
+      link.isStandby = link.endpoint.learntFrom !== undefined && !hasLostGiven;
     }
     return dropped;
   }

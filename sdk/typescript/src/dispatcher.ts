@@ -50,11 +50,20 @@ export class Dispatcher {
 
   /** Draws a coordinator that seems well, and if possible not the one that has just failed. */
   feedSource(failed: Endpoint | undefined): Endpoint {
-    const others = [this.routes.linksFor(undefined), this.#links].map((links) =>
+    const { inService } = this.#coordinators;
+    const others = [this.routes.linksFor(undefined), inService].map((links) =>
       links.filter((link) => link.endpoint.address !== failed?.address),
     );
-    const links = others.find((it) => it.length > 0) ?? this.#links;
+    const links = others.find((it) => it.length > 0) ?? inService;
     return (links[randomInt(links.length)] as Link).endpoint;
+  }
+
+  hasLeft(endpoint: Endpoint): boolean {
+    return this.#coordinators.hasLeft(endpoint);
+  }
+
+  #chooseRoutes(): void {
+    this.routes = new Routes(this.#coordinators.inService);
   }
 
   close(): void {
@@ -163,6 +172,7 @@ export class Dispatcher {
         link.probeAnswered(answer, now);
         const dropped = answer?.coordinators && this.#coordinators.learn(link, answer.coordinators);
         for (const it of dropped ?? []) it.stream?.end("it is no longer a coordinator");
+        if (dropped) this.#chooseRoutes();
       } else if (call && !cause) {
         this.#end(call, response);
       } else if (cause && call?.link === link && call.isInFlight) {
@@ -173,7 +183,7 @@ export class Dispatcher {
       // A coordinator can turn calls away even while the thread that serves them is stuck.
       if (response?.$case !== "unavailable" && response?.$case !== "rejected") link.heard();
     }
-    if (health !== link.health || leaders !== link.leaders) this.routes = new Routes(this.#links);
+    if (health !== link.health || leaders !== link.leaders) this.#chooseRoutes();
     this.#flushSoon();
   }
 
@@ -183,7 +193,7 @@ export class Dispatcher {
       onWritable: () => this.#flushSoon(),
       onEnd: (failure, rejection) => {
         link.closed(failure, rejection);
-        this.routes = new Routes(this.#links);
+        this.#chooseRoutes();
         for (const call of this.#calls.values()) {
           if (call.link === link && call.isInFlight) this.#enqueue(call);
         }
@@ -205,8 +215,7 @@ export class Dispatcher {
       if (link.needsStream) this.#open(link);
       link.compare(leastLack);
       link.sweep(this.#calls.size === 0);
-      if (health !== link.health || isCutOff !== link.isCutOff)
-        this.routes = new Routes(this.#links);
+      if (health !== link.health || isCutOff !== link.isCutOff) this.#chooseRoutes();
       if (!this.routes.usable.includes(link)) this.#requeue(link);
     }
     const now = performance.now();

@@ -47,6 +47,8 @@ export class Link {
   window = 1;
   /** The address is known to be the coordinator's own. */
   isDirect = false;
+  /** It gets no calls, and is kept only to hear of a given coordinator's removal. */
+  isStandby = false;
   /** Weighs the leaders that the coordinator does not know. */
   lack = 0;
   readonly work = new Lane();

@@ -101,9 +101,11 @@ class Favourite:
         self.index, self.count, self.proven = random.randrange(count), count, count
         self.quickest, self._slow_answers = math.inf, 0
         self._last_answer, self._silence = -math.inf, 0.0
+        # The last call to end had no answer.
+        self.is_in_doubt = False
 
     def note_answer(self, index: int, seconds: float) -> None:
-        self._last_answer, self._silence = time.monotonic(), 0.0
+        self._last_answer, self._silence, self.is_in_doubt = time.monotonic(), 0.0, False
         self.quickest = min(self.quickest, seconds)
         is_slow = index == self.index and seconds > 2 * self.quickest + SLOW_MARGIN
         self.index, self._slow_answers = index, self._slow_answers + 1 if is_slow else 0
@@ -111,6 +113,7 @@ class Favourite:
             self._leave(index, self.proven or self.count)
 
     def note_silence(self, index: int, since: float) -> None:
+        self.is_in_doubt = True
         if index == self.index:
             self._silence += time.monotonic() - max(since, self._last_answer)
             if self._silence >= LONGEST_SILENCE:
@@ -333,7 +336,11 @@ class Cluster:
         query = {"wait_ms": str(int(min(PATIENCE, self.timeout) * 500))}
         query |= {"stores": ",".join(stores)} if stores else {}
         query |= {} if after is None else {"after": after}
+        cluster = self.coordinators.cluster
         exchange = yield from self._exchange("GET", CHANGES_PATH + urlencode(query), None, None)
+        if cluster not in ("", self.coordinators.cluster):
+            # The page may be from the cluster that this client has just left.
+            return (yield from self.changes(after, stores))
         if exchange.status != 200:
             raise exchange.rejection() or Unavailable(exchange.failure)
         page = exchange.body
@@ -369,55 +376,55 @@ class Cluster:
 
         try:
             while (left := deadline - time.monotonic()) > 0 or (patient and patient.done()):
-                index = (first + tries) % len(urls)
-                yield from self._look_before(urls[index], left)
+                if tries or self._favourite.is_in_doubt:
+                    yield from self._lookout.ask_standby()
+                    if set(urls) != set(order := self.coordinators.order()):
+                        urls, candidates = order, set(order)
+                        self._count_coordinators()
+                url = urls[(first + tries) % len(urls)]
+                yield from self._look_before(url, left)
                 sent = time.monotonic()
                 left = max(deadline - sent, 0.001)
                 if patient is None and silences:
                     # Patience that is spent behind a firewall is lost to a slow answer.
-                    is_proven = urls[index] in self.coordinators.proven()
-                    if not is_proven and not (yield from self._is_up(urls[index], left)):
+                    is_proven = url in self.coordinators.proven()
+                    if not is_proven and not (yield from self._is_up(url, left)):
                         tries += 1
                         yield back_off(tries)
                         continue
-                    send = exchange.send_to(urls[index], short * 2**silences, "patient")
+                    send = exchange.send_to(url, short * 2**silences, "patient")
                     patient = yield Start(send)
-                    patient_index, patient_sent, tries = index, sent, tries + 1
+                    patient_url, patient_sent, tries = url, sent, tries + 1
                     yield Wait(patient, min(deadline - time.monotonic(), short))
                     continue
                 if patient and patient.done():
-                    index, sent, reply, patient = (
-                        patient_index,
-                        patient_sent,
-                        patient.result(),
-                        None,
-                    )
-                elif patient and id is None and (yield from self._is_up(urls[patient_index], left)):
+                    url, sent, reply, patient = patient_url, patient_sent, patient.result(), None
+                elif patient and id is None and (yield from self._is_up(patient_url, left)):
                     # A read starts afresh with each send, so more of them would only make work.
                     yield Wait(patient, min(deadline - time.monotonic(), short))
                     continue
                 else:
                     kind: Kind = "again" if tries else "first"
-                    reply = yield exchange.send_to(urls[index], short, kind)
+                    reply = yield exchange.send_to(url, short, kind)
                     tries += 1
 
                 if isinstance(reply, Answer):
                     is_taken = reply.status not in NOT_TAKEN
                     if reply.status == NO_SUCH_PATH:
-                        candidates.discard(urls[index])
+                        candidates.discard(url)
                         is_taken = not candidates
                     if reply.status < 500 and is_taken:
                         exchange.status, exchange.body = reply.status, reply.body
-                        self._note_answer(urls[index], sent)
+                        self._note_answer(url, sent)
                         if body is not None:
                             self._deciding = reply.headers.get(DECIDING_HEADER, "")
-                        yield from self._follow_layout(urls[index], reply, deadline)
+                        yield from self._follow_layout(url, reply, deadline)
                         break
                     reply = Silence(reply.body["detail"], is_taken)
                 exchange.unanswered |= reply.may_have_arrived
                 # A try that the deadline has cut short says less than the one before it.
                 if tries == 1 or not reply.timed_out or time.monotonic() < deadline:
-                    exchange.failure = f"{urls[index]}: {reply.why}"
+                    exchange.failure = f"{url}: {reply.why}"
                 silences += reply.timed_out and patient is None
                 yield back_off(tries)
         except Exception as mishap:

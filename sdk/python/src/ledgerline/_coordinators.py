@@ -43,7 +43,9 @@ class Coordinators:
         self.given = [(url if "://" in url else scheme + url).rstrip("/") for url in given]
         if token and not all(url.lower().startswith("https://") for url in self.given):
             raise ValueError("a token is never sent in the clear, so every URL must be https://")
+        # Calls go to these. Those on standby are only asked whether a given one has been removed.
         self.urls = self.given
+        self.standby: list[str] = []
         self._answered: set[str] = set()
         # The given ones that the cluster has ever listed, and those that it has since dropped.
         self._listed: set[str] = set()
@@ -76,6 +78,7 @@ class Coordinators:
         """The round that calls go. All the proven ones come before each one that is not."""
         proven = self.proven()
         others = [it for it in self.urls if it not in proven]
+        others.sort(key=lambda it: it in self._removed)
         return [it for other in others for it in (*proven, other)] or proven
 
     def note_answer(self, url: str) -> int:
@@ -85,7 +88,11 @@ class Coordinators:
         return order.index(url) if url in order else 0
 
     def learn(self, teller: str, told: Json) -> None:
-        """One that is not called at its own address is behind a proxy, which is never bypassed."""
+        """One that is not called at its own address is behind a proxy, which is never bypassed.
+
+        The learnt ones stand by while the cluster lists every given address. One of those that is
+        down may be passing to a restored cluster, and a sale in the old one would then be lost.
+        """
         scheme = teller.split("://")[0]
         listed = [f"{scheme}://{address}" for address in told["addresses"]]
         is_direct = teller in listed or teller not in self.given
@@ -94,7 +101,7 @@ class Coordinators:
         else:
             # From a learnt address, this is a late answer of the cluster that has been left.
             is_news = teller in self.given
-        if is_news and teller in self.urls:
+        if is_news and teller in self.urls + self.standby:
             options = self._options.copy()
             options["headers"] = options["headers"] | {"Expected-Cluster": told["cluster"]}
             if is_direct and told["authorities"]:
@@ -104,4 +111,8 @@ class Coordinators:
             self._removed = earlier.difference(listed)
             self.cluster, self._version = told["cluster"], told["version"]
             self._learnt_options = options
-            self.urls = self.given + [it for it in listed if is_direct and it not in self.given]
+            learnt = [it for it in listed if is_direct and it not in self.given]
+            if set(self.given).issubset(listed):
+                self.urls, self.standby = self.given, learnt
+            else:
+                self.urls, self.standby = self.given + learnt, []

@@ -1,4 +1,4 @@
-"""Notices that a given address has passed to another cluster, while calls go to learnt ones."""
+"""Notices that a given coordinator has been removed, or that another cluster has its address."""
 
 import asyncio
 import math
@@ -41,6 +41,21 @@ class Lookout:
     def __init__(self, coordinators: Coordinators) -> None:
         self._known = coordinators
         self._last = Local(this_process, lambda: {it: Question() for it in coordinators.given})
+        self._last_on_standby: Local[dict[str, Question]] = Local(this_process, dict)
+
+    def ask_standby(self) -> Generator[Step, Any, None]:
+        """Takes the answers that have come, and asks again. It holds up no call."""
+        last = self._last_on_standby.get()
+        for url in self._known.standby:
+            earlier = last.get(url, Question())
+            if isinstance(reply := earlier.reply(), Answer):
+                last[url] = Question(earlier.asked)
+                self._known.note_answer(url)
+                with suppress(Exception):
+                    self._known.learn(url, reply.body)
+            if (now := time.monotonic()) - earlier.asked >= LONGEST_QUESTION:
+                question = last[url] = Question(now)
+                question.pending = yield Start(ask_for_coordinators(url, LONGEST_QUESTION))
 
     def check(self, wait: float) -> Generator[Step, Any, None]:
         """A question holds calls up for its first `wait` seconds, unless its address is silent."""

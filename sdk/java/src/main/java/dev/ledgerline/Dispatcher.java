@@ -68,14 +68,18 @@ final class Dispatcher {
 
   /** Draws a coordinator that seems well, and if possible not the one that has just failed. */
   Endpoint feedSource(Optional<Endpoint> failed) {
-    for (List<Link> choice : List.of(routes.linksFor(ByteString.EMPTY), links.all)) {
+    for (List<Link> choice : List.of(routes.linksFor(ByteString.EMPTY), links.inService)) {
       List<Link> others =
           choice.stream().filter(it -> failed.filter(it.endpoint::hasAddressOf).isEmpty()).toList();
       if (!others.isEmpty()) {
         return others.get(ThreadLocalRandom.current().nextInt(others.size())).endpoint;
       }
     }
-    return links.all.get(0).endpoint;
+    return links.inService.get(0).endpoint;
+  }
+
+  boolean hasLeft(Endpoint endpoint) {
+    return links.hasLeft(endpoint);
   }
 
   ByteString newId() {
@@ -131,7 +135,7 @@ final class Dispatcher {
         lane.inWindow = 0;
       }
     }
-    routes = new Routes(links.all);
+    routes = new Routes(links.inService);
     calls.values().forEach(call -> call.state = State.RESTING);
     takeInbox();
     long now = System.nanoTime();
@@ -255,6 +259,7 @@ final class Dispatcher {
           for (Link dropped : links.learn(link, reply.getLeaders().getCoordinators())) {
             dropped.stream.ifPresent(stream -> stream.end("it is no longer a coordinator"));
           }
+          routes = new Routes(links.inService);
         }
       } else if (call != null) {
         Optional<String> refusal = call.whyNotAnsweredBy(reply);
@@ -272,7 +277,7 @@ final class Dispatcher {
       }
     }
     if (health != link.health || openGroups != link.openGroups || !leaders.equals(link.leaders)) {
-      routes = new Routes(links.all);
+      routes = new Routes(links.inService);
     }
     flush(link);
   }
@@ -296,7 +301,7 @@ final class Dispatcher {
               @Override
               public void onEnd(String failure, Optional<Rejection> rejection) {
                 link.closed(failure, rejection);
-                routes = new Routes(links.all);
+                routes = new Routes(links.inService);
                 for (PendingCall call : calls.values()) {
                   if (call.link == link && call.isInFlight()) {
                     enqueue(call);
@@ -324,7 +329,7 @@ final class Dispatcher {
       link.compare(leastLack);
       link.sweep(calls.isEmpty());
       if (health != link.health || wasCutOff != link.isCutOff()) {
-        routes = new Routes(links.all);
+        routes = new Routes(links.inService);
       }
       if (!routes.usable.contains(link)) {
         requeue(link);

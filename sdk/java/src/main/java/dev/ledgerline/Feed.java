@@ -59,7 +59,7 @@ public final class Feed implements AutoCloseable {
       Status failure = Status.UNAVAILABLE.withDescription("the change feed is stalled");
       try {
         ChangePage page = receive();
-        if (page != null) {
+        if (page != null && !dispatcher.hasLeft(lastSource.orElseThrow())) {
           request.setAfter(page.getThrough());
           return Changes.of(page);
         }

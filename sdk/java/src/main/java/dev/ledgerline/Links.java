@@ -13,15 +13,27 @@ final class Links {
   /** It is replaced, never changed, so any thread may read it. */
   volatile List<Link> all = List.of();
 
-  private Coordinators known = Coordinators.getDefaultInstance();
+  /** Those that get calls. The others are kept only to hear of a given coordinator's removal. */
+  volatile List<Link> inService;
+
+  private volatile Coordinators known = Coordinators.getDefaultInstance();
 
   Links(List<Endpoint> given) {
     given.forEach(this::add);
+    inService = all;
+  }
+
+  /** Returns whether it was learnt from a cluster that calls no longer go to. */
+  boolean hasLeft(Endpoint endpoint) {
+    return endpoint.cluster().filter(it -> !it.equals(known.getCluster())).isPresent();
   }
 
   /**
    * Returns the links that it has dropped. A coordinator that is not called at its own address is
    * behind a proxy, which must not be bypassed.
+   *
+   * <p>The learnt ones stand by while the cluster lists every given address. One of those that is
+   * down may be passing to a restored cluster, and a sale in the old one would then be lost.
    */
   List<Link> learn(Link teller, Coordinators told) {
     List<Endpoint> siblings = teller.endpoint.siblings(told);
@@ -51,6 +63,10 @@ final class Links {
         add(endpoint);
       }
     }
+    boolean hasLostGiven =
+        all.stream().anyMatch(link -> listed.stream().noneMatch(link.endpoint::hasAddressOf));
+    inService =
+        all.stream().filter(link -> hasLostGiven || link.endpoint.cluster().isEmpty()).toList();
     return dropped;
   }
 
