@@ -24,9 +24,9 @@ class Flight:
             delay = 0
         body = {"results": [], "snapshot": "1", "stale": False}
         if send.path == COORDINATORS_PATH:
-            body = {"addresses": ADDRESSES, "cluster": "c", "version": "1", "authorities": ""}
+            body = {"addresses": network.listed, "cluster": "c", "version": "1", "authorities": ""}
         self.end = network.now + min(delay, send.timeout)
-        self.reply = Answer(200, body, {LAYOUT_HEADER: "1"})
+        self.reply = Answer(200, body, {LAYOUT_HEADER: str(network.listed)})
         if delay > send.timeout or network.now < network.silent_until:
             self.end, self.reply = network.now + send.timeout, Silence("timeout", timed_out=True)
 
@@ -41,9 +41,12 @@ class Flight:
 
 
 class Network:
-    def __init__(self):
+    def __init__(self, given):
         self.now, self.silent_until, self.delays = 0, 0, {GIVEN: 0.001}
-        self.cluster = Cluster(GIVEN, None, None, 10)
+        self.cluster, self.listed = Cluster(given, None, None, 10), ADDRESSES
+
+    def remove(self, url):
+        self.listed = [it for it in self.listed if f"http://{it}" != url]
 
     def read(self):
         """Returns how long it took."""
@@ -63,10 +66,18 @@ class Network:
         return self.now - began
 
 
+def in_use(monkeypatch, *given):
+    network = Network(given)
+    monkeypatch.setattr(time, "monotonic", lambda: network.now)
+    network.read()
+    return network
+
+
 @pytest.fixture
 def network(monkeypatch):
-    network = Network()
-    monkeypatch.setattr(time, "monotonic", lambda: network.now)
+    """The learnt ones get calls only if a given coordinator has been removed."""
+    network = in_use(monkeypatch, GIVEN, LEARNT[-1])
+    network.remove(LEARNT[-1])
     network.read()
     return network
 
@@ -88,6 +99,19 @@ def test_a_slow_answer_of_the_given_coordinator_is_waited_for(network):
 
 def test_short_calls_find_a_learnt_coordinator_and_stay_with_it(network):
     network.delays, network.cluster.timeout = {LEARNT[1]: 0.001}, 0.5
+    for _ in range(3):
+        with suppress(Unavailable):
+            network.read()
+    assert [network.read() for _ in range(20)] == pytest.approx([0.001] * 20)
+
+
+def test_short_calls_hear_that_the_only_given_coordinator_was_removed_in_silence(monkeypatch):
+    network = in_use(monkeypatch, GIVEN)
+    network.delays, network.cluster.timeout = {LEARNT[1]: 0.001}, 0.5
+    for _ in range(20):
+        with pytest.raises(Unavailable):
+            network.read()
+    network.remove(GIVEN)
     for _ in range(3):
         with suppress(Unavailable):
             network.read()

@@ -11,6 +11,8 @@ from harness import seats
 from ledgerline import AsyncClient, Client
 
 HOSTS = GIVEN, *LEARNT = ["given.invalid", "second.invalid", "third.invalid"]
+# The learnt ones get calls only if a given coordinator has been removed.
+URLS = [GIVEN, "removed.invalid"]
 
 
 class Network:
@@ -20,7 +22,7 @@ class Network:
         self.clusters, self.starting, self.sales = dict.fromkeys(HOSTS, "old"), set(), []
 
     def send(self, request, **_):
-        if not (cluster := self.clusters[host := request.url.host]):
+        if not (cluster := self.clusters.get(host := request.url.host)):
             raise httpx.ConnectError("refused")
         if request.headers.get("Expected-Cluster", cluster) != cluster:
             return httpx.Response(503, json={"detail": "this node belongs to another cluster"})
@@ -49,10 +51,10 @@ def network(monkeypatch):
 def sell(request, network):
     sale = seats.add("gala", "sold", 1)
     if request.param == "threads":
-        with Client(GIVEN, timeout=2) as client:
+        with Client(URLS, timeout=2) as client:
             yield lambda: client.commit(sale)
     else:
-        loop, client = asyncio.new_event_loop(), AsyncClient(GIVEN, timeout=2)
+        loop, client = asyncio.new_event_loop(), AsyncClient(URLS, timeout=2)
         yield lambda: loop.run_until_complete(client.commit(sale))
         loop.run_until_complete(client.__aexit__(None, None, None))
         loop.close()

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A Python client follows its given address to a restored cluster, and then uses that cluster's other coordinators too.
 
-It is given one coordinator, and has learnt the others. A restored cluster takes over, in one of two ways:
+It is given one coordinator and one that has been removed, and has learnt the others. A restored cluster takes over, in one of two ways:
 
 - At the given address alone, while the rest of the old cluster runs on. The client goes on selling in the old cluster.
 - At every address. The client moves, but names the old cluster to the learnt addresses for ever, and fails without the given one.
@@ -9,10 +9,20 @@ It is given one coordinator, and has learnt the others. A restored cluster takes
 The control is a client that is made after the move, with the same address.
 """
 
+import socket
+
 import python_client
 from archived import Local
 from cluster import kv, require, run, tally
 from takeover import hand_over, restore
+
+REMOVED = socket.socket()
+REMOVED.bind(("127.0.0.1", 0))
+
+
+def given(old):
+    """Learnt addresses get calls only if a given one is no coordinator's. This one is bound, and refuses every connection."""
+    return [old.coordinator.url, f"http://127.0.0.1:{REMOVED.getsockname()[1]}"]
 
 
 def sell(ledgerline, client, seat, buyer):
@@ -31,9 +41,9 @@ def poll(client, times):
 
 
 def move_the_given_address(ledgerline):
-    with Local() as old, ledgerline.Client(old.coordinator.url, timeout=5) as client:
+    with Local() as old, ledgerline.Client(given(old), timeout=5) as client:
         poll(client, 6)
-        with restore(old) as new, ledgerline.Client(old.coordinator.url) as control:
+        with restore(old) as new, ledgerline.Client(given(old)) as control:
             hand_over(old, new, 1)
             require((told := sell(ledgerline, control, "1", "ann")) == "sold", f"the control got {told}")
             require(new.must_read(kv("get", "gala", key="1"))["value"] == "ann", "the control's sale is not in the restored cluster")
@@ -42,9 +52,9 @@ def move_the_given_address(ledgerline):
 
 
 def move_every_address(ledgerline):
-    with Local() as old, ledgerline.Client(old.coordinator.url, timeout=5) as client:
+    with Local() as old, ledgerline.Client(given(old), timeout=5) as client:
         poll(client, 16)
-        with restore(old) as new, ledgerline.Client(old.coordinator.url) as control:
+        with restore(old) as new, ledgerline.Client(given(old)) as control:
             hand_over(old, new, 3)
             require(sell(ledgerline, control, "1", "ann") == sell(ledgerline, client, "2", "bob") == "sold", "a client did not move")
             new.kill([new.coordinator])
