@@ -165,7 +165,7 @@ impl Ledger {
     }
 }
 
-/// An operation on one key, which may be given a condition.
+/// An operation on one key, which may be given one condition. A second panics: put that on a `check`.
 #[derive(Clone, Debug)]
 pub struct Change<O> {
     store: Text,
@@ -175,24 +175,30 @@ pub struct Change<O> {
 macro_rules! conditional {
     ($op:ty, $value:ty, $action:path) => {
         impl Change<$op> {
+            #[track_caller]
             pub fn if_absent(self) -> Self {
                 self.only_if(Condition::Absent)
             }
 
+            #[track_caller]
             pub fn if_present(self) -> Self {
                 self.only_if(Condition::Present)
             }
 
+            #[track_caller]
             pub fn if_equals(self, value: impl Into<$value>) -> Self {
                 self.only_if(Condition::Equals(value.into()))
             }
 
+            #[track_caller]
             pub fn if_version(self, version: Timestamp) -> Self {
                 self.only_if(Condition::Version(version))
             }
 
+            #[track_caller]
             fn only_if(mut self, condition: Condition<$value>) -> Self {
-                self.op.condition = Some(condition);
+                let first = self.op.condition.replace(condition);
+                assert!(first.is_none(), "an operation can have only one condition");
                 self
             }
         }
@@ -324,9 +330,11 @@ impl<S> Scan<S> {
 }
 
 impl Scan<Documents> {
-    /// Keeps the documents in which each top-level field of this object is equal.
+    /// Keeps the documents in which each top-level field of this object is equal. A second call panics.
+    #[track_caller]
     pub fn matching(mut self, fields: impl Into<Json>) -> Self {
-        self.scan.filter = Some(fields.into());
+        let first = self.scan.filter.replace(fields.into());
+        assert!(first.is_none(), "a scan can have only one filter, so give it all the fields");
         self
     }
 }
@@ -342,3 +350,23 @@ macro_rules! scans {
 }
 
 scans!(Kv, Documents, Ledger);
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "only one condition")]
+    fn a_second_condition_does_not_replace_the_first() {
+        Kv::new("seats").put("gala", "1", "ann").if_equals("held for ann").if_present();
+    }
+
+    #[test]
+    #[should_panic(expected = "only one filter")]
+    fn a_second_filter_does_not_replace_the_first() {
+        let paid = Documents::new("orders").scan("ann").matching(json!({"paid": true}));
+        paid.matching(json!({"event": "gala"}));
+    }
+}
