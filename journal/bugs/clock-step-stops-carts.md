@@ -9,7 +9,7 @@
 **Fix.** It notes the other clocks' offsets at the step. If all that it hears then stay as they were for 2 s, it has missed no time, and goes by what it knew. Readings that have waited out a suspension also look unchanged, but are forgotten within those 2 s.
 
 **Cost.** Commits that set timers wait for those 2 s, unless a majority agree sooner. One case cannot be told from a step: every machine that is heard was suspended for the same time,
-and only this one's wall clock was put right. All of them have then miscounted time. A timer under an old id, or one that the server made, could be early by that time.
+and only this one's wall clock was put right. All of them have then miscounted time. A timer's `due` can be early by that time, but it [waits for its delay to elapse](majority-of-wrong-clocks.md), as `steps::a_suspension_of_all_after_which_one_clock_is_put_right_shortens_no_timer` shows.
 
 **Test.** `timers::a_clock_that_steps_with_one_away_neither_stops_nor_stretches_carts`. `timers::a_suspension_beside_a_slow_clock_is_not_taken_for_a_step` guards the other side.
 

@@ -182,7 +182,8 @@ impl Firing {
             self.clearing.1 += bytes_of(offer);
             return None;
         }
-        let (ops, tried) = (shared.dates.reached_ms()? >= timer.due().0).then(|| {
+        let delay = Duration::from_millis(timer.after_ms);
+        let (ops, tried) = (shared.reached_after_ms(delay)? >= timer.due().0).then(|| {
             let ops = timer.firing(&store.name, seal);
             let preamble = (ops.len() - timer.ops.len()) as u16;
             (ops, Try { store: store.name.as_str().into(), seal, timer, preamble })

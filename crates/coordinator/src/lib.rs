@@ -56,6 +56,7 @@ use self::shared::directory::Directory;
 use self::shared::listening::Listening;
 use self::shared::open_groups::OpenGroups;
 use self::shared::stamper::{Answer, Purpose, TimestampClient};
+use self::shared::stopwatch::Stopwatch;
 use self::shared::thread_load::ThreadLoad;
 use self::shared::tokens::Tokens;
 use self::shared::waves::Waves;
@@ -105,6 +106,7 @@ impl Coordinator {
                 budget: Budget::new(&tuning),
                 cores: Cores::default(),
                 dates: Dates::new(me, &topology),
+                stopwatch: Stopwatch::new(me, now),
                 detours: Detours::new(me),
                 directory: Directory::new(),
                 forgotten: LayoutMark::default(),
@@ -132,6 +134,7 @@ impl Coordinator {
         self.spent_before = work::spent();
         self.shared.clock = clock;
         self.shared.dates.set_clock(clock);
+        self.shared.stopwatch.advance(clock.now);
         self.replicas().for_each(|replica| replica.set_clock(clock));
         if self.shared.listening.advance(clock.now) {
             // The requests that were dropped meanwhile fill their clients' windows, so they go again at once.

@@ -1,6 +1,6 @@
 //! Hands each message from another node to the part that it is for, if its sender may say such a thing.
 
-use ledgerline_model::{Date, GroupId, NodeId, Timestamp, Topology};
+use ledgerline_model::{GroupId, NodeId, Timestamp, Topology};
 use ledgerline_protocol::closing::AboutClosing;
 use ledgerline_protocol::{
     CensusRound, HeirReport, Inquiry, LayoutMark, Leader, NodeReport, Nonce, ToCoordinator, ToShard,
@@ -114,10 +114,14 @@ impl Coordinator {
                 if self.shared.topology.is_coordinator(from) {
                     self.shared.dates.hear(from, unix_ms, believed_ms);
                     self.shared.dates.hear_of_log(logged_ms);
+                    self.shared.watch_the_date();
                 } else {
                     // A gateway that is in no group hears the date only by asking.
                     self.shared.send(from, self.reminder_for(from));
                 }
+            }
+            (ToCoordinator::Stopwatch(it), None) if self.shared.topology.is_coordinator(from) => {
+                self.shared.stopwatch.hear(from, *it);
             }
             (ToCoordinator::Answered(asked), Some(shard)) => {
                 self.shared.directory.note_answer(shard, from, asked, self.shared.clock.now);
@@ -139,7 +143,7 @@ impl Coordinator {
                 self.shared.open_groups.handle_wanted(count, self.shared.clock.now);
             }
             (ToCoordinator::WhatDate, Some(_)) if self.firing.has_room() => {
-                let date = self.shared.dates.reached_ms().map(Date);
+                let date = self.shared.reached();
                 self.shared.out.extend(date.map(|it| (from, ToShard::DateReached(it).into())));
             }
             (ToCoordinator::Timers(offers), Some(shard)) => {

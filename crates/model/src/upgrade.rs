@@ -56,6 +56,10 @@ impl ClusterVersion {
     pub const UNASKED_SHARDS: Self = Self(16);
     /// A shard's replicas tell the catalog which snapshots they no longer have.
     pub const HORIZONS: Self = Self(16);
+    /// The coordinators tell each other of elapsed time, and of the steps that the date has made.
+    pub const STOPWATCH: Self = Self(17);
+    /// The catalog logs which coordinators' clocks are wrong.
+    pub const CLOCK_ERRORS: Self = Self(17);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
     pub const NEWEST: Self = Self(17);

@@ -60,7 +60,7 @@ pub use request::{
 };
 pub use seen::Seen;
 pub use succession::{AboutSuccession, CopyCursor, HeirReport, Parcel, Scanned, Seal, Supply};
-pub use time::{Clock, Every, Moment};
+pub use time::{Clock, Every, Lead, Moment, StopwatchReading};
 pub use timer::{Timer, TimerOffer};
 pub use tuning::Tuning;
 pub use window::{ClientWindow, ClientWindows};

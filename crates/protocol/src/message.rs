@@ -245,6 +245,8 @@ pub enum ToCoordinator {
     Pledges(Box<AboutPledges>),
     /// A shard ignores the decision group's leaders before this term. It needs cluster version 16.
     Ignored(GroupId, Term),
+    /// Goes ahead of each reminder to another coordinator. It needs cluster version 17.
+    Stopwatch(Box<crate::StopwatchReading>),
 }
 
 /// What a reminder says of its sender's links to the other coordinators.

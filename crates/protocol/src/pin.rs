@@ -5,7 +5,6 @@ use ledgerline_model::{AppId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 const NAME_BYTES: usize = 128;
-const LONGEST_S: u32 = 86_400;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PinOrder {
@@ -19,9 +18,15 @@ pub struct PinOrder {
 }
 
 impl PinOrder {
+    pub const LONGEST_S: u32 = 86_400;
+
     pub fn check(&self) -> Checked {
         require(!self.name.is_empty(), "name", "must not be empty")?;
         length("name", self.name.len(), NAME_BYTES)?;
-        require(self.ttl_s <= LONGEST_S, "ttl_s", "must be at most 86400; a pin can be renewed")
+        require(
+            self.ttl_s <= Self::LONGEST_S,
+            "ttl_s",
+            "must be at most 86400; a pin can be renewed",
+        )
     }
 }

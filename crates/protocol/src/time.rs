@@ -61,3 +61,19 @@ impl Every {
         due
     }
 }
+
+/// What one coordinator knows of the time that has elapsed while any of them was running.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StopwatchReading {
+    pub elapsed: Duration,
+    pub leads: Vec<Lead>,
+    /// What the date would be had it not lately stepped back, and up to which reading that counts.
+    pub peak: Option<(u64, Duration)>,
+}
+
+/// Deadlines have been counted from a date so far ahead of the stopwatch, last at that reading.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Lead {
+    pub by_ms: i64,
+    pub last_ms: u64,
+}

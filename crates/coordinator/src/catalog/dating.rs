@@ -300,7 +300,8 @@ impl Dating {
 
 fn known_second(shared: &Shared) -> Option<u64> {
     let (present_ms, latest_ms) = shared.dates.present_ms().zip(shared.dates.latest_ms())?;
-    (latest_ms <= present_ms + DOUBT_MS).then_some(present_ms / 1_000)
+    (latest_ms <= present_ms + DOUBT_MS && !shared.is_disputed(present_ms, DOUBT_MS))
+        .then_some(present_ms / 1_000)
 }
 
 fn tell(beginning: Beginning, topology: &Topology) -> Response {

@@ -12,7 +12,7 @@ use super::calendar::{Calendar, DateMark};
 use super::closing::{Closer, Closing, Closings};
 use super::roll_call::{self, Confirmation};
 use super::{Catalog, Reign, census::Census, pins::Pins, registry::Change};
-use crate::Shared;
+use crate::{Shared, shared::dates::ClockErrors};
 
 #[derive(Serialize, Deserialize)]
 pub struct Entry {
@@ -32,6 +32,8 @@ pub enum Tail {
     Calendar(Calendar),
     Closings(ByGroup<Closing>),
     Pins(Pins),
+    /// It needs cluster version 17.
+    ClockErrors(ClockErrors),
 }
 
 pub fn with_tail(head: &impl Serialize, tail: impl IntoIterator<Item = Tail>) -> Vec<u8> {
@@ -46,7 +48,8 @@ impl Catalog {
             match event {
                 Event::Restore(state) => {
                     (self.layout, self.calendar, self.closings, self.pins) = Default::default();
-                    self.state = self.decode(&state);
+                    shared.dates.logged_errors.clear();
+                    self.state = self.decode(&state, shared);
                 }
                 Event::Apply(_, entry) => self.apply(&entry, shared),
                 Event::Lead(term) => {
@@ -76,6 +79,9 @@ impl Catalog {
                     let tail = layout.map(Tail::Layout).into_iter().chain([calendar]);
                     let tail = tail.chain([Tail::Closings(self.closings.latest.clone())]);
                     let tail = tail.chain([Tail::Pins(self.pins.clone())]);
+                    let errors =
+                        Some(shared.dates.logged_errors.clone()).filter(|it| !it.is_empty());
+                    let tail = tail.chain(errors.map(Tail::ClockErrors));
                     self.replica.checkpoint(with_tail(&self.state, tail), retention);
                 }
             }
@@ -83,7 +89,7 @@ impl Catalog {
     }
 
     fn apply(&mut self, entry: &[u8], shared: &mut Shared) {
-        let Entry { changes, fences, recalled } = self.decode(entry);
+        let Entry { changes, fences, recalled } = self.decode(entry, shared);
         let responses =
             Vec::from_iter(changes.into_iter().map(|it| it.apply(&mut self.state.registry)));
         for fence in &fences {
@@ -104,7 +110,7 @@ impl Catalog {
     }
 
     /// Takes in the tail of an entry or a state, and returns the rest.
-    fn decode<T: DeserializeOwned>(&mut self, bytes: &[u8]) -> T {
+    fn decode<T: DeserializeOwned>(&mut self, bytes: &[u8], shared: &mut Shared) -> T {
         let (head, tail) = codec::decode_first(bytes).expect("checksummed");
         for part in codec::decode_each(tail) {
             match part.expect("checksummed") {
@@ -113,6 +119,7 @@ impl Catalog {
                 Tail::Closings(latest) => self.closings = Closings::new(latest),
                 Tail::Calendar(calendar) => self.calendar = calendar,
                 Tail::Pins(pins) => self.pins = pins,
+                Tail::ClockErrors(errors) => shared.dates.logged_errors = errors,
             }
         }
         head

@@ -20,6 +20,7 @@ pub mod restored;
 pub mod roll_call;
 pub mod successions;
 mod withheld;
+mod wrong_clocks;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::{cmp::Ordering, mem, sync::Arc, time::Duration};
@@ -94,6 +95,7 @@ struct Reign {
     /// The census or the log has moved on since the planner was last asked.
     is_plan_due: bool,
     dating: Dating,
+    wrong_clocks: wrong_clocks::WrongClocks,
     closer: Closer,
     pinning: Pinning,
     /// The version that it last proposed, which a follower may apply sooner.
@@ -344,7 +346,8 @@ impl Catalog {
         self.withheld.release(&self.replica, shared);
         self.open_if_confirmed(shared);
         if let Some(Reign { census, is_plan_due, .. }) = &mut self.reign {
-            let pin = self.pins.oldest(self.calendar.latest().unwrap_or_default().unix_s);
+            let unix_s = self.calendar.latest().unwrap_or_default().unix_s;
+            let pin = self.pins.oldest(pins::elapsed_second(unix_s, shared));
             *is_plan_due |= census.turn(&shared.topology, pin, shared.clock.now, &mut shared.out);
         }
         self.mark_date(shared);
@@ -358,7 +361,11 @@ impl Catalog {
         while let Some((_, caller)) = reign.readers.pop_front_if(|next| next.0 <= confirmed) {
             shared.respond(caller, Response::Registry(self.state.registry.clone()));
         }
+        reign.wrong_clocks.look(shared);
         let has_news = layout.is_some()
+            || reign.wrong_clocks.unlogged.is_some()
+                && self.replica.is_in_use()
+                && self.replica.refusal().is_none()
             || pins.is_some()
             || reign.dating.has_news()
             || reign.closer.has_news()
@@ -376,6 +383,7 @@ impl Catalog {
             let tail = layout.map(Tail::Layout).into_iter().chain(dates);
             let tail = tail.chain(reign.closer.propose().map(Tail::Closings));
             let tail = tail.chain(pins.map(Tail::Pins));
+            let tail = tail.chain(reign.wrong_clocks.unlogged.take().map(Tail::ClockErrors));
             self.replica.propose(with_tail(&Entry { changes, fences, recalled }, tail));
             self.follow_log(shared);
         }
@@ -383,12 +391,12 @@ impl Catalog {
     }
 
     /// The pins to propose now, if any have been ordered.
-    fn next_pins(&mut self, shared: &Shared) -> Result<Option<Pins>, Fault> {
+    fn next_pins(&mut self, shared: &mut Shared) -> Result<Option<Pins>, Fault> {
         let is_ready = |it: &&mut Reign| it.proposed.is_none() && !it.pinning.orders.0.is_empty();
         if let Some(reign) = self.reign.as_mut().filter(is_ready)
             && self.replica.is_in_use()
             && self.replica.can_propose()
-            && let Some(start_ms) = shared.dates.for_a_deadline_ms()
+            && let Some(start_ms) = shared.start_a_delay()
             && let Some(fresh) = reign.issue()
         {
             let present_s = shared.dates.present_ms().unwrap_or(0) / 1_000;
@@ -408,7 +416,12 @@ impl Catalog {
                 oldest_safe.min(reign.orders.issued_within(safe_age, shared.clock.now));
             return Ok(Some(reign.pinning.propose(
                 &self.pins,
-                Present { unix_s, start_s, fresh, oldest_safe },
+                Present {
+                    unix_s: pins::elapsed_second(unix_s, shared),
+                    start_s,
+                    fresh,
+                    oldest_safe,
+                },
                 &reign.census,
                 &shared.topology,
             )));

@@ -2,7 +2,7 @@
 //!
 //! No answer depends on their hearing it: a replica that has dropped the versions says that the snapshot has expired.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use ledgerline_model::{
     AppId, GroupId, Invalid, NodeId, ReadResponse, Rejection, Timestamp, Topology,
@@ -42,6 +42,12 @@ pub struct Present {
     pub fresh: Timestamp,
     /// The shards keep this snapshot for long enough to hear of a pin.
     pub oldest_safe: Timestamp,
+}
+
+/// The second that pins lapse by, if the calendar has reached this one.
+pub fn elapsed_second(unix_s: u64, shared: &Shared) -> u64 {
+    let longest = Duration::from_secs(PinOrder::LONGEST_S.into());
+    shared.stopwatch.without_steps(unix_s * 1_000, longest) / 1_000
 }
 
 impl Pins {

@@ -165,7 +165,7 @@ impl Call {
             && plan.has_timers_to_start
             && shared.topology.layout().versions.active >= ClusterVersion::LENGTHENED_TIMERS
         {
-            let Some(date_ms) = shared.dates.for_a_deadline_ms() else {
+            let Some(date_ms) = shared.start_a_delay() else {
                 self.resend_at = Some(now + DATE_PERIOD);
                 return;
             };

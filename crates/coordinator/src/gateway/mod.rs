@@ -150,9 +150,7 @@ impl Gateway {
             (Work::Forward(Request::Admin(..)) | Work::Stamp(_) | Work::Read { .. }, _)
             | (Work::Confirm(_) | Work::Order(_), _) => return,
             _ if !shared.topology.is_coordinator(from) => return,
-            (Work::Vet(plan), Response::Undecided)
-                if shared.dates.is_from_the_future(plan.key.id) =>
-            {
+            (Work::Vet(plan), Response::Undecided) if shared.is_from_the_future(plan.key.id) => {
                 dates::from_the_future()
             }
             (Work::Vet(plan), Response::Undecided | Response::Decided(_)) => {

@@ -15,9 +15,9 @@ use ledgerline_model::{Invalid, NodeId, Topology, TxnId, limits};
 use ledgerline_protocol::{Clock, Moment, Response, timing::TIMER_GRACE};
 
 /// A clock that was wrong when its node fell silent must not go on counting.
-const FORGET_AFTER: Duration = Duration::from_secs(2);
+pub const FORGET_AFTER: Duration = Duration::from_secs(2);
 /// This node's two clocks have not moved apart by so much unless one has jumped or stood still.
-const JUMP_MS: i64 = 1_000;
+pub const JUMP_MS: i64 = 1_000;
 /// Readings of one clock differ by their time on the way.
 const JITTER_MS: i64 = 250;
 
@@ -30,6 +30,9 @@ const LEAST_DOUBT: Duration = Duration::from_secs(60);
 
 /// A date in milliseconds, less this node's monotonic clock. It stays the same as time passes.
 type Offset = i64;
+
+/// How many milliseconds each wrong clock is ahead.
+pub type ClockErrors = BTreeMap<NodeId, i64>;
 
 /// This node's two clocks have moved apart. If the others' offsets stay as they were, the monotonic one has missed
 /// nothing, and what is believed still holds.
@@ -77,6 +80,8 @@ pub struct Dates {
     are_timers_lengthened: bool,
     /// The latest date that a decision group's log has been heard to have reached.
     logged: Option<Offset>,
+    /// As this node's replica of the catalog has them.
+    pub logged_errors: ClockErrors,
     /// What was believed before any jump ahead that is still doubted, and when it last was.
     settled: Option<(Offset, Moment)>,
     doubt: Duration,
@@ -88,7 +93,6 @@ impl Dates {
         let retention = Duration::from_secs(topology.file().retention.outcomes_s);
         let quarter_retention_ms = retention.as_millis() as u64 / 4;
         let narrow_ms = quarter_retention_ms.min(limits::ID_AHEAD.as_millis() as u64);
-        let doubt = retention.saturating_mul(DOUBTED_PERIODS).max(LEAST_DOUBT);
         Self {
             me,
             coordinators: topology.coordinators().to_vec(),
@@ -109,8 +113,9 @@ impl Dates {
             step: None,
             are_timers_lengthened: lengthens_timers(topology),
             logged,
+            logged_errors: ClockErrors::new(),
             settled,
-            doubt,
+            doubt: doubt(topology),
         }
     }
 
@@ -157,8 +162,14 @@ impl Dates {
             self.leaps.insert(coordinator, (std::mem::replace(&mut offset, before), since));
         }
         self.heard.insert(coordinator, (offset, self.now));
-        self.believed = self.believed.or(believed_ms.map(|it| self.offset_of(it)));
+        self.learn(believed_ms.map(|it| self.offset_of(it)));
         self.sort();
+    }
+
+    fn learn(&mut self, known: Option<Offset>) {
+        if known.is_some() && self.believed_ms().is_none() {
+            (self.believed, self.is_belief_a_guess) = (known, false);
+        }
     }
 
     /// That reading may have been on its way while the one clock was put right, and the other went wrong.
@@ -183,14 +194,19 @@ impl Dates {
         known.or(logged).or(self.believed).map(|it| self.date_of(it))
     }
 
-    /// A date to count a delay from, which must not end early. `None` if that could make it hours late.
-    pub fn for_a_deadline_ms(&self) -> Option<u64> {
+    /// What is believed, unless a step or a pause may have moved that. `None` while it is too soon to say.
+    fn steady_belief(&self) -> Option<Option<Offset>> {
         let has_kept_time = match self.step.as_ref().map(|it| it.steady_since) {
             Some(Some(since)) if self.now - since <= FORGET_AFTER => return None,
             Some(None) => false,
             _ => true,
         };
-        let believed = self.believed.filter(|_| has_kept_time && !self.is_belief_shaken);
+        Some(self.believed.filter(|_| has_kept_time && !self.is_belief_shaken))
+    }
+
+    /// A date to count a delay from, which must not end early. `None` if that could make it hours late.
+    pub fn for_a_deadline_ms(&self) -> Option<u64> {
+        let believed = self.steady_belief()?;
         let offset = match (self.bounds_by(self.deadline_quorum()), believed.map(|it| it + JUMP_MS))
         {
             _ if self.is_ceiling_in_doubt() => return None,
@@ -237,7 +253,10 @@ impl Dates {
 
     /// The true date is no later than this.
     pub fn latest_ms(&self) -> Option<u64> {
-        self.reached_ms.and(self.ceiling).map(|(it, _)| self.date_of(it))
+        self.reached_ms
+            .and(self.bounds_by(self.quorum()))
+            .and(self.ceiling)
+            .map(|(it, _)| self.date_of(it))
     }
 
     /// It is not good enough for refusing an id.
@@ -245,10 +264,34 @@ impl Dates {
         self.believed.filter(|_| !self.is_belief_a_guess).map(|it| self.date_of(it))
     }
 
-    /// The outcome of such an id would be kept for too long. That is a lesser harm than to refuse
-    /// a good one, so it takes a majority to say so.
-    pub fn is_from_the_future(&self, id: TxnId) -> bool {
-        self.bounds_ms().is_some_and(|bounds| is_far_ahead(id, *bounds.end()))
+    /// What each clock that counts says.
+    pub fn clocks_ms(&self) -> impl Iterator<Item = u64> {
+        self.sorted.iter().map(|&it| self.date_of(it))
+    }
+
+    /// The log's date, if only half of the clocks say that it is hours behind. They may all be fast.
+    pub fn before_a_doubtful_outage_ms(&self) -> Option<u64> {
+        let (logged, earliest) = self.logged.zip(self.sorted.first())?;
+        let is_long = earliest - logged > limits::ID_AHEAD.as_millis() as i64;
+        (is_long && self.sorted.len() < self.quorum()).then(|| self.date_of(logged))
+    }
+
+    /// `None` unless it is sure of the date. A clock that is not heard is taken to be as it was.
+    pub fn errors(&self) -> Option<ClockErrors> {
+        let is_sure = !self.is_belief_a_guess && self.bounds().is_some();
+        let believed = self.steady_belief()?.filter(|_| is_sure)?;
+        let mut errors = self.logged_errors.clone();
+        errors.extend(self.heard.iter().map(|(node, (offset, _))| (*node, offset - believed)));
+        errors.retain(|node, it| it.abs() > JUMP_MS && self.coordinators.contains(node));
+        Some(errors)
+    }
+
+    /// The date, if the clocks all agree on it once their logged errors are taken off.
+    fn corrected(&self) -> Option<Offset> {
+        let error = |node| self.logged_errors.get(node).unwrap_or(&0);
+        let offsets = self.heard.iter().map(|(node, (offset, _))| offset - error(node));
+        let (earliest, latest) = offsets.clone().min().zip(offsets.max())?;
+        (latest - earliest <= JUMP_MS).then_some(latest)
     }
 
     fn sort(&mut self) {
@@ -273,7 +316,7 @@ impl Dates {
             Vec::from_iter(votes.map(|(node, it)| self.leaps.get(node).unwrap_or(it).0));
         with_leaps.sort_unstable();
         readings.sort_unstable();
-        self.reached_ms = readings.into_iter().nth_back(self.quorum() - 1);
+        self.reached_ms = readings.into_iter().nth_back(self.deadline_quorum() - 1);
         if let Some((earliest, without_leaps)) = self.bounds_by(self.deadline_quorum()) {
             let latest = with_leaps[self.deadline_quorum() - 1];
             let (ceiling, behind_since) = self.ceiling.get_or_insert((latest, None));
@@ -291,6 +334,7 @@ impl Dates {
             }
         }
         if let Some((earliest, latest)) = self.bounds() {
+            self.learn(self.corrected().filter(|_| latest - earliest > JUMP_MS));
             // The later, since deadlines are counted from it.
             let first = (latest.abs_diff(earliest) <= self.narrow_ms).then_some(latest);
             self.is_belief_a_guess |=
@@ -342,6 +386,12 @@ impl Dates {
     fn date_of(&self, offset: Offset) -> u64 {
         (self.now.0 / 1_000).saturating_add_signed(offset)
     }
+}
+
+/// For how long even a majority's step is doubted.
+pub fn doubt(topology: &Topology) -> Duration {
+    let retention = Duration::from_secs(topology.file().retention.outcomes_s);
+    retention.saturating_mul(DOUBTED_PERIODS).max(LEAST_DOUBT)
 }
 
 fn holders(topology: &Topology) -> Vec<NodeId> {

@@ -3,6 +3,7 @@
 pub mod budget;
 pub mod cores;
 pub mod dates;
+pub mod deadlines;
 pub mod deposits;
 pub mod detours;
 pub mod directory;
@@ -11,6 +12,7 @@ pub mod listening;
 pub mod numbered;
 pub mod open_groups;
 pub mod stamper;
+pub mod stopwatch;
 pub mod thread_load;
 pub mod timers;
 pub mod tokens;
@@ -38,6 +40,7 @@ pub struct Shared {
     pub budget: Budget,
     pub cores: Cores,
     pub dates: Dates,
+    pub stopwatch: stopwatch::Stopwatch,
     pub detours: Detours,
     pub directory: Directory,
     /// The latest layout of any node that has called, and that some coordinator's layout lacked.

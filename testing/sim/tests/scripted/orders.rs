@@ -33,7 +33,7 @@ fn pinning(ttl_s: u32) -> Request {
     Request::Pin(PinOrder { app: AppId::default(), name, ttl_s, snapshot: None }.into())
 }
 
-fn pin(script: &mut Script, ttl_s: u32) -> Result<Timestamp> {
+pub fn pin(script: &mut Script, ttl_s: u32) -> Result<Timestamp> {
     match ask(script, C1, pinning(ttl_s), 5_000) {
         Some(Response::Read(response)) => Ok(response.snapshot),
         other => bail!("{other:?}"),

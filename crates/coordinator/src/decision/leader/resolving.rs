@@ -64,7 +64,7 @@ impl DecisionLeader {
     ) -> Result<(), Response> {
         let asker = caller.map(|caller| Asker { caller, digest: None });
         if !self.join(txn, asker) {
-            if cx.shared.dates.is_from_the_future(txn.id) {
+            if cx.shared.is_from_the_future(txn.id) {
                 return Err(dates::from_the_future());
             }
             let charge = self.load.admit_cancellation(cx)?;
