@@ -8,10 +8,10 @@ use bytes::Bytes;
 use ledgerline_model::form::{Checked, length};
 use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::timer::{self, Change, Failure, Seal};
-use ledgerline_model::{Action, AppId, Date, Op, Text, Topology, TxnId, doc, kv, ledger};
+use ledgerline_model::{Action, AppId, Date, GroupId, Op, Text, Topology, TxnId, doc, kv, ledger};
 use serde::{Deserialize, Serialize};
 
-use crate::{TxnKey, check, codec};
+use crate::{TxnKey, check, codec, registrar};
 
 /// A timer is held to the limit as it was sent. A longer `after_ms` and its setter may then take so much more.
 const ADDED_BYTES: usize = 9 + 10;
@@ -86,6 +86,18 @@ impl Timer {
         let pledges = at_each_partition(&self.ops, Change::Redeem(seal));
         let fire = self.at_home(store, Change::Fire(seal));
         [fire].into_iter().chain(pledges).chain(self.ops.iter().cloned()).collect()
+    }
+
+    /// Those that its firing needs, besides the one that keeps it.
+    pub fn shards(self, store: &str, topology: &Topology) -> BTreeSet<GroupId> {
+        let (fire, mut shards) =
+            (self.at_home(store, Change::Fire(Seal::default())), BTreeSet::new());
+        for op in registrar::registrations(topology, &fire).chain(self.ops) {
+            if let Some(store) = topology.store_named(&op.store) {
+                shards.extend(op.action.partitions().map(|it| store.shard_of(it)));
+            }
+        }
+        shards
     }
 
     /// With a failure, it marks the timer as failed. Without, it clears up after a cancelled one.

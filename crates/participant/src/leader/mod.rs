@@ -19,6 +19,7 @@ mod finish;
 mod forecast;
 mod holders;
 mod inquiry;
+mod lines;
 mod long_branches;
 mod observe;
 mod offers;

@@ -6,12 +6,13 @@
 //!
 //! Each [`Kind`] of offer has a window of its own, so timers that wait for a shard that is away hold up no others.
 //! Nor do their first offers: once one has timed out, those that need the same shards get only half of that window.
+//! Those that are offered again wait in [`Lines`].
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry};
+use std::collections::{BTreeMap, btree_map::Entry};
 use std::{ops::ControlFlow, time::Duration};
 
 use bytes::Bytes;
-use ledgerline_model::{Date, GroupId, NodeId, Topology};
+use ledgerline_model::{Date, NodeId};
 use ledgerline_protocol::timing::FIRING_TIMEOUT;
 use ledgerline_protocol::work::{self, Allowance, Work};
 use ledgerline_protocol::{Every, Moment, Timer, TimerOffer, ToCoordinator, probe};
@@ -19,6 +20,7 @@ use ledgerline_replica::Fetches;
 use ledgerline_storage::{Fault, Pins};
 
 use super::Context;
+use super::lines::{Line, Lines};
 use crate::locks::Ticket;
 use crate::mvcc::key::{self, Key, SCHEDULE};
 use crate::mvcc::version::Value;
@@ -61,7 +63,7 @@ pub struct Offers {
     most_queued: usize,
     outstanding: BTreeMap<Key, Offered>,
     /// The shards of each offer that has lately timed out, and when.
-    stuck: BTreeMap<BTreeSet<GroupId>, Moment>,
+    stuck: BTreeMap<Line, Moment>,
     /// What the coordinator that answered last said.
     told: Date,
     /// How far it has followed that, and when it took the last step.
@@ -76,7 +78,7 @@ pub struct Offers {
 
 #[derive(Default)]
 struct Queue {
-    keys: VecDeque<Key>,
+    keys: Lines,
     outstanding: usize,
     outstanding_bytes: usize,
 }
@@ -89,6 +91,7 @@ impl Queue {
 
 struct Offered {
     kind: Kind,
+    line: Line,
     timer: Bytes,
     at: Moment,
 }
@@ -121,9 +124,10 @@ impl Offers {
         if !key.starts_with(&SCHEDULE) {
         } else if exists {
             let kind = if key::due(key).is_some() { Kind::Due } else { Kind::Cancelled };
-            self.want(Key::from_bytes(key), kind);
+            self.want(Key::from_bytes(key), (kind, None));
         } else if let Some(offered) = self.outstanding.remove(key) {
             self.settle(&offered);
+            self.queues[offered.kind as usize].keys.note_success(offered.line);
         }
     }
 
@@ -143,7 +147,7 @@ impl Offers {
             return Ok(false);
         }
         self.follow_date(cx.now);
-        self.expire(cx.now, &cx.setup.topology);
+        self.expire(cx);
         let (slice, mut offers) = (Allowance::of(cx.setup.tuning.slice_work), Vec::new());
         let mut pins = std::mem::take(&mut self.pins);
         let has_more = match pins.lend(|| self.gather(slice, &mut offers, cx)) {
@@ -170,21 +174,21 @@ impl Offers {
         }
     }
 
-    fn want(&mut self, key: Key, kind: Kind) {
+    fn want(&mut self, key: Key, place: (Kind, Line)) {
         let due = key::due(&key).unwrap_or(Date(0));
         self.has_timers = true;
         // The cursor is beyond the date only if the date has gone back.
         if key >= self.cursor || due > self.date {
             self.return_to(key);
         } else {
-            self.enqueue(key, kind);
+            self.enqueue(key, place);
         }
     }
 
-    fn enqueue(&mut self, key: Key, kind: Kind) {
+    fn enqueue(&mut self, key: Key, (kind, line): (Kind, Line)) {
         let queue = &mut self.queues[kind as usize].keys;
-        if queue.len() < self.most_queued {
-            queue.push_back(key);
+        if queue.len < self.most_queued {
+            queue.push(line, key);
         } else if self.overlooked.as_ref().is_none_or(|lowest| key < *lowest) {
             self.overlooked = Some(key);
         }
@@ -204,7 +208,8 @@ impl Offers {
         queue.outstanding_bytes -= offered.timer.len();
     }
 
-    fn expire(&mut self, now: Moment, topology: &Topology) {
+    fn expire(&mut self, cx: &Context) {
+        let now = cx.now;
         if !self.expiring.is_due(now) {
             return;
         }
@@ -213,9 +218,10 @@ impl Offers {
         for (key, offered) in Vec::from_iter(late) {
             probe!("a timer is offered again");
             self.settle(&offered);
-            self.stuck.insert(shards_of(&offered.timer, topology), now);
+            let line = line_of(&offered.timer, cx);
+            self.stuck.insert(line.clone(), now);
             let kind = if key::due(&key).is_some() { Kind::Repeated } else { Kind::Cancelled };
-            self.want(key, kind);
+            self.want(key, (kind, line));
         }
         if !self.has_more_due()
             && let Some(key) = self.overlooked.take()
@@ -225,7 +231,7 @@ impl Offers {
     }
 
     fn ask_for_date(&mut self, cx: &mut Context) {
-        let is_busy = self.queues.iter().any(|it| it.outstanding + it.keys.len() > 0);
+        let is_busy = self.queues.iter().any(|it| it.outstanding + it.keys.len > 0);
         let period = match self.next_due.filter(|_| self.has_timers) {
             None if !is_busy => return,
             Some(next) if !is_busy && next.0 > self.date.0 + NEAR_MS => ASK_SELDOM,
@@ -246,7 +252,7 @@ impl Offers {
         // Nobody waits for a clearing, and it takes the time of the shards that the firings need.
         let gives_way = matches!(kind, Kind::Cancelled)
             && self.has_more_due()
-            && keys.len() < self.most_queued * 3 / 4;
+            && keys.len < self.most_queued * 3 / 4;
         let has_room = outstanding < WINDOW && outstanding_bytes < WINDOW_BYTES;
         self.coordinator.is_some() && has_room && !gives_way
     }
@@ -268,15 +274,15 @@ impl Offers {
         for kind in [Kind::Due, Kind::Repeated, Kind::Cancelled] {
             let slice = Allowance::of(cx.setup.tuning.slice_work);
             while self.may_offer(kind)
-                && let Some(key) = self.queues[kind as usize].keys.front().cloned()
+                && let Some((line, key)) = self.queues[kind as usize].keys.peek()
             {
                 cx.replica.table().values(&key, |row| {
                     if let Some(Value::Blob(timer)) = view::decode(row).value {
-                        self.offer(key.clone(), &timer, kind, cx, offers);
+                        self.offer(key.clone(), &timer, (kind, line.clone()), cx, offers);
                     }
                     ControlFlow::Break(())
                 })?;
-                self.queues[kind as usize].keys.pop_front();
+                self.queues[kind as usize].keys.pop(line);
                 if slice.is_spent() {
                     has_more = true;
                     break;
@@ -302,7 +308,7 @@ impl Offers {
                 return Ok(false);
             }
             if let Some(Value::Blob(timer)) = view::decode(row).value {
-                self.offer(key.clone(), &timer, Kind::Due, cx, offers);
+                self.offer(key.clone(), &timer, (Kind::Due, None), cx, offers);
             }
             self.cursor = key.clone().then(&[0]);
             rows.skip(&key)?;
@@ -318,7 +324,7 @@ impl Offers {
         &mut self,
         key: Key,
         timer: &[u8],
-        kind: Kind,
+        (kind, line): (Kind, Line),
         cx: &Context,
         offers: &mut Vec<TimerOffer>,
     ) {
@@ -328,14 +334,15 @@ impl Offers {
         if matches!(kind, Kind::Due)
             && !self.stuck.is_empty()
             && self.queues[kind as usize].is_half_full()
-            && self.stuck.contains_key(&shards_of(timer, &cx.setup.topology))
+            && let line = line_of(timer, cx)
+            && self.stuck.contains_key(&line)
         {
-            self.enqueue(key, Kind::Repeated);
+            self.enqueue(key, (Kind::Repeated, line));
         } else if let Entry::Vacant(entry) = self.outstanding.entry(key) {
             let (is_cancelled, timer) =
                 (key::due(entry.key()).is_none(), Bytes::copy_from_slice(timer));
             offers.push(TimerOffer { is_cancelled, timer: timer.clone() });
-            entry.insert(Offered { kind, timer, at: cx.now });
+            entry.insert(Offered { kind, line, timer, at: cx.now });
             let queue = &mut self.queues[kind as usize];
             queue.outstanding += 1;
             queue.outstanding_bytes += bytes;
@@ -343,14 +350,9 @@ impl Offers {
     }
 }
 
-/// Those that its operations touch.
-fn shards_of(timer: &[u8], topology: &Topology) -> BTreeSet<GroupId> {
+fn line_of(timer: &[u8], cx: &Context) -> Line {
     work::charge(OFFER_WORK + BYTE_WORK * timer.len() as Work);
-    let mut shards = BTreeSet::new();
-    for op in Timer::decode(timer, topology).into_iter().flat_map(|it| it.0.ops) {
-        if let Some(store) = topology.store_named(&op.store) {
-            shards.extend(op.action.partitions().map(|it| store.shard_of(it)));
-        }
-    }
-    shards
+    let topology = &cx.setup.topology;
+    let store = &topology.stores()[topology.find_group(cx.replica.group())?.store()?];
+    Some(Timer::decode(timer, topology)?.0.shards(&store.name, topology).into())
 }

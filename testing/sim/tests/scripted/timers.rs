@@ -764,3 +764,27 @@ fn thousands_of_timers_for_a_dead_shard_delay_another_by_one_timeout() -> Result
     ensure!(script.read_one(ops::get_timer("others", "29-199"))? == Answer::Timer(None));
     script.finish_with_timers()
 }
+
+#[test]
+fn nor_do_they_delay_its_second_try_by_more() -> Result<()> {
+    let mut script = Script::with_a_buyer()?;
+    for batch in 0..60 {
+        let set = |number| {
+            let name = format!("{batch}-{number}");
+            let empty = vec![ops::doc(&name, "basket", doc::Change::Delete, None)];
+            ops::set_timer("others", &name, 5_000, empty, &name)
+        };
+        script.commit_unlogged(C2, (0..200).map(set).collect())?;
+    }
+    script.fill_cart(10_000)?;
+    ORDERS.into_iter().for_each(|node| script.cluster.crash(node));
+    script.run_for(ms(9_000));
+    PAYMENTS.into_iter().for_each(|node| script.cluster.pause(node));
+    script.run_for(ms(5_000));
+    PAYMENTS.into_iter().for_each(|node| script.cluster.resume(node, ms(0)));
+    script.ann_has_after(5_000, 100)?;
+    ORDERS.into_iter().for_each(|node| script.cluster.start(node));
+    script.run_for(ms(20_000));
+    ensure!(script.read_one(ops::get_timer("others", "59-199"))? == Answer::Timer(None));
+    script.finish_with_timers()
+}
