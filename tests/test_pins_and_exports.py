@@ -9,7 +9,7 @@ import httpx
 import pytest
 
 from harness import BINARY, eventually, running, seats
-from known_issues import StillBroken, known_issue
+from known_issues import StillBroken
 
 
 def copy_of(method, call, monkeypatch):
@@ -35,7 +35,6 @@ def test_a_late_copy_of_a_release_spares_the_next_pin(client, monkeypatch):
     assert client.pin("nightly", seconds=60) == pinned
 
 
-@known_issue("late-copy-revives-a-pin")
 def test_a_late_copy_of_a_pin_does_not_undo_its_release(client, monkeypatch):
     old = client.read_all().snapshot
     send_again = copy_of("PUT", lambda: client.pin("p", seconds=60, snapshot=old), monkeypatch)
@@ -43,6 +42,14 @@ def test_a_late_copy_of_a_pin_does_not_undo_its_release(client, monkeypatch):
     send_again()
     if client.pin("p", seconds=60) == old:
         raise StillBroken("a new pin has the released one's snapshot")
+
+
+def test_a_late_copy_of_a_release_spares_a_pin_of_an_older_snapshot(client, monkeypatch):
+    old = client.read_all().snapshot
+    send_again = copy_of("DELETE", lambda: client.unpin("older"), monkeypatch)
+    client.pin("older", seconds=60, snapshot=old)
+    send_again()
+    assert client.pin("older", seconds=60) == old
 
 
 @pytest.mark.parametrize("earlier", ["named a snapshot", "was long ago"])

@@ -223,6 +223,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [export-resumes-at-an-old-snapshot](export-resumes-at-an-old-snapshot.md): An export as of now resumed at an old snapshot
 - [export-without-a-zone-stops-all-sales](export-without-a-zone-stops-all-sales.md): Failed exports stopped all sales
 - [false-two-histories](false-two-histories.md): A term that served nobody passed for a second history
+- [fast-clock-spoils-a-right-one](fast-clock-spoils-a-right-one.md): A fast clock delays the carts of a right one
 - [feed-does-not-outlast-its-hosts](feed-does-not-outlast-its-hosts.md): The feed did not outlast its hosts
 - [feed-hides-a-loss-before-the-upgrade](feed-hides-a-loss-before-the-upgrade.md): The feed hid a loss from before the upgrade
 - [feed-hides-a-lost-log](feed-hides-a-lost-log.md): The feed hid a lost log
@@ -251,9 +252,12 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [host-remove-says-unchanged](host-remove-says-unchanged.md): A refused removal was made after all
 - [idle-clocks-have-no-vote](idle-clocks-have-no-vote.md): Three clocks of seven set the date
 - [idle-feed-streams-keep-their-pages](idle-feed-streams-keep-their-pages.md): Idle streams of the feed kept their pages
+- [interrupted-removal-outlasts-its-cancel](interrupted-removal-outlasts-its-cancel.md): An interrupted removal outlasted its cancellation
 - [java-client-refuses-host-names](java-client-refuses-host-names.md): The Java client refused some host names
 - [java-client-stops-for-good](java-client-stops-for-good.md): The Java client stopped for good
 - [late-copy-removes-a-kept-host](late-copy-removes-a-kept-host.md): A late copy of an order undid the order after it
+- [late-copy-revives-a-pin](late-copy-revives-a-pin.md): A client's late copy revived a pin
+- [late-hold-undoes-a-release](late-hold-undoes-a-release.md): An archiver's late hold undid its release
 - [late-leader-earns-a-longer-lease](late-leader-earns-a-longer-lease.md): A leader that was late in waves earned a longer lease
 - [late-word-clears-a-restored-group](late-word-clears-a-restored-group.md): A paused leader's word let a restored shard be refounded
 - [leaps-outrun-a-restored-group](leaps-outrun-a-restored-group.md): Leaps outran a restored group
@@ -301,6 +305,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [replay-after-a-loss-sells-a-seat-twice](replay-after-a-loss-sells-a-seat-twice.md): A replay after a loss sold a seat twice
 - [replay-sells-a-seat-twice-in-silence](replay-sells-a-seat-twice-in-silence.md): A replay sold a seat twice in silence
 - [restart-breaks-a-pin](restart-breaks-a-pin.md): A restart broke a pin
+- [restart-without-a-zone-stops-carts](restart-without-a-zone-stops-carts.md): Carts do not lapse after a long outage without a zone
 - [restore-by-date-keeps-later-commits](restore-by-date-keeps-later-commits.md): A restore to a date had later commits
 - [restore-drops-sales-after-a-vouch](restore-drops-sales-after-a-vouch.md): A restore dropped sales after a vouch
 - [restore-from-s3-times-out](restore-from-s3-times-out.md): A restore from S3 timed out
@@ -309,6 +314,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [restored-cancellation-is-called-expired](restored-cancellation-is-called-expired.md): A restored cancellation was called expired
 - [restored-group-calls-a-sale-aborted](restored-group-calls-a-sale-aborted.md): One member that never rebooted spoke for a restored group
 - [restored-group-is-ignored](restored-group-is-ignored.md): Shards ignored a decision group that was resumed in an earlier term
+- [retried-cart-waits-behind-a-dead-shard](retried-cart-waits-behind-a-dead-shard.md): A retried cart waited behind a dead shard's
 - [retries-hide-a-stuck-follower](retries-hide-a-stuck-follower.md): Retries hid a follower that was stuck on a full disk
 - [revoked-tokens-timers-fire](revoked-tokens-timers-fire.md): A revoked token's timers still moved money
 - [rust-drops-a-first-condition](rust-drops-a-first-condition.md): Rust's builders dropped a first condition

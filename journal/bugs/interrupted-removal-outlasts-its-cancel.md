@@ -1,7 +1,5 @@
 # An interrupted removal outlasted its cancellation
 
-**One case is open.**
-
 **Found by** an independent check of the fixes for dates and orders. 372662da has it too.
 
 **How it showed.** A coordinator took a node's removal while it was cut off from the others for 1.5 s. The operator hung up, and cancelled through another, which answered 200. The links recovered, and the node was removed.
@@ -15,7 +13,8 @@ or if it began over 2 s before this leader's term.
 
 **Tests.** `orders::nor_is_one_that_was_cancelled_while_it_waited_for_its_timestamp`, and [`interrupted-removal-outlasts-its-cancel.py`](../../testing/defects/interrupted-removal-outlasts-its-cancel.py).
 
-**What is open.** A new leader knows nothing of a cancellation that changed nothing, since that is not logged. So the removal is still made if the cancellation and an election both follow it within 2 s.
-To refuse every order from before the term was tried. A removal that followed another was then refused, since the first moves the catalog's leader, and a test of `backfill` failed. Logging cancellations has not been tried.
+**A second case.** A new leader knew nothing of a cancellation that changed nothing, since that was not logged. So the removal was still made if the cancellation and an election both followed it within 2 s.
+To refuse every order from before the term was tried. A removal that followed another was then refused, since the first moves the catalog's leader, and a test of `backfill` failed.
 
-**Expected to fail:** `orders::not_even_if_the_catalog_changes_its_leader_right_after_the_cancellation`.
+From cluster version 17 a cancellation is answered only once it is in the log, as a *precedent* (`catalog/precedents.rs`). Each replica notes when it applied that, and as leader refuses a removal that may have begun earlier.
+It costs one more entry for each cancellation. The test is `orders::not_even_if_the_catalog_changes_its_leader_right_after_the_cancellation`.

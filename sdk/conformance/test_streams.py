@@ -170,6 +170,16 @@ def test_a_late_copy_of_a_release_spares_the_next_pin(cluster, relayed, relays, 
     assert relayed.call("pin", key=name, for_ms=1_000)["snapshot"] == pinned
 
 
+def test_a_late_copy_of_a_pin_does_not_undo_its_release(cluster, relayed, relays, name):
+    released = relayed.call("pin", key=name, for_ms=60_000)["snapshot"]
+    copy = next(it for relay in relays for it in relay.pins if it.pin.name == name)
+    assert relayed.call("unpin", key=name) == {}
+    address = cluster.urls[0].split("//")[1]
+    with grpc.insecure_channel(address, [("grpc.enable_http_proxy", 0)]) as channel:
+        services.LedgerlineStub(channel).Read(copy)
+    assert relayed.call("pin", key=name, for_ms=1_000)["snapshot"] != released
+
+
 def test_each_decision_group_is_said_to_be_here_by_its_leader_alone(cluster):
     def places_at(url):
         with grpc.insecure_channel(url.split("//")[1], [("grpc.enable_http_proxy", 0)]) as channel:

@@ -75,13 +75,7 @@ func (s Snapshot) Pin(ctx context.Context, name string, ttl time.Duration) error
 
 // Unpin releases a pin, if there is one of that name.
 func (c *Client) Unpin(ctx context.Context, name string) error {
-	ctx, cancel := context.WithDeadline(ctx, c.deadline(ctx))
-	defer cancel()
-	// A copy that is held up must not release a later pin.
-	now, err := c.Read(ctx)
-	if err == nil {
-		_, err = c.sendRead(ctx, &pb.ReadRequest{Snapshot: new(uint64(now)), Pin: &pb.Pin{Name: name}})
-	}
+	_, err := c.sendPin(ctx, &pb.Pin{Name: name}, nil)
 	return err
 }
 
@@ -90,6 +84,21 @@ func (c *Client) pin(ctx context.Context, name string, ttl time.Duration, at *ui
 		return 0, &RejectedError{KindInvalid, "ttl_s", "must be positive"}
 	}
 	pin := &pb.Pin{Name: name, TtlS: uint32(min(math.Ceil(ttl.Seconds()), math.MaxUint32))}
+	return c.sendPin(ctx, pin, at)
+}
+
+func (c *Client) sendPin(ctx context.Context, pin *pb.Pin, at *uint64) (Timestamp, error) {
+	ctx, cancel := context.WithDeadline(ctx, c.deadline(ctx))
+	defer cancel()
+	// A copy that is held up must not undo a later call.
+	now, err := c.Read(ctx)
+	if err != nil {
+		return 0, err
+	}
+	pin.Began = new(uint64(now))
+	if pin.TtlS == 0 {
+		at = pin.Began
+	}
 	response, err := c.sendRead(ctx, &pb.ReadRequest{Snapshot: at, Pin: pin})
 	return Timestamp(response.GetSnapshot()), err
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ledgerline_model::export::{Row, StoreScan};
+use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::{Answer, Page, Query, Read, Timestamp};
 use ledgerline_proto::pb;
 use tokio::time::Instant;
@@ -18,18 +19,32 @@ impl Client {
         ttl: Duration,
         snapshot: Option<Timestamp>,
     ) -> Result<Timestamp, Error> {
-        let pin = Some(pb::Pin { name: name.into(), ttl_s: ttl.as_secs_f64().ceil() as u32 });
-        let request =
-            pb::ReadRequest { pin, snapshot: snapshot.map(|it| it.0), ..Default::default() };
-        Ok(self.send_read(request).await?.snapshot)
+        self.send_pin(name, ttl, |_| snapshot).await
     }
 
     pub async fn unpin(&self, name: &str) -> Result<(), Error> {
-        // A copy that is held up must not release a later pin.
-        let began = Instant::now();
+        self.send_pin(name, Duration::ZERO, Some).await.map(drop)
+    }
+
+    async fn send_pin(
+        &self,
+        name: &str,
+        ttl: Duration,
+        snapshot: impl FnOnce(Timestamp) -> Option<Timestamp>,
+    ) -> Result<Timestamp, Error> {
+        // A copy that is held up must not undo a later call.
+        let called = Instant::now();
         let now = self.read(Vec::new()).await?.snapshot;
-        let client = self.with_timeout(self.timeout.saturating_sub(began.elapsed()));
-        client.pin(name, Duration::ZERO, Some(now)).await.map(drop)
+        // Until an upgrade is finished, a coordinator may reject the field.
+        let knows =
+            |it: &Self| it.topology().layout().versions.active >= ClusterVersion::PRECEDENTS;
+        let is_known = knows(self) || knows(&self.refreshed().await);
+        let (ttl_s, began) = (ttl.as_secs_f64().ceil() as u32, is_known.then_some(now.0));
+        let pin = Some(pb::Pin { name: name.into(), ttl_s, began });
+        let request =
+            pb::ReadRequest { pin, snapshot: snapshot(now).map(|it| it.0), ..Default::default() };
+        let client = self.with_timeout(self.timeout.saturating_sub(called.elapsed()));
+        Ok(client.send_read(request).await?.snapshot)
     }
 
     /// One page of a whole store.

@@ -60,6 +60,8 @@ impl ClusterVersion {
     pub const STOPWATCH: Self = Self(17);
     /// The catalog logs which coordinators' clocks are wrong.
     pub const CLOCK_ERRORS: Self = Self(17);
+    /// The catalog logs cancellations and orders about pins, and the latter may say when their calls began.
+    pub const PRECEDENTS: Self = Self(17);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
     pub const NEWEST: Self = Self(17);

@@ -11,6 +11,8 @@ use crate::{PinOrder, Request};
 pub enum Order {
     Reshape(Box<layout::Change>),
     Pin(Box<PinOrder>),
+    /// It needs cluster version 17.
+    PinBegun(Box<PinOrder>, Timestamp),
 }
 
 /// As a gateway passes it on. Every copy has the same timestamp, which was fetched after the call began.
@@ -27,6 +29,7 @@ impl From<Order> for Request {
         match order {
             Order::Reshape(change) => Self::Reshape(change),
             Order::Pin(order) => Self::Pin(order),
+            Order::PinBegun(order, began) => Self::PinBegun(order, began),
         }
     }
 }

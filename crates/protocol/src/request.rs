@@ -64,6 +64,8 @@ pub enum Request {
     Stamped(Box<crate::StampedOrder>),
     /// The same, with how long the order had waited for its timestamp.
     Aged(Box<crate::StampedOrder>, std::time::Duration),
+    /// As [`Pin`](Self::Pin), with a timestamp that its caller fetched before it sent any copy.
+    PinBegun(Box<crate::PinOrder>, Timestamp),
 }
 
 impl Request {

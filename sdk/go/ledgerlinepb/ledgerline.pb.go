@@ -1788,7 +1788,9 @@ type Pin struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// 0 releases it, unless it is of a later snapshot than the request's. Give a fresh one there, so
 	// that a copy which is held up cannot release the next pin of this name.
-	TtlS          uint32 `protobuf:"varint,2,opt,name=ttl_s,json=ttlS,proto3" json:"ttl_s,omitempty"`
+	TtlS uint32 `protobuf:"varint,2,opt,name=ttl_s,json=ttlS,proto3" json:"ttl_s,omitempty"`
+	// The snapshot of a read that was made for this call. No copy of the call then undoes a later one.
+	Began         *uint64 `protobuf:"fixed64,3,opt,name=began,proto3,oneof" json:"began,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1833,6 +1835,13 @@ func (x *Pin) GetName() string {
 func (x *Pin) GetTtlS() uint32 {
 	if x != nil {
 		return x.TtlS
+	}
+	return 0
+}
+
+func (x *Pin) GetBegan() uint64 {
+	if x != nil && x.Began != nil {
+		return *x.Began
 	}
 	return 0
 }
@@ -3966,10 +3975,12 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\x0ftimestamp_at_ms\x18\x04 \x01(\x04H\x01R\rtimestampAtMs\x88\x01\x01\x12$\n" +
 	"\x03pin\x18\x05 \x01(\v2\x12.ledgerline.v1.PinR\x03pinB\v\n" +
 	"\t_snapshotB\x12\n" +
-	"\x10_timestamp_at_ms\".\n" +
+	"\x10_timestamp_at_ms\"S\n" +
 	"\x03Pin\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x13\n" +
-	"\x05ttl_s\x18\x02 \x01(\rR\x04ttlS\"\xa4\x03\n" +
+	"\x05ttl_s\x18\x02 \x01(\rR\x04ttlS\x12\x19\n" +
+	"\x05began\x18\x03 \x01(\x06H\x00R\x05began\x88\x01\x01B\b\n" +
+	"\x06_began\"\xa4\x03\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12+\n" +
 	"\x06kv_get\x18\x02 \x01(\v2\x12.ledgerline.v1.GetH\x00R\x05kvGet\x12.\n" +
@@ -4365,6 +4376,7 @@ func file_ledgerline_v1_ledgerline_proto_init() {
 	}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[16].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[17].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[18].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[19].OneofWrappers = []any{
 		(*Read_KvGet)(nil),
 		(*Read_KvScan)(nil),

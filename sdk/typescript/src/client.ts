@@ -112,8 +112,12 @@ export class Client implements Disposable {
   async pin(name: string, ttlMs: number, options: ReadOptions = {}): Promise<Timestamp> {
     if (!(ttlMs > 0)) throw new RangeError("ttlMs must be a positive number");
     const snapshot = options.snapshot === undefined ? undefined : parseTimestamp(options.snapshot);
-    const pin = { name, ttlS: Math.min(Math.ceil(ttlMs / 1000), 2 ** 32 - 1) };
-    const answer = await this.#requests(options, "snapshot").sendRead({ pin, snapshot });
+    const requests = this.#requests(options, "snapshot");
+    const deadline = requests.deadline();
+    // A copy that is held up must not undo a later call.
+    const { snapshot: began } = await requests.sendRead({}, deadline);
+    const pin = { name, ttlS: Math.min(Math.ceil(ttlMs / 1000), 2 ** 32 - 1), began };
+    const answer = await requests.sendRead({ pin, snapshot }, deadline);
     return timestampOf(answer.snapshot);
   }
 
@@ -123,7 +127,7 @@ export class Client implements Disposable {
     const deadline = requests.deadline();
     // A copy that is held up must not release a later pin.
     const { snapshot } = await requests.sendRead({}, deadline);
-    await requests.sendRead({ pin: { name, ttlS: 0 }, snapshot }, deadline);
+    await requests.sendRead({ pin: { name, ttlS: 0, began: snapshot }, snapshot }, deadline);
   }
 
   /** Gives an id's final outcome. An id that had none is cancelled, and can never commit. */

@@ -83,11 +83,15 @@ impl Caller {
         name: String,
         ttl_s: u32,
         snapshot: Option<Timestamp>,
+        began: Option<Timestamp>,
     ) -> Result<Request, Denial> {
         self.may(Need::Read)?;
         let order = PinOrder { app: self.app, name, ttl_s, snapshot };
         order.check()?;
-        self.is_verified().map(|()| Request::Pin(order.into()))
+        self.is_verified().map(|()| match began {
+            Some(began) => Request::PinBegun(order.into(), began),
+            None => Request::Pin(order.into()),
+        })
     }
 
     pub fn timestamp_at(&self, date: Date) -> Result<Request, Denial> {

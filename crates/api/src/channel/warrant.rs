@@ -34,6 +34,7 @@ impl Warrant {
             Request::Reshape(_)
             | Request::MissingStore(_)
             | Request::Pin(_)
+            | Request::PinBegun(..)
             | Request::Stamped(_)
             | Request::Aged(..) => (true, true),
             Request::Date(_)

@@ -192,11 +192,11 @@ fn plan_read(
     caller: &Caller,
     read: pb::ReadRequest,
 ) -> Result<Request, Denial> {
-    if let Some(pb::Pin { name, ttl_s }) = read.pin {
+    if let Some(pb::Pin { name, ttl_s, began }) = read.pin {
         if !read.reads.is_empty() || read.timestamp_at_ms.is_some() {
             return Err(Invalid::new("pin", "goes with no reads and no date").into());
         }
-        return caller.pin(name.into(), ttl_s, read.snapshot.map(Timestamp));
+        return caller.pin(name.into(), ttl_s, read.snapshot.map(Timestamp), began.map(Timestamp));
     }
     match read.timestamp_at_ms {
         None => caller.read(topology, &read.try_into()?),

@@ -75,8 +75,11 @@ pub fn routes(api: &Api) -> Vec<Route> {
             Route::new(Need::Read, "/v1/pins/{name}", put(pins::pin))
                 .with_query(&["timeout_ms"])
                 .with_body(),
-            Route::new(Need::Read, "/v1/pins/{name}", delete(pins::unpin))
-                .with_query(&["timeout_ms", "snapshot"]),
+            Route::new(Need::Read, "/v1/pins/{name}", delete(pins::unpin)).with_query(&[
+                "timeout_ms",
+                "snapshot",
+                "began",
+            ]),
             Route::new(Need::Root, "/v1/archive/holds", post(lending::hold)).with_body(),
             Route::new(Monitor, "/v1/status", get(operate::status)),
             Route::new(Monitor, "/v1/locks", get(operate::locks)).with_query(&["limit"]),

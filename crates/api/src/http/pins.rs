@@ -21,6 +21,9 @@ struct NewPin {
     /// A recent one. Without it, a pin that exists keeps its own, and a new one gets the present.
     #[schema(value_type = Option<schemas::Timestamp>)]
     snapshot: Option<Timestamp>,
+    /// The snapshot of a read that was made for this call. No copy of the call then undoes a later one.
+    #[schema(value_type = Option<schemas::Timestamp>)]
+    began: Option<Timestamp>,
     timeout_ms: Option<u32>,
 }
 
@@ -44,13 +47,13 @@ pub async fn pin(
     Timeout(timeout): Timeout,
     body: Body,
 ) -> Result<Json<Pinned>, Problem> {
-    let NewPin { ttl_s, snapshot, timeout_ms } = decode::object(&body.0)?;
+    let NewPin { ttl_s, snapshot, began, timeout_ms } = decode::object(&body.0)?;
     drop(body);
     if ttl_s == 0 {
         return Err(Invalid::new("ttl_s", "must be at least 1").into());
     }
     let timeout = timeout_ms.map_or(Ok(timeout), |ms| caller::timeout(Some(ms)))?;
-    match api.call(caller.pin(name, ttl_s, snapshot), timeout).await {
+    match api.call(caller.pin(name, ttl_s, snapshot, began), timeout).await {
         Response::Read(response) => Ok(Json(Pinned { snapshot: response.snapshot })),
         other => Err(other.into()),
     }
@@ -58,7 +61,8 @@ pub async fn pin(
 
 /// Release a pin
 #[utoipa::path(delete, path = "/v1/pins/{name}", params(("name" = String, Path), schemas::Timeout,
-    ("snapshot" = Option<schemas::Timestamp>, Query, description = "A pin of a later snapshot is kept.")),
+    ("snapshot" = Option<schemas::Timestamp>, Query, description = "A pin of a later snapshot is kept."),
+    ("began" = Option<schemas::Timestamp>, Query, description = "The snapshot of a read that was made for this call. No copy of the call then undoes a later one.")),
     responses((status = 200, description = "It is released, if there was one.", body = Done)),
 )]
 pub async fn unpin(
@@ -69,7 +73,8 @@ pub async fn unpin(
     uri: Uri,
 ) -> Result<Json<Done>, Problem> {
     let snapshot = decode::in_query(&uri, "snapshot", "must be a timestamp")?;
-    match api.call(caller.pin(name, 0, snapshot), timeout).await {
+    let began = decode::in_query(&uri, "began", "must be a timestamp")?;
+    match api.call(caller.pin(name, 0, snapshot, began), timeout).await {
         Response::Read(_) => done(Response::Done),
         other => Err(other.into()),
     }

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::calendar::{Calendar, DateMark};
 use super::closing::{Closer, Closing, Closings};
+use super::orders::Orders;
+use super::precedents::{Precedent, Precedents};
 use super::roll_call::{self, Confirmation};
 use super::{Catalog, Reign, census::Census, pins::Pins, registry::Change};
 use crate::{Shared, shared::dates::ClockErrors};
@@ -32,8 +34,12 @@ pub enum Tail {
     Calendar(Calendar),
     Closings(ByGroup<Closing>),
     Pins(Pins),
-    /// It needs cluster version 17.
+    /// From here on, they need cluster version 17.
     ClockErrors(ClockErrors),
+    /// After an entry.
+    Precedent(Precedent),
+    /// After a state.
+    Precedents(Precedents),
 }
 
 pub fn with_tail(head: &impl Serialize, tail: impl IntoIterator<Item = Tail>) -> Vec<u8> {
@@ -48,6 +54,7 @@ impl Catalog {
             match event {
                 Event::Restore(state) => {
                     (self.layout, self.calendar, self.closings, self.pins) = Default::default();
+                    self.precedents = Precedents::default();
                     shared.dates.logged_errors.clear();
                     self.state = self.decode(&state, shared);
                 }
@@ -65,6 +72,7 @@ impl Catalog {
                         confirmation,
                         census,
                         closer,
+                        orders: Orders::new(self.precedents.clone()),
                         ..Reign::default()
                     });
                     shared.announce(Topology::CATALOG, term);
@@ -82,6 +90,8 @@ impl Catalog {
                     let errors =
                         Some(shared.dates.logged_errors.clone()).filter(|it| !it.is_empty());
                     let tail = tail.chain(errors.map(Tail::ClockErrors));
+                    let precedents = Some(self.precedents.clone()).filter(|it| !it.is_empty());
+                    let tail = tail.chain(precedents.map(Tail::Precedents));
                     self.replica.checkpoint(with_tail(&self.state, tail), retention);
                 }
             }
@@ -120,6 +130,8 @@ impl Catalog {
                 Tail::Calendar(calendar) => self.calendar = calendar,
                 Tail::Pins(pins) => self.pins = pins,
                 Tail::ClockErrors(errors) => shared.dates.logged_errors = errors,
+                Tail::Precedent(it) => self.precedents.apply(it, shared.clock.now),
+                Tail::Precedents(all) => self.precedents = all.restored(shared.clock.now),
             }
         }
         head

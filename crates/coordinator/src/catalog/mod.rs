@@ -14,6 +14,7 @@ mod log;
 mod orders;
 mod pins;
 mod planner;
+mod precedents;
 mod registry;
 mod reshaping;
 pub mod restored;
@@ -46,6 +47,7 @@ use crate::catalog::log::{Entry, Tail, with_tail};
 use crate::catalog::orders::{Orders, Queue, TOO_LATE, Ticket};
 use crate::catalog::pins::{Pinning, Pins, Present};
 use crate::catalog::planner::View;
+use crate::catalog::precedents::Precedents;
 use crate::catalog::registry::Change;
 use crate::catalog::reshaping::Reshaping;
 use crate::catalog::roll_call::Confirmation;
@@ -64,6 +66,7 @@ pub struct Catalog {
     calendar: Calendar,
     closings: Closings,
     pins: Pins,
+    precedents: Precedents,
     reign: Option<Reign>,
     pub withheld: withheld::Withheld,
     timestamps: u64,
@@ -125,7 +128,9 @@ impl Reign {
                 orders.enqueue((ticket, *it), &mut self.reshaping.changes, shared)
             }
             _ if ticket.is_late => orders.answer(ticket, TOO_LATE, shared),
-            Request::Pin(it) => orders.enqueue((ticket, *it), &mut self.pinning.orders, shared),
+            Request::Pin(it) | Request::PinBegun(it, _) => {
+                orders.enqueue((ticket, *it), &mut self.pinning.orders, shared)
+            }
             Request::Register { name, value: Some(value), .. }
                 if !registry::has_room(registry, &name, &value) =>
             {
@@ -168,6 +173,7 @@ impl Catalog {
             calendar: Calendar::default(),
             closings: Closings::default(),
             pins: Pins::default(),
+            precedents: Precedents::default(),
             reign: None,
             withheld: <_>::default(),
             timestamps: 0,
@@ -367,6 +373,7 @@ impl Catalog {
                 && self.replica.is_in_use()
                 && self.replica.refusal().is_none()
             || pins.is_some()
+            || !reign.orders.unlogged.is_empty()
             || reign.dating.has_news()
             || reign.closer.has_news()
             || !reign.changes.0.is_empty()
@@ -383,6 +390,7 @@ impl Catalog {
             let tail = layout.map(Tail::Layout).into_iter().chain(dates);
             let tail = tail.chain(reign.closer.propose().map(Tail::Closings));
             let tail = tail.chain(pins.map(Tail::Pins));
+            let tail = tail.chain(reign.orders.unlogged.drain(..).map(Tail::Precedent));
             let tail = tail.chain(reign.wrong_clocks.unlogged.take().map(Tail::ClockErrors));
             self.replica.propose(with_tail(&Entry { changes, fences, recalled }, tail));
             self.follow_log(shared);
@@ -416,6 +424,7 @@ impl Catalog {
                 oldest_safe.min(reign.orders.issued_within(safe_age, shared.clock.now));
             return Ok(Some(reign.pinning.propose(
                 &self.pins,
+                (&self.precedents, &mut reign.orders.unlogged),
                 Present {
                     unix_s: pins::elapsed_second(unix_s, shared),
                     start_s,
@@ -474,7 +483,9 @@ impl Catalog {
                 let layout = reign
                     .successions
                     .next(view, shared.clock.now)
-                    .or_else(|| reign.reshaping.next(view, &mut reign.orders, shared))
+                    .or_else(|| {
+                        reign.reshaping.next(view, &mut reign.orders, &self.precedents, shared)
+                    })
                     .or_else(|| {
                         mem::take(&mut reign.is_plan_due).then(|| planner::plan(view))?
                     })?;

@@ -4,16 +4,19 @@
 //! orders that it has heard, and gives a copy the first one's answer. An order's timestamp covers the rest: it says
 //! which leader the order is for, when its caller gives up, and which of two orders is the later. An order that had to
 //! wait for its timestamp may be older than that says, so it also yields to those that were heard during the wait.
+//! Of those that earlier leaders heard, the log has the [precedents](super::precedents).
 //!
 //! Changes to the registry have no timestamp. They name the removals that they have seen instead.
 
 use std::{collections::VecDeque, time::Duration};
 
-use ledgerline_model::{Timestamp, layout::Change, limits};
+use ledgerline_model::layout::{Change, ClusterVersion};
+use ledgerline_model::{Timestamp, limits};
 use ledgerline_protocol::{Moment, Request, Response, StampedOrder, Unavailable, codec};
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::precedents::{Precedent, Precedents};
 use crate::{Caller, Shared};
 
 const REMEMBERED: usize = 1_024;
@@ -35,6 +38,10 @@ pub struct Orders {
     remembers_from: Option<Moment>,
     /// The next timestamp to be issued, at moments as far back as any caller waits.
     samples: VecDeque<(Timestamp, Moment)>,
+    /// As they were when the term began.
+    inherited: Precedents,
+    /// For the next entry.
+    pub unlogged: Vec<Precedent>,
 }
 
 struct Heard {
@@ -58,12 +65,18 @@ pub struct Ticket {
     deadline: Moment,
     /// It must change nothing.
     pub is_late: bool,
+    /// What to log of it, if it is carried out.
+    pub precedent: Option<Precedent>,
 }
 
 /// Orders of one kind that wait for the log. A full queue refuses only its own kind.
 pub struct Queue<T, const MOST: usize>(pub VecDeque<(Ticket, T)>);
 
 impl Orders {
+    pub fn new(inherited: Precedents) -> Self {
+        Self { inherited, ..Self::default() }
+    }
+
     /// `next` is the timestamp that the leader will issue next.
     pub fn advance(&mut self, next: Timestamp, now: Moment) {
         self.remembers_from.get_or_insert(now);
@@ -113,6 +126,9 @@ impl Orders {
                 || self
                     .remembers_from
                     .is_some_and(|it| began_before(it, waited.saturating_sub(ELECTION)))
+                || stance
+                    .and_then(|it| self.inherited.last_kept(it.0))
+                    .is_some_and(|it| began_before(it, waited))
                 || later.any(|it| it.stance.zip(stance).is_some_and(|(a, b)| a.opposes(b)))
         };
         let (number, is_late) = (self.forgotten + self.heard.len() as u64, at.is_some_and(is_late));
@@ -125,7 +141,12 @@ impl Orders {
             self.floor = self.floor.max(oldest.at.unwrap_or_default());
             (self.remembers_from, self.forgotten) = (Some(oldest.when), self.forgotten + 1);
         }
-        Some((Ticket { caller, number, deadline, is_late }, request))
+        let at = if let Request::PinBegun(_, began) = request { Some(began) } else { at };
+        let at =
+            at.filter(|_| shared.topology.layout().versions.active >= ClusterVersion::PRECEDENTS);
+        let takes_away = takes_away(&request);
+        let precedent = stance.zip(at).map(|(it, at)| Precedent { subject: it.0, at, takes_away });
+        Some((Ticket { caller, number, deadline, is_late, precedent }, request))
     }
 
     /// No timestamp from this one on is older than that.
@@ -163,7 +184,7 @@ impl Stance {
     /// several ways, so each kind counts as one subject.
     fn of(request: &Request) -> Option<Self> {
         match request {
-            Request::Pin(it) => {
+            Request::Pin(it) | Request::PinBegun(it, _) => {
                 Some(Self(hash(&(it.app, &it.name)), hash(&(it.ttl_s, it.snapshot))))
             }
             Request::Reshape(change) => match &**change {
@@ -199,7 +220,7 @@ impl<T, const MOST: usize> Queue<T, MOST> {
 /// Whether it could do harm that its caller has since tried to prevent.
 fn takes_away(request: &Request) -> bool {
     match request {
-        Request::Pin(it) => it.ttl_s == 0,
+        Request::Pin(it) | Request::PinBegun(it, _) => it.ttl_s == 0,
         Request::Reshape(change) => match &**change {
             Change::RemoveHost(it) => !it.cancel,
             Change::Replace(it, _) => !it.cancel,

@@ -11,7 +11,8 @@ use ledgerline_protocol::{PinOrder, Response};
 use serde::{Deserialize, Serialize};
 
 use super::census::Census;
-use super::orders::{Orders, Queue, Ticket};
+use super::orders::{Orders, Queue, TOO_LATE, Ticket};
+use super::precedents::{Precedent, Precedents};
 use crate::Shared;
 
 const QUEUED_ORDERS: usize = 256;
@@ -53,6 +54,21 @@ pub fn elapsed_second(unix_s: u64, shared: &Shared) -> u64 {
 impl Pins {
     pub fn oldest(&self, unix_s: u64) -> Option<Timestamp> {
         self.0.values().filter(|(_, until_s)| *until_s >= unix_s).map(|it| it.0).min()
+    }
+
+    /// The answer to an order that a later one has overtaken. It is as if it had come just before that.
+    fn pass_over(
+        &self,
+        PinOrder { app, name, snapshot, .. }: PinOrder,
+        this: Precedent,
+        later: Precedent,
+    ) -> Result<Timestamp, Rejection> {
+        if this.takes_away || later.takes_away {
+            return Ok(snapshot.unwrap_or(this.at));
+        }
+        let held = self.0.get(&(app, name)).map(|it| it.0);
+        held.filter(|held| snapshot.is_none_or(|it| it == *held))
+            .ok_or_else(|| Invalid::new("name", "has been pinned by a later call").into())
     }
 
     fn obey(
@@ -107,6 +123,7 @@ impl Pinning {
     pub fn propose(
         &mut self,
         pins: &Pins,
+        (precedents, unlogged): (&Precedents, &mut Vec<Precedent>),
         present: Present,
         census: &Census,
         topology: &Topology,
@@ -117,7 +134,30 @@ impl Pinning {
             |snapshot| Response::Read(ReadResponse { snapshot, results: Vec::new(), stale: false });
         for (ticket, order) in self.orders.0.drain(..) {
             let is_release = order.ttl_s == 0;
-            let answer = match pins.obey(order, present, topology) {
+            let latest = |subject| {
+                let unlogged = unlogged.iter().rfind(|it| it.subject == subject).copied();
+                unlogged.or_else(|| precedents.about(subject))
+            };
+            let result = match ticket.precedent.map(|it| (it, latest(it.subject))) {
+                Some((this, _)) if this.at > present.fresh => {
+                    Err(Invalid::new("began", "has not been issued yet").into())
+                }
+                Some((this, _)) if precedents.is_too_old(this) => {
+                    self.proposed.push((ticket, TOO_LATE));
+                    continue;
+                }
+                Some((this, Some(later))) if later.at > this.at => {
+                    pins.pass_over(order, this, later)
+                }
+                _ => {
+                    let key = (order.app, order.name.clone());
+                    let result = pins.obey(order, present, topology);
+                    let has_acted = result.is_ok() && pins.0.contains_key(&key) != is_release;
+                    unlogged.extend(ticket.precedent.filter(|_| has_acted));
+                    result
+                }
+            };
+            let answer = match result {
                 // It is logged all the same, since a reader may need only the other stores.
                 Ok(it)
                     if !is_release

@@ -14,6 +14,7 @@ use ledgerline_protocol::{Admin, Every, Message, Request, RequestId, Response};
 
 use super::orders::{Orders, Queue, TOO_LATE};
 use super::planner::{self, View};
+use super::precedents::Precedents;
 use crate::Shared;
 
 const QUEUED_CHANGES: usize = 16;
@@ -53,8 +54,20 @@ impl Reshaping {
     }
 
     /// The layout to follow this node's, which must be the log's. It has yet to be given its version.
-    pub fn next(&mut self, view: View, orders: &mut Orders, shared: &mut Shared) -> Option<Layout> {
+    pub fn next(
+        &mut self,
+        view: View,
+        orders: &mut Orders,
+        precedents: &Precedents,
+        shared: &mut Shared,
+    ) -> Option<Layout> {
         let &(ticket, ref change) = self.changes.0.front()?;
+        if let Some(cancellation) = ticket.precedent.filter(|it| !it.takes_away)
+            && precedents.about(cancellation.subject).is_none_or(|it| it.at < cancellation.at)
+        {
+            orders.unlogged.push(cancellation);
+            return None;
+        }
         // A fence outlives the layout of its shard if all coordinators lose that.
         let unused = GroupId(view.fences.values().len() as u16);
         // Cluster files may differ in their spares, so the first layout is not known to be everybody's.

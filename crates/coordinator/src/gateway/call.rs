@@ -67,6 +67,7 @@ pub fn group_for(request: &Request, topology: &Topology) -> Option<GroupId> {
         | Request::Reshape(_)
         | Request::Date(_)
         | Request::Pin(_)
+        | Request::PinBegun(..)
         | Request::Stamped(_)
         | Request::Aged(..) => Some(Topology::CATALOG),
         Request::Follow(follow) => Some(follow.group),

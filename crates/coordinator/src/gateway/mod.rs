@@ -111,7 +111,15 @@ impl Gateway {
             Request::Reshape(change) if stamps_orders(shared) => {
                 Work::Order(Order::Reshape(change))
             }
-            Request::Pin(order) if stamps_orders(shared) => Work::Order(Order::Pin(order)),
+            Request::PinBegun(order, began)
+                if shared.topology.layout().versions.active >= ClusterVersion::PRECEDENTS =>
+            {
+                Work::Order(Order::PinBegun(order, began))
+            }
+            Request::Pin(order) | Request::PinBegun(order, _) if stamps_orders(shared) => {
+                Work::Order(Order::Pin(order))
+            }
+            Request::PinBegun(order, _) => Work::Forward(Request::Pin(order)),
             Request::Commit(plan) if is_oddly_dated(plan.key.id, shared) => Work::Vet(plan),
             request => Work::Forward(request),
         };

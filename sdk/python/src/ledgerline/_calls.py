@@ -321,12 +321,14 @@ class Cluster:
     def pin(self, name: str, order: Json) -> Call[str]:
         """Without an order, it releases the pin."""
         path, began = PINS_PATH + quote(name, safe="").replace(".", "%2E"), time.monotonic()
+        # A copy that is held up must not undo a later call.
+        now = (yield from self.read([], None)).snapshot
+        spent = time.monotonic() - began
         if order:
-            exchange = yield from self._exchange("PUT", path, encode(order), None)
+            body = encode({**order, "began": now})
+            exchange = yield from self._exchange("PUT", path, body, None, spent=spent)
         else:
-            # A copy that is held up must not release a later pin.
-            path += "?snapshot=" + (yield from self.read([], None)).snapshot
-            spent = time.monotonic() - began
+            path += f"?snapshot={now}&began={now}"
             exchange = yield from self._exchange("DELETE", path, None, None, spent=spent)
         if exchange.status != 200:
             raise exchange.rejection() or Unavailable(exchange.failure)

@@ -1,7 +1,8 @@
 //! An order to the catalog acts at most once, in time, and never after one that takes it back.
 
 use anyhow::{Result, bail, ensure};
-use ledgerline_model::{AppId, NodeId, Timestamp, Topology};
+use ledgerline_model::{AppId, NodeId, Timestamp, Topology, status::Work};
+use ledgerline_protocol::lending::{Follow, Hold};
 use ledgerline_protocol::{PinOrder, Request, RequestId, Response, Tuning};
 use ledgerline_sim::cluster::page_cache::PageCache;
 use ledgerline_sim::{Dice, Setup, Shape, healing::removal, ms};
@@ -105,9 +106,7 @@ fn nor_is_one_that_was_cancelled_while_it_waited_for_its_timestamp() -> Result<(
     [None, Some(1_000)].into_iter().try_for_each(cancel_while_it_waits)
 }
 
-// Known issue: interrupted-removal-outlasts-its-cancel
 #[test]
-#[should_panic(expected = "the node is removed")]
 fn not_even_if_the_catalog_changes_its_leader_right_after_the_cancellation() {
     cancel_while_it_waits(Some(0)).unwrap();
 }
@@ -193,4 +192,57 @@ fn a_pin_waits_for_a_calendar_that_has_left_the_page_cache() -> Result<()> {
     let response = ask(&mut script, C1, Request::Pin(order.into()), 5_000);
     ensure!(matches!(response, Some(Response::Read(_))), "{response:?}");
     script.finish()
+}
+
+fn restart_the_coordinators(script: &mut Script) {
+    [C0, C1, C2].into_iter().for_each(|node| script.cluster.crash(node));
+    [C0, C1, C2].into_iter().for_each(|node| script.cluster.start(node));
+    script.run_for(ms(5_000));
+}
+
+#[test]
+fn a_callers_late_copy_revives_no_pin_after_a_restart() -> Result<()> {
+    let setup = || Setup::steady(Shape::default());
+    for checkpoint_table_bytes in [setup().tuning.checkpoint_table_bytes, 1] {
+        let tuning = Tuning { checkpoint_table_bytes, ..setup().tuning };
+        let mut script = Script::with(Setup { tuning, ..setup() });
+        let (_, began) = crate::dates::commit(&mut script)?;
+        let Request::Pin(order) = pinning(3_600) else { bail!(LOST_TRACK) };
+        let copy = Request::PinBegun(order, began);
+        ask(&mut script, C1, copy.clone(), 5_000);
+        pin(&mut script, 0)?;
+        (0..40).try_for_each(|_| crate::dates::commit(&mut script).map(drop))?;
+        restart_the_coordinators(&mut script);
+        ensure!(matches!(ask(&mut script, C2, copy, 5_000), Some(Response::Read(_))), LOST_TRACK);
+        let (_, since) = crate::dates::commit(&mut script)?;
+        ensure!(pin(&mut script, 3_600)? > since, "the pin is back");
+        script.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_archivers_late_hold_does_not_undo_its_release() -> Result<()> {
+    for (was_held, restarts) in [(true, false), (true, true), (false, true)] {
+        let mut script = Script::forgetful(4);
+        let group = script.setup.topology.decision_groups()[0].id;
+        let (held, released) = (pin(&mut script, 0)?, pin(&mut script, 0)?);
+        let follow = |script: &mut Script, through, hold| {
+            ask(script, C1, Request::Follow(Follow { group, through, hold }), 500);
+            script.run_for(ms(3_000));
+            let replicas = script.cluster.status(C1).expect(LOST_TRACK).replicas;
+            replicas.iter().any(|it| matches!(&it.work, Work::Decision(it) if it.archive_age_s > 0))
+        };
+        let hold = Hold::Log { reader: 1, after: 0, is_continuous: true };
+        ensure!(!was_held || follow(&mut script, held, hold), LOST_TRACK);
+        ensure!(!follow(&mut script, released, Hold::Release { reader: 1 }), LOST_TRACK);
+        if restarts {
+            restart_the_coordinators(&mut script);
+        }
+        ensure!(!follow(&mut script, held, hold), "the hold is back");
+        let afresh = pin(&mut script, 0)?;
+        ensure!(follow(&mut script, afresh, hold), "a new archiver has no hold");
+        script.finish()?;
+    }
+    Ok(())
 }

@@ -2,6 +2,8 @@
 //!
 //! A busy group's own commits move the mark. A watermark would make the timestamps that it has fetched
 //! ahead too low, so it logs one only if they have not done so in a moment.
+//!
+//! A release is logged with a watermark. So every later leader can tell a hold that is older, and must not undo it.
 
 use std::time::Duration;
 
@@ -32,15 +34,32 @@ pub struct Following {
     quiet_until: Moment,
     /// When it may next fetch a timestamp only for its term.
     asks_at: Moment,
+    /// No release that any leader has answered is later.
+    released: Timestamp,
+}
+
+impl Following {
+    pub fn new(mark: Timestamp) -> Self {
+        Self { released: mark, ..Self::default() }
+    }
 }
 
 impl DecisionLeader {
     pub(super) fn handle_follow(&mut self, caller: Caller, follow: Follow, cx: &mut Context) {
-        let (Following { holds, callers, through, .. }, hold) = (&mut self.following, follow.hold);
+        let (Following { holds, callers, through, released, .. }, hold) =
+            (&mut self.following, follow.hold);
         *through = follow.through.max(*through);
         // An earlier hold of the same reader may be on its way to the log.
         let latest = callers.iter().map(|it| it.1).rfind(|it| it.reader() == hold.reader());
-        if latest.is_none() && !cx.state.holds.would_change(hold) {
+        if let Hold::Log { reader, .. } = hold
+            && follow.through < *released
+            && latest.map_or(!cx.state.holds.would_change(Hold::Release { reader }), is_release)
+        {
+            return cx.shared.respond(caller, Response::Unavailable(Unavailable::TimedOut));
+        }
+        if is_release(hold) {
+            *released = follow.through.max(*released);
+        } else if latest.is_none() && !cx.state.holds.would_change(hold) {
             return cx.shared.respond(caller, Response::Done);
         }
         let is_new = latest != Some(hold);
@@ -87,7 +106,8 @@ impl DecisionLeader {
         if *through > latest {
             unmet.get_or_insert((*through, cx.now));
         }
-        let is_due = unmet.is_some_and(|(_, since)| is_idle || cx.now - since >= PAUSE);
+        let is_urgent = is_idle || holds.iter().copied().any(is_release);
+        let is_due = unmet.is_some_and(|(_, since)| is_urgent || cx.now - since >= PAUSE);
         if !is_due && holds.is_empty() || cx.now < *quiet_until || !cx.replica.can_propose() {
             return;
         }
@@ -100,4 +120,8 @@ impl DecisionLeader {
             self.proposals.push(&Record::Watermark(*through), cost::VISIT);
         }
     }
+}
+
+fn is_release(hold: Hold) -> bool {
+    matches!(hold, Hold::Release { .. })
 }

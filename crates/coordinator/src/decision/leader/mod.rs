@@ -158,7 +158,7 @@ impl DecisionLeader {
             reopening: reopening::Reopening::default(),
             stamping: Stamping::new(state.newest),
             collector: collect::Collector::new(last_tick, &state.feeds, shared),
-            following: <_>::default(),
+            following: following::Following::new(state.newest),
             breaking: breaking::Breaking::new(&state.breaks),
             chores: Every::new(Duration::from_millis(20)),
         }

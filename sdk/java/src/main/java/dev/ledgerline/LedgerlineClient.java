@@ -130,15 +130,7 @@ public final class LedgerlineClient extends Reader implements AutoCloseable {
 
   /** Releases a pin, if there is one of that name. */
   public void unpin(String name) {
-    String whole = Texts.whole(name);
-    // A copy that is held up must not release a later pin.
-    blocking()
-        .await(
-            requests ->
-                requests
-                    .read(Optional.empty(), List.of())
-                    .thenCompose(
-                        now -> requests.pin(whole, Duration.ZERO, Optional.of(now.snapshot()))));
+    pinning(name, Duration.ZERO, Optional.empty());
   }
 
   /** Returns a reader at an earlier read's snapshot, or a commit's. It lasts for about a minute. */

@@ -113,7 +113,16 @@ final class Requests {
     ReadRequest.Builder request = ReadRequest.newBuilder();
     request.getPinBuilder().setName(Texts.whole(name)).setTtlS(seconds);
     snapshot.ifPresent(at -> request.setSnapshot(at.bits()));
-    return sendRead(request, List.of());
+    // A copy that is held up must not undo a later call.
+    return read(Optional.empty(), List.of())
+        .thenCompose(
+            now -> {
+              request.getPinBuilder().setBegan(now.snapshot().bits());
+              if (seconds == 0) {
+                request.setSnapshot(now.snapshot().bits());
+              }
+              return sendRead(request, List.of());
+            });
   }
 
   private CompletableFuture<Results> sendRead(ReadRequest.Builder request, List<Read<?>> reads) {
