@@ -104,10 +104,12 @@ fn halts_though_resumed(nodes: &[NodeId]) -> Result<()> {
     script.decide(C0, sale)?;
     script.run_for(ms(500));
 
+    // Nothing that they have sent each other outlasts their later lives.
+    nodes.iter().for_each(|&node| script.cluster.pause(node));
+    script.run_for(ms(10));
     let gone_back = script.now() - snapshot.now();
     for &node in nodes {
         snapshot.cluster.pause(node);
-        script.cluster.pause(node);
         std::mem::swap(script.cluster.host(node), snapshot.cluster.host(node));
     }
     for &node in nodes {
