@@ -43,3 +43,6 @@ Each of these runs gives the nodes the same input as one in which the clocks are
 Ids that the server makes also follow a majority's step, since it may be a correction.
 
 **Expected to fail:** `open::clocks::no_timer_is_early_though_all_restart_under_fast_clocks`.
+
+**Seen in a random run, and not explained.** On a draft of the fixes for resumed machines, `storm` 2000528 dated a sale 3.3 s early. One coordinator's clock had been stepped back by 36 hours, and another's was 4.4 s behind after its machine was resumed.
+The checker should have excused that, and [does when it is staged](../corrected-checks/firings-are-judged-by-the-moment.md).

@@ -38,6 +38,16 @@ impl Clocks {
         self.furthest(during, -1)
     }
 
+    /// The latest date that a majority showed together at some moment of that time, given the true one.
+    pub fn reached_ms(&self, during: RangeInclusive<Time>, date_ms: impl Fn(Time) -> i64) -> i64 {
+        let changes = self.errors.values().flatten().flat_map(|it| [it.0, it.0 + LINGERS]);
+        let mut starts = BTreeSet::from_iter(changes.filter(|at| during.contains(at)));
+        starts.insert(*during.start());
+        let ends = starts.iter().skip(1).chain([during.end()]);
+        let spans = starts.iter().zip(ends);
+        spans.map(|(&at, &end)| date_ms(end) + self.ahead_ms(at..=at)).fold(i64::MIN, i64::max)
+    }
+
     /// The furthest that any one clock had been ahead by then.
     pub fn most_ahead_ms(&self, by: Time) -> i64 {
         let voters = self.voters.iter().flatten();
@@ -52,7 +62,8 @@ impl Clocks {
             let worst = |&node| lately(node).map(|it| it * sign).max().unwrap_or(0);
             let mut errors = Vec::from_iter(voters.iter().map(worst));
             errors.sort_unstable();
-            errors[(errors.len() - 1) / 2]
+            // Exactly half excuse nothing, but nor do they make the true date a wrong one.
+            errors[(errors.len() - 1) / 2].max(errors[errors.len() / 2].min(0))
         };
         let moments = changes.chain([*during.start()]);
         let all = moments.flat_map(|at| self.voters.iter().map(move |it| of_a_majority(it, at)));

@@ -101,3 +101,19 @@ fn only_a_majority_that_was_far_enough_ahead_at_the_time_excuses_a_timer() {
     assert!(!may_have_fired(&[(0, 0, 60), (0, 101, 0), (1, 105, 60)], 70));
     assert!(!may_have_fired(&[(0, 0, 60), (1, 111, 60)], 70));
 }
+
+#[test]
+fn a_majority_that_was_put_right_before_it_showed_the_deadline_excuses_none() {
+    let spell = [(0, 101, 60), (1, 101, 60), (0, 102, 0), (1, 102, 0)];
+    assert!(may_have_fired(&spell, 61) && !may_have_fired(&spell, 70));
+}
+
+#[test]
+fn half_of_the_clocks_neither_excuse_a_wrong_date_nor_forbid_the_true_one() {
+    for error_ms in [60_000, -60_000] {
+        let (mut clocks, always) = (History::default().clocks, Time::ZERO..=Time::from_secs(9));
+        clocks.voters.insert(Vec::from([0, 1, 2, 3].map(NodeId)));
+        (0..2).for_each(|node| clocks.note(NodeId(node), Time::ZERO, error_ms));
+        assert_eq!([clocks.ahead_ms(always.clone()), clocks.behind_ms(always)], [0, 0]);
+    }
+}

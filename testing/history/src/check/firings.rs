@@ -135,7 +135,7 @@ pub(super) fn earliest_start_ms(
 }
 
 /// A timer fires or fails after every timestamp that anybody heard before its deadline. It may be early only
-/// by as much as a majority of the coordinators' clocks were ahead together while it was set.
+/// if, at some moment while it was set, a majority of the coordinators' clocks showed its deadline.
 pub fn check_none_is_early(terms: &Terms, history: &History) -> Result<()> {
     let heard = Vec::from_iter(history.calls.iter().filter_map(|call| {
         let (heard, response) = call.answer.as_ref()?;
@@ -157,7 +157,8 @@ pub fn check_none_is_early(terms: &Terms, history: &History) -> Result<()> {
                 earliest_start_ms(terms, history, id, set.at..=heard.min(by)) + after_ms
             }
         };
-        let early_ms = due_ms as i64 - terms.date_ms(by) - history.clocks.ahead_ms(set.at..=by);
+        let early_ms =
+            due_ms as i64 - history.clocks.reached_ms(set.at..=by, |at| terms.date_ms(at));
         ensure!(early_ms <= 0, "a timer was {early_ms} ms early: {transaction:?}");
     }
     Ok(())

@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 use ledgerline_model::{Answer, NodeId, Transaction};
+use ledgerline_sim::cluster::resumption::WallClock;
 use ledgerline_sim::{Setup, Shape, clients::ops, ms};
 
 use crate::dates::{check, commit, dates_of};
@@ -162,4 +163,18 @@ fn half_of_the_clocks_fire_timers_by_elapsed_time_if_they_start_far_ahead() -> R
     lapses_on_time(&mut script, 4 * HOUR_MS, |_| ())?;
     ensure!(!is_set(&mut script, "short")? && is_set(&mut script, "long")?);
     Ok(())
+}
+
+#[test]
+fn the_checker_counts_the_clock_of_a_resumed_machine_as_wrong() {
+    let mut script = Script::new();
+    step(&mut script, &[C2], -36 * HOUR_MS);
+    script.run_for(ms(4_400));
+    let resumed = script.now();
+    script.cluster.thaw(Script::new().cluster.freeze(C1), WallClock::Behind);
+    script.run_for(ms(100));
+    let mut clocks = script.cluster.clock_errors.clone();
+    clocks.voters.insert(ALL.into());
+    let behind_ms = [resumed - ms(1), script.now()].map(|until| clocks.behind_ms(ms(0)..=until));
+    assert_eq!(behind_ms, [0, 4_400]);
 }
