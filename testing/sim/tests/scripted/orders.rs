@@ -1,10 +1,14 @@
 //! An order to the catalog acts at most once, in time, and never after one that takes it back.
 
+use std::{cell::Cell, rc::Rc};
+
 use anyhow::{Result, bail, ensure};
+use ledgerline_follow::Replicas;
 use ledgerline_model::{AppId, NodeId, Timestamp, Topology, status::Work};
 use ledgerline_protocol::lending::{Follow, Hold};
-use ledgerline_protocol::{PinOrder, Request, RequestId, Response, Tuning};
-use ledgerline_sim::cluster::page_cache::PageCache;
+use ledgerline_protocol::{PinOrder, ReadPlan, Request, RequestId, Response, Tuning};
+use ledgerline_sim::cluster::{network::Weather, page_cache::PageCache};
+use ledgerline_sim::readers::World;
 use ledgerline_sim::{Dice, Setup, Shape, healing::removal, ms};
 
 use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
@@ -244,5 +248,82 @@ fn an_archivers_late_hold_does_not_undo_its_release() -> Result<()> {
         ensure!(follow(&mut script, afresh, hold), "a new archiver has no hold");
         script.finish()?;
     }
+    Ok(())
+}
+
+const BAD_WEATHER: Weather = Weather { lost: 20, repeated: 300, delayed: 100 };
+
+/// Any earlier call may arrive once more, at any coordinator.
+async fn pin_and_release_at_random(world: World) -> Result<()> {
+    let insist = async |request: Request| loop {
+        match world.call(world.any_coordinator(), request.clone()).await {
+            Some(Response::Read(response)) => return Ok(response.snapshot),
+            Some(Response::Rejected(rejection)) => bail!(rejection),
+            _ => world.sleep(ms(50)).await,
+        }
+    };
+    let (mut held, mut calls) = (None, Vec::new());
+    for _ in 0..40 {
+        let ttl_s = world.roll(|dice| dice.pick(&[0, 3_600, 3_600]));
+        let Request::Pin(order) = pinning(ttl_s) else { bail!(LOST_TRACK) };
+        let began = insist(Request::Read(ReadPlan::default())).await?;
+        calls.push(Request::PinBegun(order, began));
+        let answer = insist(calls[calls.len() - 1].clone()).await?;
+        let is_right = ttl_s == 0 || held.map_or(answer > began, |it| it == answer);
+        ensure!(is_right, "a pin of {held:?} is at {answer}, after a call that began at {began}");
+        held = (ttl_s > 0).then_some(answer);
+        let copy = calls[world.roll(|dice| dice.usize(..calls.len()))].clone();
+        world.call(world.any_coordinator(), copy).await;
+    }
+    Ok(())
+}
+
+#[test]
+fn pins_follow_their_calls_while_orders_are_delayed_and_repeated_and_leaders_crash() -> Result<()> {
+    for seed in 0..20 {
+        let (mut script, mut dice) = (Script::new(), Dice::new(seed));
+        script.run_for(dice.span(ms(100), ms(1_000)));
+        script.cluster.network.weather = BAD_WEATHER;
+        let (world, verdict) = (script.tasks().world.clone(), Rc::new(Cell::new(None)));
+        let slot = verdict.clone();
+        script.tasks().spawn(async move { slot.set(Some(pin_and_release_at_random(world).await)) });
+        loop {
+            let node = dice.pick(&[C0, C1, C2]);
+            script.cluster.crash(node);
+            script.cluster.start(node);
+            script.run_for(dice.span(ms(500), ms(5_000)));
+            match verdict.take() {
+                Some(verdict) => break verdict?,
+                None => ensure!(script.now() < ms(600_000), "the calls have not ended"),
+            }
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_cancellation_stands_while_orders_are_delayed_and_repeated_and_leaders_crash() -> Result<()> {
+    let mut cancelled = 0;
+    for seed in 0..20 {
+        let (mut script, mut dice) = (with_a_spare(), Dice::new(seed));
+        script.run_for(dice.span(ms(100), ms(1_000)));
+        script.cluster.network.weather = BAD_WEATHER;
+        let step = dice.pick(&["Stamp {", "Aged("]);
+        script.hold(move |(from, _), sent| {
+            from == C1 && (sent.contains(step) || sent.contains("Detour"))
+        });
+        ensure!(!remove(&mut script, C1, false, 60_000), LOST_TRACK);
+        if remove(&mut script, C2, true, 60_000) {
+            cancelled += 1;
+            let node = dice.pick(&[C0, C0, C2]);
+            script.cluster.crash(node);
+            script.cluster.start(node);
+            let until = script.now() + ms(6_000);
+            while script.cluster.run_until(until).is_some() {}
+            script.cluster.network.weather = Weather::default();
+            stays_after_the_release(script)?;
+        }
+    }
+    ensure!(cancelled >= 10, LOST_TRACK);
     Ok(())
 }
