@@ -68,10 +68,11 @@ impl Point {
         // From the newest back, so that no damage to older files can stand in the way.
         let (mut reaches, mut chain_end) = (Vec::new(), None);
         let newest_base = numbers.last().copied().unwrap_or_default();
-        let mut catalog_losses = Vec::new();
+        let (mut catalog_losses, mut catalog_indexes) = (Vec::new(), Vec::new());
         while let Some(number) = numbers.pop() {
             let base = archive.base(number).await?;
             let own_losses = base.losses.ids_of(Topology::CATALOG);
+            catalog_indexes.push((number, base.chain, base.catalog()?.index));
             catalog_losses.push((number, own_losses.clone()));
             let Base { chain, segment, earliest, .. } = base;
             if segment >= end {
@@ -81,7 +82,14 @@ impl Point {
                 Some((known, latest)) if known == chain => latest,
                 _ => {
                     let next = archive.search(segment + 1..end, |it| it.chain != chain).await?;
-                    archive.summary(next - 1).await?.resolved
+                    let Summary { resolved, cursors, .. } = archive.summary(next - 1).await?;
+                    // Before cluster version 15 a base records no loss, but shows that the catalog's log has gone back.
+                    let reached =
+                        cursors.iter().find(|it| it.0 == Topology::CATALOG).map(|it| it.1.index);
+                    let gone_back =
+                        catalog_indexes.iter().rfind(|it| it.1 > chain && Some(it.2) < reached);
+                    catalog_losses.retain(|it| gone_back.is_none_or(|first| it.0 < first.0));
+                    resolved
                 }
             };
             chain_end = Some((chain, latest));

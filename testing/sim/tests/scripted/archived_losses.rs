@@ -186,7 +186,17 @@ fn a_restore_tells_which_undone_commits_follow_a_shards_loss() -> Result<()> {
 
 #[test]
 fn an_instant_before_the_catalogs_loss_has_its_own_dates_and_the_latest_tokens() -> Result<()> {
-    let (mut script, shelf) = Script::with_a_shelf();
+    keeps_its_dates_after_the_catalogs_loss(Script::new())
+}
+
+#[test]
+fn so_it_has_though_the_bases_record_no_losses() -> Result<()> {
+    let setup = Setup::steady(Shape::default()).with_first_version(ClusterVersion::BACKFILL);
+    keeps_its_dates_after_the_catalogs_loss(Script::with(setup))
+}
+
+fn keeps_its_dates_after_the_catalogs_loss(mut script: Script) -> Result<()> {
+    let shelf = Shelf::new(script.tasks().world.clone());
     script.archive_to(&shelf)?;
     script.run_for(ms(3_000));
     let sale = script.sale_of("1")?;
