@@ -38,9 +38,9 @@ There a shard could be its own timers' registrar, and so refund a paid cart in a
 To move the registrar would have dropped what the old rows knew. A plan that was made without the second one is marked, and is planned again as at the first upgrade. Otherwise a name that is set again through a gateway with an old layout would count as ended.
 It costs such clusters one more shard and one more row for each timer. The tests are `open::trust::a_store_that_is_its_own_registrar_cannot_fire_a_cancelled_timer_in_another` and the one after it.
 
-## Still open
+## Timers without a row
 
-A liar can accept the cancellation of a timer that has fired, if that timer never had a row.
+A liar could accept the cancellation of a timer that has fired, if that timer never had a row.
 
 To the registrar, that firing looks exactly like one of a timer that the liar has invented. So whatever it notes for the one, it notes for any number of the others.
 
@@ -49,5 +49,13 @@ To the registrar, that firing looks exactly like one of a timer that the liar ha
 | Write a row for every firing | A liar fills an honest ledger's disk. |
 | The same, up to a quota | All the timers of one partition share a registrar's, so a quota that bounds a liar also stops honest carts from lapsing. |
 | Write it only if the timer has pledges in another store | It bounds the rows, and covers carts that move money. It needs a new operation, and misses a timer that touches only its own store, or fires before the upgrade is finished. Not built. |
+| **Bounded lists of the names that have fired** | Chosen, from cluster version 17. Each of a registrar's 256 partitions has 1,024 lists of up to 512 short hashes. A name without a row cannot be cancelled if it is listed, or its list is full. No firing is ever refused. |
+
+**Cost.** A liar can take 1.3 GB of an honest store, by 134 million firings. Once a list is full, by lies or by half a million unregistered timers of one partition, its other unregistered carts cannot be paid for, and lapse.
+The test is `open::trust::an_unregistered_cart_that_lapses_once_firings_are_noted_cannot_be_paid_for_and_another_can`.
+
+## Still open
+
+The same, for a timer without a row that fired before cluster version 17. That firing left nothing under its name in any honest store, and neither has a timer that is still pending. So to refuse the one payment is to refuse the other.
 
 **Expected to fail:** `open::trust::a_store_cannot_have_a_lapsed_cart_paid_for_though_its_timer_was_never_registered`.

@@ -12,6 +12,8 @@ pub enum Event {
     Cancelled,
     /// The same, and also if that is another timer than this.
     Fired(Seal),
+    /// The same, but a timer that was never registered cannot be cancelled afterwards either.
+    FiredAndNoted(Seal),
 }
 
 /// The first 128 bits of the SHA-256 of all that a timer is.

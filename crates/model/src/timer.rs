@@ -97,7 +97,9 @@ impl Operation for Op {
             Change::Register(name, event) => match event {
                 Event::Set(seal) => content.add("timer.is_set").bytes(&seal.0),
                 Event::Cancelled => content.add("timer.is_cancelled"),
-                Event::Fired(seal) => content.add("timer.is_fired").bytes(&seal.0),
+                Event::Fired(seal) | Event::FiredAndNoted(seal) => {
+                    content.add("timer.is_fired").bytes(&seal.0)
+                }
             }
             .bytes(&name.0),
         };

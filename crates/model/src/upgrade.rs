@@ -62,6 +62,8 @@ impl ClusterVersion {
     pub const CLOCK_ERRORS: Self = Self(17);
     /// The catalog logs cancellations and orders about pins, and the latter may say when their calls began.
     pub const PRECEDENTS: Self = Self(17);
+    /// A registrar [notes](crate::timer::Event::FiredAndNoted) the firing of a timer that it has no row for.
+    pub const NOTED_FIRINGS: Self = Self(17);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
     pub const NEWEST: Self = Self(17);

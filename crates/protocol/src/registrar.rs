@@ -62,9 +62,11 @@ pub(crate) fn registrations(topology: &Topology, op: &Op) -> impl Iterator<Item 
 fn registration(topology: &Topology, op: &Op) -> Option<Op> {
     let Action::Timer(timer::Op { partition, key, change }) = &op.action else { return None };
     let ends = topology.layout().versions.active >= ClusterVersion::REGISTRARS;
+    let notes = topology.layout().versions.active >= ClusterVersion::NOTED_FIRINGS;
     let event = match *change {
         Change::Set { seal, .. } if registers_settings(topology) => Event::Set(seal),
         Change::Cancel if ends => Event::Cancelled,
+        Change::Fire(seal) if notes => Event::FiredAndNoted(seal),
         Change::Fire(seal) if ends => Event::Fired(seal),
         _ => return None,
     };

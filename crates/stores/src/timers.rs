@@ -5,6 +5,7 @@
 //!
 //! Its registrar has a third, with its seal. That is emptied when it ends, and never deleted: a name without a
 //! row may be that of a timer from before there were registrars, or from before a restore changed its registrar.
+//! When such a timer fires, its name goes on one of a fixed number of lists.
 
 use ledgerline_model::timer::{self, Change, Event, Seal, State};
 use ledgerline_model::{Action, Answer, Query, Reason, TxnId, Versioned, export};
@@ -18,6 +19,12 @@ pub struct WithTimers<S>(pub S);
 const TIMER: &[u8] = b"t";
 const PLEDGE: &[u8] = b"p";
 const REGISTRATION: &[u8] = b"r";
+const FIRED: &[u8] = b"f";
+
+/// Of the names of unregistered timers that have fired, in each of a registrar's partitions. A full list counts as
+/// having every name. They are bounded, or a shard could fill this one's disk by inventing timers that touch only itself.
+const FIRED_LISTS: u64 = 1_024;
+const FIRED_NAMES: usize = 512;
 
 #[derive(Serialize, Deserialize)]
 struct Row {
@@ -125,20 +132,33 @@ fn prepare(op: &timer::Op, set_by: (TxnId, u16), draft: &mut Draft) -> Result<()
             let signed = Timer::with_setter(timer.to_vec(), Some(app));
             draft.write(&place, Some(Value::Blob(signed.into())))
         }
-        Change::Register(name, event) => {
-            register(&Key::hidden(partition, REGISTRATION).then(&name.0), event, draft)
-        }
+        Change::Register(name, event) => register(partition, name, event, draft),
     }
 }
 
-fn register(key: &Key, event: Event, draft: &mut Draft) -> Result<(), Stop> {
+fn register(partition: &str, name: Seal, event: Event, draft: &mut Draft) -> Result<(), Stop> {
+    let key = &Key::hidden(partition, REGISTRATION).then(&name.0);
     if let Event::Set(seal) = event {
         return draft.write(key, encode(&Some(seal)));
     }
     match (event, draft.get(key)?.map(|it| decode::<Option<Seal>>(&it.value))) {
-        // Or a shard could fill this one's disk, by inventing timers that touch only itself.
         (Event::Fired(_), None) => return Ok(()),
-        (Event::Fired(seal), Some(current)) => require(current == Some(seal))?,
+        (Event::FiredAndNoted(_) | Event::Cancelled, None) => {
+            let name = u128::from_le_bytes(name.0);
+            let (number, short) = ((name >> 64) as u64 % FIRED_LISTS, name as u64);
+            let list = Key::hidden(partition, FIRED).then(&number.to_be_bytes());
+            let mut names: Vec<u64> =
+                draft.get(&list)?.map_or_else(Vec::new, |it| decode(&it.value));
+            let is_listed = names.len() == FIRED_NAMES || names.contains(&short);
+            if event != Event::Cancelled {
+                names.extend((!is_listed).then_some(short));
+                return draft.write(&list, encode(&names));
+            }
+            require(!is_listed)?;
+        }
+        (Event::Fired(seal) | Event::FiredAndNoted(seal), Some(current)) => {
+            require(current == Some(seal))?
+        }
         (_, row) => require(row != Some(None))?,
     }
     draft.write(key, encode(&None::<Seal>))

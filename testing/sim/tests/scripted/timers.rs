@@ -510,7 +510,10 @@ impl Script {
     }
 
     pub fn finish_the_upgrade(&mut self) -> Result<()> {
-        let required = ClusterVersion::REGISTRARS;
+        self.upgrade_the_coordinators_to(ClusterVersion::REGISTRARS)
+    }
+
+    pub fn upgrade_the_coordinators_to(&mut self, required: ClusterVersion) -> Result<()> {
         for active in [ClusterVersion::FIRST, required] {
             let versions = Versions { required, active };
             self.cluster.ask(C0, protocol::Request::Reshape(Change::Upgrade(versions).into()));

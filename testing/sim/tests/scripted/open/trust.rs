@@ -62,6 +62,23 @@ fn a_name_that_is_set_again_by_a_plan_from_before_the_second_store_can_be_cancel
     script.commit(C2, cancel()).unwrap();
 }
 
+#[test]
+fn an_unregistered_cart_that_lapses_once_firings_are_noted_cannot_be_paid_for_and_another_can() {
+    let setup = Setup::steady(Shape::default()).with_first_version(ClusterVersion::FIRST);
+    let mut script = Script::with(setup);
+    script.commit(C2, vec![ops::open("ann", true), ops::open("gala", false)]).unwrap();
+    for (key, after_ms) in [("cart", 2_000), ("another", 600_000)] {
+        script.commit(C2, vec![ops::set_timer("ann", key, after_ms, vec![], key)]).unwrap();
+    }
+    script.upgrade_the_coordinators_to(ClusterVersion::NOTED_FIRINGS).unwrap();
+    script.run_for(ms(3_000));
+    let payment = |key| vec![ops::cancel_timer("ann", key), ops::transfer("ann", "gala", 30, None)];
+    let lies = with_false_votes(&mut script, |it| _ = it.begin(C2, payment("cart"))).unwrap();
+    assert!(lies > 0, "{LOST_TRACK}");
+    assert!(balance(&mut script, "gala") == Some(0), "a cart that had lapsed has been paid for");
+    script.commit(C2, payment("another")).unwrap();
+}
+
 // Known issue: lying-store-fires-a-cancelled-timer
 #[test]
 #[should_panic(expected = "a cart that had lapsed has been paid for")]
