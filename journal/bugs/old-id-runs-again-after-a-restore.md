@@ -6,7 +6,16 @@
 
 **Cause.** Only its date says whether an id is from before the restore, and that may be three hours ahead.
 
-**Why the restored cluster cannot tell.** Assume that callers may make their own ids, that a cluster commits one at once though it is up to three hours ahead, and that no commit waits for the archive. Take an id dated a minute after the restore, which arrives then. In one history a fast clock made it, and it committed after the archive's end. In the other a right clock has just made it. The archive and the request are the same bytes in both. So to refuse the first is to refuse every such sale for three hours. Nobody else has tried to refute this.
+**Why the restored cluster cannot tell.** Assume that callers may make their own ids, that a cluster commits one at once though it is up to three hours ahead, and that no commit waits for the archive. Take an id dated a minute after the restore, which arrives then. In one history a fast clock made it, and it committed after the archive's end. In the other a right clock has just made it. The archive and the request are the same bytes in both. So to refuse the first is to refuse every such sale for three hours.
+
+A later attempt to refute this, by argument, failed:
+
+| idea | why it fails |
+|---|---|
+| The archive records how far ahead ids have been | The first fast id may come after its end. |
+| The old cluster takes a fast id only under a lease that the archive has | It drops the second assumption for the first such id, and for all of them beside a backup that has ended. |
+| The restored cluster refuses those three hours, and dates its own ids beyond them | Callers' ids are still refused, and timers, which count from an id's date, would be three hours late. |
+| The restored cluster asks the old one | It is usually gone. |
 
 The restored stores have the purchase once, and its seat is checked again. Only what the application did on the first answer, such as sending a ticket, can happen twice.
 

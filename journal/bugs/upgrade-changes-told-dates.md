@@ -10,6 +10,8 @@ If it was under this build, their `time` is null, but 372662da gives them an ear
 **Cause.** 372662da logged nothing when it lost the date, and reads this build's mark for that as a date.
 
 **Why it is open.** The true dates were never recorded, and the released build cannot be changed. The calendar drops idle seconds, so such a gap looks like one busy second and then a quiet time. To refuse every gap,
-as the archive does, would refuse all quiet times. Refusing only those from before the upgrade needs a record of where that was, and has not been tried.
+as the archive does, would refuse all quiet times.
+Refusing only those from before the upgrade does no better. The script shows why: its control, a quiet spell under right clocks, leaves two marks with timestamps between them, exactly as its outage does.
+It demands that the first keeps its answer, and that the second loses it, and no rule on the marks can do both. To refuse both would also take the date from each entry that a quiet spell followed, which in a small shop is nearly every one.
 
 **Expected to fail:** `calendar::tests::a_second_in_a_gap_that_an_earlier_build_left_is_not_placed`. [`upgrade-changes-told-dates.py`](../../testing/defects/upgrade-changes-told-dates.py) shows both cases, but needs a binary of 372662da in `$LEDGERLINE_RELEASED`, so CI does not run it.
