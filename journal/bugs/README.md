@@ -277,6 +277,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [one-slow-clock-lapses-a-cart-early](one-slow-clock-lapses-a-cart-early.md): One slow clock made a cart lapse early
 - [outage-backdates-new-ids](outage-backdates-new-ids.md): An outage shortened the carts that were set after it
 - [overtaken-pong-hides-a-cut](overtaken-pong-hides-a-cut.md): An overtaken pong hid a cut
+- [page-waits-for-a-key-beyond-its-limit](page-waits-for-a-key-beyond-its-limit.md): A page waits for a key beyond its limit
 - [parked-addition-starves-a-large-order](parked-addition-starves-a-large-order.md): A parked addition let small orders starve a large one
 - [parked-payment-is-applied-twice](parked-payment-is-applied-twice.md): A parked payment was applied twice
 - [pause-misdates-a-sale](pause-misdates-a-sale.md): A sale at the end of a pause was dated at its beginning

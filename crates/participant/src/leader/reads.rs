@@ -121,7 +121,12 @@ impl Leader {
         if let Some(&ticket) = self.reads.senders.get(&sender) {
             probe!("a read is sent again while it is under way");
             let read = self.reads.remove(ticket).expect("it is indexed");
-            self.reads.insert(Read { deadline, via: from, ..read });
+            let mut read = Read { deadline, via: from, ..read };
+            if matches!(read.state, State::Blocked(_)) && read.inner.lose_patience() {
+                self.keep_read(read, State::Queued(cx.now), cx);
+            } else {
+                self.reads.insert(read);
+            }
             return Ok(());
         }
         work::charge(BYTE_WORK * encoded.len() as Work);

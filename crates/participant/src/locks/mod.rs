@@ -25,7 +25,7 @@ const GLANCE_WORK: Work = 20;
 
 /// A reader looks at this many of a span's locks at a time, and waits for the one that is likely to
 /// be decided last. More would make each look dearer, and fewer would make for more waits.
-const LOCKS_AT_A_TIME: usize = 256;
+pub const LOCKS_AT_A_TIME: usize = 256;
 
 /// A branch's or a read's number in the order of arrival.
 pub type Ticket = u64;

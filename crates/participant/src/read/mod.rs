@@ -10,19 +10,19 @@ pub mod pages;
 pub mod query;
 mod store_scan;
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use ledgerline_model::{Limits, Query, StoreKind, Timestamp};
 use ledgerline_protocol::work::{self, Work};
 use ledgerline_protocol::{ReadFailure, Readings, codec, probe};
 use ledgerline_storage::{Fault, Miss};
 
-use crate::locks::{Locks, Ticket};
+use crate::locks::{LOCKS_AT_A_TIME, Locks, Ticket};
 use crate::mvcc::view::{Tally, View};
 use crate::read::pages::{Page, RecentPages};
 use crate::read::query::Comparison;
 use crate::read::store_scan::StorePage;
-use crate::{Key, Selection, Stop};
+use crate::{Key, Selection, Span, Stop};
 
 /// A read that misses the cache looks so far ahead. Guessed: so many misses take about a slice.
 const QUERIES_AHEAD: usize = 16;
@@ -39,6 +39,10 @@ pub struct SnapshotRead {
     settled: usize,
     /// If the next query is a scan, its keys before this one are settled too.
     settled_until: Option<Key>,
+    /// Its scans are tried without waiting, since their pages may end before the keys that are held.
+    is_impatient: bool,
+    /// For each that counts as settled only so, by its index, the first unsettled key in its direction.
+    barriers: BTreeMap<usize, Key>,
     answered: usize,
     answering: Option<Comparison>,
     exporting: Option<Box<StorePage>>,
@@ -49,7 +53,7 @@ pub struct SnapshotRead {
     answers: Vec<u8>,
     is_stale: bool,
     tally: Tally,
-    /// A page of a whole store that is read again counts only once.
+    /// A page that is read again counts only once.
     tally_before_page: Tally,
     returned_bytes: usize,
 }
@@ -77,6 +81,8 @@ impl SnapshotRead {
             now,
             settled: 0,
             settled_until: None,
+            is_impatient: false,
+            barriers: BTreeMap::new(),
             answered: 0,
             answering: None,
             exporting: None,
@@ -114,6 +120,13 @@ impl SnapshotRead {
             Err(Stop::Fault(fault)) => Err(fault),
             Err(Stop::Refused(_) | Stop::Blocked) => unreachable!("only operations stop so"),
         }
+    }
+
+    /// For a read that has waited long. Most waits are shorter than a page that is read in vain.
+    /// Returns whether it has something to try.
+    pub fn lose_patience(&mut self) -> bool {
+        self.is_impatient = self.queries.get(self.settled).is_some_and(|it| it.as_scan().is_some());
+        self.is_impatient
     }
 
     /// The partition of the query that it has got to.
@@ -154,7 +167,12 @@ impl SnapshotRead {
             let from = self.settled_until.as_ref();
             let (blocker, rest) = match query {
                 Query::Store(_) => (locks.last_of_all_owners_before(self.snapshot), None),
-                query => locks.last_owner_before(self.now, &view.setup.store.span(query), from),
+                query => match view.setup.store.span(query) {
+                    Span::From(start, end) if self.is_impatient => {
+                        (None, self.find_barrier(&start, end.as_deref(), locks))
+                    }
+                    span => locks.last_owner_before(self.now, &span, from),
+                },
             };
             if let Some(owner) = blocker {
                 return Ok(Some(owner.ticket));
@@ -164,6 +182,22 @@ impl SnapshotRead {
             view.pause_if_due()?;
         }
         Ok(None)
+    }
+
+    /// Looks at some of the next scan's locks, and returns the key at which to go on.
+    fn find_barrier(&mut self, start: &Key, end: Option<&[u8]>, locks: &Locks) -> Option<Key> {
+        let is_reversed = self.queries[self.settled].as_scan().is_some_and(|it| it.reverse);
+        let from = self.settled_until.as_ref().unwrap_or(start);
+        let mut all = locks.changers_from(from, end);
+        let some = all.by_ref().take(LOCKS_AT_A_TIME);
+        let mut held = some.filter(|(_, it)| it.last_owner_before(self.now).is_some());
+        if let Some((key, _)) = if is_reversed { held.last() } else { held.next() } {
+            self.barriers.insert(self.settled, key.clone());
+            if !is_reversed {
+                return None;
+            }
+        }
+        all.next().map(|(key, _)| key.clone())
     }
 
     fn answer(
@@ -213,11 +247,26 @@ impl SnapshotRead {
         Ok(Progress::Done(Ok(Readings { answers, stale: self.is_stale, has_entries })))
     }
 
+    /// Drops a page that may depend on an unsettled key.
+    fn wait_after_all(&mut self) -> Stop {
+        (self.answering, self.tally) = (None, self.tally_before_page);
+        (self.settled, self.settled_until, self.is_impatient) = (self.answered, None, false);
+        self.barriers.clear();
+        Stop::Paused
+    }
+
     /// Encodes the answer to a query of one partition, and returns what its rows count as.
     fn answer_next(&mut self, view: &mut View, pages: &mut RecentPages) -> Result<usize, Stop> {
         let (query, snapshot) = (&self.queries[self.answered], self.snapshot);
         let is_first_slice = self.answering.is_none();
-        if is_first_slice && let Some(page) = pages.find(query, snapshot) {
+        let barrier = self.barriers.get(&self.answered);
+        if is_first_slice {
+            self.tally_before_page = self.tally;
+        }
+        if is_first_slice
+            && barrier.is_none()
+            && let Some(page) = pages.find(query, snapshot)
+        {
             probe!("a scan is answered with a recent page");
             self.tally.add(page.examined_bytes)?;
             self.answers.extend_from_slice(&page.answer);
@@ -226,8 +275,15 @@ impl SnapshotRead {
         let (start, examined_before) = (self.answers.len(), self.tally.examined_bytes());
         let begin = || Comparison::new(view.setup.store, query, snapshot);
         let comparison = self.answering.get_or_insert_with(begin);
-        comparison.answer(view, &mut self.tally)?;
-        self.is_stale = self.is_stale || comparison.has_changed(query, self.now, view)?;
+        match comparison.answer(view, &mut self.tally) {
+            Err(Stop::TooLarge) if barrier.is_some() => return Err(self.wait_after_all()),
+            result => result?,
+        };
+        let is_stale = self.is_stale || comparison.has_changed(query, self.now, view)?;
+        if barrier.is_some_and(|key| !comparison.stops_short_of(key)) {
+            return Err(self.wait_after_all());
+        }
+        self.is_stale = is_stale;
         codec::encode_into(comparison.answer(view, &mut self.tally)?, &mut self.answers);
 
         let returned_bytes = comparison.returned_bytes();

@@ -96,6 +96,15 @@ impl Comparison {
             .map(|it| it.ended_at.as_ref().filter(|_| !it.is_reversed()))
     }
 
+    /// Whether both answers are pages that end before they come to this key.
+    pub fn stops_short_of(&self, key: &Key) -> bool {
+        std::iter::once(&self.earlier).chain(&self.later).all(|it| {
+            it.ended_at
+                .as_ref()
+                .is_some_and(|end| if it.is_reversed() { key < end } else { end < key })
+        })
+    }
+
     /// What the rows in the answer count as.
     pub fn returned_bytes(&self) -> usize {
         self.earlier.returned_bytes

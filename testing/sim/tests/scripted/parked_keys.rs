@@ -2,7 +2,9 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_history::Ask;
-use ledgerline_model::{Basis, Outcome, Query, Read, ReadRequest, Scan, Transaction, kv};
+use ledgerline_model::{
+    Basis, Outcome, Query, Read, ReadRequest, Scan, StoreKind, Transaction, kv,
+};
 use ledgerline_protocol::Response;
 use ledgerline_sim::{clients::ops, ms};
 
@@ -49,6 +51,24 @@ fn a_scan_holds_no_key_and_waits_for_none_beyond_its_end() -> Result<()> {
         script.look_at_row("A")?;
         ensure!(script.look_at_row("B").is_err(), "a scan misses the sale");
         script.change_the_leader_of_seats()?;
+    }
+    script.finish()
+}
+
+#[test]
+fn a_page_waits_only_for_the_keys_that_it_depends_on() -> Result<()> {
+    let mut script = Script::with_two_decision_groups();
+    let seats = ["1", "2", "3", "5", "6", "7"].map(|it| ops::take("block", it, "ann"));
+    script.commit(C0, seats.into())?;
+    let sale = script.led_by(C2, vec![ops::take("block", "4", "bob")]);
+    script.leave_in_doubt(sale)?;
+    for (reverse, limit) in [false, true].into_iter().flat_map(|it| [2, 3, 4].map(|n| (it, n))) {
+        let scan = Scan { reverse, ..Scan::new(StoreKind::Kv, "block".into(), None, limit) };
+        let reads = vec![ops::get("block", "1"), ops::read(scan.into()), ops::get("block", "7")];
+        let told = script.call(C0, Ask::Read(ReadRequest { snapshot: None, reads }), ms(2_000));
+        // A full page looks at one more row.
+        let is_answered = matches!(told, Some(Response::Read(_)));
+        ensure!(is_answered == (limit == 2), "{limit} rows, with reverse={reverse}, got {told:?}");
     }
     script.finish()
 }
