@@ -29,9 +29,9 @@ pub struct Checkpoints {
     /// What the owner needed as of the latest. A merge must drop no more than that.
     retention: Retention,
     taking: Option<Taking>,
-    /// Waiting for their record to be synced.
+    /// Waiting for their record to be sealed.
     recorded: VecDeque<Recorded>,
-    /// Synced, and waiting for their obsolete runs to be removed.
+    /// Sealed, and waiting for their obsolete runs to be removed.
     released: Vec<Recorded>,
     is_cleaning_up: bool,
     /// The frame that records the checkpoint which last closed a gap between the table and the log.
@@ -471,10 +471,10 @@ impl Replica {
         }
     }
 
-    /// Frees what only older checkpoints needed.
+    /// Frees what only older checkpoints needed. Until the seal, one lost write would bring those back.
     pub(super) fn release_checkpointed(&mut self) {
-        let synced = self.log.synced_frame();
-        while let Some(done) = self.checkpoints.recorded.pop_front_if(|next| next.frame <= synced) {
+        let sealed = self.log.sealed_frame();
+        while let Some(done) = self.checkpoints.recorded.pop_front_if(|next| next.frame <= sealed) {
             self.log.release_before(done.first_frame);
             self.archiving.note_checkpoint(self.me, done.index);
             self.checkpoints.released.push(done);

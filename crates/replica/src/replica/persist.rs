@@ -201,7 +201,9 @@ impl Replica {
             || self.persistence.needed_frame == self.log.open_frame()
             || self.persistence.courtesy_frame >= self.log.open_frame()
             || self.are_marks_due();
-        if !has_news && self.persistence.needed_frame <= self.log.sealed_frame() {
+        let needs_seal = self.persistence.needed_frame > self.log.sealed_frame()
+            || self.checkpoints.is_recording();
+        if !has_news && !needs_seal {
             return;
         }
         if self.tenures != Tenures::default() {

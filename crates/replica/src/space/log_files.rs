@@ -43,7 +43,7 @@ impl Rewriting {
     }
 
     pub fn awaits_sync(&self, log: &Log) -> bool {
-        self.moved_frame > log.synced_frame()
+        self.moved_frame > log.sealed_frame()
     }
 
     /// Returns how much of the waste could be saved, to judge by the last time.

@@ -115,9 +115,9 @@ impl Log {
         self.retired.len() > before
     }
 
-    /// A job that removes the files of retired segments, once the newest frame no longer counts them.
+    /// A job that removes the files of retired segments, once a sealed frame no longer counts them.
     pub fn remove_retired(&mut self) -> Option<Job<io::Result<()>>> {
-        let due = Vec::from_iter(self.retired.extract_if(.., |(_, frame)| *frame <= self.synced));
+        let due = Vec::from_iter(self.retired.extract_if(.., |(_, frame)| *frame <= self.sealed));
         let disk = (!due.is_empty()).then(|| self.disk.clone())?;
         Some(Job::new(Lane::Cleanup, move || {
             let remove = |(it, _): (Segment, _)| disk.remove_if_there(&Segment::file_name(it.name));

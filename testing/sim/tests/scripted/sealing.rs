@@ -5,7 +5,7 @@ use ledgerline_history::Ask;
 use ledgerline_model::{GroupId, NodeId, Outcome, layout::ClusterVersion};
 use ledgerline_protocol::{Admin, Response};
 use ledgerline_sim::{Setup, Shape, clients::ops, cluster::Doubt, ms};
-use ledgerline_storage::PAGE_BYTES;
+use ledgerline_storage::{Lane, PAGE_BYTES};
 
 use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
 
@@ -112,4 +112,29 @@ fn damage_to_a_frame_and_its_seal_needs_a_word_of_its_own() -> Result<()> {
     ensure!(matches!(response, Some(Response::Rejected(_))), "it said {response:?}");
     ensure!(script.cluster.replica(C1, DECISIONS).is_some_and(|it| it.is_torn()), "{LOST_TRACK}");
     Ok(())
+}
+
+#[test]
+fn a_table_outlasts_the_last_write_at_the_moment_that_a_merges_inputs_go() -> Result<()> {
+    let mut setup = Setup::steady(Shape::default());
+    (setup.tuning.checkpoint_table_bytes, setup.tuning.merge_runs) = (4 << 10, 2);
+    setup.tuning.segment_bytes = 4 << 20;
+    let (mut script, node) = (Script::with(setup), SEATS[1]);
+    script.cluster.stall(node, &[Lane::Merge]);
+    for seat in 0..40 {
+        script.commit(C0, vec![ops::take("block", &seat.to_string(), &"sold".repeat(500))])?;
+    }
+    script.run_for(ms(1_000));
+    let inputs = script.contents(node, "run-");
+    script.cluster.stall(node, &[]);
+    script.until(script.now() + ms(1_000), "a run is removed", |it| {
+        !inputs.is_subset(&it.contents(node, "run-"))
+    })?;
+    let (seats, mut files) = (script.group_of(node), script.seats_directory(node));
+    files.erase_end_of_log();
+    script.cluster.cut_power(node);
+    script.cluster.swap_files(node, seats, files);
+    script.cluster.start(node);
+    ensure!(script.storage(node)?.table_disk_bytes > 0, "the start found no table");
+    script.finish()
 }
