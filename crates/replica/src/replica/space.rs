@@ -161,6 +161,9 @@ impl Replica {
         let Ok(space) = self.disk.space() else { return };
         let (group, was_short) = (&self.group.name, self.room.is_short());
         self.room.note_space(space);
+        if self.raft.leader().is_some() && !self.is_group_refusing() && !self.room.is_short() {
+            self.room.forget_deletes();
+        }
         let is_copying = self.is_copying();
         let has_lent_runs = !is_copying && self.uploads.offered_below() > 0;
         self.room.note_table(

@@ -118,6 +118,11 @@ impl DiskSpace {
         fits
     }
 
+    /// The group takes writes again, so its reserves are whole.
+    pub fn forget_deletes(&mut self) {
+        self.deletes_bytes = 0;
+    }
+
     pub fn is_low(&self) -> bool {
         self.space.free_bytes < LOW_RESERVES * self.reserve_bytes()
     }

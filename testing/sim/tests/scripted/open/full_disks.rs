@@ -4,7 +4,7 @@ use ledgerline_model::{Outcome, Reason, kv};
 use ledgerline_protocol::Response;
 use ledgerline_sim::{clients::ops, ms};
 
-use crate::room::with_small_disks;
+use crate::room::{DISK_BYTES, with_small_disks};
 use crate::{C0, LOST_TRACK, SEATS};
 
 #[test]
@@ -46,6 +46,29 @@ fn deletes_alone_make_a_full_shard_take_writes_again() {
     }
     assert!(script.comes_true_within(ms(60_000), |it| it.percent_full(SEATS[0]) < 90));
     assert!(script.comes_true_within(ms(10_000), |it| commits(it.try_put(0))));
+}
+
+#[test]
+fn a_shard_that_fills_a_second_time_takes_deletes_again() {
+    let mut script = with_small_disks(60);
+    let commits = |it| matches!(it, Some(Response::Decided(Outcome::Committed(_))));
+    let mut keys = script.fill(SEATS[0], 85, 0).unwrap();
+    for disk_bytes in [DISK_BYTES, DISK_BYTES + DISK_BYTES / 16] {
+        script.limit_disks(&SEATS, disk_bytes);
+        let mut refusals = 0;
+        while refusals < 3 {
+            keys += 1;
+            refusals = if commits(script.try_put(keys)) { 0 } else { refusals + 1 };
+            script.run_for(ms(30 + 1_000 * refusals));
+        }
+        let taken = (0..100).take_while(|_| {
+            let delete = |key| ops::kv("block", &format!("{key:0100}"), kv::Change::Delete, None);
+            let ask = script.transaction((0..50).map(delete).collect());
+            commits(script.call(C0, ask, ms(5_000)))
+        });
+        let taken = taken.count();
+        assert!((2..100).contains(&taken), "{taken} were taken on disks of {disk_bytes} bytes");
+    }
 }
 
 /// Half of its disk holds the damaged files, which it could remove once it had rejoined.
