@@ -18,9 +18,20 @@ The node set the files aside, caught up with its own group, and deleted them.
 **Options.** Refusing to start is simpler, but a node that has lost both files of its own would then wait for an operator. Renaming the whole directory is atomic, but fails on a mount point and moves only the link
 if it is a symbolic one. So the files get the `kept-*` mark that a vouch already uses. The mark is written before the first rename, and the label after the last, so a crash in between loses nothing.
 
-**What remains.** A stranger's `run-N` or `damaged-N-run-N` that is copied alone into a directory which is rightly named is taken for the replica's own. A run does not say whose it is,
-and cannot be opened without its log. `deletions::a_run_that_was_put_into_another_replicas_directory_stays` is expected to fail.
-Three cures were weighed, and none was built. To keep every run that the log does not name would leak a merge's output with each crash. A mark of the owner in a run's number would upset the order of the numbers, on which lending relies.
-A trailer that names the owner would do for whole runs of later builds, and needs a new format.
+**Runs that come alone.** A stranger's `run-N` or `damaged-N-run-N` in a directory that is rightly named was taken for the replica's own, since a run did not say whose it is.
+Its number now begins with up to six digits of a hash of its cluster, group and seat (`crates/storage/src/table/mark.rs`). A start that finds another's keeps it, with all that is set aside.
 
-**Tests.** `directories::files_that_are_not_known_to_be_a_replicas_own_stay_when_it_has_caught_up`, four unit tests in `crates/storage`, and `testing/defects/unnamed-directory-is-deleted.py`.
+| option | verdict |
+|---|---|
+| Keep every run that the log does not name | Each crash would leak a merge's output. |
+| A trailer that names the owner | It needs a new format, and a copy must be the source's byte for byte. |
+| A mark in the number | Chosen. We had thought that it would upset the order of the numbers, on which lending relies. It does not, since unmarked numbers are all lower. An earlier build counts on from the highest, and so keeps the mark. |
+| A mark from the node's name, or the directory's salt | A successor inherits files, and a repair draws a new salt. Either would have a replica keep its own waste for good. |
+
+**Cost.** Each run takes 8 more bytes in a checkpoint. Two seats share a mark once in a million.
+
+**What remains.** A run that an earlier build or a restore wrote has no mark. Its name and its bytes could be those of the replica's own leftovers, so any rule treats the two alike, and to keep both would leave a full disk no room for a repair.
+The same goes for a `damaged-N-log-N` without a run or an identity beside it. Files that are brought in while a repair is under way are looked at only by the next start.
+`deletions::a_run_of_an_earlier_build_stays_too` is expected to fail.
+
+**Tests.** `directories::files_that_are_not_known_to_be_a_replicas_own_stay_when_it_has_caught_up`, two in the simulator's `deletions`, four unit tests in `crates/storage`, and `testing/defects/unnamed-directory-is-deleted.py`.

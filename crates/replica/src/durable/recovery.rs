@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use ledgerline_protocol::{Tuning, codec, probe};
-use ledgerline_storage::table::Run;
+use ledgerline_storage::table::{Mark, Run};
 use ledgerline_storage::{Disk, Fault, Log, Provenance, SegmentSpec, Table, directory};
 use raft::eraftpb::Entry;
 
@@ -39,13 +39,14 @@ pub struct Recovered {
 pub fn recover(
     disk: &Arc<dyn Disk>,
     owner: &str,
+    mark: Mark,
     tuning: &Tuning,
     spec: SegmentSpec,
     rng: &mut fastrand::Rng,
 ) -> Result<Recovered, Fault> {
     let mut attempt = || {
         let salt = directory::occupy(&**disk, owner, rng.u64(..))?;
-        replay(disk, salt, rng.u64(1..), tuning, spec)
+        replay(disk, salt, rng.u64(1..), mark, tuning, spec)
     };
     match attempt() {
         Err(Fault::Damaged(damage)) => {
@@ -61,6 +62,7 @@ fn replay(
     disk: &Arc<dyn Disk>,
     salt: u64,
     life: u64,
+    mark: Mark,
     tuning: &Tuning,
     spec: SegmentSpec,
 ) -> Result<Recovered, Fault> {
@@ -116,7 +118,8 @@ fn replay(
     durable_state.history.adopt(&checkpoint.outline);
     durable_state.history.samples.adopt(&checkpoint.samples);
 
-    let mut table = Table::open(disk.clone(), &checkpoint.runs, &checkpoint.layers, tuning)?;
+    let mut table =
+        Table::open(disk.clone(), &checkpoint.runs, &checkpoint.layers, tuning)?.marked(mark)?;
     let source = progress.as_ref().map(|it| it.source);
     let copied = progress.map_or_else(Vec::new, |it| table.open_copies(&it.runs));
     if provenance == Provenance::Unknown && log.segment_count() < durable_state.segments {
@@ -124,7 +127,8 @@ fn replay(
     }
     let is_current = provenance == Provenance::Current;
     let is_settled = Quarantine::find(&**disk, durable_state.last_loss)?.is_settled();
-    clear_strays(&**disk, &table, &copied, is_current && is_settled)?;
+    clear_strays(&**disk, &table, &copied, mark, is_current && is_settled)?;
+    directory::keep_set_aside_if(&**disk, |name| mark.disowns(name))?;
     let has_broken_end = !is_current && (durable_state.has_broken_end || log.has_broken_end());
 
     let set_aside = Quarantine::find(&**disk, durable_state.last_loss)?;
@@ -161,10 +165,12 @@ fn clear_strays(
     disk: &dyn Disk,
     table: &Table,
     copied: &[Arc<Run>],
+    mark: Mark,
     are_waste: bool,
 ) -> io::Result<()> {
     let mut strays = table.strays()?;
     strays.retain(|name| copied.iter().all(|run| *name != Run::file_name(run.info.name)));
+    let are_waste = are_waste && !strays.iter().any(|name| mark.disowns(name));
     if are_waste || strays.is_empty() {
         return strays.iter().try_for_each(|name| disk.remove(name));
     }

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc};
 use ledgerline_model::status::StorageStats;
 use ledgerline_model::{GroupId, GroupKind, NodeId, Topology};
 use ledgerline_protocol::{Moment, Tuning};
-use ledgerline_storage::{Archive, Disk, Fault, Provenance, SegmentSpec};
+use ledgerline_storage::{Archive, Disk, Fault, Provenance, SegmentSpec, table::Mark};
 
 use super::checkpoint::Checkpoints;
 use super::fetches::Reading;
@@ -55,7 +55,8 @@ impl Replica {
         // Buyers wait for the syncs of decision groups, and of nothing else.
         let is_filled = matches!(group.kind, GroupKind::Decision);
         let spec = SegmentSpec { bytes: tuning.segment_bytes, is_filled };
-        let mut found = recover(&disk, &owner, &tuning, spec, &mut rng)?;
+        let mark = Mark::of_seat(topology.fingerprint(), &group.name, me.0);
+        let mut found = recover(&disk, &owner, mark, &tuning, spec, &mut rng)?;
         if found.tenures.of(me) < group.tenure(me.0).since {
             // Inherited files have the former holder's, which the first messages would give out as this tenure's.
             found.marks.forget_generation(me);

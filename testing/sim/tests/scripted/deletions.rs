@@ -22,16 +22,25 @@ fn an_old_table_outlasts_the_loss_of_both_other_disks_during_its_repair() {
     script.still_has(away, &old).unwrap();
 }
 
+#[test]
+fn a_run_that_was_put_into_another_replicas_directory_stays() {
+    stays_in_another_replicas_directory(|name| name);
+}
+
 // Known issue: unnamed-directory-is-deleted
 #[test]
 #[should_panic(expected = "another replica's run is gone")]
-fn a_run_that_was_put_into_another_replicas_directory_stays() {
+fn a_run_of_an_earlier_build_stays_too() {
+    stays_in_another_replicas_directory(|_| "run-3".into());
+}
+
+fn stays_in_another_replicas_directory(named: fn(String) -> String) {
     let (mut script, node) = (with_small_files(), ORDERS[1]);
     (0..5).for_each(|key| script.commit(C0, put(key, 0)).unwrap());
     script.run_for(ms(500));
     let mut files = script.seats_directory(SEATS[0]).files.into_iter();
     let (name, run) = files.find(|(name, _)| name.starts_with("run-")).expect(LOST_TRACK);
-    let orders = script.group_of(node);
+    let (orders, name) = (script.group_of(node), named(name));
     script.cluster.crash(node);
     let edit = Edit { remove: None, add: Some((name.clone(), run)) };
     script.cluster.host(node).drive.state().directory(orders).edit(edit);
@@ -39,4 +48,26 @@ fn a_run_that_was_put_into_another_replicas_directory_stays() {
     script.run_for(ms(2_000));
     let left = script.cluster.host(node).drive.state().directory(orders).copy();
     assert!(left.files.keys().any(|it| it.ends_with(&name)), "another replica's run is gone");
+}
+
+#[test]
+fn a_peers_files_that_were_set_aside_stay_though_its_own_leftovers_go() -> anyhow::Result<()> {
+    let (mut script, node) = (with_small_files(), SEATS[1]);
+    (0..5).try_for_each(|key| script.commit(C0, put(key, 0)))?;
+    script.run_for(ms(500));
+    for source in [node, SEATS[0]] {
+        script.cluster.crash(node);
+        let (seats, runs) = (script.group_of(node), script.contents(source, "run-"));
+        let files = script.seats_directory(source).files.into_iter();
+        for (name, run) in files.filter(|(name, _)| name.starts_with("run-")) {
+            let edit = Edit { remove: None, add: Some((format!("damaged-1-{name}"), run)) };
+            script.cluster.host(node).drive.state().directory(seats).edit(edit);
+        }
+        script.cluster.start(node);
+        script.run_for(ms(2_000));
+        assert!(!runs.is_empty(), "{LOST_TRACK}");
+        let expected = if source == node { Default::default() } else { runs };
+        assert!(script.contents(node, "damaged-") == expected, "of the files of {source}");
+    }
+    Ok(())
 }

@@ -1,0 +1,40 @@
+//! A run's number says whose it is, so that no replica takes another's for its own waste.
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Table;
+use crate::disk::{number_after, numbered};
+
+const MARKS: u64 = 999_999;
+/// At a hundred runs a second they last for three centuries.
+const NAMES_EACH: u64 = 1_000_000_000_000;
+
+/// The leading digits of a replica's run numbers. The runs of earlier builds and of a restore have none.
+#[derive(Clone, Copy)]
+pub struct Mark(u64);
+
+impl Mark {
+    /// It goes by the seat and not the node, since a successor may inherit the files.
+    pub fn of_seat(cluster: u64, group: &str, member: usize) -> Self {
+        Self(1 + xxh3_64(format!("{cluster} {group} {member}").as_bytes()) % MARKS)
+    }
+
+    /// Whether a file of this name is another replica's run.
+    pub fn disowns(self, file: &str) -> bool {
+        number_after("run-", file).is_some_and(|name| !self.may_own(name))
+    }
+
+    fn may_own(self, name: u64) -> bool {
+        [0, self.0].contains(&(name / NAMES_EACH))
+    }
+}
+
+impl Table {
+    /// For a table that was just opened. Its new runs get the mark, and still have the highest numbers in it.
+    pub fn marked(mut self, mark: Mark) -> std::io::Result<Self> {
+        let found = numbered(&*self.disk, "run-")?.into_iter().filter(|&it| mark.may_own(it));
+        let after_each = found.chain(self.run_names()).map(|it| it + 1);
+        self.next_name = after_each.fold(mark.0 * NAMES_EACH, u64::max);
+        Ok(self)
+    }
+}
