@@ -108,3 +108,15 @@ def test_a_repeat_that_writes_other_keys_is_not_told_that_it_failed(client):
         return seat
 
     assert [client.transact(buy_any_seat, id=id) for _ in range(2)] == ["1", None]
+
+
+def test_nor_is_a_repeat_by_a_program_that_was_changed_after_its_crash(client):
+    def buy(txn):
+        txn.write(seats.put("A", "1", "ann"))
+
+    def buy_and_count(txn):
+        txn.write(seats.put("A", "2", "ann"), seats.add("A", "sold", 1))
+
+    id = new_id()
+    assert [client.transact(body, id=id) for body in (buy, buy_and_count)] == [None, None]
+    assert [bool(client.read(seats.get("A", seat))) for seat in "12"] == [True, False]

@@ -37,6 +37,13 @@ The test is `forks::a_replica_that_returns_after_an_accepted_loss_keeps_its_log`
 
 **What is left.** If the source and every other keeper lose their disks during the copy, the deleted table would have been the last. Only room for two tables prevents that: a disk that holds less than both must pass through a state in which it has neither whole.
 To replace it a range of keys at a time would keep some version of every key, but of no one instant, and nothing could serve from that. Never to delete would leave the group on two tables until somebody adds a disk.
+
+**A failed attempt.** With `replaceable_bytes` always `None`, the test below passed, and six others in `replacing` and `room` failed: the replica never got a table again.
+That is the worse loss. The same two disks, lost at any later time, then take every commit since the replica left, where after a repair they take none.
+
+**No rule can do both.** Take a disk that holds either table but not both, and two tables that share no row and do not compress. A replica that ever repairs must at some moment drop a part of the old one before it has all of the new.
+It cannot know then that the other disks will fail a moment later. So it either never repairs, or loses both tables in some run. That run takes two lost disks of three, which also lose the latest commits of a replica that deleted nothing.
+
 `deletions::an_old_table_outlasts_the_loss_of_both_other_disks_during_its_repair` is expected to fail.
 
 An independent check ran its script once more, unchanged, after the fix, and it passed.

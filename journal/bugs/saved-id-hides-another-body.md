@@ -10,7 +10,11 @@
 
 **No finer comparison can be right.** A body that picks any free seat, or draws its order's key, writes other keys each time. 372662da's guide promises that its repeat returns `None`.
 `test_a_repeat_that_writes_other_keys_is_not_told_that_it_failed` is such a program, and it makes the same calls as the test below: one id, seat 1, and then seat 2. The buyer's name differs, but so would a date or an order's key in a true repeat.
-Any rule of the client or the cluster must fail one of the two. The present one misleads only a program that has used an id twice. The other would have a right program report a failure after a payment, and its buyer pay again.
+Any rule about content must fail one of the two. The present one misleads only a program that has used an id twice. The other would have a right program report a failure after a payment, and its buyer pay again.
+
+**A second failed attempt** compared the bodies' code instead of what they wrote, in a prototype that kept each id's first body in memory. Both of those tests passed.
+But it told a buyer who had paid of a rejection when the program had been changed between its crash and its repeat: `test_nor_is_a_repeat_by_a_program_that_was_changed_after_its_crash`. That test differs from the one below only in what its author meant.
+And it would miss the likely mistake, in which one `checkout` function is called for two buyers.
 
 **Towards a fix.** The caller must say which purchase it means, and the cluster must keep that with the outcome. That is a new argument in five clients and a new stored field, and it would not help a program that leaves the argument out. Only Python is tested.
 
