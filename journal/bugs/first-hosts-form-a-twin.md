@@ -23,5 +23,6 @@ One called node is enough: all must run, and the first member of each group is t
 Whoever can reach a new node's peer port can put its first `bootstrap` off, though not touch a formed cluster.
 
 **Where it ends.** If both gaps meet, every byte within reach is as on the first day, when the command must succeed.
+Only the date differs, and nothing limits the time between `init` and the first `bootstrap`, nor how soon hosts are replaced. `twins::nor_of_one_that_is_down_and_has_left_no_mark` is **expected to fail**.
 
 **Tests.** `twins` among the cluster tests has each defence alone, with and without TLS. In the script the stale copy has the mark, so the first defence answers.

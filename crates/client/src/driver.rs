@@ -32,6 +32,8 @@ use crate::routes::{Guide, Route, Routes};
 const QUEUED_CALLS: usize = 16_384;
 /// New work goes to one group for this long, because a message costs several times as much as a call in it.
 const STEERING: Duration = Duration::from_millis(1);
+/// Between calls only the links are swept, and so seldom that each is probed every two seconds.
+const IDLE_SWEEP: Duration = Duration::from_millis(200);
 
 struct Driver {
     links: Vec<Link>,
@@ -100,6 +102,7 @@ impl Driver {
 
     async fn run(mut self, mut calls: mpsc::Receiver<Call>) {
         let mut timer = pin!(sleep_until(self.next_sweep));
+        let (mut idle_timer, mut has_been_used) = (pin!(sleep_until(self.now)), false);
         let (mut arrived, mut gathering) = (Vec::new(), Gathering::default());
         poll_fn(|context| {
             self.now = Instant::now();
@@ -113,6 +116,7 @@ impl Driver {
                 for call in arrived.drain(..) {
                     gathering.note(call.route);
                     self.start(call);
+                    has_been_used = true;
                 }
             }
             gathering.end_round(self.outstanding.all.values().sum(), self.now, context);
@@ -121,8 +125,13 @@ impl Driver {
                 self.next_steering = self.now + STEERING;
             }
             if self.bytes == 0 {
-                // With no calls there are no sweeps.
                 self.pace.note_waiting(0, self.now);
+                while has_been_used && idle_timer.as_mut().poll(context).is_ready() {
+                    idle_timer.as_mut().reset(Instant::now() + IDLE_SWEEP);
+                    self.follow_layout(context);
+                    self.sweep_links();
+                    self.take_replies(context);
+                }
                 return Poll::Pending;
             }
             if self.now >= self.next_sweep {
@@ -256,13 +265,17 @@ impl Driver {
         }
     }
 
-    fn sweep(&mut self) {
-        self.next_sweep = self.now + SWEEP;
+    fn sweep_links(&mut self) {
         for (index, link) in self.links.iter_mut().enumerate() {
             link.sweep(self.flights.has_slow_call(), self.now);
             self.routes.set_trusted(index, link.is_trusted());
             self.routes.set_lag(index, link.lag());
         }
+    }
+
+    fn sweep(&mut self) {
+        self.next_sweep = self.now + SWEEP;
+        self.sweep_links();
         self.routes.sweep();
 
         if let Some(resting) = self.laggards.poll(self.routes.needed().unwrap_or(0), self.now) {

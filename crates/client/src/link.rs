@@ -62,7 +62,7 @@ pub struct Link {
     /// When the probe that is out was sent, unless an answer could be to a lost one before it.
     probe_sent: Option<Instant>,
     has_lost_a_probe: bool,
-    /// The shortest that any probe has taken. It is timed, since an idle client does not sweep.
+    /// The shortest that any probe has taken. It is timed, since an idle client sweeps seldom.
     distance: Option<u32>,
 }
 

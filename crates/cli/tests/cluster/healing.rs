@@ -113,6 +113,24 @@ async fn every_coordinator_is_replaced_under_a_running_client() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn every_coordinator_is_replaced_between_two_calls_of_a_client() {
+    let cluster = Cluster::start("groups=1").await;
+    let client = ledgerline_client::Client::new(cluster.topology().clone());
+    until("a read", async || client.read(Vec::new()).await.is_ok()).await;
+    for _ in 0..3 {
+        cluster.run(&["host", "add", &new_host(), "--coordinators", "1"]).unwrap();
+    }
+    let _added = Added::start(&cluster, &["coordinator-3", "coordinator-4", "coordinator-5"]);
+    for &node in cluster.topology().coordinators() {
+        until("a removal", async || cluster.run(&["host", "remove", cluster.name(node)]).is_ok())
+            .await;
+        until("the node to stop", async || cluster.pid(node).is_none()).await;
+    }
+    until("a read through an added coordinator", async || client.read(Vec::new()).await.is_ok())
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_host_can_be_added_after_an_added_one_was_removed() {
     let cluster = Cluster::launch("groups=1".parse().unwrap(), |it| it.secure()).await;
     let first = new_host();

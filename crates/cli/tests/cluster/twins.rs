@@ -8,7 +8,7 @@ use ledgerline_model::cluster::ClusterFile;
 use crate::growing::{Added, new_host};
 use crate::harness::*;
 
-async fn forms_no_twin(cluster: Cluster) {
+async fn forms_no_twin(cluster: Cluster, has_mark: bool) {
     let first_file = cluster.dir().join("first.toml");
     fs::copy(cluster.cluster_file(), &first_file).unwrap();
     let run = |words: &[&str]| {
@@ -40,19 +40,34 @@ async fn forms_no_twin(cluster: Cluster) {
     assert!(said.contains("seems to run on hosts that were added"), "{said}");
 
     drop(added);
+    if !has_mark {
+        cluster.kill_all();
+        let witnesses =
+            ledgerline_server::witness_directory(&cluster.topology().file().id).unwrap();
+        fs::remove_dir_all(witnesses).unwrap();
+    }
     install_afresh().await;
     let mark = cluster.cluster_file().with_extension("formed");
-    fs::copy(mark, first_file.with_extension("formed")).unwrap();
+    if has_mark {
+        fs::copy(mark, first_file.with_extension("formed")).unwrap();
+    }
     let said = run(&["bootstrap", "--if-new"]);
     assert!(said.contains("these nodes have none of its data"), "{said}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn bootstrap_forms_no_twin_of_a_cluster_that_calls_or_has_left_its_mark() {
-    forms_no_twin(Cluster::small().await).await;
+    forms_no_twin(Cluster::small().await, true).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn nor_of_a_secure_one() {
-    forms_no_twin(Cluster::secure().await).await;
+    forms_no_twin(Cluster::secure().await, true).await;
+}
+
+// Known issue: first-hosts-form-a-twin
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "Formed ")]
+async fn nor_of_one_that_is_down_and_has_left_no_mark() {
+    forms_no_twin(Cluster::small().await, false).await;
 }
