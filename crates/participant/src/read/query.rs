@@ -9,6 +9,7 @@ use std::ops::ControlFlow;
 use ledgerline_model::{Answer, Query, Timestamp};
 use ledgerline_protocol::probe;
 use ledgerline_protocol::work::{self, Allowance, Work};
+use ledgerline_storage::Fault;
 use ledgerline_storage::table::{Bookmark, Cursor};
 
 use crate::mvcc::key;
@@ -209,33 +210,45 @@ impl Reading {
         // Every slice begins with a seek, and should not be spent on that alone.
         view.extend_slice(work::spent() - before);
 
-        let result = self.walk(&mut rows, view, tally);
+        let mut is_at_start = true;
+        let result = self.walk(&mut rows, &mut is_at_start, view, tally);
         // Only a seek that took several slices is worth the memory.
-        if is_slow && matches!(result, Err(Stop::Paused)) {
+        if is_slow && is_at_start && matches!(result, Err(Stop::Paused)) {
             self.bookmark = rows.into_bookmark(&self.page().start);
         }
         result
     }
 
-    /// If it is paused, the cursor is at the page's new start.
-    fn walk(&mut self, rows: &mut Cursor, view: &mut View, tally: &mut Tally) -> Result<(), Stop> {
+    /// If it is paused, `is_at_start` says whether the cursor is at the page's new start.
+    fn walk(
+        &mut self,
+        rows: &mut Cursor,
+        is_at_start: &mut bool,
+        view: &mut View,
+        tally: &mut Tally,
+    ) -> Result<(), Stop> {
         let (end, mut is_first) = (self.page().end.clone(), true);
         while let Some((key, row)) = rows.row().filter(|(key, _)| **key < *end) {
             work::charge(ROW_WORK);
             let key = Key::from_bytes(key);
-            self.page().start = key.clone();
+            (self.page().start, *is_at_start) = (key.clone(), true);
             if !std::mem::take(&mut is_first) {
                 view.pause_if_due().inspect_err(|_| probe!("a scan is paused"))?;
             }
             let newest = view::decode(row);
             let is_replaced = newest.latest > self.snapshot;
+            let mut passed = Ok(false);
             let found = if !is_replaced {
                 newest.found()
             } else if self.page().appended_at.is_some() {
                 self.saw_newer = true;
                 break;
-            } else {
+            } else if newest.is_counter_in_use() {
                 self.search_older(&key, view)?
+            } else {
+                (passed, *is_at_start) = (pass_later_versions(rows, &key, self.snapshot), false);
+                self.saw_newer = true;
+                if matches!(passed, Ok(true)) { None } else { self.search_older(&key, view)? }
             };
             if let Some(found) = found
                 && self.take_row(&key, found, is_replaced, view, tally)?.is_break()
@@ -243,7 +256,7 @@ impl Reading {
                 self.end_before(key, view);
                 break;
             }
-            if let Err(fault) = rows.skip(&key) {
+            if let Err(fault) = passed.and_then(|_| rows.skip(&key)) {
                 probe!("a scan misses the cache between two rows");
                 self.page().start = key.then(&[0]);
                 return Err(fault.into());
@@ -256,7 +269,7 @@ impl Reading {
     /// takes those from the last to the first. None is kept over a pause, in which it could be replaced.
     fn scan_back(&mut self, view: &mut View, tally: &mut Tally) -> Result<(), Stop> {
         self.pass_newer_appends(view)?;
-        let mut is_first = true;
+        let (snapshot, mut is_first) = (self.snapshot, true);
         while let PageSelection { start, end, .. } = self.page()
             && start < end
         {
@@ -266,17 +279,23 @@ impl Reading {
             while let Some((key, row)) = rows.row().filter(|(key, _)| **key < **end) {
                 work::charge(ROW_WORK + view::BYTE_WORK * row.len() as Work);
                 let (key, newest) = (Key::from_bytes(key), view::decode(row).into_owned());
+                let is_later =
+                    newest.latest > snapshot && pass_later_versions(&mut rows, &key, snapshot)?;
                 rows.skip(&key)?;
-                found.push((key, newest));
+                found.push((key, newest, is_later));
             }
             view.extend_slice(work::spent() - before);
-            for (key, newest) in found.into_iter().rev() {
+            for (key, newest, is_later) in found.into_iter().rev() {
                 if !std::mem::take(&mut is_first) {
                     view.pause_if_due().inspect_err(|_| probe!("a scan in reverse is paused"))?;
                 }
                 let is_replaced = newest.latest > self.snapshot;
-                let found =
-                    if is_replaced { self.search_older(&key, view)? } else { newest.found() };
+                self.saw_newer |= is_later;
+                let found = match is_replaced {
+                    true if is_later => None,
+                    true => self.search_older(&key, view)?,
+                    false => newest.found(),
+                };
                 if let Some(found) = found
                     && self.take_row(&key, found, is_replaced, view, tally)?.is_break()
                 {
@@ -362,4 +381,10 @@ impl Reading {
         let Selection::Page(page) = &mut self.selection else { unreachable!("it is scanning") };
         page
     }
+}
+
+/// Returns whether the key has no others. A pin may have millions of such keys, and this spares a search for each.
+fn pass_later_versions(rows: &mut Cursor, key: &Key, snapshot: Timestamp) -> Result<bool, Fault> {
+    rows.skip_values(key, |row| AsOf::new(snapshot).can_skip(&view::decode(row)))?;
+    Ok(rows.row().is_none_or(|(next, _)| *next != **key))
 }
