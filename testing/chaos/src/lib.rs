@@ -19,6 +19,7 @@ mod disks;
 mod links;
 mod lists;
 mod machines;
+mod minorities;
 mod nemesis;
 mod quota;
 mod recorder;
@@ -55,14 +56,25 @@ pub struct Plan {
 
 /// A run that fails keeps its directory, and the error says where.
 pub fn run(plan: &Plan) -> Result<()> {
+    run_rounds(plan, Run::round, "")
+}
+
+/// The same, but each round takes the largest minority of the coordinators away, in every way in turn.
+pub fn run_without_minorities(plan: &Plan) -> Result<()> {
+    run_rounds(plan, Run::lose_minorities, " --minorities")
+}
+
+type Round = fn(&mut Run, &Workload) -> Result<()>;
+
+fn run_rounds(plan: &Plan, round: Round, flag: &str) -> Result<()> {
     let Plan { shape, seed, duration, .. } = plan;
     let (seconds, replicas) = (duration.as_secs(), shape.layout().coordinator_replicas);
     let title = format!(
-        "--seed {seed} --seconds {seconds} --shape {shape} --coordinator-replicas {replicas}"
+        "--seed {seed} --seconds {seconds} --shape {shape} --coordinator-replicas {replicas}{flag}"
     );
     let dir = TempDir::with_prefix("ledgerline-chaos-")?.keep();
     say!("chaos {title}, in {}", dir.display());
-    let result = Run::start(plan, &dir).and_then(|run| run.live(*duration));
+    let result = Run::start(plan, round, &dir).and_then(|run| run.live(*duration));
     if let Err(error) = result {
         // It may quote megabytes.
         let problem = format!("{error:#}");
@@ -74,6 +86,7 @@ pub fn run(plan: &Plan) -> Result<()> {
 }
 
 struct Run {
+    round: Round,
     machines: Machines,
     nemesis: Nemesis,
     /// Apart from the load's, so that what it asks does not queue behind that.
@@ -85,7 +98,7 @@ struct Run {
 }
 
 impl Run {
-    fn start(plan: &Plan, dir: &Path) -> Result<Self> {
+    fn start(plan: &Plan, round: Round, dir: &Path) -> Result<Self> {
         let cores = thread::available_parallelism()?.get();
         let threads = |name| {
             Builder::new_multi_thread()
@@ -105,6 +118,7 @@ impl Run {
             nemesis: Nemesis::new(rng.fork()),
             requests_per_second: 125 * cores.min(32) as u32,
             tally: Tally::default(),
+            round,
             machines,
             operator,
             runtime,
@@ -168,7 +182,7 @@ impl Run {
         let load = workload.start(&self.runtime, self.requests_per_second, self.rng.fork());
         let end = Instant::now() + duration;
         while Instant::now() < end {
-            self.round(&workload)?;
+            (self.round)(self, &workload)?;
         }
         self.runtime.block_on(load.finish())?;
         self.demand(&workload, "the load has ended")

@@ -8,7 +8,7 @@ use fastrand::Rng;
 use ledgerline_local::LocalCluster;
 use ledgerline_model::{NodeId, Topology, cluster::ClusterFile};
 use ledgerline_server::witness_directory;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
 use tokio::runtime::Runtime;
 
 use crate::links::{Cut, Limp, Link, Links};
@@ -142,6 +142,8 @@ impl Machines {
             Power::On => {}
             Power::Paused => self.cluster.resume(node),
             Power::Off => {
+                // It may still be ending.
+                self.cluster.kill(node);
                 let file = self.dir().join(format!("{}.toml", self.name(node)));
                 fs::write(&file, self.file.to_toml())?;
                 let behind_the_proxy = ["--listen-peer", &self.topology().node(node).peer];
@@ -160,6 +162,17 @@ impl Machines {
         self.check_running()?;
         self.cluster.kill(node);
         self.machine_mut(node).power = Power::Off;
+        Ok(())
+    }
+
+    /// It does not wait for them to end, which can take seconds on a busy disk.
+    pub fn kill_together(&mut self, nodes: &[NodeId]) -> Result<()> {
+        self.check_running()?;
+        for &node in nodes {
+            let pid = self.cluster.pid(node).and_then(|it| Pid::from_raw(it as i32));
+            pid.into_iter().try_for_each(|it| kill_process(it, Signal::KILL))?;
+            self.machine_mut(node).power = Power::Off;
+        }
         Ok(())
     }
 

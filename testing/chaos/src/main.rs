@@ -33,6 +33,9 @@ struct Args {
     /// link), and demand that no outcome or key takes over 3 s. Wants a quiet machine
     #[arg(long, value_delimiter = ',', conflicts_with = "seconds")]
     sick: Vec<Sickness>,
+    /// Instead, take the largest minority of the coordinators away, in every way in turn
+    #[arg(long, conflicts_with = "sick")]
+    minorities: bool,
     /// With --sick: how often to try each
     #[arg(long, default_value_t = 20)]
     tries: usize,
@@ -42,15 +45,26 @@ struct Args {
 }
 
 fn main() -> Result<()> {
-    let Args { seed, seconds, shape, coordinator_replicas, binary, sick, tries, rate_scale } =
-        Args::parse();
+    let Args {
+        seed,
+        seconds,
+        shape,
+        coordinator_replicas,
+        binary,
+        sick,
+        minorities,
+        tries,
+        rate_scale,
+    } = Args::parse();
     let plan = Plan {
         binary: binary.unwrap_or(env::current_exe()?.with_file_name("ledgerline")),
         seed: seed.unwrap_or_else(|| fastrand::u32(..).into()),
         duration: Duration::from_secs(seconds),
         shape: shape.with_coordinator_replicas(coordinator_replicas),
     };
-    if sick.is_empty() {
+    if minorities {
+        ledgerline_chaos::run_without_minorities(&plan)
+    } else if sick.is_empty() {
         ledgerline_chaos::run(&plan)
     } else {
         trial::run(&plan, &sick, tries, rate_scale)

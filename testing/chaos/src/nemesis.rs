@@ -309,15 +309,15 @@ impl Strike<'_> {
     }
 }
 
-fn one_way(senders: &[NodeId], receivers: &[NodeId]) -> Vec<Link> {
+pub fn one_way(senders: &[NodeId], receivers: &[NodeId]) -> Vec<Link> {
     let pairs = senders.iter().flat_map(|&from| receivers.iter().map(move |&to| (from, to)));
     pairs.filter(|(from, to)| from != to).collect()
 }
 
-fn both_ways(these: &[NodeId], those: &[NodeId]) -> Vec<Link> {
+pub fn both_ways(these: &[NodeId], those: &[NodeId]) -> Vec<Link> {
     [one_way(these, those), one_way(those, these)].concat()
 }
 
-fn names(machines: &Machines, nodes: &[NodeId]) -> String {
+pub fn names(machines: &Machines, nodes: &[NodeId]) -> String {
     format!("[{}]", Vec::from_iter(nodes.iter().map(|&node| machines.name(node))).join(" "))
 }

@@ -1,7 +1,7 @@
 //! What the cluster owes once it is healed. The load goes on meanwhile.
 
 use std::time::{Duration, Instant};
-use std::{fmt, fs};
+use std::{fmt, fs, iter};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::future::{join_all, try_join_all};
@@ -51,7 +51,7 @@ impl Demand<'_> {
         let recover = async {
             let (outcomes, serving) = tokio::try_join!(
                 async { self.resolve(&unsettled).await.map(|()| start.elapsed()) },
-                async { self.serve().await.map(|()| start.elapsed()) },
+                async { self.serve(TxnId::generate).await.map(|()| start.elapsed()) },
             )?;
             self.free_keys(start_unix_ms).await?;
             let (starting, total) = (start - healed, start.elapsed());
@@ -70,6 +70,20 @@ impl Demand<'_> {
         }
     }
 
+    /// As [`Self::meet`], where one decision group that serves is enough.
+    pub async fn meet_in_every_group(&self) -> Result<Recovery> {
+        let (start, topology) = (Instant::now(), self.machines.topology());
+        let serve = async |group: &Group| {
+            let is_its = |id: &TxnId| topology.decision_group_of(*id) == group.id;
+            self.serve(|| iter::repeat_with(TxnId::generate).find(is_its).expect("endless")).await
+        };
+        let all = try_join_all(topology.decision_groups().iter().map(serve));
+        let (recovery, serving) =
+            tokio::try_join!(self.meet(), async { all.await.map(|_| start.elapsed()) })?;
+        let total = serving.max(recovery.starting + recovery.total);
+        Ok(Recovery { serving, total, ..recovery })
+    }
+
     async fn resolve(&self, ids: &[TxnId]) -> Result<()> {
         let deadline = Instant::now() + PATIENCE;
         let resolve = async |&id| {
@@ -82,13 +96,17 @@ impl Demand<'_> {
         try_join_all(ids.iter().map(resolve)).await.map(drop)
     }
 
-    async fn serve(&self) -> Result<()> {
+    async fn serve(&self, new_id: impl Fn() -> TxnId) -> Result<()> {
         if self.machines.has_partial_cut() {
             return Ok(());
         }
         let recorder = &self.workload.recorder;
         let commit = async || {
-            let canary = recorder.enter(Transaction::new(self.workload.canary()));
+            let canary = recorder.enter(Transaction {
+                id: new_id(),
+                ops: self.workload.canary(),
+                basis: None,
+            });
             match recorder.commit(Way { timeout: BOUND, ..WAY }, &canary).await {
                 Some(Outcome::Committed(_)) => Ok(()),
                 other => Err(anyhow!("a new transaction ended as {other:?}")),
@@ -186,6 +204,23 @@ pub async fn all_sound(operator: &Client, machines: &Machines) -> Result<Vec<Nod
         })
     };
     try_join_all(machines.topology().nodes().map(sound)).await
+}
+
+/// The catalog's, and then each decision group's. Every coordinator must be up.
+pub async fn coordinators_leaders(operator: &Client, machines: &Machines) -> Result<Vec<NodeId>> {
+    let topology = machines.topology();
+    let ask = async || {
+        let statuses = topology.coordinators().iter().map(|&it| status(operator, machines, it));
+        let statuses = try_join_all(statuses).await?;
+        let leader = |group: &Group| {
+            let leads =
+                |it: &&NodeStatus| it.replicas.iter().any(|it| it.group == group.id && it.serving);
+            let leader = statuses.iter().find(leads).map(|it| it.node);
+            leader.with_context(|| format!("{} has no leader", group.name))
+        };
+        topology.coordinator_groups().iter().map(leader).collect()
+    };
+    insist(machines, ask).await
 }
 
 /// Has each node with a flipped byte read all of its data. One that meets the damage restarts.

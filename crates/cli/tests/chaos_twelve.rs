@@ -1,0 +1,18 @@
+//! Twelve coordinators with the default groups, under load, and without five of them. It is a program of its
+//! own, so no other test runs beside it.
+
+use std::time::Duration;
+
+use ledgerline_chaos::Plan;
+use ledgerline_local::Shape;
+
+#[test]
+fn seven_of_twelve_coordinators_sell_and_resolve_within_five_seconds() -> anyhow::Result<()> {
+    ledgerline_chaos::run_without_minorities(&Plan {
+        binary: env!("CARGO_BIN_EXE_ledgerline").into(),
+        shape: Shape::Medium,
+        seed: 12,
+        // One round, which has every fault.
+        duration: Duration::from_secs(10),
+    })
+}
