@@ -26,7 +26,7 @@ impl Drop for Running {
     }
 }
 
-fn ledgerline(words: &str, paths: &[&Path]) -> Command {
+pub fn ledgerline(words: &str, paths: &[&Path]) -> Command {
     let (mut command, mut paths) = (Command::new(BINARY), paths.iter());
     for word in words.split(' ') {
         command.arg(if word == "{}" { paths.next().unwrap() } else { Path::new(word) });
@@ -35,7 +35,7 @@ fn ledgerline(words: &str, paths: &[&Path]) -> Command {
 }
 
 /// What it printed, or else its complaint.
-fn outcome(command: &mut Command) -> Result<String, String> {
+pub fn outcome(command: &mut Command) -> Result<String, String> {
     let output = tokio::task::block_in_place(|| command.output()).unwrap();
     let [out, error] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
     if output.status.success() { Ok(out) } else { Err(error) }
@@ -54,7 +54,7 @@ fn timestamp_in(text: &str) -> Timestamp {
 }
 
 /// Stops the load, and gives each record its final verdict.
-async fn settle(cluster: &Cluster, load: Load) -> Vec<Record> {
+pub async fn settle(cluster: &Cluster, load: Load) -> Vec<Record> {
     let mut records = load.stop().await;
     for record in records.iter_mut().filter(|it| it.verdict.outcome().is_none()) {
         record.verdict = cluster.client.resolve(record.id).await.unwrap().into();
@@ -213,7 +213,7 @@ fn prune(place: &Path) -> Result<String, String> {
     outcome(&mut ledgerline("archive prune {} --before 2999-01-01T00:00:00Z", &[place]))
 }
 
-fn back_up(cluster: &Cluster, place: &Path) {
+pub fn back_up(cluster: &Cluster, place: &Path) {
     outcome(&mut ledgerline("backup --cluster {} --to {}", &[&cluster.cluster_file(), place]))
         .unwrap();
 }
