@@ -21,5 +21,5 @@ In that seed the follower with a table now serves 1.2 s after the healing, to wi
 
 **What it costs.** If a hollow replica is elected while its predecessor is the only other one up, the group waits up to 400 ms longer (two rounds; not measured).
 
-**Not covered.** A leader that is merely slow, and also cut off from every follower with a table, still stays. A hollow follower has no work, so it
+**Not covered.** A leader that is merely slow, and also cut off from every follower with a table, stayed until [a later fix](bugs/sick-leader-stays.md). A hollow follower has no work, so it
 would look quicker whenever a burst left the other follower behind. None of this has been run on real processes.

@@ -328,6 +328,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [second-restore-takes-old-cursors](second-restore-takes-old-cursors.md): A second restore took the cursors of the first
 - [second-upgrade-counts-as-a-reboot](second-upgrade-counts-as-a-reboot.md): A second upgrade counted as a reboot
 - [short-pause-misdates-a-sale](short-pause-misdates-a-sale.md): A short pause misdated a sale
+- [sick-leader-stays](sick-leader-stays.md): A slow leader stayed if it reached no follower that had a table
 - [sleeping-leader-leads-old-disks](sleeping-leader-leads-old-disks.md): A leader that had slept led old disks without a roll call
 - [spare-gets-any-stores-data](spare-gets-any-stores-data.md): Healing copied one team's store to another team's host
 - [split-copies-a-deleted-table](split-copies-a-deleted-table.md): A split copied a deleted table

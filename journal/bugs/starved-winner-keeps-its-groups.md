@@ -14,7 +14,7 @@ only because the successor had crashed or been drained.
 **Cost.** Where leading does make every node slow, a crash or a drain can bring one more change of leader.
 
 **What remains.** If a replica and its successor were both outdone within 30 s, and it is then starved a second time for some other reason, it stays until its rest ends.
-By its own measures that looks the same as a group whose every leader is slow.
+By its own measures that looks the same as a group whose every leader is slow. That was [fixed later](sick-leader-stays.md), if it has led well in between.
 
 An independent check found a second way, in the simulator. A starved leader lost its followers and then won the next election itself. To have had no successor counted as if that one had been
 outdone, and it kept its shard for 29 s. Now only a leader that it has followed since its rest began counts: `starved::a_starved_leader_hands_over_though_it_has_succeeded_itself`.

@@ -47,6 +47,10 @@ const FIRST_REST: Duration = Duration::from_secs(30);
 const LONGEST_REST: Duration = Duration::from_secs(480);
 /// A former leader that is slow in this many rounds as a follower was not slow from leading.
 const STILL_SLOW_ROUNDS: u32 = 3;
+/// Nor was one that has since led for this many rounds on end without being slow.
+const WELL_AGAIN_ROUNDS: u32 = 10;
+/// A follower that has answered none of this many rounds' questions is out of reach, and not just behind.
+const UNREACHED_ROUNDS: u32 = 5;
 
 /// How well a replica serves, or would serve, by what it measured in the last round.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -109,6 +113,9 @@ struct Tenure {
     /// For how many more rounds it counts as busy.
     busy_rounds: u32,
     was_outdone: bool,
+    /// Rounds on end in which it has not been slow, and in which it has been in doubt.
+    well_rounds: u32,
+    doubtful_rounds: u32,
 }
 
 #[derive(Default)]
@@ -201,7 +208,14 @@ impl Policy {
     /// Begins a round in which this replica leads.
     pub fn lead(&mut self, mut mine: Health, now: Moment) {
         let was_well = self.is_resting(now) && self.rest.slow_rounds < STILL_SLOW_ROUNDS;
+        let was_in_doubt = self.is_in_doubt();
         let term = self.term.get_or_insert_default();
+        term.doubtful_rounds = if was_in_doubt { term.doubtful_rounds + 1 } else { 0 };
+        let is_slow = u64::from(mine.waiting_ms) > MARGIN_MS;
+        term.well_rounds = if is_slow { 0 } else { term.well_rounds + 1 };
+        if term.well_rounds == WELL_AGAIN_ROUNDS {
+            self.rest.slow_rounds = STILL_SLOW_ROUNDS;
+        }
         // One that has crashed or was drained says nothing about what leading does to a node.
         let was_outdone = |node| term.followers.get(&node).is_some_and(|it| it.health.is_resting);
         if was_well && self.predecessor.is_some_and(was_outdone) {
@@ -334,10 +348,17 @@ impl Policy {
 
         let fit = || heirs.iter().filter(|it| it.1 == Fitness::Fit).map(|it| it.0);
         // A hollow follower serves nobody, but it may be the only way to the replicas that can.
+        // It has no work, so it is quicker than any busy leader. That counts only if those are out of reach.
+        let is_hollow = |node| heirs.contains(&(node, Fitness::Hollow));
+        let is_unreached = |it: &Follower| it.round + UNREACHED_ROUNDS < term.rounds;
+        let reaches_only_hollow = term.doubtful_rounds >= UNREACHED_ROUNDS
+            && heirs.iter().all(|it| is_hollow(it.0))
+            && term.followers.iter().all(|(&node, it)| is_hollow(node) || is_unreached(it));
         let is_way_out = |&(node, fitness): &(NodeId, Fitness)| {
             fitness == Fitness::Hollow
                 && fit().next().is_none()
-                && report(&node).is_some_and(|it| it.health.gaps < term.mine.gaps)
+                && report(&node)
+                    .is_some_and(|it| it.health.gaps < term.mine.gaps || reaches_only_hollow)
         };
         let able = || fit().chain(heirs.iter().copied().filter(is_way_out).map(|it| it.0));
         let is_recent = |it: &&Follower| it.is_better && it.round + 1 >= term.rounds;

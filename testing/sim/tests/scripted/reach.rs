@@ -169,3 +169,20 @@ fn a_decision_leader_that_is_cut_off_from_shards_which_doubt_their_disks_hands_o
     ensure!(matches!(answer, Some(Response::Decided(_))), "it got {answer:?}");
     script.finish()
 }
+
+#[test]
+fn a_preferred_leader_does_not_get_its_group_back_while_its_cut_lasts() -> Result<()> {
+    for (preferred, lost) in [(C2, SEATS), (SEATS[0], [C0, crate::C1, C2])] {
+        let mut script = Script::new();
+        let topology = script.setup.topology.clone();
+        let group = topology.groups_of(preferred).last().context(LOST_TRACK)?.id;
+        script.cut(&[preferred], &lost);
+        script.run_for(ms(4_000));
+        for _ in 0..1_000 {
+            ensure!(script.cluster.leader(group) != Some(preferred), "{preferred} leads");
+            script.run_for(ms(50));
+        }
+        script.finish()?;
+    }
+    Ok(())
+}

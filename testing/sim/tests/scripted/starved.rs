@@ -242,3 +242,17 @@ fn leadership_does_not_go_round_if_whoever_leads_is_robbed() -> Result<()> {
     ensure!((2..=4).contains(&leaders.len()), "the leaders were {leaders:?}");
     script.finish()
 }
+
+/// All three have given way once, and the first has then led without any trouble.
+#[test]
+fn a_leader_that_is_starved_a_second_time_hands_over_again() -> Result<()> {
+    let mut script = Script::new();
+    let seats = script.group_of(SEATS[0]);
+    for _ in 0..5 {
+        let leader = script.await_leader(seats)?;
+        script.starve(&[leader], 120, 15);
+        ensure!(script.await_leader(seats)? != leader, "{leader} still leads");
+        script.run_for(ms(3_000));
+    }
+    script.finish()
+}

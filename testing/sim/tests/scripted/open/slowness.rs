@@ -30,9 +30,7 @@ fn an_outcome_comes_in_time_after_an_election_on_very_slow_disks() {
 }
 
 /// Its followers reach each other and everybody else, but it reaches only the one that is copying.
-// Known issue: sick-leader-stays
 #[test]
-#[should_panic(expected = "the starved leader has kept its shard")]
 fn a_starved_leader_leaves_by_way_of_a_hollow_follower() {
     let (mut script, [leader, other, _]) =
         (Script::left_behind(forgetful(60), None).unwrap(), SEATS);
