@@ -324,6 +324,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [sale-is-dated-after-its-confirmation](sale-is-dated-after-its-confirmation.md): A sale was dated after its confirmation
 - [scan-locks-keys-beyond-its-bound](scan-locks-keys-beyond-its-bound.md): A scan held keys beyond its end
 - [second-filling-takes-no-deletes](second-filling-takes-no-deletes.md): A shard that filled a second time refused deletes
+- [seals-slow-a-recovery](seals-slow-a-recovery.md): Seals took a recovery on slow disks past five seconds
 - [second-mirror-drops-the-firsts-pin](second-mirror-drops-the-firsts-pin.md): A second mirror dropped the first one's pin
 - [second-restore-takes-old-cursors](second-restore-takes-old-cursors.md): A second restore took the cursors of the first
 - [second-upgrade-counts-as-a-reboot](second-upgrade-counts-as-a-reboot.md): A second upgrade counted as a reboot

@@ -1,16 +1,36 @@
-# Seals take a recovery on slow disks past five seconds
+# Seals took a recovery on slow disks past five seconds
 
-**Open. Found by** an independent check of [sealed frames](../sealed-frames.md), whose cost it is. Nothing is lost.
+**Found by** an independent check of [sealed frames](../sealed-frames.md), which brought it. Nothing was lost.
 
-**Seen.** Seconds until the next sale, with groups of five, in two runs. On quick disks both take 0.3 s at most.
+**Seen.** Seconds until the next sale, with groups of five. On quick disks both take 0.3 s at most.
 
-| fault | each sync | 76122f10 | with seals |
-|---|--:|--:|--:|
-| Every machine returns from a power cut | 180 ms | 2.9, 3.2 | 5.3, 7.5 |
-| The decision leader falls silent before `upgrade finish` | 500 ms | 3.7, 3.3 | 6.4, 4.9 |
+| fault | each sync | 76122f10 | with seals | fixed |
+|---|--:|--:|--:|--:|
+| Every machine returns from a power cut | 180 ms | 2.9, 3.2 | 5.3, 7.5, 5.4 | 3.8, 4.0, 4.0 |
+| The decision leader falls silent before `upgrade finish` | 500 ms | 3.7, 3.3 | 6.4, 4.9, 4.3 | 3.3, 3.3, 3.3 |
 
-**Cause.** A recovery waits for several promises in a row, and each takes two syncs. Frames are written twice instead only from 300 ms, and at cluster version 16.
+**Cause.** Each promise takes two syncs. A time line from the simulator showed that most of the waits were for no promise.
 
-**Not tried.** Writing twice on quicker disks while a replica is unsound or has no leader. That would not help before `upgrade finish`.
+1. A replica answered no rejoiner while it was sealing anybody's generation. So five replicas took theirs nearly one after another, in 2 to 3 s.
+2. Pre-votes waited for whatever was being sealed. Their grants came so late that they deposed the leader that had been elected meanwhile.
+3. A candidate asked for votes only after its two syncs. The voters spent that time on syncs of courtesy, and then on their own two.
+4. The election then took so long that the catalog closed the group, and had to log its reopening.
 
-**Expected to fail:** [the script](../../testing/defects/seals-slow-a-recovery.py).
+**Fix.** Every promise is sealed as before, and no message has changed.
+
+1. With syncs of over 10 ms, a suspect answers once the asker's generation is sealed, and asks once its own is.
+2. With syncs of 100 ms or more, pre-votes leave at once. On any disk, a replica grants none while its vote is being sealed.
+3. With those syncs, requests for votes leave at once too. The candidate notes the answers, and counts them when its own vote is sealed. A voter gives the others two more of its syncs, up to a second, before its timer runs.
+4. A group in which a majority has begun an election is closed after three seconds of silence, not one.
+
+**Why an early request is safe.** A candidate that crashes before its seal has led nothing. The votes for it were addressed to its past life, and if it stands again in that term the voters compare its log again.
+To one that does not crash, it is as if the votes had been slow to arrive.
+
+**Cost.** If a candidate on a slow disk stalls or dies, the next election comes up to a second later. A group that loses its majority to a cut in the middle of an election is closed two seconds later.
+
+**What failed.** With only the first three, and no wait for the other voters, the quickest voter stood again just before the slowest had voted, and a failover took up to 13 s in the simulator.
+To write frames twice on quicker disks was not tried, since one sync that lies would then lose both.
+
+**The limit.** After a power cut a sale still waits for about twenty syncs in a row, so the five seconds end near syncs of 240 ms (calculated). That is now part of [very-slow-syncs-elect-nobody](very-slow-syncs-elect-nobody.md).
+
+**Tests.** The simulator's `slow_syncs`, and [the script](../../testing/defects/seals-slow-a-recovery.py). The planted bug is `leads-before-its-vote-is-sealed`.

@@ -35,6 +35,8 @@ still split their votes, which had [a fix of its own](slow-twelve-split-their-vo
 
 ## Still open
 
-Such a group elects a leader, but not within the five seconds: the table above has the times. No further fix has been tried.
+Such a group elects a leader, but not always within the five seconds. Since [a candidate's sync overlaps its voters'](seals-slow-a-recovery.md), two of three took 3.7 to 7.2 s in six runs.
+What is left are the votes and the leader's first entry, which Raft needs in that order. One simulated sync in five takes twice its delay.
+After a power cut there are also the generations and the shards' fences, which make about twenty syncs in a row.
 
-**Expected to fail:** `open::slowness::an_outcome_comes_in_time_after_an_election_on_very_slow_disks`.
+**Expected to fail:** `open::slowness::an_outcome_comes_in_time_after_an_election_on_very_slow_disks` and `slow_syncs::sales_resume_in_time_after_a_power_cut_with_syncs_of_280_ms`.

@@ -13,6 +13,8 @@ use crate::catalog::census::Census;
 
 /// A group that has announced no leader for so long is closed. An ordinary election takes under half of it.
 const SILENCE: Duration = Duration::from_secs(1);
+/// The same if a majority has begun an election. On slow disks, to reopen it would take as long again.
+const ELECTION_SILENCE: Duration = Duration::from_secs(3);
 /// A node that is up has answered the census within this time.
 const CENSUS_SILENCE: Duration = Duration::from_millis(1_200);
 const TELL_EVERY: Duration = Duration::from_millis(250);
@@ -93,7 +95,15 @@ impl Closer {
                 census.silence(node) <= CENSUS_SILENCE
                     && census.replica(group, node).is_none_or(|it| it.leader.is_some())
             };
-            shared.directory.silence_of(group.id) >= SILENCE
+            let last_term = shared.directory.leader_of(group.id).map(|it| it.term);
+            let votes = |&&node: &&NodeId| {
+                let term = census.replica(group, node).map(|it| it.term);
+                census.silence(node) <= CENSUS_SILENCE && last_term.is_some() && term > last_term
+            };
+            let is_electing =
+                group.members.iter().filter(votes).count() >= group.members.majority();
+            shared.directory.silence_of(group.id)
+                >= if is_electing { ELECTION_SILENCE } else { SILENCE }
                 && !self.latest[group.id].is_in_force
                 && shared.clock.now - self.last_reopened[group.id] >= SILENCE
                 && !group.members.iter().any(may_be_led)

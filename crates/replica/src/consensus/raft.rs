@@ -244,6 +244,18 @@ impl Raft {
         raft.mut_prs().record_vote(own, true);
     }
 
+    /// A candidate keeps the answer, but neither wins nor loses by it yet.
+    pub fn note_vote(&mut self, voter: Member, is_granted: bool) {
+        self.0.raft.mut_prs().record_vote(voter.raft_id(), is_granted);
+    }
+
+    /// Has a candidate act on the answers that it has noted.
+    pub fn count_votes(&mut self) {
+        let (me, term, msg_type) =
+            (self.0.raft.id, self.term(), MessageType::MsgRequestVoteResponse);
+        self.step(Message { from: me, to: me, term, msg_type, ..Default::default() });
+    }
+
     /// Sends the request for a vote again, unless the voter has answered.
     pub fn ask_again(&mut self, voter: Member, request: &Message) {
         let (raft, to) = (&mut self.0.raft, voter.raft_id());

@@ -26,8 +26,8 @@ pub const STALL: Duration = Duration::from_millis(500);
 const HUNG: Duration = Duration::from_secs(3);
 /// A request for a pre-vote that arrives this soon after the replica's own has crossed it.
 const CROSSING_TICKS: u64 = 2;
-/// With syncs this slow, the next followers would stand before the first had asked for votes.
-const SLOW_SYNC: Duration = Duration::from_millis(100);
+/// With syncs this slow, the next followers would stand before the first had sealed its vote.
+pub const SLOW_SYNC: Duration = Duration::from_millis(100);
 /// One replica's slow sync can take several times as long as another's. So once an election has failed, each
 /// gives the candidate, and then the other voters, this many of its own syncs more.
 const PATIENT_SYNCS: u64 = 4;
@@ -260,6 +260,8 @@ impl Replica {
             {
                 return;
             }
+            // That election is not over, and a grant would depose its winner.
+            MessageType::MsgRequestPreVote if self.is_syncing_vote() => return,
             MessageType::MsgRequestPreVote => {
                 self.note_rival(from, &message);
                 self.let_go_first(from, &message);
@@ -301,12 +303,27 @@ impl Replica {
             }
             MessageType::MsgTimeoutNow if raft.log().last_index() < message.index => {}
             MessageType::MsgRequestVoteResponse if raft.role() == StateRole::Candidate => {
+                // If it led before its own vote was sealed, it could forget the term, and win it again.
+                if self.is_logging_candidacy() && message.term == self.raft.term() {
+                    probe!("a vote comes before the candidate's own is sealed");
+                    return self.raft.note_vote(from, !message.reject);
+                }
                 self.raft.step(message);
                 if self.is_leader() {
                     self.note_victory();
                 }
             }
             _ => self.raft.step(message),
+        }
+    }
+
+    /// Its vote for itself has just been sealed.
+    pub(super) fn count_votes(&mut self) {
+        if self.raft.role() == StateRole::Candidate {
+            self.raft.count_votes();
+            if self.is_leader() {
+                self.note_victory();
+            }
         }
     }
 
@@ -322,9 +339,9 @@ impl Replica {
         }
     }
 
-    /// A candidate asks for votes only after its sync. If that is slow, all would stand meanwhile, and vote
-    /// for themselves. So each waits for a sync of its own, which unlike an estimate ends when the disks
-    /// recover. It does so once in a term, since the candidate may be one that can never win.
+    /// A candidate that takes its disk for quick asks for votes only after its sync. If that is slow, all would
+    /// stand meanwhile, and vote for themselves. So each waits for a sync of its own, which unlike an estimate ends
+    /// when the disks recover. It does so once in a term, since the candidate may be one that can never win.
     fn let_go_first(&mut self, from: Member, request: &eraftpb::Message) {
         let raft = &self.raft;
         let is_first = match raft.role() {
@@ -340,7 +357,8 @@ impl Replica {
         {
             self.leadership.ceded_term = request.term;
             self.leadership.timer.hold_back();
-            self.set_courtesy(1 + self.extra_syncs(request.term));
+            let extra = self.extra_syncs(request.term);
+            self.set_courtesy(if self.has_slow_syncs() && extra == 0 { 0 } else { 1 + extra });
         }
     }
 
@@ -447,7 +465,8 @@ impl Replica {
         } else if self.is_syncing_vote() && self.recent_write() >= SLOW_SYNC {
             self.set_courtesy(self.extra_syncs(self.raft.term()));
         }
-        let (is_syncing_vote, is_in_courtesy) = (self.is_syncing_vote(), self.is_in_courtesy());
+        let is_syncing_vote = self.is_syncing_vote();
+        let is_waiting = self.is_in_courtesy() || self.awaits_slower_votes();
         let (raft, timer) = (&mut self.raft, &mut self.leadership.timer);
         let silent_ticks = raft.count_silence();
         if !raft.has_voted() {
@@ -458,8 +477,11 @@ impl Replica {
                 self.lose_leader(leader);
             }
         } else if is_syncing_vote {
-            // No vote leaves before it is synced, so the election has yet to begin.
-        } else if !is_in_courtesy
+            // No vote counts before it is sealed, so the election's time has yet to begin.
+            if self.may_go_unasked() && self.has_slow_syncs() {
+                self.ask_again_for_votes();
+            }
+        } else if !is_waiting
             && timer.tick(raft.term())
             && self.standing.is_sound()
             && !self.lacks_a_marked_entry()

@@ -87,6 +87,7 @@ impl Replica {
                 found.log.synced_frame(),
                 found.entries.end(),
                 found.marks,
+                found.tenures,
                 standing.is_sound(),
             ),
             raft: Raft::new(me, applied_or_skipped, found.entries),

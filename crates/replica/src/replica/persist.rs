@@ -9,7 +9,7 @@ use ledgerline_protocol::{Moment, timing};
 use ledgerline_storage::{Job, Lane, PAGE_BYTES};
 use raft::eraftpb::{self, MessageType};
 
-use super::Replica;
+use super::{Replica, leadership::SLOW_SYNC};
 use crate::basics::{Member, Position};
 use crate::durable::record::{DurableState, Record};
 use crate::job::Finished;
@@ -21,6 +21,8 @@ use crate::rollback::tenures::Tenures;
 const MARKS_AFTER: Duration = Duration::from_millis(100);
 /// A failover waits for four promises in a row. From here on, two syncs for each would put the five seconds at risk.
 const DOUBLE_FROM: Duration = Duration::from_millis(300);
+/// No longer does a replica wait for the others' votes on account of its own slow disk, which may have recovered.
+const LONGEST_VOTE_LAG: Duration = Duration::from_secs(1);
 /// A larger frame is slow for its size, so a seal is quicker than a second copy.
 const MOST_DOUBLED_BYTES: usize = 256 << 10;
 
@@ -30,10 +32,14 @@ pub struct Persistence {
     needed_frame: u64,
     /// The last that a vote, or a request for votes, has had to wait for.
     vote_frame: u64,
+    /// The last with this replica's vote for itself.
+    candidacy_frame: u64,
     /// The last that was written only to let as much time pass as another's vote takes.
     courtesy_frame: u64,
     /// The last with a new generation in its marks.
     generations_frame: u64,
+    /// The last that the start found.
+    found_frame: u64,
     write_began: Moment,
     write_ended: Moment,
     last_write: Duration,
@@ -51,22 +57,31 @@ pub struct Persistence {
 struct Logged {
     end: Position,
     marks: Marks,
+    tenures: Tenures,
     /// The last index that is known to be replicated.
     outlined: Option<u64>,
 }
 
 impl Persistence {
     /// Nothing seals the last frame that a start finds, and it may have anything in it.
-    pub fn new(last_frame: u64, end: Position, marks: Marks, is_sound: bool) -> Self {
+    pub fn new(
+        last_frame: u64,
+        end: Position,
+        marks: Marks,
+        tenures: Tenures,
+        is_sound: bool,
+    ) -> Self {
         let witnessed_from = is_sound.then_some(0);
         let (waiting, write_began, write_ended) = Default::default();
-        let found = Logged { end, marks, outlined: None };
+        let found = Logged { end, marks, tenures, outlined: None };
         Self {
             waiting,
             needed_frame: last_frame,
             vote_frame: 0,
+            candidacy_frame: 0,
             courtesy_frame: 0,
             generations_frame: last_frame,
+            found_frame: last_frame,
             write_began,
             write_ended,
             last_write: Duration::ZERO,
@@ -133,8 +148,10 @@ impl Replica {
             ) {
                 self.persistence.vote_frame = self.persistence.needed_frame;
             }
-            // It promises nothing, and a slow disk here should not depose the leader.
-            if message.msg_type == MessageType::MsgHeartbeatResponse {
+            if message.msg_type == MessageType::MsgRequestVote && ready.must_sync() {
+                self.persistence.candidacy_frame = self.persistence.needed_frame;
+            }
+            if self.leaves_at_once(message.msg_type) {
                 self.send_raft(message);
             } else {
                 messages.extend(self.address(message));
@@ -149,6 +166,19 @@ impl Replica {
         self.release_waiting();
     }
 
+    /// None of those that do promises anything.
+    fn leaves_at_once(&self, message: MessageType) -> bool {
+        match message {
+            // A slow disk here should not depose the leader.
+            MessageType::MsgHeartbeatResponse => true,
+            // The voters' syncs then overlap the candidate's. A quick disk is waited for, in case it has stalled.
+            MessageType::MsgRequestVote
+            | MessageType::MsgRequestPreVote
+            | MessageType::MsgRequestPreVoteResponse => self.has_slow_syncs(),
+            _ => false,
+        }
+    }
+
     /// Has the term, vote and standing written with the next frame.
     pub(super) fn log_durable_state(&mut self) {
         self.persistence.needed_frame = self.log.open_frame();
@@ -161,6 +191,15 @@ impl Replica {
 
     pub(super) fn is_logging_generations(&self) -> bool {
         self.persistence.generations_frame > self.log.sealed_frame()
+    }
+
+    /// Whether a restart would find all that is known of who has that seat.
+    pub(super) fn has_sealed_generation_of(&self, member: Member) -> bool {
+        let (Persistence { found_frame, sealed, .. }, marks) =
+            (&self.persistence, self.detector.marks());
+        *found_frame <= self.log.sealed_frame()
+            && (sealed.tenures, sealed.marks.era()) == (self.tenures, marks.era())
+            && marks.with_generation_of(member, &sealed.marks) == *marks
     }
 
     /// Whether this is a shard whose last frame had a batch of many commits, so that more are likely to follow.
@@ -236,6 +275,7 @@ impl Replica {
         self.persistence.written = Logged {
             end: self.raft.store().end(),
             marks: *self.detector.marks(),
+            tenures: self.tenures,
             outlined: Some(self.detector.history().reach().end()),
         };
         if has_news {
@@ -254,6 +294,7 @@ impl Replica {
 
     pub(super) fn handle_frame_synced(&mut self, took: Option<Duration>) {
         let was_logging_generations = self.is_logging_generations();
+        let was_logging_candidacy = self.is_logging_candidacy();
         self.log.handle_synced();
         let Persistence { written, synced, sealed, .. } = &mut self.persistence;
         *sealed =
@@ -267,6 +308,9 @@ impl Replica {
             self.measure_room();
         }
         self.release_waiting();
+        if was_logging_candidacy && !self.is_logging_candidacy() {
+            self.count_votes();
+        }
         self.release_checkpointed();
         self.watch_log();
         if was_logging_generations && !self.is_logging_generations() {
@@ -297,6 +341,22 @@ impl Replica {
     /// Whether a vote, or a request for votes, waits for the disk.
     pub(super) fn is_syncing_vote(&self) -> bool {
         self.persistence.vote_frame > self.log.sealed_frame()
+    }
+
+    /// Its own vote is sealed, but the others' disks may be slower.
+    pub(super) fn awaits_slower_votes(&self) -> bool {
+        let Persistence { vote_frame, last_write, .. } = self.persistence;
+        self.has_slow_syncs()
+            && vote_frame == self.log.sealed_frame()
+            && self.since_last_write() < (2 * last_write).min(LONGEST_VOTE_LAG)
+    }
+
+    pub(super) fn is_logging_candidacy(&self) -> bool {
+        self.persistence.candidacy_frame > self.log.sealed_frame()
+    }
+
+    pub(super) fn has_slow_syncs(&self) -> bool {
+        self.persistence.last_write >= SLOW_SYNC
     }
 
     /// The longer of the last write and the one that is under way.

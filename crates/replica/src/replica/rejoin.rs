@@ -1,6 +1,6 @@
 //! Asks and answers for a replica that doubts its disk, and takes an operator's word. See [`crate::rollback::rejoin`].
 
-use std::io;
+use std::{io, time::Duration};
 
 use ledgerline_model::{GroupKind, Term, loss::Cause};
 use ledgerline_protocol::probe;
@@ -16,6 +16,8 @@ use crate::rollback::rejoin::{AfterRound, Answer, Answerer, Asker};
 
 /// A minute.
 const TWIN_TICKS: u64 = 2_400;
+/// With syncs this quick, even twelve members that take their generations in turn need under half a second.
+const QUICK_SYNC: Duration = Duration::from_millis(10);
 
 impl Replica {
     /// Declares that an empty disk is new rather than lost. It still asks the others, so a
@@ -255,16 +257,26 @@ impl Replica {
 
     pub(super) fn ask(&mut self, peer: Member) {
         let may_lower_floor = self.may_go_unasked() && self.leader().is_none();
-        if !self.is_logging_generations()
+        if (!self.is_logging_generations() || self.is_suspect_that_has_sealed(self.me))
             && let Some(nonce) = self.standing.question(may_lower_floor)
         {
             self.send(peer, Message::Ask { nonce });
         }
     }
 
+    /// After a power cut every member takes a generation. If each of those silenced everybody until it was sealed,
+    /// they would take them one after another. A suspect's word says nothing for the rest of its disk anyway.
+    fn is_suspect_that_has_sealed(&self, asker: Member) -> bool {
+        self.standing.is_suspect()
+            && self.recent_write() > QUICK_SYNC
+            && self.has_sealed_generation_of(asker)
+    }
+
     pub(super) fn answer_rejoiner(&mut self, from: Member, nonce: u64) {
         // An answer promises that the asker's predecessors stay refused, even after a restart.
-        if self.is_logging_generations() || self.ticks < self.stands_back_until {
+        if self.is_logging_generations() && !self.is_suspect_that_has_sealed(from)
+            || self.ticks < self.stands_back_until
+        {
             return;
         }
         let own = Answerer {
