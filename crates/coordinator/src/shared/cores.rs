@@ -8,7 +8,8 @@ use std::time::Duration;
 /// A group is busy if it decides so many ids in a [period](super::thread_load::PERIOD). Guessed.
 const BUSY_OUTCOMES: usize = 100;
 /// The leaders of the first groups have no seats in each other's. So this many busy groups on one node mean
-/// that ids are spread over most groups, as an application's own are.
+/// that ids are spread over most groups, as an application's own are. Where every node is in every group, any
+/// heavy load has that effect.
 const MANY_GROUPS: usize = 3;
 /// A turn begins no sooner than this after the last, where cores are [`Cores::Contested`].
 pub const TURN_GAP: Duration = Duration::from_micros(700);
@@ -21,7 +22,7 @@ pub enum Cores {
     /// The core thread does it.
     Scarce,
     /// They are scarce, and many groups' leaders and followers take turns on them. Ticks and turns are then
-    /// fewer, and entries are packed quickly, though that makes them a quarter larger.
+    /// fewer, and small groups pack entries quickly, though that makes them a quarter larger.
     Contested,
 }
 

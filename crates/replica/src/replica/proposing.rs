@@ -34,10 +34,10 @@ impl Replica {
         self.propose_with(entry, Packing::Tight);
     }
 
-    /// The same. An entry that is very small or very large is packed quickly in any case.
+    /// The same. The entry's size, and the group's, may call for the other packing.
     pub fn propose_with(&mut self, entry: Vec<u8>, packing: Packing) {
         assert!(self.can_propose() && !entry.is_empty());
-        let draft = Draft::new(&entry, packing);
+        let draft = Draft::new(&entry, packing, self.group.members.len());
         self.append(entry, draft);
     }
 
@@ -48,9 +48,9 @@ impl Replica {
         }
         assert!(self.can_propose());
         probe!("an entry is packed on another thread");
-        let term = self.raft.term();
+        let (term, copies) = (self.raft.term(), self.group.members.len());
         self.drafting = Some(Drafting { term, packed: None });
-        let pack = move || Ok::<_, Fault>((Draft::new(&entry, Packing::Tight), entry));
+        let pack = move || Ok::<_, Fault>((Draft::new(&entry, Packing::Tight, copies), entry));
         let finished = move |(draft, entry)| Finished::Packed { term, entry, draft };
         self.spawn(Job::new(Lane::Pack, pack), finished);
     }

@@ -16,6 +16,10 @@ use crate::basics::Member;
 /// The sizes of entries that are packed tightly. A smaller one would seldom save a page of the log, and a larger
 /// one would make its leader's turn long.
 const TIGHT_BYTES: Range<usize> = 16 << 10..1 << 20;
+/// A group with more members writes each entry so often that its disks fill up before its leader's thread does.
+/// So these are packed tightly whatever is wanted. Entries grow just when the disks are behind.
+const FEW_COPIES: usize = 5;
+const TIGHT_BYTES_OF_MANY_COPIES: Range<usize> = TIGHT_BYTES.start..4 << 20;
 
 /// Tells one leader of a term from another. Raft allows only one, but a majority of old disks elects a second.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -62,7 +66,7 @@ impl Author {
 
     #[cfg(test)]
     pub fn entry_with(&mut self, owners: &[u8]) -> Vec<u8> {
-        self.sign(Draft::new(owners, Packing::Tight))
+        self.sign(Draft::new(owners, Packing::Tight, 3))
     }
 
     pub fn sign(&mut self, Draft(mut entry): Draft) -> Vec<u8> {
@@ -77,8 +81,12 @@ impl Author {
 pub struct Draft(Vec<u8>);
 
 impl Draft {
-    pub fn new(owners: &[u8], wanted: Packing) -> Self {
-        let packing = if TIGHT_BYTES.contains(&owners.len()) { wanted } else { Packing::Quick };
+    pub fn new(owners: &[u8], wanted: Packing, copies: usize) -> Self {
+        let packing = match owners.len() {
+            it if copies > FEW_COPIES && TIGHT_BYTES_OF_MANY_COPIES.contains(&it) => Packing::Tight,
+            it if TIGHT_BYTES.contains(&it) => wanted,
+            _ => Packing::Quick,
+        };
         let mut draft = Self::bare();
         packing.pack(owners, &mut draft.0);
         draft
@@ -102,6 +110,16 @@ pub fn owners(data: &[u8]) -> Option<Vec<u8>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_group_of_twelve_packs_tightly_even_when_it_is_short_of_cores_or_its_disks_are_behind() {
+        for (bytes, wanted) in [(100 << 10, Packing::Quick), (2 << 20, Packing::Tight)] {
+            let packings = [5, 12].map(|copies| {
+                Packing::of(&Draft::new(&vec![7; bytes], wanted, copies).0[Author::HEADER_BYTES..])
+            });
+            assert_eq!(packings, [Packing::Quick, Packing::Tight]);
+        }
+    }
 
     #[test]
     fn two_histories_of_one_leader_never_meet_again() {
