@@ -28,7 +28,7 @@ These were decided by argument.
 **Cost.** One more small message with each reminder. A coordinator that starts while another is away fires nothing for 2 s. Time for which every coordinator was suspended does not count for the timers that were set by then.
 After a step back and forward again, a timer may wait out its delay once more. After a step ahead, shards offer the timers that seem due again and again, 512 a second, and true ones can wait among those. Pins can then last a day longer.
 
-**Tests.** `scripted/steps.rs`, and the first two of `open::clocks`.
+**Tests.** `scripted/steps.rs`, and the first two of `open::clocks`. The script is [`majority-of-wrong-clocks.py`](../../testing/defects/majority-of-wrong-clocks.py).
 
 ## What is open
 

@@ -7,6 +7,8 @@ And with exactly half of the clocks wrong, it [refused a true date](dates-are-bo
 
 **Is it as strict?** The first is stricter. The second also accepts, with exactly half of the clocks wrong, the dates between theirs and the true one.
 
+**In the scripts,** `Clocked.harm_of` ended in an error at a payment without a date. It now lists that as harm.
+
 **Not changed.** The checker was [thought](../bugs/majority-of-wrong-clocks.md) not to count a resumed machine's clock as wrong. `steps::the_checker_counts_the_clock_of_a_resumed_machine_as_wrong` stages those clocks, and it does.
 
 Nobody else has reviewed it yet.

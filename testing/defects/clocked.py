@@ -83,7 +83,8 @@ class Clocked(Site):
         spell()
         time.sleep(4)
         require(self.commit(transfer("ann", "gala", 45)).ok, "a payment failed")
-        ahead_s = datetime.fromisoformat(self.read(ledger("entries", "gala"))["items"][0]["time"]).timestamp() - time.time()
-        harm = [f"a payment is dated {ahead_s / HOUR_S:.1f} h ahead"] * (ahead_s > 60)
+        date = self.read(ledger("entries", "gala"))["items"][0]["time"]
+        ahead_s = datetime.fromisoformat(date).timestamp() - time.time() if date else 0
+        harm = [f"a payment is dated {ahead_s / HOUR_S:.1f} h ahead"] * (ahead_s > 60) + ["a payment has no date"] * (not date)
         harm += ["a cart of an hour has lapsed"] * (self.read(kv("get", "gala", key="1"))["value"] is None)
         return harm + ["renewing a pin of an hour gives another snapshot"] * (pin() != pinned)
