@@ -233,6 +233,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [feed-refuses-an-added-store](feed-refuses-an-added-store.md): The feed refused a store that had been added
 - [feed-stays-with-the-old-cluster](feed-stays-with-the-old-cluster.md): An open feed stays with a cluster that its client has left
 - [first-hosts-form-a-twin](first-hosts-form-a-twin.md): A rerun of the install script formed a second cluster
+- [first-ids-take-the-fast-clock](first-ids-take-the-fast-clock.md): One fast clock dated the first ids after a restart
 - [forked-client-hangs-on-dates](forked-client-hangs-on-dates.md): A forked Python client hung on its first date
 - [former-shards-keep-their-threads](former-shards-keep-their-threads.md): Former shards kept their threads
 - [founder-waits-for-a-hopeless-rejoining](founder-waits-for-a-hopeless-rejoining.md): A founder waited for a rejoining that could not happen

@@ -191,7 +191,7 @@ impl Dates {
         let known =
             self.believed.filter(|_| !(self.is_belief_a_guess && self.are_timers_lengthened));
         let logged = self.logged.map(|it| it.clamp(low, high));
-        known.or(logged).or(self.believed).map(|it| self.date_of(it))
+        known.or(logged).map(|it| self.date_of(it))
     }
 
     /// What is believed, unless a step or a pause may have moved that. `None` while it is too soon to say.

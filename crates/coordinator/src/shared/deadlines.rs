@@ -21,7 +21,14 @@ impl Shared {
 
     /// The date that a timer which is set now counts from, if that is known.
     pub fn start_a_delay(&mut self) -> Option<u64> {
-        self.dates.for_a_deadline_ms().inspect(|&it| self.stopwatch.note_start(it))
+        // A guess may be a fast clock's, which the next clock or the catalog's log is about to expose.
+        let has_heard_enough = self.dates.believed_ms().is_some()
+            || self.dates.for_a_new_id_ms().is_some()
+                && self.stopwatch.has_listened(&self.topology);
+        self.dates
+            .for_a_deadline_ms()
+            .filter(|_| has_heard_enough)
+            .inspect(|&it| self.stopwatch.note_start(it))
     }
 
     /// No timer with a later deadline is due.

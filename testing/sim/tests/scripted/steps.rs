@@ -178,3 +178,22 @@ fn the_checker_counts_the_clock_of_a_resumed_machine_as_wrong() {
     let behind_ms = [resumed - ms(1), script.now()].map(|until| clocks.behind_ms(ms(0)..=until));
     assert_eq!(behind_ms, [0, 4_400]);
 }
+
+#[test]
+fn a_fast_clock_dates_no_id_and_no_timer_before_the_first_election() -> Result<()> {
+    let mut script = Script::new();
+    ALL.into_iter().for_each(|node| script.cluster.crash(node));
+    step(&mut script, &[C1], 2 * HOUR_MS);
+    [C1, C2].into_iter().for_each(|node| script.cluster.start(node));
+    script.run_for(ms(600));
+    let true_ms = script.new_id(0).unix_ms();
+    ensure!(script.cluster.date_ms(C2) <= Some(true_ms), "its ids are ahead");
+    script.begin(C2, vec![ops::set_timer("ann", "cart", 5_000, vec![], "cart")]);
+    script.run_for(ms(10));
+    script.cluster.start(C0);
+    script.run_for(ms(4_000));
+    ensure!(is_set(&mut script, "cart")?, "it has not been set");
+    script.run_for(ms(4_000));
+    ensure!(!is_set(&mut script, "cart")?, "it is late");
+    script.finish()
+}
