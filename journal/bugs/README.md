@@ -287,6 +287,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [paused-feed-consumers-hang-a-coordinator](paused-feed-consumers-hang-a-coordinator.md): Paused consumers of the feed hung a coordinator
 - [paused-follower-trusts-an-old-farewell](paused-follower-trusts-an-old-farewell.md): A follower that had been paused trusted an old farewell
 - [paused-gateway-lapses-a-cart-early](paused-gateway-lapses-a-cart-early.md): A paused gateway lapsed a cart early
+- [paused-replica-breaks-a-pin](paused-replica-breaks-a-pin.md): A paused replica broke a pin
 - [pin-fails-on-an-empty-small-disk](pin-fails-on-an-empty-small-disk.md): A pin failed on an empty small disk
 - [prune-deletes-last-good-backup](prune-deletes-last-good-backup.md): Pruning deleted the last good backup
 - [prune-trusts-the-archivers-clock](prune-trusts-the-archivers-clock.md): Pruning trusted the archiver's clock

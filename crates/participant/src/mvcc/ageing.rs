@@ -11,6 +11,9 @@ use ledgerline_protocol::{Every, Moment};
 
 /// A version may outlive the retention by this share of it.
 const MARKS: u32 = 16;
+/// Word of the pins comes once a second. After a longer silence, the first may have waited in a socket all that time.
+const SILENCE: Duration = Duration::from_secs(3);
+const BACKLOG: Duration = Duration::from_secs(2);
 
 pub struct Ageing {
     retention: Duration,
@@ -21,6 +24,9 @@ pub struct Ageing {
     pin: Timestamp,
     /// The horizon moves only just after word of the pins, since one may have been made at any time.
     has_word: bool,
+    last_word: Option<Moment>,
+    /// No word counts until then.
+    doubted_until: Moment,
 }
 
 pub type Ages = Vec<(Duration, Timestamp)>;
@@ -33,6 +39,8 @@ impl Ageing {
             marking: Every::new(retention / MARKS),
             pin: Timestamp::MAX,
             has_word: false,
+            last_word: None,
+            doubted_until: Moment::default(),
         }
     }
 
@@ -57,6 +65,11 @@ impl Ageing {
             self.marks.pop_front();
         }
         let has_word = std::mem::take(&mut self.has_word);
+        let last_word = self.last_word.get_or_insert(now);
+        if has_word && now - std::mem::replace(last_word, now) > SILENCE {
+            self.doubted_until = now + BACKLOG;
+        }
+        let has_word = has_word && now >= self.doubted_until;
         self.marks.pop_front_if(|(due, _)| has_word && *due <= now).map(|it| it.1)
     }
 
@@ -68,5 +81,22 @@ impl Ageing {
     pub fn restore(&mut self, now: Moment, ages: Ages) {
         let due = |age| now + self.retention.saturating_sub(age);
         self.marks = ages.into_iter().map(|(age, commit)| (due(age), commit)).collect();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn word_that_has_waited_out_a_pause_moves_no_horizon() {
+        let mut ageing = Ageing::new(Duration::from_secs(60));
+        let pin = Some(Timestamp(5));
+        let words = [(0, None), (70_000, None), (70_001, None), (70_100, pin), (72_100, pin)];
+        let horizons = words.map(|(at_ms, pin)| {
+            ageing.pin(pin);
+            ageing.advance(Moment(1_000 * at_ms), Timestamp(9))
+        });
+        assert_eq!(horizons, [None, None, None, None, pin]);
     }
 }
