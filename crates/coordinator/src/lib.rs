@@ -165,7 +165,7 @@ impl Coordinator {
         let (caller, shared) = (Caller(from, id), &mut self.shared);
         // The gateway has a later layout. It sends the request again, and this node will have caught up.
         if let Request::Commit(plan) = &request
-            && plan.branches.iter().any(|it| shared.topology.recall_group(it.shard).is_none())
+            && plan.is_ahead_of(&shared.topology)
         {
             return Ok(());
         }

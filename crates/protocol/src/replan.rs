@@ -36,6 +36,11 @@ fn register(topology: &Topology, steps: &mut Vec<(GroupId, Step)>) {
 }
 
 impl CommitPlan {
+    /// Whether it names a shard that this topology has yet to hear of.
+    pub fn is_ahead_of(&self, topology: &Topology) -> bool {
+        self.branches.iter().any(|it| topology.recall_group(it.shard).is_none())
+    }
+
     pub fn is_outdated(&self, topology: &Topology) -> bool {
         self.branches.iter().any(|it| topology.lineage().is_replaced(it.shard))
             || self.lacks_registrations(topology)

@@ -16,7 +16,7 @@ use super::forwarding::{Forwarding, Kind};
 use crate::Shared;
 use crate::shared::stamper::Purpose;
 
-/// How often a commit that sets a timer looks whether the node knows the date yet.
+/// How often a commit that sets a timer looks whether the node knows the date and its shards yet.
 const DATE_PERIOD: Duration = Duration::from_millis(50);
 
 pub struct Call {
@@ -166,7 +166,9 @@ impl Call {
             && plan.has_timers_to_start
             && shared.topology.layout().versions.active >= ClusterVersion::LENGTHENED_TIMERS
         {
-            let Some(date_ms) = shared.start_a_delay() else {
+            let Some(date_ms) =
+                shared.start_a_delay().filter(|_| !plan.is_ahead_of(&shared.topology))
+            else {
                 self.resend_at = Some(now + DATE_PERIOD);
                 return;
             };

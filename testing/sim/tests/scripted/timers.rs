@@ -791,3 +791,22 @@ fn nor_do_they_delay_its_second_try_by_more() -> Result<()> {
     ensure!(script.read_one(ops::get_timer("others", "59-199"))? == Answer::Timer(None));
     script.finish_with_timers()
 }
+
+#[test]
+fn a_cart_that_was_planned_for_a_later_layout_waits_for_its_gateway_to_have_that() -> Result<()> {
+    let mut script = Script::with(Setup::steady(Shape::default()).with_spares(6, 0));
+    script.cluster.crash(C1);
+    script.replace(&[script.group_of(SEATS[0])])?;
+    let ops = vec![ops::set_timer("ann", "cart", 600_000, vec![], "cart")];
+    let cart = Transaction { id: script.new_id(-60_000), ops, basis: None };
+    let plan = protocol::CommitPlan::new(&script.cluster.topology, <_>::default(), &cart)?;
+    script.hold(|(_, to), sent| to == C1 && !sent.is_reminder());
+    script.cluster.start(C1);
+    script.run_for(ms(1_000));
+    ensure!(plan.is_ahead_of(&script.cluster.topology_of(C1)), LOST_TRACK);
+    script.cluster.ask(C1, protocol::Request::Commit(plan));
+    script.release();
+    script.run_for(ms(2_000));
+    ensure!(script.read_one(ops::get_timer("ann", "cart"))? != Answer::Timer(None));
+    Ok(())
+}
