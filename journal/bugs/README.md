@@ -265,6 +265,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [leaps-outrun-a-restored-group](leaps-outrun-a-restored-group.md): Leaps outran a restored group
 - [lone-newcomer-passes-for-rebooted](lone-newcomer-passes-for-rebooted.md): A lone newcomer passed for rebooted
 - [loss-goes-unreported](loss-goes-unreported.md): A wrong vouch for a reboot left no record
+- [loss-leaves-timers-that-never-end](loss-leaves-timers-that-never-end.md): An accepted loss left timers that nothing could end
 - [lost-checkpoint-costs-the-replica](lost-checkpoint-costs-the-replica.md): One lost write could cost a replica its whole table
 - [mass-deletion-recipe-loses-sales](mass-deletion-recipe-loses-sales.md): The steps after a mass deletion lost sales
 - [mirror-dies-of-the-databases-encoding](mirror-dies-of-the-databases-encoding.md): The mirror died of the database's encoding

@@ -57,6 +57,8 @@ struct Try {
     timer: Timer,
     /// How many of its transaction's operations come before the timer's own.
     preamble: u16,
+    /// The first was refused. So it has ended meanwhile, and cannot be marked, unless only its registrar thinks so.
+    may_be_gone: bool,
 }
 
 impl Firing {
@@ -101,14 +103,14 @@ impl Firing {
                 Response::Decided(Outcome::Aborted { reason, op }) => Some((reason, op)),
                 _ => None,
             };
-            // The first operation fails if the timer has been fired or cancelled meanwhile.
             match (purpose, abort) {
-                (Purpose::Fire(tried), Some((reason, op)))
-                    if !reason.is_transient() && op != Some(0) =>
-                {
+                (Purpose::Fire(tried), Some((reason, op))) if !reason.is_transient() => {
+                    let may_be_gone = op == Some(0);
                     let op = op.and_then(|op| op.checked_sub(tried.preamble));
-                    self.failed.push_back((tried, Failure { reason, op }));
+                    self.failed.push_back((Try { may_be_gone, ..tried }, Failure { reason, op }));
                 }
+                (Purpose::Fail(Try { may_be_gone: true, .. }, _), _)
+                    if !matches!(response, Response::Decided(_)) => {}
                 // An unknown outcome may be a commit, after which the timer is not offered again.
                 (Purpose::Fail(tried, failure), None) => self.report(&tried, failure, now),
                 _ => {}
@@ -186,7 +188,16 @@ impl Firing {
         let (ops, tried) = (shared.reached_after_ms(delay)? >= timer.due().0).then(|| {
             let ops = timer.firing(&store.name, seal);
             let preamble = (ops.len() - timer.ops.len()) as u16;
-            (ops, Try { store: store.name.as_str().into(), seal, timer, preamble })
+            (
+                ops,
+                Try {
+                    store: store.name.as_str().into(),
+                    seal,
+                    timer,
+                    preamble,
+                    may_be_gone: false,
+                },
+            )
         })?;
         if let Some(app) = setter
             && !shared.tokens.still_allow(app, &tried.timer.ops, shared.clock.now)?

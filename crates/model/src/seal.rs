@@ -14,6 +14,8 @@ pub enum Event {
     Fired(Seal),
     /// The same, but a timer that was never registered cannot be cancelled afterwards either.
     FiredAndNoted(Seal),
+    /// A cancellation that never fails. After a loss, a timer may exist that its registrar takes for ended.
+    Cleared,
 }
 
 /// The first 128 bits of the SHA-256 of all that a timer is.

@@ -96,7 +96,7 @@ impl Operation for Op {
             }
             Change::Register(name, event) => match event {
                 Event::Set(seal) => content.add("timer.is_set").bytes(&seal.0),
-                Event::Cancelled => content.add("timer.is_cancelled"),
+                Event::Cancelled | Event::Cleared => content.add("timer.is_cancelled"),
                 Event::Fired(seal) | Event::FiredAndNoted(seal) => {
                     content.add("timer.is_fired").bytes(&seal.0)
                 }

@@ -64,6 +64,8 @@ impl ClusterVersion {
     pub const PRECEDENTS: Self = Self(17);
     /// A registrar [notes](crate::timer::Event::FiredAndNoted) the firing of a timer that it has no row for.
     pub const NOTED_FIRINGS: Self = Self(17);
+    /// An administrator can [clear](crate::timer::Event::Cleared) a timer that its registrar takes for ended.
+    pub const CLEARED_TIMERS: Self = Self(17);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
     pub const NEWEST: Self = Self(17);

@@ -101,7 +101,7 @@ impl CommitPlan {
         Self::with_setter(topology, app, None, txn)
     }
 
-    /// Its timers will fire only while the tokens of `setter` allow them.
+    /// Its timers will fire only while the tokens of `setter` allow them. An administrator has none.
     pub fn with_setter(
         topology: &Topology,
         app: AppId,
@@ -120,11 +120,14 @@ impl CommitPlan {
         let key = TxnKey { id: txn.id, app };
         timer::seal_all(topology, key, setter, &mut ops)?;
         // Each has the number of the operation that it goes with, which is blamed if it fails.
-        let registrations = Vec::from_iter(
+        let mut registrations = Vec::from_iter(
             (0..).zip(&*ops).filter(|(_, op)| matches!(op.action, Action::Timer(_))).flat_map(
                 |(index, op)| registrar::registrations(topology, op).map(move |it| (index, it)),
             ),
         );
+        if setter.is_none() {
+            registrar::clear_if_bare(topology, &ops, registrations.iter_mut().map(|it| &mut it.1));
+        }
 
         let mut bodies = ByShard::new();
         let empty = || {

@@ -58,6 +58,28 @@ pub(crate) fn registrations(topology: &Topology, op: &Op) -> impl Iterator<Item 
     first.into_iter().chain(second)
 }
 
+/// Turns the registrations of an administrator's transaction into clearings, if it only cancels timers.
+/// No other store's data depends on such a one, so there is nothing for a registrar to protect.
+pub(crate) fn clear_if_bare<'a>(
+    topology: &Topology,
+    ops: &[Op],
+    registrations: impl Iterator<Item = &'a mut Op>,
+) {
+    let cancels =
+        |op: &Op| matches!(op.action, Action::Timer(timer::Op { change: Change::Cancel, .. }));
+    if topology.layout().versions.active >= ClusterVersion::CLEARED_TIMERS
+        && ops.iter().all(cancels)
+    {
+        for op in registrations {
+            if let Action::Timer(timer::Op { change: Change::Register(_, event), .. }) =
+                &mut op.action
+            {
+                *event = Event::Cleared;
+            }
+        }
+    }
+}
+
 #[inline]
 fn registration(topology: &Topology, op: &Op) -> Option<Op> {
     let Action::Timer(timer::Op { partition, key, change }) = &op.action else { return None };

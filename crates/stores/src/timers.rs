@@ -142,6 +142,7 @@ fn register(partition: &str, name: Seal, event: Event, draft: &mut Draft) -> Res
         return draft.write(key, encode(&Some(seal)));
     }
     match (event, draft.get(key)?.map(|it| decode::<Option<Seal>>(&it.value))) {
+        (Event::Cleared, _) => {}
         (Event::Fired(_), None) => return Ok(()),
         (Event::FiredAndNoted(_) | Event::Cancelled, None) => {
             let name = u128::from_le_bytes(name.0);

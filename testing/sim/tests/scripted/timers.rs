@@ -810,3 +810,22 @@ fn a_cart_that_was_planned_for_a_later_layout_waits_for_its_gateway_to_have_that
     ensure!(script.read_one(ops::get_timer("ann", "cart"))? != Answer::Timer(None));
     Ok(())
 }
+
+#[test]
+fn a_timer_whose_setting_its_registrar_has_lost_fails_and_can_be_cleared() -> Result<()> {
+    let mut script = Script::new();
+    let set = |receipt| vec![ops::set_timer("ann", "cart", 10_000, vec![], receipt)];
+    let (cancel, payments) = (ops::cancel_timer("ann", "cart"), script.group_of(PAYMENTS[0]));
+    script.commit(C2, set("first"))?;
+    script.commit(C2, vec![cancel.clone()])?;
+    let disks = script.back_up(payments);
+    script.commit(C2, set("second"))?;
+    script.run_for(ms(3_000));
+    script.go_on_from(payments, disks);
+    script.run_for(ms(10_000));
+    let found = script.read_one(ops::get_timer("ann", "cart"))?;
+    ensure!(matches!(&found, Answer::Timer(Some(it)) if it.value.failure.is_some()), "{found:?}");
+    ensure!(script.commit(C2, vec![cancel.clone(), ops::open("ann", false)]).is_err());
+    script.commit(C2, vec![cancel])?;
+    script.commit(C2, set("third"))
+}
