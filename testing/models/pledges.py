@@ -3,6 +3,7 @@
 Each model has a leader, and a group of coordinators of some size that hears from it:
 
 - `votes`: a shard's leader pledges its votes, as in crates/protocol/src/pledge.rs.
+- `farewells`: it logs that it has no other votes only once a further pledge is cleared.
 - `stamps`: the catalog's leader is held against the decision logs.
 - `repeats`: it gives out timestamps only once a majority has heard from it.
 - `aborts`: a decision leader frees keys only once a majority has heard from it.
@@ -81,6 +82,40 @@ def votes(size: int, way: str) -> str:
     return explore(start, steps, lambda world: all(it.is_cleared for it in world.deposits))
 
 
+class Farewell(NamedTuple):
+    leader: str = ""
+    snapshot: str | None = ""
+    made: Chains = frozenset()
+    cleared: Chains = frozenset()
+    logged: str | None = None
+
+
+def farewells(_size: int, way: str) -> str:
+    """It rests on `votes`: only one of two chains is cleared. Parkings and seals are the same."""
+
+    def steps(world: Farewell) -> Iterator[tuple[str, Farewell]]:
+        has_stopped = "." in world.leader
+        for name, letter in (("vote", "a"), ("stop", ".")):
+            if letter not in world.leader and (not has_stopped or way == "votes-again"):
+                chain = world.leader + letter
+                yield name, world._replace(leader=chain, made=world.made | {chain})
+        for chain in world.made:
+            if all(it.startswith(chain) or chain.startswith(it) for it in world.cleared):
+                yield f"clear {chain}", world._replace(cleared=world.cleared | {chain})
+        needed = world.leader.partition(".")[0] + ("" if way == "no-further-pledge" else ".")
+        if has_stopped and needed in world.cleared | {""}:
+            yield "log the farewell", world._replace(logged=world.leader)
+        if world.snapshot is not None:
+            yield "snapshot", world._replace(snapshot=world.leader)
+            yield "resume", world._replace(leader=world.snapshot, snapshot=None)
+
+    def lacks_a_vote(world: Farewell) -> bool:
+        is_sold = any("a" in it for it in world.cleared)
+        return is_sold and world.logged is not None and "a" not in world.logged
+
+    return explore(Farewell(), steps, lacks_a_vote)
+
+
 class Stamps(NamedTuple):
     logs: tuple[int, ...]
     issued: int = 0
@@ -150,6 +185,7 @@ SOUND = [
     (votes, 4, "as-built"),
     (votes, 5, "as-built"),
     (votes, 4, "one-notary-forgets"),
+    (farewells, 3, "as-built"),
     *((model, size, "as-built") for model in (stamps, repeats, aborts, log) for size in (4, 6)),
 ]
 UNSOUND = [
@@ -157,6 +193,8 @@ UNSOUND = [
     (votes, 4, "doubts-ignored"),
     (votes, 3, "only-the-doubts-are-shown"),
     (votes, 3, "one-notary-forgets"),
+    (farewells, 3, "no-further-pledge"),
+    (farewells, 3, "votes-again"),
     (stamps, 6, "logs-not-heeded"),
     (aborts, 6, "sent-at-once"),
     (repeats, 6, "sent-at-once"),

@@ -299,14 +299,10 @@ impl Coordinator {
     }
 
     fn handle_stamped(&mut self, from: NodeId, batch: u64, answer: Answer) {
-        let Shared { timestamp_client, topology, directory, clock, out, .. } = &mut self.shared;
+        let Shared { timestamp_client, topology, clock, out, .. } = &mut self.shared;
         self.stamped
             .extend(timestamp_client.handle_answer(topology, from, batch, answer, clock.now, out));
-        for (shard, question) in timestamp_client.deposits.questions.drain(..) {
-            let leader =
-                directory.leader_of(shard).filter(|it| topology.shard_of(it.node) == Some(shard));
-            out.extend(leader.map(|it| (it.node, question.into())));
-        }
+        self.tell_shards_of_deposits();
     }
 
     fn hand_out_stamps(&mut self) {

@@ -1,12 +1,12 @@
 //! The messages that carry [pledges](ledgerline_protocol::pledge), if their senders may say such things.
 
 use ledgerline_model::{GroupId, NodeId, Timestamp};
-use ledgerline_protocol::pledge::{AboutPledges, ForNotary, FromNotary, Pledge};
+use ledgerline_protocol::pledge::{AboutPledges, Chain, ForNotary, FromNotary, Pledge};
 use ledgerline_protocol::{ShardRead, ToCoordinator, ToShard, work};
 
-use crate::Coordinator;
 use crate::decision::DecisionReplica;
 use crate::shared::{budget::cost, stamper::Answer};
+use crate::{Coordinator, Shared};
 
 impl Coordinator {
     pub(crate) fn handle_pledges(
@@ -15,21 +15,26 @@ impl Coordinator {
         sender: Option<GroupId>,
         message: AboutPledges,
     ) {
-        let deposits = &mut self.shared.timestamp_client.deposits;
+        let Shared { timestamp_client, directory, .. } = &mut self.shared;
+        let is_current = |chain: &Chain, shard| {
+            chain.is_well_formed()
+                && directory.leader_of(shard).is_some_and(|it| it.term == chain.term())
+        };
         match (message, sender) {
             // Any other leader's attempts are about to begin again.
-            (AboutPledges::Replies(chain, replies), Some(shard))
-                if chain.is_well_formed()
-                    && self
-                        .shared
-                        .directory
-                        .leader_of(shard)
-                        .is_some_and(|it| it.term == chain.term()) =>
-            {
-                deposits.hear(shard, chain);
+            (AboutPledges::Replies(chain, replies), Some(shard)) if is_current(&chain, shard) => {
+                timestamp_client.deposits.hear(shard, chain);
                 self.handle_replies(from, shard, replies);
             }
-            (AboutPledges::Acknowledged(pledge), Some(shard)) => deposits.clear(shard, pledge),
+            (AboutPledges::Acknowledged(pledge), Some(shard)) => {
+                timestamp_client.deposits.clear(shard, pledge);
+                self.tell_shards_of_deposits();
+            }
+            (AboutPledges::Clear(chain), Some(shard)) if is_current(&chain, shard) => {
+                timestamp_client.deposits.hear_and_tell(shard, chain);
+                timestamp_client.order();
+                self.tell_shards_of_deposits();
+            }
             (AboutPledges::Stamp { batch, count, notary }, None) => {
                 self.handle_stamp(from, batch, count, Some(notary));
             }
@@ -40,6 +45,15 @@ impl Coordinator {
                 self.relay_read(from, shard, read, tips)
             }
             _ => {}
+        }
+    }
+
+    pub(crate) fn tell_shards_of_deposits(&mut self) {
+        let Shared { timestamp_client, topology, directory, out, .. } = &mut self.shared;
+        for (shard, message) in timestamp_client.deposits.for_shards.drain(..) {
+            let leader =
+                directory.leader_of(shard).filter(|it| topology.shard_of(it.node) == Some(shard));
+            out.extend(leader.map(|it| (it.node, message.into())));
         }
     }
 

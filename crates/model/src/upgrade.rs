@@ -66,6 +66,8 @@ impl ClusterVersion {
     pub const NOTED_FIRINGS: Self = Self(17);
     /// An administrator can [clear](crate::timer::Event::Cleared) a timer that its registrar takes for ended.
     pub const CLEARED_TIMERS: Self = Self(17);
+    /// A shard's leader has a pledge cleared before it logs a parking or a farewell, or seals the shard.
+    pub const LAST_PLEDGES: Self = Self(17);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
     pub const NEWEST: Self = Self(17);

@@ -199,6 +199,7 @@ fn may_tell_shard(topology: &Topology, from: NodeId, shard: GroupId, message: &T
         | ToShard::PledgedRead(..)
         | ToShard::Acknowledge(..)
         | ToShard::Greeting
+        | ToShard::Cleared(_)
         | ToShard::Superseded(_)
         | ToShard::DateReached(_) => topology.is_coordinator(from),
         ToShard::Survey(group) | ToShard::RollCall(group, _) => is_decision_group(*group),

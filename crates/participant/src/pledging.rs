@@ -1,16 +1,20 @@
 //! The chain of a leader's [pledges](ledgerline_protocol::pledge).
 
-use std::{hash::Hash, mem};
+use std::{hash::Hash, mem, time::Duration};
 
-use ledgerline_model::{ByNode, Term};
+use ledgerline_model::layout::ClusterVersion;
+use ledgerline_model::{ByNode, Term, Timestamp, Topology};
 use ledgerline_protocol::pledge::{AboutPledges, Chain, Pledge};
-use ledgerline_protocol::{Message, Moment, Outbox, Reply};
+use ledgerline_protocol::{Message, Moment, Outbox, Reply, ToCoordinator};
 use xxhash_rust::xxh3::Xxh3Default;
+
+use crate::Setup;
 
 /// A coordinator is shown the pledges since its last one, and so many before, in case a message was lost.
 const SHOWN_AGAIN: usize = 4;
 /// An earlier one is taken on trust. Only a notary that has long been left out has any.
 const REMEMBERED: usize = 1 << 16;
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(40);
 
 #[derive(Default)]
 pub struct Pledging {
@@ -19,11 +23,17 @@ pub struct Pledging {
     hash: u64,
     /// The number of the last that each coordinator was sent.
     sent: ByNode<u64>,
+    /// The number of the last that it wants cleared, and of the last that it knows to be.
+    wanted: u64,
+    cleared: u64,
+    asks_at: Moment,
+    /// The latest try at sealing the shard, and its pledge.
+    seal: Option<(Timestamp, u64)>,
 }
 
 impl Pledging {
     pub fn new(term: Term, life: u64) -> Self {
-        Self { chain: Chain::new(term), hash: life, sent: ByNode::default() }
+        Self { chain: Chain::new(term), hash: life, ..Self::default() }
     }
 
     /// Makes one pledge of the votes and refusals that are about to leave, and adds it to their messages.
@@ -45,14 +55,55 @@ impl Pledging {
                     .hash(&mut hasher);
             }
         }
-        self.hash = hasher.digest();
-        self.chain.push((self.hash as u32).to_le_bytes(), REMEMBERED);
+        self.push(&hasher);
         for (to, message) in out.iter_mut().filter(|(_, message)| is_binding(message)) {
             if let Message::Replies(replies) = message {
                 let unseen = self.chain.end() - mem::replace(&mut self.sent[*to], self.chain.end());
                 let shown = self.chain.last(Chain::MOST_SENT.min(unseen as usize + SHOWN_AGAIN));
                 *message = AboutPledges::Replies(shown, mem::take(replies)).into();
             }
+        }
+    }
+
+    fn push(&mut self, hasher: &Xxh3Default) {
+        self.hash = hasher.digest();
+        self.chain.push((self.hash as u32).to_le_bytes(), REMEMBERED);
+    }
+
+    /// Pledges that it has stopped voting, for some group or for all. Returns the number to ask [`Self::is_cleared`].
+    pub fn pledge_to_stop(&mut self, setup: &Setup, now: Moment) -> u64 {
+        if setup.topology.layout().versions.active >= ClusterVersion::LAST_PLEDGES {
+            let mut hasher = Xxh3Default::new();
+            (self.hash, now.0).hash(&mut hasher);
+            self.push(&hasher);
+            (self.wanted, self.asks_at) = (self.chain.end(), now);
+        }
+        self.wanted
+    }
+
+    pub fn is_cleared(&self, number: u64) -> bool {
+        number <= self.cleared
+    }
+
+    /// For a leader that votes no more in the try which that layout began.
+    pub fn may_seal(&mut self, layout: Timestamp, setup: &Setup, now: Moment) -> bool {
+        if self.seal.is_none_or(|it| it.0 != layout) {
+            self.seal = Some((layout, self.pledge_to_stop(setup, now)));
+        }
+        self.seal.is_some_and(|it| self.is_cleared(it.1))
+    }
+
+    pub fn ask_for_clearance(&mut self, setup: &Setup, now: Moment, out: &mut Outbox) {
+        if !self.is_cleared(self.wanted) && now >= self.asks_at {
+            self.asks_at = now + ASK_AGAIN_AFTER;
+            let question = AboutPledges::Clear(self.chain.last(Chain::MOST_SENT));
+            setup.ask_group(Topology::CATALOG, ToCoordinator::Pledges(question.into()), out);
+        }
+    }
+
+    pub fn handle_cleared(&mut self, pledge: Pledge) {
+        if self.chain.admits(&pledge) {
+            self.cleared = self.cleared.max(pledge.number);
         }
     }
 

@@ -81,6 +81,8 @@ pub enum ToShard {
     Acknowledge(Pledge, Vec<Pledge>),
     /// Asks nothing. Its receipt would expose the sender, if that were resumed from an earlier snapshot.
     Greeting,
+    /// The answer to [`AboutPledges::Clear`].
+    Cleared(Pledge),
 }
 
 impl ToShard {

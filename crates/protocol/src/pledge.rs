@@ -6,6 +6,9 @@
 //! Two majorities share a notary, so only one of two chains is ever acted on. A read brings the shard's leader what
 //! a majority holds, and is answered only if that is all its own.
 //!
+//! A parking, a farewell and a seal each say that there are no other votes. So the leader first stops voting, makes one
+//! more pledge, and has a coordinator deposit that. Once it is cleared, no vote of another life has counted or ever will.
+//!
 //! Deposits travel with the requests for timestamps, which need the same majority. Notaries write nothing down.
 //! `testing/models/pledges.py` models these rules. Change it first.
 
@@ -60,7 +63,7 @@ pub struct FromNotary {
     pub newest: Timestamp,
 }
 
-/// These need cluster version 16. All but the last are [the message of the same name](Message::plain), with more to say.
+/// These need cluster version 16. The first four are [the message of the same name](Message::plain), with more to say.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum AboutPledges {
     /// The chain's last pledge covers them.
@@ -80,6 +83,8 @@ pub enum AboutPledges {
     RelayRead(GroupId, ShardRead, Vec<Pledge>),
     /// The answer to a [`ToShard::Acknowledge`], from a leader that has made all of its pledges.
     Acknowledged(Pledge),
+    /// From a shard's leader, for the chain's last pledge. Answered with [`ToShard::Cleared`]. It needs cluster version 17.
+    Clear(Chain),
 }
 
 impl Chain {
@@ -183,7 +188,7 @@ impl Message {
                 AboutPledges::RelayRead(shard, read, _) => {
                     ToCoordinator::RelayRead(shard, read).into()
                 }
-                other @ AboutPledges::Acknowledged(_) => other.into(),
+                other @ (AboutPledges::Acknowledged(_) | AboutPledges::Clear(_)) => other.into(),
             },
             other => other,
         }

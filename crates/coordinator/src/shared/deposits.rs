@@ -13,13 +13,15 @@ pub struct Deposits {
     tips_as_of: Timestamp,
     news: u64,
     /// For the shards' leaders, to be drained.
-    pub questions: Vec<(GroupId, ToShard)>,
+    pub for_shards: Vec<(GroupId, ToShard)>,
 }
 
 #[derive(Default)]
 struct Heard {
     chain: Chain,
     cleared: u64,
+    /// The shard's leader waits to hear that this is cleared.
+    awaited: Option<Pledge>,
 }
 
 /// Names the pledge that covers a reply.
@@ -35,7 +37,7 @@ impl Deposits {
     pub fn hear(&mut self, shard: GroupId, chain: Chain) {
         let heard = &mut self.heard[shard];
         if heard.chain.term() != chain.term() {
-            *heard = Heard { chain, cleared: 0 };
+            *heard = Heard { chain, cleared: 0, awaited: None };
         } else if !heard.chain.join(&chain, Chain::MOST_SENT) && chain.end() > heard.chain.end() {
             heard.chain = chain;
         }
@@ -59,7 +61,7 @@ impl Deposits {
 
     /// Each begins with the last pledge that has been cleared, if it can.
     pub fn uncleared(&self) -> impl Iterator<Item = Deposit> {
-        self.heard.iter().filter_map(|(shard, &Heard { ref chain, cleared })| {
+        self.heard.iter().filter_map(|(shard, &Heard { ref chain, cleared, .. })| {
             let count = chain.end().checked_sub(cleared + 1)? as usize + 2;
             Some(Deposit { shard, chain: chain.last(count), cleared })
         })
@@ -80,7 +82,7 @@ impl Deposits {
                 self.clear(shard, tip);
             } else {
                 probe!("a shard's leader is asked about a notary's doubts");
-                self.questions.push((shard, ToShard::Acknowledge(tip, others)));
+                self.for_shards.push((shard, ToShard::Acknowledge(tip, others)));
             }
         }
         if asked.has_reads && first > self.tips_as_of {
@@ -94,6 +96,21 @@ impl Deposits {
         if heard.chain.admits(&pledge) {
             heard.cleared = heard.cleared.max(pledge.number);
         }
+        self.tell_if_cleared(shard);
+    }
+
+    /// Has the shard's leader told once the chain's last pledge is cleared.
+    pub fn hear_and_tell(&mut self, shard: GroupId, chain: Chain) {
+        let tip = chain.tip();
+        self.hear(shard, chain);
+        self.heard[shard].awaited = tip;
+        self.tell_if_cleared(shard);
+    }
+
+    fn tell_if_cleared(&mut self, shard: GroupId) {
+        let Heard { chain, cleared, awaited } = &mut self.heard[shard];
+        let pledge = awaited.take_if(|it| it.number <= *cleared && chain.admits(it));
+        self.for_shards.extend(pledge.map(|it| (shard, ToShard::Cleared(it))));
     }
 
     /// A leader that has made these knows of every commit below the timestamps that reads have had here.

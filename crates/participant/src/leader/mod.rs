@@ -56,6 +56,7 @@ use crate::locks::{Locks, Ticket};
 use crate::mvcc::counters::RecentCounters;
 use crate::mvcc::totals::RecentTotals;
 use crate::mvcc::view::View;
+use crate::pledging::Pledging;
 use crate::read::{Progress, SnapshotRead, pages::RecentPages};
 use crate::state::State;
 
@@ -109,6 +110,7 @@ pub struct Context<'a> {
     pub setup: &'a Setup,
     pub state: &'a State,
     pub stats: &'a mut ShardStats,
+    pub pledging: &'a mut Pledging,
     pub now: Moment,
     /// The work that the whole turn may do, and the part of it in which requests run as they arrive.
     pub turn: Allowance,

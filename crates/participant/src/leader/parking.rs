@@ -14,6 +14,8 @@ use crate::state::{ParkedIntent, Parking, Tail};
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 /// The intents go into one entry, and into every checkpoint. They may take this share of the backlog's bound.
 const BACKLOG_DIVISOR: usize = 8;
+/// A handover waits less long for a farewell's pledge, so by now it has been called off.
+const CLEARANCE_PATIENCE: Duration = Duration::from_millis(200);
 
 pub struct ParkedGroups {
     /// Each with the closing that it is parked for.
@@ -21,12 +23,15 @@ pub struct ParkedGroups {
     /// News of an earlier closing is out of date.
     reopened: ByGroup<Timestamp>,
     asking: Every,
+    /// The parkings that wait for a [pledge](ledgerline_protocol::pledge) to be cleared, each with its number.
+    unlogged: BTreeMap<GroupId, (u64, Tail)>,
+    farewell_began: Moment,
 }
 
 impl Default for ParkedGroups {
     fn default() -> Self {
-        let (closings, reopened) = Default::default();
-        Self { closings, reopened, asking: Every::new(ASK_AGAIN_AFTER) }
+        let (closings, reopened, unlogged, farewell_began) = Default::default();
+        Self { closings, reopened, unlogged, farewell_began, asking: Every::new(ASK_AGAIN_AFTER) }
     }
 }
 
@@ -56,7 +61,26 @@ impl Leader {
         let Some(parking) = self.parking(group, closing, &mut room) else { return };
         probe!("a shard parks a decision group");
         self.shut_out(group, closing, cx.now);
-        self.batches.close_with(&[parking], cx);
+        self.log_once_cleared([(group, parking)], cx);
+    }
+
+    /// It must vote for none of these groups again, unless it takes that back.
+    fn log_once_cleared(
+        &mut self,
+        parkings: impl IntoIterator<Item = (GroupId, Tail)>,
+        cx: &mut Context,
+    ) {
+        let pledge = cx.pledging.pledge_to_stop(cx.setup, cx.now);
+        self.parked.unlogged.extend(parkings.into_iter().map(|(group, it)| (group, (pledge, it))));
+        self.log_cleared_parkings(cx);
+    }
+
+    pub(super) fn log_cleared_parkings(&mut self, cx: &Context) {
+        let cleared = self.parked.unlogged.extract_if(.., |_, it| cx.pledging.is_cleared(it.0));
+        let parkings = Vec::from_iter(cleared.map(|(_, (_, parking))| parking));
+        if !parkings.is_empty() {
+            self.batches.close_with(&parkings, cx);
+        }
     }
 
     /// `None` if the group's intents do not fit.
@@ -71,7 +95,7 @@ impl Leader {
         Some(Tail::Parking(group, Some(Parking { closing, term: self.term, intents })))
     }
 
-    /// Logs all that its successor needs, unless that is too much. Returns false if the log cannot take it just now.
+    /// Logs all that its successor needs, unless that is too much. Returns false if it is to be called again.
     pub fn bid_farewell(&mut self, cx: &mut Context) -> bool {
         if !self.is_serving() {
             return true;
@@ -79,27 +103,43 @@ impl Leader {
         if !self.batches.can_propose_all(cx) {
             return false;
         }
+        if !self.has_left {
+            self.leave(cx);
+        }
+        self.log_cleared_parkings(cx);
+        self.batches.propose(cx);
+        !self.has_left || self.parked.unlogged.is_empty()
+    }
+
+    pub fn is_past_its_farewell(&self, now: Moment) -> bool {
+        let ParkedGroups { unlogged, farewell_began, .. } = &self.parked;
+        self.has_left && (unlogged.is_empty() || now - *farewell_began >= CLEARANCE_PATIENCE)
+    }
+
+    fn leave(&mut self, cx: &mut Context) {
         let mut room = cx.setup.tuning.backlog_bytes / BACKLOG_DIVISOR;
         let groups = cx.setup.topology.decision_groups().iter().map(|group| group.id);
         let open = Vec::from_iter(groups.filter(|&group| !self.parked.contains(group)));
-        let parkings = open.into_iter().map(|it| self.parking(it, Parking::FAREWELL, &mut room));
+        let parkings = open.iter().map(|&it| self.parking(it, Parking::FAREWELL, &mut room));
         if let Some(parkings) = parkings.collect::<Option<Vec<_>>>() {
             probe!("a shard's leader bids farewell");
-            self.batches.close_with(&parkings, cx);
-            self.batches.propose(cx);
+            self.log_once_cleared(open.into_iter().zip(parkings), cx);
+            self.parked.farewell_began = cx.now;
             (self.has_left, self.has_more) = (true, false);
         }
-        true
     }
 
     /// After a takeover, the log is to have the groups parked that it did without, and no others.
-    pub(super) fn log_parkings(&mut self, cx: &Context) {
+    pub(super) fn log_parkings(&mut self, cx: &mut Context) {
         let mut tail = Vec::new();
         for group in cx.setup.topology.decision_groups().iter().map(|group| group.id) {
             let logged = cx.state.parkings.get(&group).map(|it| it.closing);
             match self.parked.closings.get(&group).copied() {
                 closing if closing == logged => {}
-                Some(closing) => tail.extend(self.parking(group, closing, &mut { usize::MAX })),
+                Some(closing) => {
+                    let parking = self.parking(group, closing, &mut { usize::MAX });
+                    self.log_once_cleared(parking.map(|it| (group, it)), cx);
+                }
                 None => tail.push(Tail::Parking(group, None)),
             }
         }
@@ -152,6 +192,7 @@ impl Leader {
         }
         probe!("a shard takes a decision group back");
         self.parked.closings.remove(&group);
+        self.parked.unlogged.remove(&group);
         self.parked.reopened[group] = reopened;
         self.batches.close_with(&[Tail::Parking(group, None)], cx);
         self.inquirer.note_new_leader(group, Term(u64::MAX));

@@ -47,6 +47,7 @@ impl Leader {
             | ToShard::PledgedRead(..)
             | ToShard::Acknowledge(..)
             | ToShard::Greeting
+            | ToShard::Cleared(_)
             | ToShard::Superseded(_) => false,
         }
     }

@@ -49,7 +49,7 @@ impl Leader {
         self.phase = Phase::Adopting(adoption);
     }
 
-    fn begin_to_serve(&mut self, cx: &Context) {
+    fn begin_to_serve(&mut self, cx: &mut Context) {
         self.log_parkings(cx);
         self.phase = Phase::Serving { since: cx.now, inherited: self.batches.progress.clone() };
         // A branch that depends on one of the predecessors' commits must commit above it.

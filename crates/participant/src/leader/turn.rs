@@ -33,6 +33,7 @@ impl Leader {
         }
         self.fetches.advance(cx.replica);
         if self.is_serving() {
+            self.log_cleared_parkings(cx);
             self.ask_for_parked_groups(cx);
         }
         self.batches.propose(cx);

@@ -30,7 +30,7 @@ impl Shard {
     }
 
     pub(crate) fn copy_or_supply(&mut self, out: &mut Outbox) -> Result<(), Fault> {
-        let Self { replica, state, setup, .. } = self;
+        let Self { replica, state, setup, pledging, .. } = self;
         let (lineage, shard) = (setup.topology.lineage(), replica.group());
         let stage = lineage.end_of(shard).map(|it| it.stage).filter(|it| !it.is_committed());
         self.estate.take_if(|_| stage.is_none());
@@ -39,7 +39,9 @@ impl Shard {
                 replica.is_serving() && self.leader.as_ref().is_some_and(|it| it.is_drained(state))
             };
             let seal = match stage {
-                Stage::Sealing(layout) if is_drained() => {
+                Stage::Sealing(layout)
+                    if is_drained() && pledging.may_seal(layout, setup, self.now) =>
+                {
                     Some(Seal { layout, term: replica.applied_term() })
                 }
                 _ => None,

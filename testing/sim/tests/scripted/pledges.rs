@@ -8,6 +8,7 @@ use ledgerline_protocol::Response;
 use ledgerline_sim::cluster::resumption::WallClock::Behind;
 use ledgerline_sim::{Setup, Shape, Time, clients::ops, ms, probes};
 
+use crate::closing::{CLOSED, SHARD};
 use crate::{C1, LOST_TRACK, Script};
 
 struct Story {
@@ -23,7 +24,11 @@ impl Story {
     fn new(size: usize) -> Result<Self> {
         let shape =
             Shape { coordinators: size, replicas: size, decision_groups: 2, ..Shape::default() };
-        let mut script = Script::with(Setup::steady(shape));
+        Self::with(Setup::steady(shape))
+    }
+
+    fn with(setup: Setup) -> Result<Self> {
+        let mut script = Script::with(setup);
         let topology = script.setup.topology.clone();
         let [first, second] = [0, 1].map(|it| topology.decision_groups()[it].members[0]);
         script.commit(first, vec![ops::take("block", "0", "zoe")])?;
@@ -171,4 +176,56 @@ fn a_gap_in_the_pledges_costs_a_question_and_no_election() -> Result<()> {
     ensure!(script.cluster.leader(shard) == Some(seats[0]), "the shard has another leader");
     script.cluster.hold = None;
     script.finish()
+}
+
+impl Story {
+    /// The first life has reached no follower, so the second can log things. It has forgotten Ann's seat 1.
+    fn forgetting_unknown_to_its_followers() -> Result<Self> {
+        let shape = Shape { decision_groups: 2, ..Shape::default() };
+        let begin = || Self::with(Setup::steady(shape.clone()).with_room_to_grow(9));
+        let mut story = begin()?;
+        story.leave_it_only(&[story.first]);
+        ensure!(story.commits(story.first, ops::take("block", "1", "ann")), "{LOST_TRACK}");
+        story.resume(begin()?);
+        story.script.cluster.network.heal();
+        story.script.cut(&story.seats[..1], &[story.first]);
+        Ok(story)
+    }
+
+    fn keeps_the_sale(mut self) -> Result<()> {
+        ensure!(!self.commits(self.second, ops::take("block", "1", "eve")), "it is sold again");
+        self.script.finish()
+    }
+}
+
+#[test]
+fn no_successor_relies_on_a_farewell_that_lacks_a_vote() -> Result<()> {
+    let mut story = Story::forgetting_unknown_to_its_followers()?;
+    story.script.cluster.drain(story.seats[0]);
+    story.script.close_the_group();
+    story.script.restart(&story.seats[..1]);
+    story.keeps_the_sale()
+}
+
+#[test]
+fn nor_on_a_parking_that_does() -> Result<()> {
+    let mut story = Story::forgetting_unknown_to_its_followers()?;
+    story.script.cluster.silenced.insert(CLOSED);
+    story.script.run_for(ms(2_500));
+    story.script.restart(&story.seats[..1]);
+    story.keeps_the_sale()
+}
+
+#[test]
+fn nor_does_an_heir_on_a_seal() -> Result<()> {
+    let mut story = Story::forgetting_unknown_to_its_followers()?;
+    story.script.hold(|_, message| message.is_placement());
+    story.script.ask_to_replace(&[SHARD], false);
+    story.script.await_stage("it is committed", |it| it.is_committed())?;
+    story.script.run_for(ms(500));
+    let heirs = story.script.cluster.topology.layout().successions[0].heirs.clone();
+    let halt = heirs.into_iter().find_map(|it| story.script.halt_of(it));
+    ensure!(halt.is_none(), "an heir lacks the sale: {halt:?}");
+    story.script.lose_held();
+    story.keeps_the_sale()
 }
