@@ -95,6 +95,7 @@ The code of a design that lost is often a patch beside its page.
 
 - [Coming back on an old disk](old-disks.md)
 - [Sealed frames](sealed-frames.md)
+- [Tallies](tallies.md)
 - [Telling new disks from lost ones](telling-new-disks-from-lost-ones.md)
 - [One disk lost, and another machine rebooted](one-lost-and-one-rebooted.md)
 - [Groups of five, and how one of them rejoins](groups-of-five.md)

@@ -223,6 +223,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [export-resumes-at-an-old-snapshot](export-resumes-at-an-old-snapshot.md): An export as of now resumed at an old snapshot
 - [export-without-a-zone-stops-all-sales](export-without-a-zone-stops-all-sales.md): Failed exports stopped all sales
 - [false-two-histories](false-two-histories.md): A term that served nobody passed for a second history
+- [farewell-lacks-a-forgotten-vote](farewell-lacks-a-forgotten-vote.md): A resumed leader's farewell lacked a vote
 - [fast-clock-spoils-a-right-one](fast-clock-spoils-a-right-one.md): A fast clock delays the carts of a right one
 - [feed-does-not-outlast-its-hosts](feed-does-not-outlast-its-hosts.md): The feed did not outlast its hosts
 - [feed-hides-a-loss-before-the-upgrade](feed-hides-a-loss-before-the-upgrade.md): The feed hid a loss from before the upgrade
@@ -268,6 +269,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [loss-leaves-timers-that-never-end](loss-leaves-timers-that-never-end.md): An accepted loss left timers that nothing could end
 - [lost-checkpoint-costs-the-replica](lost-checkpoint-costs-the-replica.md): One lost write could cost a replica its whole table
 - [mass-deletion-recipe-loses-sales](mass-deletion-recipe-loses-sales.md): The steps after a mass deletion lost sales
+- [merge-hides-a-gap](merge-hides-a-gap.md): Equal places hid a gap in a feed
 - [mirror-dies-of-the-databases-encoding](mirror-dies-of-the-databases-encoding.md): The mirror died of the database's encoding
 - [missed-vouch-is-forgiven](missed-vouch-is-forgiven.md): A missed vouch was forgiven
 - [move-and-faults-strand-a-group](move-and-faults-strand-a-group.md): A newcomer waited for an entry that nobody had

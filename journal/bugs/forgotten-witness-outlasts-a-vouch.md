@@ -25,13 +25,13 @@ A shard needs nothing of the kind: its new leader holds its log against the feed
 
 ## What remains
 
-- No shard's leader that has heard of the term answers within the roll call's second, because all have restarted or are cut off, and no shard that answers has logged a later commit.
+- No shard's leader that has heard of the term answers within the roll call's second, because all are down or cut off.
 - Two vouches that know nothing of each other reach the same term, about once in 2,000.
 - The catalog has no roll call while it is in use. M and W may then [serve from an old one](../a-whole-group-on-old-disks.md).
 
 **No rule within the group can close it.** Take a second history, in which M and W are merely killed and started again, and A dies. Their disks, witnesses and messages are the same in both, and in the second they are promised to go on.
 So only a node outside the group can tell the two apart. If the leader waited for such nodes without end, one dead shard would stop every outcome after a plain restart.
 That assumes that the first machine keeps its disk and its witness, that neither it nor W hears from the second before A dies, and that a plain restart may take any time. So it rests on no clock, and on nothing that the hypervisor could say.
-To have the shards log the term would cover their restarts, though not their absence. That is not built.
+The shards now log the term, in [a tally](../tallies.md). That covers their restarts, though not their absence.
 
-**Tests.** `contradicted::a_machine_that_was_replaced_under_a_vouch_denies_no_sale`, and the expected failure `nor_if_every_store_has_restarted_too`. In the script the old disk still starts as sound, and its group now answers nobody.
+**Tests.** `contradicted::a_machine_that_was_replaced_under_a_vouch_denies_no_sale`, `nor_if_every_store_has_restarted_too`, which was an expected failure, and `nor_if_every_store_stays_away`, which is one. In the script the old disk still starts as sound, and its group now answers nobody.

@@ -1,6 +1,6 @@
-# Equal places hide a gap in a feed
+# Equal places hid a gap in a feed
 
-**Fixed in part. Found** by an independent check of the core.
+**Found** by an independent check of the core.
 
 **How it showed.** A decision group went on from a loss, two shards were merged, and the group's lost disks were then put back. A later sale was called aborted, and `status` reported nothing.
 
@@ -13,9 +13,5 @@ It does not leap at the vouch itself, since another leader would halt again.
 
 **Tests.** `old_majorities::disks_from_before_an_accepted_loss_deny_no_later_sale`, and [the script](../../testing/defects/merge-hides-a-gap.py).
 
-## What remains
-
-Shards keep that term only in memory. If each has changed its leader since the later disks last served, nothing contradicts the lost ones. Nor does anything if the vouched leader restarts before it has leapt.
-**Left to try:** have each shard log the latest term of each decision group, and pass it to its heirs.
-
-**Expected to fail:** `old_majorities::nor_do_they_if_every_store_has_restarted`.
+**A second fix.** Shards kept that term only in memory, so nothing contradicted the lost disks once every store had restarted. Now they log it, in [a tally](../tallies.md), and the vouched leader also has the count of outcomes leap.
+`old_majorities::nor_do_they_if_every_store_has_restarted` was an expected failure, and is otherwise unchanged.

@@ -1,40 +1,31 @@
 # A majority of old disks that nothing contradicts
 
-**Open. Two parts have a fix left to build.** If a majority of a group is restored from backups, and no replica or shard that answers knows better, the commits since the backups are silently gone.
-So are aborts, of which no shard knows: in 3 of 1,000 simulated restores of a decision group, an id that had been aborted was sent again and committed.
+**Mostly fixed.** This page used to call all of it impossible to fix. A review disputed that, and [a small model](../../testing/models/restored.py) bore the review out.
 
-Whoever does know better stops it. A member's [marks](../old-disks.md) expose the old disks, even after they have gone on for many terms. A shard halts [a restored decision group](restored-group-answers-too-soon.md),
-and a decision group a restored shard. Old disks that have served nobody are set aside. If they have served, the operator chooses which history to keep.
-That holds even if [the two histories share a term](two-histories-share-a-term.md).
+**How it showed.** A majority of a decision group was restored from backups. If no shard had logged a commit since, those commits were silently gone.
+So were aborts: in 3 of 1,000 simulated restores, an id that had been aborted was sent again and committed.
 
-Expected to fail: `losses::a_sale_survives_though_every_disk_goes_back_to_before_it`.
+**Cause.** A member's [marks](../old-disks.md) expose old disks, and [a shard's place in its feed](restored-group-answers-too-soon.md) halts them. But a shard logs a commit up to 250 ms after the client is told, and an abort never.
+
+**Fix.** No outcome is told until some shard has logged the group's count of outcomes, and a leader with fewer halts. [Tallies](../tallies.md) has the design, the options and the cost.
+
+**Tests.** `tallies.rs`. `losses::a_sale_survives_though_every_disk_goes_back_to_before_it` was an expected failure, and is otherwise unchanged. Despite its name, the other two stores stay as they are in it.
+
 Two cases have their own pages: [a restored catalog](restored-catalog-changes-snapshots.md), and [a store that was added since](added-stores-commit-called-aborted.md).
 
-## What a model shows
+## What remains
 
-This page used to call all of it impossible to fix. A review disputed that, and [a small model](../../testing/models/restored.py) bears the review out. It has one id, one shard, and each group as a single log.
-Only the decision group goes back.
+**Every node that knows goes back too.** Assume that they do, that nothing outside the cluster is asked, and that the cluster must resume by itself after a power cut.
+Then each node holds what it would after a power cut at the time of the backup, and must act alike.
 
-| what must stand | rule | verdict |
-|---|---|---|
-| A commit | As built | Broken: the group answers, and goes back before the shard has logged it. |
-| A commit | Nobody is told until the shard has logged it. | Holds. |
-| A commit | The same, in [a store that the old disks do not know of](added-stores-commit-called-aborted.md) | Broken. |
-| An abort | As built | Broken: the id is sent again, and commits. |
-| An abort | After a reboot, an older id without an outcome is aborted. | Holds, unless the id is dated ahead. |
-| An abort | Nobody is told until a shard has logged it. | Holds, whatever the date. |
+**No shard could log the count,** because all were down, cut off or short of disk for over a second. Assume that an outcome is due within five seconds while no store can log, and again that the cluster must resume after a power cut.
+Then only the group has heard of that outcome, and this is the first case. To wait without limit was built first. It failed `reach::a_decision_leader_that_is_cut_off_from_shards_which_doubt_their_disks_hands_over`,
+and a cluster of one shard would no longer have said `unavailable` while that was down.
+Expected to fail: `tallies::nor_one_that_was_aborted_while_every_store_was_down`.
 
-## Left to build
+**The count is made up again.** [The model](../../testing/models/tallies.py) has two ways, and neither has a test in the nodes.
 
-Neither has been tried in the nodes.
+- The group goes back with no sign of a reboot, hears from no shard that knows within its roll call's second, gives as many other outcomes, and changes leader. To wait longer would let one dead shard stop every outcome after a plain restart.
+- Old disks lack only outcomes that nobody was told, so they rightly serve. They give no more outcomes than those, and the first disks are then put back. Commits that a shard has logged still show.
 
-- **A commit that no shard has logged.** Hold every answer that says "committed", to lookups and resends too, while the commit is in all of its feeds. One shard's log is enough for the roll call to halt the group.
-  A new leader can tell from the feeds which those are. Shards log in batches and are asked every 60 ms, which in one simulated sale took 130 ms, against 2 ms for the answer. So they must log at once, and say so unasked.
-  Scripts that take an answer while the shards' logs are held back must then be replaced. The change feed would have to wait too.
-- **An aborted id that commits.** Give aborts a place that a shard logs before anybody is told, such as a count of the group's entries, and compare it in the roll call.
-  Aborting older ids is cheaper, but misses ids that are dated ahead. And a clock that is fast at boot would abort every sale until the true time had caught up, so it would endanger an ordinary power cut.
-
-## What no rule can fix
-
-Assume that every node which has heard of a commit goes back to before it, that nothing outside the cluster is asked, and that the cluster must resume by itself after a power cut.
-Then each node holds what it would after a power cut at the time of the backup, and must act alike. The expected failure is that case. Nobody else has tried to refute this argument.
+**A commit that nobody was told of** can be read, or reach the change feed, in the moment before its count is logged.

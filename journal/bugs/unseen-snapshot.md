@@ -11,13 +11,14 @@ This page used to say that no fix is possible. An independent review found that 
 |---|---|---|---|
 | A shard's leader | It forgot a vote. It then sold the seat again through another decision group, missed the sale in a read, or refused a seat that had been given back. | Pledges, below. | Any size |
 | The same | It had the vote, and forgot the commit, which had left the feed. Its inquiry was told "aborted". | The answer says how much the feed has dropped. A leader that is not so far gives up its term. | Any size |
+| The same | It bid farewell, parked a group or sealed the shard without the vote. | [One more pledge](farewell-lacks-a-forgotten-vote.md). | Any size |
 | The catalog's leader | It issued lower timestamps again, and a read missed a sale. | Each replica's answer names the newest commit in its node's decision logs, applied or not, and counts only for timestamps above that. | Even groups of all the coordinators. Otherwise, if one who answers has the commit. |
 | The same | It repeated a timestamp that no log had yet. Two commits shared one, or a read's was below an earlier read's. | Timestamps leave only once a majority has heard from it since, so their receipts expose it. | Even groups |
 | A decision leader | It had a shard undo an attempt, and after the resumption committed it. | An abort waits in the same way. | Even groups |
 | A decision group's follower | It forgot a commit, and helped to elect a leader without it. | Two majorities of an even group share another member. | Even groups |
 | The same, in an odd group | Nobody outside the group had heard from it. | Once the group has had a bare majority for about a second, each member greets the three nodes of one shard whenever its log grows. Nothing waits for that. | If a greeting arrived, and its receipt comes back before the election. A clock that shows the jump gives it 250 ms. |
 
-The second and the fifth were found by reading, while the first was being fixed, and the fourth by the random runs below. The first three and the last need cluster version 16.
+The second and the sixth were found by reading, while the first was being fixed, and the fifth by the random runs below. The third needs cluster version 17, and the first, second, fourth and last need 16.
 
 **Pledges** (`crates/protocol/src/pledge.rs`). The votes and refusals of a leader's turn are one link of a hash chain. A decision leader acts on them only once a majority of the catalog's nodes, the *notaries*, have recorded that link, and hold no other chain.
 That travels with the request for timestamps, which needs the same majority, so no fault stops a commit that did not before. If a notary cannot tell whether two parts are of one chain, the shard's leader is asked. One that does not know a link gives up its term, and the takeover finds every commit.
@@ -31,7 +32,7 @@ Followers of a decision group that are in the catalog decode most entries twice.
 **Tests.** `testing/models/pledges.py` holds the rules in groups of three to six, and breaks fifteen near misses. The simulator has `pledges.rs` and `resumed_even.rs`. Three tests of `resumed.rs` were expected failures, and are otherwise unchanged.
 Pledges hid ten planted bugs in the older rules, such as fences, from their tests. `unpledged.rs` tells those stories again without pledges.
 
-In 600 random runs with groups of six, some group's leader was resumed under load, and its two lives reached different nodes. Eight broke the order of timestamps, which the decision logs had been thought to cover. With the fourth fix none gave a wrong answer,
+In 600 random runs with groups of six, some group's leader was resumed under load, and its two lives reached different nodes. Eight broke the order of timestamps, which the decision logs had been thought to cover. With the fifth fix none gave a wrong answer,
 and eight [ended without a leader](resumed-leader-leaves-no-leader.md). No real process was resumed.
 
 **Wrong guesses.** The question to a shard's leader first named only the notaries' links. In the model the second life then cleared the first life's vote, so it names the vote's link too.
@@ -63,9 +64,7 @@ A notary that counted only once it had learnt the chains again could not do so i
 
 **By reading, with no test:**
 
-- A resumed shard leader can [park a closed group](../closing-a-decision-group.md), or [bid farewell](../a-leaders-farewell.md), without a vote that it has forgotten. Either does harm only if a decision group is down while the catalog is up.
 - A leader takes a link on trust once it has made 65,536 more.
-- Whether a split or merge is safe from a parent's resumed leader was not examined.
 
 **A resumed majority** [stops](resumed-majority-overwrites-a-replica.md) when a replica with the lost commits returns, in all but the two cases on that page.
 

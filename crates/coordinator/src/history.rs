@@ -108,6 +108,7 @@ pub fn facts_in(entry: &AppliedEntry) -> Result<Vec<Fact>, Malformed> {
             Record::Break(Break::Ends(_) | Break::Waived(_))
             | Record::Expire(_)
             | Record::Probe(_)
+            | Record::CountFrom(_)
             | Record::Watermark(_)
             | Record::Hold(_) => continue,
         });

@@ -67,6 +67,13 @@ impl Coordinator {
                     );
                 }
             }
+            (ToCoordinator::Tallied(group, message), Some(shard)) => {
+                let (tally, about) = *message;
+                if let Some(decision_replica) = find(&mut self.decision_replicas, group) {
+                    decision_replica.handle_tallied(shard, tally, about, &self.shared);
+                }
+                about.plain(group).into_iter().for_each(|it| self.handle(from, Some(shard), it));
+            }
             (ToCoordinator::WhoServes { group, nonce }, None) => {
                 if let Some(decision_replica) = find(&mut self.decision_replicas, group) {
                     decision_replica.handle_who_serves(from, nonce);

@@ -45,6 +45,8 @@ pub enum Cause {
     /// An operator has said that a decision group only rebooted, and some shard could not confirm it.
     /// Nothing is lost if that was true, so feeds and archives go on.
     UnaskedShard,
+    /// They may have been commits that no shard had logged, or aborts.
+    FewerOutcomes,
 }
 
 impl Cause {
@@ -70,6 +72,9 @@ impl Cause {
             Self::OtherHistory => "gave up the commits of one of its two histories".into(),
             Self::OldTable => "went on from an old table, without every commit since".into(),
             Self::Contradicted => "went on without the outcomes of commits that a shard has".into(),
+            Self::FewerOutcomes => {
+                "went on without outcomes that clients may have been told".into()
+            }
             Self::ForgottenOutcomes { shard, commits } => {
                 format!(
                     "went on without the outcomes of at least {commits} commits, which {} has",

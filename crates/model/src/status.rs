@@ -160,7 +160,9 @@ impl ReplicaStatus {
             Some(Halt::LogBehind { group, .. } | Halt::FeedBehind { group, .. }) => {
                 groups.push(group)
             }
-            Some(Halt::Forgotten { shard, .. }) => groups.push(shard),
+            Some(Halt::Forgotten { shard, .. } | Halt::FewerOutcomes { shard }) => {
+                groups.push(shard)
+            }
             Some(Halt::Invalid { .. } | Halt::Diverged { .. }) | None => {}
         }
         groups.extend(self.storage.losses.iter().filter_map(|loss| loss.cause.other_group()));
@@ -357,7 +359,7 @@ pub struct ShardStats {
     pub copied_percent: Option<u8>,
 }
 
-/// A sign that commits are lost. A shard's new leader finds all but `Forgotten` in the feeds.
+/// A sign that commits are lost. A shard's new leader finds all but `Forgotten` and `FewerOutcomes` in the feeds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Halt {
@@ -371,6 +373,8 @@ pub enum Halt {
     Forgotten { shard: GroupId, commits: u64 },
     /// It has committed, and when it is run again it writes something other than was voted for.
     Diverged { transaction: TxnId },
+    /// A decision group had this shard log a count of its outcomes, and has fewer now.
+    FewerOutcomes { shard: GroupId },
 }
 
 /// An attempt that holds keys of a shard, or waits for one.

@@ -68,6 +68,8 @@ impl ClusterVersion {
     pub const CLEARED_TIMERS: Self = Self(17);
     /// A shard's leader has a pledge cleared before it logs a parking or a farewell, or seals the shard.
     pub const LAST_PLEDGES: Self = Self(17);
+    /// Decision groups count their outcomes, and tell none until a shard has logged that count.
+    pub const TALLIES: Self = Self(17);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
     pub const NEWEST: Self = Self(17);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ledgerline_model::{ByGroup, GroupId, Term, Timestamp, Topology, TxnId};
-use ledgerline_protocol::{AttemptId, FeedOffset, codec, work::Work};
+use ledgerline_protocol::{AttemptId, FeedOffset, codec, tally::Tally, work::Work};
 use serde::{Deserialize, Serialize};
 
 use crate::branch::effect::{Grounds, Intent};
@@ -28,6 +28,8 @@ pub struct State {
     pub parkings: BTreeMap<GroupId, Parking>,
     #[serde(skip)]
     pub inheritance: Option<Inheritance>,
+    #[serde(skip)]
+    pub tallies: ByGroup<Option<Tally>>,
 }
 
 /// Any number of these follow an [`Entry`] or a checkpoint. Format 11 has none.
@@ -36,6 +38,7 @@ pub enum Tail {
     /// `None` once the group has been taken back.
     Parking(GroupId, Option<Parking>),
     Inheritance(Inheritance),
+    Tally(GroupId, Tally),
 }
 
 /// Until that closing is lifted, these are the only commits of the decision group that the table may lack.
@@ -96,8 +99,14 @@ impl State {
     pub fn new(topology: &Topology) -> Self {
         let groups = topology.coordinator_groups().iter();
         let places = groups.map(|group| (group.id, FeedOffset::default())).collect();
-        let (newest, horizon, parkings, inheritance) = Default::default();
-        Self { progress: Progress { places, newest, work: 0 }, horizon, parkings, inheritance }
+        let (newest, horizon, parkings, inheritance, tallies) = Default::default();
+        Self {
+            progress: Progress { places, newest, work: 0 },
+            horizon,
+            parkings,
+            inheritance,
+            tallies,
+        }
     }
 
     pub fn has_farewell_of(&self, term: Term) -> bool {
@@ -108,7 +117,8 @@ impl State {
     pub fn tail(&self) -> impl Iterator<Item = Tail> {
         let parkings =
             self.parkings.iter().map(|(&group, it)| Tail::Parking(group, Some(it.clone())));
-        parkings.chain(self.inheritance.clone().map(Tail::Inheritance))
+        let tallies = self.tallies.iter().filter_map(|(group, &it)| Some(Tail::Tally(group, it?)));
+        parkings.chain(self.inheritance.clone().map(Tail::Inheritance)).chain(tallies)
     }
 
     pub fn apply_tail(&mut self, tail: &[u8]) {
@@ -117,6 +127,7 @@ impl State {
             match part.expect("checksummed") {
                 Tail::Parking(group, Some(parking)) => drop(self.parkings.insert(group, parking)),
                 Tail::Parking(group, None) => drop(self.parkings.remove(&group)),
+                Tail::Tally(group, tally) => self.tallies[group] = Some(tally),
                 Tail::Inheritance(inheritance) => {
                     self.horizon = self.horizon.max(inheritance.horizon);
                     self.inheritance = Some(inheritance);
@@ -124,6 +135,15 @@ impl State {
             }
         }
     }
+}
+
+/// The group's tally in this encoded [`Entry`], if it has one.
+pub fn tally_in(entry: &[u8], group: GroupId) -> Option<Tally> {
+    let (_, tail) = codec::decode_first::<Entry>(entry).expect("checksummed");
+    codec::decode_each(tail).find_map(|part| match part.expect("checksummed") {
+        Tail::Tally(of, tally) if of == group => Some(tally),
+        _ => None,
+    })
 }
 
 impl Progress {

@@ -29,6 +29,7 @@ mod replan;
 mod request;
 mod seen;
 mod succession;
+pub mod tally;
 mod time;
 mod timer;
 pub mod timing;

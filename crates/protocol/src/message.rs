@@ -9,6 +9,7 @@ use ledgerline_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::pledge::{AboutPledges, Pledge};
+use crate::tally::{AboutTallies, Counted, Tally};
 use crate::{
     AboutLayout, AttemptId, Commit, FeedOffset, Fence, LayoutMark, Moment, Nonce, Page, Readings,
     Request, RequestId, Response, TxnKey, WritesHash,
@@ -83,6 +84,8 @@ pub enum ToShard {
     Greeting,
     /// The answer to [`AboutPledges::Clear`].
     Cleared(Pledge),
+    /// Has the shard log this [tally](crate::tally) of the decision group's.
+    Tally(GroupId, Counted),
 }
 
 impl ToShard {
@@ -249,6 +252,7 @@ pub enum ToCoordinator {
     Ignored(GroupId, Term),
     /// Goes ahead of each reminder to another coordinator. It needs cluster version 17.
     Stopwatch(Box<crate::StopwatchReading>),
+    Tallied(GroupId, Box<(Tally, AboutTallies)>),
 }
 
 /// What a reminder says of its sender's links to the other coordinators.

@@ -170,7 +170,7 @@ impl Message {
         }
     }
 
-    /// The same without what it says of pledges, for a driver that tells messages apart by their job.
+    /// The same without what it says of pledges or tallies, for a driver that tells messages apart by their job.
     pub fn plain(self) -> Self {
         match self {
             Self::Shard(ToShard::PledgedRead(read, _)) => ToShard::Read(read).into(),
@@ -190,6 +190,9 @@ impl Message {
                 }
                 other @ (AboutPledges::Acknowledged(_) | AboutPledges::Clear(_)) => other.into(),
             },
+            Self::Coordinator(ToCoordinator::Tallied(group, ref it)) => {
+                it.1.plain(group).map_or(self, Self::from)
+            }
             other => other,
         }
     }

@@ -254,6 +254,10 @@ impl View<'_> {
                  of. Put back newer disks",
                 name(shard)
             ),
+            Halt::FewerOutcomes { shard } => format!(
+                "it has forgotten outcomes: {} has counted more than it knows of, and clients may                  have been told them. Put back newer disks",
+                name(shard)
+            ),
             Halt::Diverged { transaction } => format!(
                 "{transaction} has committed, and writes something else when it is run again. Unless \
                  a decision group has lost data, that is a bug. Go back to the build that committed it"

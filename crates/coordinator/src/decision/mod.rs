@@ -15,6 +15,7 @@ pub mod questions;
 mod report;
 mod restarts;
 pub mod roll_call;
+mod tallies;
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -53,6 +54,7 @@ pub struct DecisionReplica {
     decision_leader: Option<DecisionLeader>,
     /// Likewise, unless an operator has vouched.
     roll_call: Option<RollCall>,
+    shortfall: Option<tallies::Shortfall>,
     trust: Trust,
     /// As of when a leader was last heard to serve.
     lives: Vec<Life>,
@@ -98,6 +100,7 @@ impl DecisionReplica {
             ignored: None,
             reuses_places: false,
             roll_call: None,
+            shortfall: None,
             replica,
             state: State::new(topology),
             outline: None,
@@ -150,7 +153,9 @@ impl DecisionReplica {
     pub fn turn(&mut self, shared: &mut Shared) -> Result<(), Fault> {
         self.heed_an_ignoring_shard();
         self.believe_accepted_leap();
+        self.heed_a_shortfall(shared.clock.now);
         if self.roll_call.as_ref().is_none_or(RollCall::may_step_down)
+            && !self.is_behind_a_tally()
             && let Some(term) = self.later_term.take()
         {
             self.replica.hear_of_term(term);
@@ -170,12 +175,17 @@ impl DecisionReplica {
             decision_leader.turn(&mut cx)?;
         }
         self.follow_log(shared);
+        if let Some((decision_leader, mut cx)) =
+            self.decision_leader(shared).filter(|_| !is_held_up)
+        {
+            decision_leader.telling.turn(&mut cx);
+        }
         self.pass_on_holds();
         self.pass_on_breaks(shared);
         self.complete_checkpoint();
         if let Some(roll_call) = &mut self.roll_call {
             roll_call.turn(&self.state.feeds, &self.replica, shared);
-            if roll_call.has_outlived_its_vouch() {
+            if roll_call.has_outlived_its_vouch() && !self.is_behind_a_tally() {
                 self.end_vouch();
             }
         }
@@ -204,7 +214,7 @@ impl DecisionReplica {
     }
 
     fn stop_leading(&mut self) {
-        (self.decision_leader, self.callers, self.ignored) = Default::default();
+        (self.decision_leader, self.callers, self.ignored, self.shortfall) = Default::default();
         self.roll_call.take_if(|_| !matches!(self.trust, Trust::Vouched));
     }
 

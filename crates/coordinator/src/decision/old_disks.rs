@@ -23,6 +23,7 @@ impl DecisionReplica {
     /// Whether it leads, but must answer nobody.
     pub fn is_held_up(&self, now: Moment) -> bool {
         self.roll_call.as_ref().is_some_and(|it| it.holds_up_service(now))
+            || self.shortfall.is_some()
             || self.state.restored_ms == State::UNDATED
     }
 
@@ -33,6 +34,7 @@ impl DecisionReplica {
                 Some(Halt::Forgotten { shard, commits }) => {
                     Cause::ForgottenOutcomes { shard, commits }
                 }
+                Some(Halt::FewerOutcomes { .. }) => Cause::FewerOutcomes,
                 _ => Cause::Contradicted,
             });
             if roll_call.lacks_a_layout() {

@@ -64,6 +64,8 @@ pub enum Record<'a> {
         heirs: Vec<GroupId>,
     },
     Break(Break),
+    /// Outcomes are counted for the [tallies](ledgerline_protocol::tally), from at least this number.
+    CountFrom(u64),
 }
 
 impl Record<'_> {
@@ -132,6 +134,9 @@ pub struct State {
     /// The date of the restore by other clocks than this cluster's, which may be behind, or go back.
     #[serde(skip)]
     pub built_ms: u64,
+    /// It rises with each outcome, unless it is zero.
+    #[serde(skip)]
+    pub count: u64,
 }
 
 /// Any number of these follow a [`State`]. Format 11 has none.
@@ -141,6 +146,7 @@ enum Tail {
     /// The last is `restored_ms`. If there is one before it, that is `built_ms`.
     Restored(u64),
     Breaks(Breaks),
+    Count(u64),
 }
 
 impl State {
@@ -150,7 +156,7 @@ impl State {
     pub fn new(topology: &Topology) -> Self {
         let (newest, holds, breaks, restored_ms, built_ms) = Default::default();
         let (horizon, feeds) = (Horizon::new(), Feeds::new(topology));
-        Self { horizon, feeds, newest, holds, breaks, restored_ms, built_ms }
+        Self { horizon, feeds, newest, holds, breaks, restored_ms, built_ms, count: 0 }
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -158,6 +164,9 @@ impl State {
         let mut bytes = codec::encode(&(self, Tail::Holds(self.holds.clone()), dates));
         if !self.breaks.is_empty() {
             codec::encode_into(&Tail::Breaks(self.breaks.clone()), &mut bytes);
+        }
+        if self.count > 0 {
+            codec::encode_into(&Tail::Count(self.count), &mut bytes);
         }
         bytes
     }
@@ -167,6 +176,7 @@ impl State {
         for part in codec::decode_each(tail) {
             match part? {
                 Tail::Holds(holds) => state.holds = holds,
+                Tail::Count(count) => state.count = count,
                 Tail::Breaks(breaks) => state.breaks = breaks,
                 Tail::Restored(it) => (state.built_ms, state.restored_ms) = (state.restored_ms, it),
             }
@@ -217,6 +227,7 @@ impl State {
                     "one outcome for each id"
                 );
                 put(table, txn, decided);
+                self.count = self.count.saturating_add(u64::from(self.count > 0));
                 self.horizon.note_outcome(txn.id.unix_ms());
                 if let Outcome::Committed(at) = decided.outcome {
                     self.newest = self.newest.max(at);
@@ -264,6 +275,10 @@ impl State {
             }
             Record::Break(it) => {
                 self.breaks.apply(it);
+                return Applied::Followed;
+            }
+            Record::CountFrom(count) => {
+                self.count = self.count.max(count);
                 return Applied::Followed;
             }
             Record::Probe(id) => return Applied::Probed(id),

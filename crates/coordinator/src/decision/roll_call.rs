@@ -213,6 +213,18 @@ impl RollCall {
         self.silent.contains_key(&shard)
     }
 
+    pub fn ask_again(&mut self, shard: GroupId) {
+        self.silent.entry(shard).or_insert(Tally::TooFew);
+    }
+
+    /// Unless it has found something else.
+    pub fn halt_for(&mut self, why: Halt) {
+        if self.has_found_nothing() {
+            tracing::error!(?why, "outcomes are lost: serving nobody until a vouch");
+            self.finding = Some(Finding::Loss(why));
+        }
+    }
+
     pub fn note_missed_vouch(&mut self, shard: GroupId, term: Term) {
         self.missed_a_vouch = Some(shard);
         self.leap = self.leap.max(Some(term));
@@ -313,7 +325,10 @@ impl RollCall {
     ) -> bool {
         if logged <= feed_end {
             self.silent.remove(&shard);
-        } else if self.finding.is_none() && !self.is_vouched && self.silent.contains_key(&shard) {
+        } else if matches!(self.finding, None | Some(Finding::Loss(Halt::FewerOutcomes { .. })))
+            && !self.is_vouched
+            && self.silent.contains_key(&shard)
+        {
             let (round, index) = (replica.confirm(), replica.last_index());
             self.finding = Some(Finding::Suspicion { shard, logged, round, index });
         }

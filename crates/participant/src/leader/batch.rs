@@ -1,9 +1,10 @@
 //! Commits on their way into the log. Nobody waits for them, so they go seldom and in bulk.
 
-use std::{collections::VecDeque, mem, time::Duration};
+use std::collections::{BTreeMap, VecDeque};
+use std::{mem, time::Duration};
 
 use ledgerline_model::{GroupId, Timestamp, loss::Cause};
-use ledgerline_protocol::{FeedOffset, Moment, codec, timing, work::Work};
+use ledgerline_protocol::{FeedOffset, Moment, codec, tally::Tally, timing, work::Work};
 
 use super::offers::Offers;
 use super::{Context, Keys};
@@ -23,6 +24,10 @@ pub struct Batches {
     pub progress: Progress,
     /// It is told of every row.
     pub offers: Offers,
+    /// For the next entry that is proposed.
+    pub tallies: BTreeMap<GroupId, Tally>,
+    /// As of the last batch that was closed.
+    closed_progress: Progress,
     /// Encoded entries.
     closed: VecDeque<Vec<u8>>,
     /// The open batch is the table's last rows.
@@ -35,8 +40,10 @@ pub struct Batches {
 impl Batches {
     pub fn new(progress: Progress, offers: Offers) -> Self {
         Self {
+            closed_progress: progress.clone(),
             progress,
             offers,
+            tallies: BTreeMap::new(),
             closed: VecDeque::new(),
             open_bytes: 0,
             open_work: 0,
@@ -131,11 +138,18 @@ impl Batches {
             cx.now - since >= BATCH_AGE && (self.open_commits < STREAM_COMMITS || has_its_turn)
         };
         let is_old = self.open_since.is_some_and(|since| is_due(since) || cx.is_sealed());
-        if (is_old || !self.closed.is_empty()) && cx.replica.can_propose() {
-            if self.closed.is_empty() {
+        let has_news = is_old || !self.closed.is_empty() || !self.tallies.is_empty();
+        if has_news && cx.replica.can_propose() {
+            if is_old && self.closed.is_empty() {
                 self.close(cx);
             }
-            cx.replica.propose(self.closed.pop_front().expect("there is one now"));
+            let bare =
+                || codec::encode(&Entry { progress: self.closed_progress.clone(), rows: &[] });
+            let mut entry = self.closed.pop_front().unwrap_or_else(bare);
+            for (group, tally) in mem::take(&mut self.tallies) {
+                codec::encode_into(&Tail::Tally(group, tally), &mut entry);
+            }
+            cx.replica.propose(entry);
         }
     }
 
@@ -151,6 +165,7 @@ impl Batches {
         let rows = &ahead[ahead.len() - mem::take(&mut self.open_bytes)..];
         self.closed.push_back(codec::encode(&Entry { progress: self.progress.clone(), rows }));
         (self.open_work, self.open_commits, self.open_since) = (0, 0, None);
+        self.closed_progress.clone_from(&self.progress);
     }
 }
 

@@ -9,7 +9,7 @@
 //! - A branch that cannot be voted on at once is `waiting` among the `branches`, and comes back to `prepare`.
 //! - `turn`, `schedule`, `fairness`, `long_branches` and `replay_limit` share out the thread and memory under load.
 //! - `recovery`, `takeover`, `adoption`, `inquiry`, `parking` and `session` are for failures, and for late messages.
-//! - `reads` serves reads, `offers` timers, and `observe` operators. `forecast` only prefetches.
+//! - `reads` serves reads, `offers` timers, `tallies` the decision groups, and `observe` operators. `forecast` only prefetches.
 
 mod adoption;
 mod batch;
@@ -32,6 +32,7 @@ mod replay_limit;
 mod schedule;
 mod session;
 mod takeover;
+mod tallies;
 mod turn;
 mod waiting;
 
@@ -86,6 +87,7 @@ pub struct Leader {
     memory: Memory,
     batches: batch::Batches,
     inquirer: inquiry::Inquirer,
+    tallies: tallies::Tallies,
     /// The highest timestamp of any read or commit that it has seen. Its votes are for commits above it.
     issued: Timestamp,
     /// The last turn ended with work still to do.
@@ -142,6 +144,7 @@ impl Leader {
                 offers::Offers::new(setup.tuning.requests),
             ),
             inquirer: inquiry::Inquirer::new(),
+            tallies: <_>::default(),
             issued: Timestamp::default(),
             has_more: false,
             has_left: false,
@@ -193,6 +196,7 @@ impl Leader {
             ToShard::Extent(extent) => self.handle_extent(extent, cx),
             ToShard::Closed(closed) => self.handle_closed(closed, cx),
             ToShard::DateReached(date) => self.batches.offers.handle_date(from, date),
+            ToShard::Tally(group, counted) => self.handle_tally(from, group, counted, cx),
             ToShard::Probe(attempt) => reply(cx.out, from, attempt, Reply::Probed),
             _ => unreachable!("no phase admits it"),
         }

@@ -13,6 +13,7 @@ use ledgerline_storage::Fault;
 use super::{
     Context, Leader, Phase, adoption::Adoption, branches::Branch, inquiry, session::Trust,
 };
+use crate::state::State;
 
 impl Leader {
     /// Gives the takeover a slice, if it is not over. Returns whether it could use another.
@@ -119,9 +120,15 @@ impl Leader {
         waiting.fold(self.batches.progress.place(group), FeedOffset::max)
     }
 
-    pub fn memory_of(&self, group: GroupId, layout: LayoutMark) -> ShardMemory {
+    pub fn memory_of(&self, group: GroupId, layout: LayoutMark, state: &State) -> ShardMemory {
+        let logged = self.tally_of(group, state).map(|it| it.leader.term).unwrap_or_default();
         let issued = self.issued.max(self.batches.progress.newest);
-        ShardMemory { term: self.term, group_term: self.sessions.term_of(group), issued, layout }
+        ShardMemory {
+            term: self.term,
+            group_term: self.sessions.term_of(group).max(logged),
+            issued,
+            layout,
+        }
     }
 
     /// Whether to vote for this branch's decision leader, which may be on old disks.

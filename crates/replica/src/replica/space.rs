@@ -182,7 +182,11 @@ impl Replica {
         });
         match (was_short, self.room.is_short()) {
             (false, true) => tracing::error!(group, space.free_bytes, "the disk is nearly full"),
-            (true, false) => tracing::info!(group, space.free_bytes, "the disk has room again"),
+            (true, false) => {
+                tracing::info!(group, space.free_bytes, "the disk has room again");
+                // Or the leader would go on refusing writes until its next heartbeat.
+                self.introduce();
+            }
             _ => {}
         }
     }

@@ -99,6 +99,13 @@ fn nor_after_a_second_vouch_or_once_the_last_leader_is_back_on_an_empty_disk() -
 // Known issue: forgotten-witness-outlasts-a-vouch
 #[test]
 #[should_panic(expected = "it was told Some(Decided(Aborted")]
+fn nor_if_every_store_stays_away() {
+    let (mut script, sale) = return_to_the_first_machine(&[]).unwrap();
+    [SEATS, PAYMENTS, ORDERS].concat().into_iter().for_each(|node| script.cluster.crash(node));
+    script.denies_no_sale(sale).unwrap();
+}
+
+#[test]
 fn nor_if_every_store_has_restarted_too() {
     let stores = [&SEATS[1..], &PAYMENTS, &ORDERS].concat();
     let (mut script, sale) = return_to_the_first_machine(&stores).unwrap();

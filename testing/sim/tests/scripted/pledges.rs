@@ -182,7 +182,7 @@ impl Story {
     /// The first life has reached no follower, so the second can log things. It has forgotten Ann's seat 1.
     fn forgetting_unknown_to_its_followers() -> Result<Self> {
         let shape = Shape { decision_groups: 2, ..Shape::default() };
-        let begin = || Self::with(Setup::steady(shape.clone()).with_room_to_grow(9));
+        let begin = || Self::with(Setup::steady(shape).with_room_to_grow(9));
         let mut story = begin()?;
         story.leave_it_only(&[story.first]);
         ensure!(story.commits(story.first, ops::take("block", "1", "ann")), "{LOST_TRACK}");

@@ -144,6 +144,7 @@ impl DecisionLeader {
         outcome: Outcome,
         cx: &Context,
     ) {
+        self.begin_to_count(cx);
         let pending = self.pending.get_mut(&txn).expect("it was taken on");
         assert!(pending.proposed.replace(cx.now).is_none(), "one outcome for each id");
         // Only an attempt that commits is still here.

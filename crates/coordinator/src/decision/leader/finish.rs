@@ -1,4 +1,4 @@
-//! The second phase: once the outcome has come back from the log, tell the shards to finish, and answer the client.
+//! The second phase: once the outcome has come back from the log, tell the shards to finish, and have the client told.
 
 use ledgerline_model::{Outcome, Rejection, Timestamp};
 use ledgerline_protocol::{
@@ -28,7 +28,7 @@ impl DecisionLeader {
             self.load.give_back_room_in_feeds(&expired.plan.branches);
         }
         for Asker { caller, digest } in pending.askers {
-            cx.shared.respond(caller, response(decided, digest));
+            self.telling.tell(caller, response(decided, digest), cx);
         }
         match outcome {
             Some(Outcome::Committed(_)) => cx.stats.committed += 1,

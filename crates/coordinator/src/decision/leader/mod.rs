@@ -1,11 +1,12 @@
 //! Two-phase commit, as run by a decision group's leader for one term.
 //!
-//! A commit goes through four files, each from its top:
+//! A commit goes through five files, each from its top:
 //!
 //! 1. `requests` answers an id that has an outcome, and takes on a new one.
 //! 2. `prepare` starts an `attempt`, which sends the branches, and counts the votes.
 //! 3. `decide` proposes the commit or the abort to the log.
-//! 4. `finish` gets it back from there, tells the shards, and answers the client.
+//! 4. `finish` gets it back from there, and tells the shards.
+//! 5. `telling` answers the client, once a shard has logged that the group has come so far.
 //!
 //! On the way, `contention` says which branch goes first, `stamping` gives a commit its timestamp, `blame` gives an
 //! abort its reason, `aborts` says when that frees its keys, and `proposals` gathers records into entries.
@@ -39,6 +40,7 @@ mod requests;
 mod resolving;
 mod retries;
 mod stamping;
+mod telling;
 mod undo_timer;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -87,6 +89,7 @@ pub struct DecisionLeader {
     cold: ColdRequests,
     undo_timer: UndoTimer,
     pub load: Load,
+    pub telling: telling::Telling,
     contention: Contention,
     stamping: Stamping,
     reopening: reopening::Reopening,
@@ -136,6 +139,9 @@ impl DecisionLeader {
     ) -> Self {
         // The log may know of shards that this node's layout lacks.
         let feeds = state.feeds.iter();
+        // So the groups begin with different shards.
+        let first = shared.topology.shards().iter().cycle().nth(group.0.into());
+        let first = first.map_or(GroupId::NONE, |it| it.id);
         Self {
             group,
             term,
@@ -155,6 +161,7 @@ impl DecisionLeader {
             undo_timer: UndoTimer::default(),
             load: Load::new(group, term, &state.feeds, shared),
             contention: Contention::default(),
+            telling: telling::Telling::new(shared.nonce(term), state, first),
             reopening: reopening::Reopening::default(),
             stamping: Stamping::new(state.newest),
             collector: collect::Collector::new(last_tick, &state.feeds, shared),

@@ -70,7 +70,7 @@ impl DecisionLeader {
             (known, request) => self.resolve_or_look_up(caller, request, known, is_barred, cx),
         };
         if let Some(response) = response {
-            cx.shared.respond(caller, response);
+            self.telling.tell(caller, response, cx);
         }
         Ok(())
     }

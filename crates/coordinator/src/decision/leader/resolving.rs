@@ -105,7 +105,7 @@ impl DecisionLeader {
             match known(request.txn().expect("it is about an id"), &request, cx) {
                 // The block has been evicted since the lookup arrived, so that begins again.
                 Err(Fault::Miss(_)) => self.handle_request(caller, request, RESEND_AFTER, cx)?,
-                known => cx.shared.respond(caller, known?.unwrap_or(Response::Undecided)),
+                known => self.telling.tell(caller, known?.unwrap_or(Response::Undecided), cx),
             }
         }
         Ok(())

@@ -1,0 +1,178 @@
+//! The last step: an outcome is told once some shard has logged a [tally](ledgerline_protocol::tally) that covers it.
+//!
+//! The keys are free by then. Only the shard that was last the quickest is asked, so that the others' logs can go on in
+//! bulk. While it is late, more and more others are. And each is asked in its turn, which finds a quicker one.
+//!
+//! Outcomes are promised though every store is away. So once no shard has logged one for a second, none waits until
+//! a shard does.
+
+use std::{collections::VecDeque, time::Duration};
+
+use ledgerline_model::layout::ClusterVersion;
+use ledgerline_model::{ByGroup, GroupId, Rejection};
+use ledgerline_protocol::tally::{Counted, Tally};
+use ledgerline_protocol::{Every, Moment, Nonce, Response, ToShard, probe};
+
+use super::{Context, DecisionLeader};
+use crate::Caller;
+use crate::decision::outcomes::{Record, State};
+use crate::shared::budget::cost;
+
+/// Several times what a sound shard takes. Each further wait is longer by as much, up to [`MOST_LATE`] times.
+const LATE_AFTER: Duration = Duration::from_millis(20);
+const MOST_LATE: u32 = 5;
+/// A second. They are counted rather than timed, so that a leader which was stalled does not give up.
+const GIVES_UP_AFTER: u32 = 12;
+const TURN_EVERY: Duration = Duration::from_millis(100);
+/// Over a second's worth at the peak. Any more are asked for again.
+const MOST_WAITING: usize = 1 << 17;
+/// After a loss the count goes on from beyond any that the lost disks can have.
+const LEAP: u64 = 1 << 40;
+
+pub struct Telling {
+    nonce: Nonce,
+    /// As in [`Counted`]. It may be on its way to the log.
+    inherited: u64,
+    /// The highest count that each shard is known to have logged, and that any is.
+    logged_by: ByGroup<u64>,
+    logged: u64,
+    /// Each with the count that it waits for.
+    waiting: VecDeque<(u64, Caller, Response)>,
+    quickest: GroupId,
+    /// What that one was last sent.
+    sent: u64,
+    /// The last of the others to be asked.
+    other: GroupId,
+    late_at: Option<Moment>,
+    times_late: u32,
+    turns: Every,
+}
+
+impl Telling {
+    pub fn new(nonce: Nonce, state: &State, first: GroupId) -> Self {
+        Self {
+            nonce,
+            inherited: state.count,
+            logged_by: ByGroup::default(),
+            logged: 0,
+            waiting: VecDeque::new(),
+            quickest: first,
+            sent: 0,
+            other: first,
+            late_at: None,
+            times_late: 0,
+            turns: Every::new(TURN_EVERY),
+        }
+    }
+
+    pub fn counted(&self, state: &State) -> Counted {
+        Counted {
+            tally: Tally { leader: self.nonce, count: state.count },
+            inherited: self.inherited,
+        }
+    }
+
+    /// For any response that may rest on the applied log.
+    pub fn tell(&mut self, caller: Caller, response: Response, cx: &mut Context) {
+        let shows_an_outcome = matches!(
+            response,
+            Response::Decided(_)
+                | Response::Rejected(Rejection::IdReused | Rejection::SnapshotExpired)
+        );
+        let count = cx.state.count.max(self.inherited);
+        if !shows_an_outcome || count <= self.logged {
+            cx.shared.respond(caller, response);
+        } else if self.waiting.len() < MOST_WAITING {
+            self.waiting.push_back((count, caller, response));
+        }
+    }
+
+    /// This leader's log must have all that it counts.
+    pub fn note_logged(&mut self, shard: GroupId, count: u64) {
+        self.logged_by[shard] = count.max(self.logged_by[shard]);
+        if count > self.logged {
+            if shard != self.quickest {
+                (self.quickest, self.sent) = (shard, count);
+            }
+            (self.logged, self.late_at, self.times_late) = (count, None, 0);
+        }
+    }
+
+    pub fn turn(&mut self, cx: &mut Context) {
+        if self.waiting.back().is_some_and(|it| it.0 > self.logged) {
+            self.ask_for_those_who_wait(cx);
+        }
+        let slice = cx.shared.budget.slice();
+        let has_given_up = self.times_late == GIVES_UP_AFTER;
+        while self.waiting.front().is_some_and(|it| it.0 <= self.logged || has_given_up)
+            && cx.shared.budget.allows(slice)
+            && let Some((_, caller, response)) = self.waiting.pop_front()
+        {
+            cx.shared.respond(caller, response);
+        }
+        if self.turns.is_due(cx.now) {
+            self.ask_others(1, cx);
+        }
+    }
+
+    fn ask_for_those_who_wait(&mut self, cx: &mut Context) {
+        let is_late = *self.late_at.get_or_insert(cx.now + LATE_AFTER) <= cx.now;
+        if is_late {
+            probe!("a tally is late");
+            self.times_late = GIVES_UP_AFTER.min(self.times_late + 1);
+            let lateness = self.times_late.min(MOST_LATE);
+            self.late_at = Some(cx.now + LATE_AFTER * lateness);
+            self.ask_others(lateness as usize, cx);
+        }
+        if std::mem::replace(&mut self.sent, cx.state.count) < cx.state.count || is_late {
+            self.ask(self.quickest, cx);
+        }
+    }
+
+    fn ask_others(&mut self, count: usize, cx: &mut Context) {
+        let topology = cx.shared.topology.clone();
+        let shards = topology.shards();
+        let (earlier, later) = shards.split_at(shards.partition_point(|it| it.id <= self.other));
+        let is_due = |&it: &GroupId| {
+            self.logged_by[it] < cx.state.count && (it != self.quickest || self.late_at.is_none())
+        };
+        let due = later.iter().chain(earlier).map(|it| it.id).filter(is_due);
+        for shard in Vec::from_iter(due.take(count)) {
+            self.other = shard;
+            self.ask(shard, cx);
+        }
+    }
+
+    /// Not with the next wave, since clients wait.
+    fn ask(&self, shard: GroupId, cx: &mut Context) {
+        let (question, shared) =
+            (ToShard::Tally(cx.replica.group(), self.counted(cx.state)), &mut *cx.shared);
+        if self.times_late >= MOST_LATE {
+            shared.directory.doubt(shard);
+        }
+        let leader = shared.directory.leader_of(shard);
+        let leader = leader.filter(|it| shared.topology.shard_of(it.node) == Some(shard));
+        shared.out.extend(leader.map(|it| (it.node, question.into())));
+    }
+}
+
+impl DecisionLeader {
+    /// To be called before an outcome is proposed.
+    pub(super) fn begin_to_count(&mut self, cx: &Context) {
+        if self.telling.inherited == 0
+            && cx.shared.topology.layout().versions.active >= ClusterVersion::TALLIES
+        {
+            self.count_from(1);
+        }
+    }
+
+    /// An operator has accepted that the outcomes which this counts are lost.
+    pub fn count_past(&mut self, tally: Tally) {
+        self.count_from(tally.count.saturating_add(LEAP));
+    }
+
+    fn count_from(&mut self, count: u64) {
+        self.telling.inherited = count;
+        self.proposals.push(&Record::CountFrom(count), cost::VISIT);
+    }
+}
