@@ -166,6 +166,7 @@ fn the_only_peer_with_an_archive_is_waited_for_when_it_pauses() -> Result<()> {
 /// Until it has a checkpoint beyond the gap, a crash would leave it hollow again.
 #[test]
 fn a_replica_that_has_closed_its_gap_is_whole_only_once_it_has_a_checkpoint() -> Result<()> {
+    crate::untallied::begin();
     let mut it = Absence::begin()?;
     it.write(MISSED_ROWS)?;
     it.fetches(1)?;
@@ -333,6 +334,7 @@ fn with_an_overruled_batch() -> Result<(Absence, Held)> {
 /// The batch comes first, and waits for room on the disk until the founder's skip has widened the gap.
 #[test]
 fn a_batch_that_waits_to_be_applied_is_dropped_when_an_era_begins() -> Result<()> {
+    crate::untallied::begin();
     let (mut it, batch) = with_an_overruled_batch()?;
     let script = &mut it.script;
     script.cluster.resume(AWAY, ms(60_000));
@@ -361,6 +363,7 @@ fn a_batch_that_waits_to_be_applied_is_dropped_when_an_era_begins() -> Result<()
 /// The batch comes after the founder's term, and just before its skip.
 #[test]
 fn what_was_fetched_before_a_refounding_is_not_applied_after_it() -> Result<()> {
+    crate::untallied::begin();
     let (mut it, batch) = with_an_overruled_batch()?;
     let script = &mut it.script;
     script.hold(|_, sent| sent.contains("MsgSnapshot"));

@@ -263,6 +263,7 @@ fn a_sale_survives_a_vouch_for_a_disk_that_has_lost_its_last_write_without_a_tra
 #[test]
 #[should_panic(expected = "it was acknowledged, and now")]
 fn a_sale_survives_a_vouch_for_a_disk_that_has_lost_its_frame_and_its_seal() {
+    crate::untallied::begin();
     let (mut script, group) = (Script::new(), GroupId(1));
     script.run_for(ms(500));
     script.cluster.cut_power(C0);

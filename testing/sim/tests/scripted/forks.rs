@@ -338,6 +338,7 @@ impl Script {
 /// The old disks have trimmed their logs, so the third is sent a copy of their table.
 #[test]
 fn old_disks_do_not_overwrite_a_third_that_has_served_in_the_same_term() {
+    crate::untallied::begin();
     let mut script = Script::forgetful(3_600);
     script.bring_the_third_back_to_its_own_term().unwrap();
     let sale = script.commit_unlogged(C0, vec![ops::take("block", "2", "bob")]);
@@ -347,6 +348,7 @@ fn old_disks_do_not_overwrite_a_third_that_has_served_in_the_same_term() {
 /// With their logs whole, the checksums keep the histories apart. But nothing says why the group is stuck.
 #[test]
 fn two_histories_that_have_served_in_the_same_term_are_reported() {
+    crate::untallied::begin();
     let mut script = Script::new();
     script.bring_the_third_back_to_its_own_term().unwrap();
     script.expect_a_choice(SEATS[2], GroupId(2));
@@ -355,6 +357,7 @@ fn two_histories_that_have_served_in_the_same_term_are_reported() {
 /// Two newer disks are put back, and begin a term. They meet the old third before their roll call ends.
 #[test]
 fn newer_disks_that_have_served_in_the_same_term_do_not_give_way_to_an_old_one() {
+    crate::untallied::begin();
     let (mut script, group) = (Script::new(), GroupId(1));
     let members @ [a, b, c] = script.members(group);
     let [backups, seats] = script.sell_in_the_next_term(group).unwrap();
@@ -382,6 +385,7 @@ fn newer_disks_that_have_served_in_the_same_term_do_not_give_way_to_an_old_one()
 /// for. `d` is then rebuilt from a copy of their table, and restarted. It alone meets `e`.
 #[test]
 fn a_fork_is_seen_after_many_elections_by_a_replica_that_has_only_a_copy() -> Result<()> {
+    crate::untallied::begin();
     let five = Setup::steady(Shape { coordinators: 5, replicas: 5, ..Shape::default() });
     let mut script = Script::with(Setup { tuning: forgetful(3_600).tuning, ..five });
     let (group, seats) = (GroupId(1), GroupId(2));

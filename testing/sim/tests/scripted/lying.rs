@@ -65,6 +65,7 @@ impl Script {
 #[test]
 fn a_group_that_is_formed_anew_halts_and_so_does_its_predecessor_if_that_comes_back() -> Result<()>
 {
+    crate::untallied::begin();
     for is_excused in [false, true] {
         let mut script = Script::with_a_sale()?;
         let first = script.form_anew_and_sell()?;

@@ -43,6 +43,7 @@ fn the_group_waits_for_the_shard_that_knows_better() -> Result<()> {
 /// An operator has ended that wait. The paused leader then runs for a moment, without a majority.
 #[test]
 fn a_late_word_from_a_shards_leader_lets_no_old_disk_refound_it() -> Result<()> {
+    crate::untallied::begin();
     let (mut script, _) = go_back_to_before_a_sale(&SEATS[1..])?;
     script.vouch_for_rebooted(&[C0, C1, C2]);
     script.run_for(ms(2_000));
@@ -192,15 +193,14 @@ fn disks_from_before_an_accepted_loss_deny_no_later_sale() -> Result<()> {
     denies_no_sale_once_lost_disks_are_back(&[])
 }
 
-// Known issue: merge-hides-a-gap
 #[test]
-#[should_panic(expected = "it was told Some(Decided(Aborted")]
 fn nor_do_they_if_every_store_has_restarted() {
     denies_no_sale_once_lost_disks_are_back(&[SEATS, PAYMENTS, ORDERS].concat()).unwrap();
 }
 
 #[test]
 fn a_vouch_that_wrongly_said_rebooted_is_reported() {
+    crate::untallied::begin();
     let mut script = Script::new();
     script.cluster.crash(C1);
     script.sell_seat("0").unwrap();

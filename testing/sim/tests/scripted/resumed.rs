@@ -226,11 +226,13 @@ fn a_seat_is_sold_if_the_first_buyers_commit_record_reached_no_follower() -> Res
 #[test]
 #[should_panic(expected = "it is sold again")]
 fn but_not_if_it_reached_one_that_was_then_resumed_from_a_snapshot() {
+    crate::untallied::begin();
     assert!(!sells_after_a_snapshot(Some(Silent)).unwrap(), "it is sold again");
 }
 
 #[test]
 fn nor_if_it_reached_one_whose_hypervisor_then_told_of_a_resumption() -> Result<()> {
+    crate::untallied::begin();
     ensure!(!sells_after_a_snapshot(Some(Hypervisor::TELLS))?, "it is sold again");
     Ok(())
 }
@@ -398,6 +400,7 @@ fn a_group_elects_a_leader_though_each_follower_has_entries_of_another_life() {
 /// elected, an id loses the outcome that it was told.
 #[test]
 fn a_group_forgets_neither_life_if_both_were_acknowledged() -> Result<()> {
+    crate::untallied::begin();
     let before = || {
         let mut script = Script::new();
         script.run_for(ms(1_000));

@@ -45,6 +45,7 @@ impl Script {
 /// are cut off as the group can spare.
 #[test]
 fn a_follower_helps_nobody_to_forget_a_sale() -> Result<()> {
+    crate::untallied::begin();
     for size in [6, 12] {
         let about_to_decide = || {
             let (mut script, members) = settled(size);
@@ -80,6 +81,7 @@ fn a_follower_helps_nobody_to_forget_a_sale() -> Result<()> {
 /// reaches only the coordinators.
 #[test]
 fn a_leader_commits_nothing_that_it_has_had_a_shard_undo() -> Result<()> {
+    crate::untallied::begin();
     let voted = || {
         let (mut script, members) = settled(6);
         let leader = members[0];
@@ -150,6 +152,7 @@ fn outlasts_two_lives(size: usize, reached: [usize; 2], entries: [usize; 2]) -> 
 
 #[test]
 fn a_group_forgets_no_outcome_though_its_followers_have_entries_of_two_lives() -> Result<()> {
+    crate::untallied::begin();
     for reached in [[3, 1], [1, 3], [3, 2], [2, 3]] {
         for entries in [[1, 1], [1, 2], [2, 1]] {
             outlasts_two_lives(6, reached, entries).context(format!("{reached:?} {entries:?}"))?;
@@ -163,6 +166,7 @@ fn a_group_forgets_no_outcome_though_its_followers_have_entries_of_two_lives() -
 #[test]
 #[should_panic(expected = "nobody leads")]
 fn and_elects_a_leader() {
+    crate::untallied::begin();
     assert!(outlasts_two_lives(6, [4, 1], [2, 1]).unwrap(), "{LOST_TRACK}");
     assert!(outlasts_two_lives(6, [3, 2], [2, 1]).unwrap(), "nobody leads");
 }

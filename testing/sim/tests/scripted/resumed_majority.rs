@@ -96,6 +96,7 @@ fn an_operator_can_keep_either_history_however_long_each_is() -> Result<()> {
 /// The third has the longer history, so only its log has the entry at which the other ends.
 #[test]
 fn a_shorter_history_of_the_same_leader_is_told_by_the_log() -> Result<()> {
+    crate::untallied::begin();
     for kept in [SEATS[0], THIRD] {
         let (mut first, mut resumed) = (Script::new(), Script::new());
         first.sell_in_turn("ann", 8)?;
@@ -112,6 +113,7 @@ fn a_shorter_history_of_the_same_leader_is_told_by_the_log() -> Result<()> {
 /// The third's log begins just where the others' ends, so it has no checksum there to show them.
 #[test]
 fn the_history_that_is_kept_is_not_applied_on_top_of_the_other() -> Result<()> {
+    crate::untallied::begin();
     let [mut first, mut resumed] = [(); 2].map(|()| Script::forgetful(3_600));
     first.sell_in_turn("ann", 2)?;
     let [.., files] = first.back_up(SHARD);

@@ -324,6 +324,7 @@ fn begins_a_copy(script: &mut Script, node: NodeId, bytes: u64) -> Result<()> {
 /// Checkpoints stand back for other work, so on busy cores they take seconds.
 #[test]
 fn a_copy_hurries_the_checkpoint_that_it_needs_and_waits_for_no_other() -> Result<()> {
+    crate::untallied::begin();
     let (mut script, node) = (with_small_files(), SEATS[1]);
     script.cluster.crash(node);
     (0..100).try_for_each(|key| script.commit(C0, put(key, 0)))?;

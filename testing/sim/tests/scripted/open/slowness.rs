@@ -46,6 +46,7 @@ fn a_starved_leader_leaves_by_way_of_a_hollow_follower() {
 #[test]
 #[should_panic(expected = "a takeover of 1 MB has not ended in ten times its time on the link")]
 fn a_shard_is_taken_over_across_slow_links() {
+    crate::untallied::begin();
     let mut script = Script::new();
     script.hold(|(from, _), message| from == ORDERS[0] && message.contains("Announce"));
     let put = |key: u64| {
