@@ -204,6 +204,10 @@ impl Rig {
                 let term = Term(u64::MAX);
                 self.tell(shard, from, ToCoordinator::Surveyed { group, logged, term });
             }
+            ToShard::Tally(group, counted) => {
+                let logged = (counted.tally, protocol::tally::AboutTallies::Logged);
+                self.tell(shard, from, ToCoordinator::Tallied(group, logged.into()));
+            }
             ToShard::RollCall(group, nonce) => {
                 let (reached, memory) = (*end, Default::default());
                 self.tell(
