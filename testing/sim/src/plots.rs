@@ -80,7 +80,7 @@ pub(crate) fn rush(sim: &mut Sim, dice: &mut Dice) -> Result<()> {
     }
     if !has_faults {
         let before = terms(sim);
-        recovery::keys_keep_clearing(sim, &mut clients, &[], end + ms(1_000))?;
+        recovery::keys_keep_clearing(sim, &mut clients, &[], <_>::default(), end + ms(1_000))?;
         let elected = &terms(sim) - &before;
         ensure!(elected.is_empty(), "without a fault, these groups had elections: {elected:?}");
         return Ok(());

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, bail, ensure};
 use ledgerline_history::Ask;
 use ledgerline_model::status::LockState;
-use ledgerline_model::{NodeId, Outcome, Transaction, TxnId};
+use ledgerline_model::{GroupId, NodeId, Outcome, Transaction, TxnId};
 use ledgerline_protocol::{RequestId, Response};
 
 use super::demand::{BOUND, HANDOVER, POLL, TIMEOUT, locks_of, write_everywhere};
@@ -35,8 +35,15 @@ pub fn within_five_seconds_under_load(
         in_doubt.map(|&id| (id, None)).collect();
     let mut canaries = Vec::new();
 
-    let mut missed = None;
+    let (mut missed, mut last_leaders) = (None, BTreeMap::new());
     loop {
+        for shard in sim.setup.topology.clone().shards() {
+            let has_led = |it: &NodeId| sim.cluster.host(*it).led.contains(&shard.id);
+            // Beside a healthy one, a broken one that thinks it leads excuses nothing.
+            let leader =
+                shard.members.into_iter().filter(has_led).min_by_key(|it| minority.contains(it));
+            last_leaders.extend(leader.map(|it| (shard.id, it)));
+        }
         let has_served = any_committed(sim, &canaries);
         let owed = match questions.first_key_value() {
             Some((id, _)) => Some(format!("{} ids have no outcome, such as {id}", questions.len())),
@@ -66,7 +73,7 @@ pub fn within_five_seconds_under_load(
         clients.run_until(sim, if missed.is_some() { poll_at } else { poll_at.min(deadline) });
         questions.retain(|id, _| sim.unsettled.contains(id));
     }
-    keys_keep_clearing(sim, clients, &minority, deadline + ms(1_000))
+    keys_keep_clearing(sim, clients, &minority, last_leaders, deadline + ms(1_000))
 }
 
 /// From now until `end`, no shard has held a key for five seconds. Each must have a leader, but for
@@ -76,9 +83,9 @@ pub fn keys_keep_clearing(
     sim: &mut Sim,
     clients: &mut Clients,
     broken: &[NodeId],
+    mut last_leaders: BTreeMap<GroupId, NodeId>,
     end: Time,
 ) -> Result<()> {
-    let mut last_leaders = BTreeMap::new();
     while sim.now() < end {
         for shard in sim.setup.topology.clone().shards() {
             let mut leader = sim.cluster.leader(shard.id);
