@@ -34,8 +34,8 @@ A replica that cannot vouch for its disk asks the others how far the group got, 
 
 The model is `testing/models/old-disks.rs`, and its results are beside it. It has one group, and a leader in it writes one entry, named by its
 term. So it cannot express two entries at one position (8), other groups (9, 11) or files (10, 12). Scripted tests cover those.
-In [a group of even size](bugs/coordinator-majority-is-not-enough.md), half will do for each majority of part 2.
-The last two conditions of 2(b) matter only when a majority is bad, where the model expects a loss anyway. They keep every wait that `714682b` had, and [the simulator counts those](operators-in-the-simulator.md).
+In [a group of even size](bugs/coordinator-majority-is-not-enough.md), half will do for each majority of part 2, and 2(b) [does without one member](bugs/twelve-wait-for-a-dead-machine.md).
+The last two conditions of 2(b) matter only when a majority is bad, where the model expects a loss anyway. [The simulator counts their waits](operators-in-the-simulator.md). For the last, a coordinator [counts its own disk](bugs/one-lost-and-the-rest-rebooted.md).
 Two more conditions can be taken out of the model without a loss:
 
 - *That a replica which has lost data is verified before it has a table* (part 1). That only [spares a wait](bugs/reboot-waits-for-a-copy.md), which its planted bug shows.
@@ -97,7 +97,7 @@ Not followed: `ssh`, `scp`, `systemctl`, new keys and tokens, `--even-if-torn`, 
 
 ## What was tried and dropped
 
-- **Letting three resume with one empty disk and two reboots.** Those two know no more than two with the third away, and `714682b` waited there.
+- **Letting three resume with one empty disk and two reboots.** Those two know no more than two with the third away, and `714682b` waited there. Coordinators [now do](bugs/one-lost-and-the-rest-rebooted.md).
 - **Counting no lost disk under 2(b).** Five then waited for an operator when marks exposed two old disks, though all five had answered.
 - **Voiding votes on news of a mark or a generation.** It missed a vote that was still on its way. Part 6 does not, and the model holds without it.
 - **Generations only for replicas that have lost data.** A successor on a copy of the disk was then sound before anybody had logged it.

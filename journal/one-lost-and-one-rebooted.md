@@ -20,3 +20,5 @@ the group does go on. To stop there too would need an operator for every reboot 
 
 **What changed.** `status` used to say that such a group was electing a leader. It now names the
 replica and the command.
+
+**Later.** The wait broke the five seconds, so the coordinators' groups [now go on](bugs/one-lost-and-the-rest-rebooted.md).

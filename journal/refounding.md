@@ -63,4 +63,4 @@ At first it was refounded, and we accepted that. An independent check then [sold
 
 ## Not built
 
-A hollow replica cannot found, and a founder does not ask through its peers when it cannot reach a decision group. [The manual](../docs/recovery.md#shards-that-refound-themselves) lists every wait that is left.
+A hollow founder, and asking through a peer, [came later](bugs/shard-cannot-be-refounded.md), as did [refounding after a power cut](bugs/twelve-wait-for-a-dead-machine.md). [The manual](../docs/recovery.md#shards-that-refound-themselves) lists every wait that is left.

@@ -209,11 +209,13 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [damaged-log-revives-a-token](damaged-log-revives-a-token.md): A damaged log revived a token
 - [date-runs-a-millisecond-ahead](date-runs-a-millisecond-ahead.md): A commit was dated in a second that had not begun
 - [dead-shard-holds-up-other-carts](dead-shard-holds-up-other-carts.md): Timers for a dead shard held up all others
+- [deposed-leader-marks-a-later-era](deposed-leader-marks-a-later-era.md): A deposed leader's marks left a refounded shard without a leader
 - [drained-node-leads-again](drained-node-leads-again.md): A drained node led again
 - [drained-peers-stop-a-removal](drained-peers-stop-a-removal.md): Drained peers stopped a removal
 - [earlier-restart-voids-a-farewell](earlier-restart-voids-a-farewell.md): An earlier restart voided a farewell
 - [election-forgets-a-missed-vouch](election-forgets-a-missed-vouch.md): An election forgot a missed vouch
 - [election-hides-a-loss-from-the-audit](election-hides-a-loss-from-the-audit.md): An election hid a loss from the audit
+- [emptied-group-is-ignored-in-its-old-term](emptied-group-is-ignored-in-its-old-term.md): An emptied decision group was ignored in its old term
 - [emptied-newcomer-passes-for-rebooted](emptied-newcomer-passes-for-rebooted.md): A newcomer that had lost its disk passed for rebooted
 - [emptied-replica-cancels-a-split](emptied-replica-cancels-a-split.md): A replica on an empty disk cancelled a split
 - [entries-are-misdated](entries-are-misdated.md): Sales were dated at the beginning of an outage
@@ -256,6 +258,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [idle-clocks-have-no-vote](idle-clocks-have-no-vote.md): Three clocks of seven set the date
 - [idle-feed-streams-keep-their-pages](idle-feed-streams-keep-their-pages.md): Idle streams of the feed kept their pages
 - [interrupted-removal-outlasts-its-cancel](interrupted-removal-outlasts-its-cancel.md): An interrupted removal outlasted its cancellation
+- [invited-newcomer-passes-for-rebooted](invited-newcomer-passes-for-rebooted.md): A newcomer that a founder had invited passed for rebooted
 - [java-client-refuses-host-names](java-client-refuses-host-names.md): The Java client refused some host names
 - [java-client-stops-for-good](java-client-stops-for-good.md): The Java client stopped for good
 - [late-copy-removes-a-kept-host](late-copy-removes-a-kept-host.md): A late copy of an order undid the order after it
@@ -280,6 +283,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [nul-in-one-order-breaks-the-mirrors-reports](nul-in-one-order-breaks-the-mirrors-reports.md): A NUL in one order broke the mirror's reports
 - [old-id-lapses-a-cart-at-once](old-id-lapses-a-cart-at-once.md): A cart under an old id lapsed at once
 - [old-root-token-outlasts-a-rolling-rekey](old-root-token-outlasts-a-rolling-rekey.md): The old root token outlasted a rolling rekey
+- [one-lost-and-the-rest-rebooted](one-lost-and-the-rest-rebooted.md): A power cut that cost one disk needed an operator
 - [one-slow-clock-lapses-a-cart-early](one-slow-clock-lapses-a-cart-early.md): One slow clock made a cart lapse early
 - [outage-backdates-new-ids](outage-backdates-new-ids.md): An outage shortened the carts that were set after it
 - [overtaken-pong-hides-a-cut](overtaken-pong-hides-a-cut.md): An overtaken pong hid a cut
@@ -334,6 +338,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [second-mirror-drops-the-firsts-pin](second-mirror-drops-the-firsts-pin.md): A second mirror dropped the first one's pin
 - [second-restore-takes-old-cursors](second-restore-takes-old-cursors.md): A second restore took the cursors of the first
 - [second-upgrade-counts-as-a-reboot](second-upgrade-counts-as-a-reboot.md): A second upgrade counted as a reboot
+- [shard-cannot-be-refounded](shard-cannot-be-refounded.md): Two replicas that had every sale between them did not refound their shard
 - [short-pause-misdates-a-sale](short-pause-misdates-a-sale.md): A short pause misdated a sale
 - [sick-leader-stays](sick-leader-stays.md): A slow leader stayed if it reached no follower that had a table
 - [sleeping-leader-leads-old-disks](sleeping-leader-leads-old-disks.md): A leader that had slept led old disks without a roll call
@@ -352,8 +357,10 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [tls-probe-blocks-the-first-bootstrap](tls-probe-blocks-the-first-bootstrap.md): A TLS probe blocked the first `bootstrap`
 - [tokens-have-unlisted-limits](tokens-have-unlisted-limits.md): Tokens had limits that no document listed
 - [torn-vouch-loses-commits](torn-vouch-loses-commits.md): A word for a torn write could give up an acknowledged one
+- [twelve-wait-for-a-dead-machine](twelve-wait-for-a-dead-machine.md): After a power cut, twelve machines waited for one that was dead
 - [twin-forms-after-a-rekey](twin-forms-after-a-rekey.md): A twin formed after a `rekey`
 - [twins-displace-each-other](twins-displace-each-other.md): Two machines that ran one node kept displacing each other
+- [two-losses-are-not-healed](two-losses-are-not-healed.md): A shard waited beside idle spares
 - [typescript-copies-lose-exact-numbers](typescript-copies-lose-exact-numbers.md): A copy of a document lost its exact numbers in TypeScript
 - [typescript-empties-other-objects](typescript-empties-other-objects.md): TypeScript emptied other objects
 - [typescript-leaks-sockets-after-a-restart](typescript-leaks-sockets-after-a-restart.md): After a coordinator's restart, a TypeScript program outlived `close`
@@ -370,4 +377,5 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [upgraded-cluster-heals-into-one-zone](upgraded-cluster-heals-into-one-zone.md): An upgraded cluster healed into one zone
 - [vouch-overrides-a-later-layout](vouch-overrides-a-later-layout.md): A vouch for a reboot gave up a later layout
 - [witness-of-the-release-passes-for-an-original](witness-of-the-release-passes-for-an-original.md): A copy of the release's witness passed for an original
+- [woken-leader-counts-an-old-word](woken-leader-counts-an-old-word.md): A leader that had slept took an old word for a new one
 - [woken-leader-lifts-a-closing](woken-leader-lifts-a-closing.md): A leader that woke alone lifted its group's closing

@@ -1,13 +1,15 @@
-# An emptied decision group is ignored in its old term
+# An emptied decision group was ignored in its old term
 
-**Open. Found** by an independent check of upgrades and healing, in a random sequence of losses.
+**Fixed** from cluster version 17. **Found** by an independent check of upgrades and healing, in a random sequence of losses.
 
-**How it shows.** A shard changes its leader, and gets no commit from a decision group before that group loses its disks. The operator runs every vouch that `status` offers. If the group then has the term that it had before, each of its commits on that shard gets `unavailable`, for as long as both leaders stay. `status` says "all sound", and exits with 0. Restarting the group's leader, and further vouches, ended it.
+**How it showed.** A shard changed its leader, and got no commit from a decision group before that group lost its disks. The operator ran every vouch that `status` offered. If the group then had the term that it had before, each of its commits on that shard got `unavailable`, while `status` said "all sound".
+In any other term `status` could say so too, and the shards then halted at the next sale.
 
-**Promise.** A decision leader that is vouched for "goes on without the forgotten outcomes", and `status` says what a group waits for.
+**Cause.** A shard learnt that a feed had gone back only from a request to prepare. In the term that its takeover had read, it took such a request for a late one, and dropped it.
 
-**Cause.** The shard keeps one session for each term of a group. Its takeover marked this one `is_inherited`, so `Sessions::trust` calls a request with a shorter feed `Stale`, and drops it. That is right for a late request of the same leader. But this is another leader in the same term, and its feed cannot grow while it is ignored. The roll call raises the group's term only if a shard names a later one, and not an equal one. [`restored-group-is-ignored`](restored-group-is-ignored.md) needs an earlier term, and a memory snapshot.
+**Fix.** A decision leader that has been vouched for tells each shard that is ahead of its feed, until none is. The shard's leader hands over, and its successor halts, so `status` asks for the next vouch at once.
+Moving the group to a later term, as first proposed, would have cured only the first symptom.
 
-**Left to try.** Move to a later term when a shard names the leader's own before that leader has served.
+**Cost.** One new message, sent only after an accepted loss.
 
-**Expected to fail:** [`emptied-group-is-ignored-in-its-old-term.py`](../../testing/defects/emptied-group-is-ignored-in-its-old-term.py).
+**Tests.** `losses::a_shard_halts_as_soon_as_its_decision_groups_loss_is_accepted`, and [`emptied-group-is-ignored-in-its-old-term.py`](../../testing/defects/emptied-group-is-ignored-in-its-old-term.py).

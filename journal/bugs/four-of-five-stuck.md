@@ -13,6 +13,7 @@ resumes with four, and survives two old disks. Committing on four would, but the
 
 ## What is left of the wait
 
+- It takes an odd size. Six, eight, ten and twelve [go on without one](twelve-wait-for-a-dead-machine.md).
 - It takes reboots. Processes that are killed count again at once.
 - Three members that have not rebooted admit the rest, whoever is away.
 - The fifth need only come back for a moment.
@@ -24,4 +25,4 @@ Expected to fail: `the_cluster_comes_back_from_a_power_cut_without_one_coordinat
 `four_of_five_resume_after_a_power_cut_though_the_fifth_was_back_for_a_moment`. Each has a twin that vouches, and passes.
 On real processes those are the scripts `four-of-five-stuck` and `four-of-five-need-a-vouch`.
 
-**Checked.** There is no fix to break, and no independent check of the argument above is on record.
+**Checked.** A review agreed, for fixed quorums. In [the model](../../testing/models/old-disks.txt), "one more goes unheard" is that rule, and it breaks at every size.

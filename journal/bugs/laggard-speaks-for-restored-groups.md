@@ -13,4 +13,6 @@ After each restart of a peer, a coordinator asks the shards' leaders to speak ag
 **Price.** If most of a decision group's processes restart while a shard is stranded, that shard waits for its third replica or a `vouch`. It used to take all of them.
 Counting only the members that have doubted their disks would wait less, but would miss a disk that comes back with its witness.
 
+That price stopped sales after any power cut that killed a machine, so [a group of six or more that has rebooted as a whole](twelve-wait-for-a-dead-machine.md) is now believed.
+
 **Tests.** `refounding::nor_does_one_that_ran_on_while_most_of_its_group_rebooted`, which sold the seat twice before the fix, the test after it, and the planted bug `laggard-speaks-for-restored-groups`.

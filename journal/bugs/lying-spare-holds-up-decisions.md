@@ -10,4 +10,6 @@
 Nothing less will do. A liar can send all that an honest spare sends, a whole layout included, and the nodes that could confirm either are ones that old disks have never heard of.
 So the claim needs a mark that only coordinators can make and that their old disks can check, such as a MAC under a secret from the catalog's first entries. Released clusters have no such secret, so their older disks would still have to believe it.
 
+Without it two histories are alike. In one the spare lies. In the other it was given a shard of an added store, and all the first nodes then went back to older disks. To serve in the second calls that store's sales aborted.
+
 **Expected to fail:** `open::trust::a_spare_that_claims_a_later_layout_stops_no_sale`.

@@ -1,22 +1,26 @@
 # A power cut during a move stops all sales
 
-**This is open.** Nothing is lost. **Found** by an independent check of a record of calls.
+**Fixed for coordinators' groups of even size. For the others it is narrowed, and open.** Nothing is lost. **Found** by an independent check of a record of calls.
 
-**How it showed.** Every host lost power 0.15 s after `host remove` had begun three moves. All 35 nodes came back with their disks, and nothing was read or committed in the 45 s that the check waited.
-`status` said that each newcomer "has lost data", though each had just inherited all of its predecessor's files. The catalog and the other shards waited for the one decision group that was moving.
-It showed twice more, once when only three of the hosts lost power: those of the former holder and of one other member were among them. Both times `vouch --rebooted --yes` ended it, and the record showed no loss.
+**How it showed.** Every host lost power 0.15 s after `host remove` had begun three moves. All 35 nodes came back with their disks, and nothing was read or committed until `vouch --rebooted --yes`.
+`status` said that each newcomer "has lost data", though each had just inherited all of its predecessor's files. It showed twice more, once when only three of the hosts lost power.
 
-**Promise.** BRIEF-5, FAULT-8 (groups resume by themselves once all replicas are back) and GROW-1 (no change stops sales). [The page on growing](../../docs/growing.md#healing) warns that a vouch may be needed.
+**Cause.** A move shuts the former holder out before the newcomer has anything. After a reboot no witness spoke for its files, so they were inherited as an old disk.
 
-**Cause.** A move shuts the former holder out before the newcomer has anything. After a reboot no witness speaks for its files, so `Will::draw_up` says that they are not current, and `Inheritance::install` opens them as an old disk.
-Without the move, the same files would have counted as rebooted. Planned work thus leaves the group as in [`one-lost-and-the-rest-rebooted`](one-lost-and-the-rest-rebooted.md), with no disk lost, and a fix for that may cure both.
+**Fix.** From cluster version 17, a former holder saves its witness in its directory as it stops. Nothing is written there afterwards, so any copy that has that file is current.
+[A group of even size](twelve-wait-for-a-dead-machine.md) also does without the newcomer, and refounds its shards, at whatever moment the power goes.
 
-**Towards a fix.** None was built.
+**Cost.** Two syncs for each move.
 
-| option | verdict |
+**What remains.** With groups of three, the simulator cut the power at each millisecond of a move. The group waits for a vouch if that falls in the first 25 ms, which is longer on slow disks.
+
+| moment | why it waits |
 |---|---|
-| Count files without a witness as rebooted | [The model](../../testing/models/old-disks.txt) has this as "any bequest is believed", and it elects a second leader. `moves::files_for_which_no_witness_speaks_are_not_believed` has the scene, which no replica can tell from a power cut of the same two hosts. |
-| The same, but only once every peer has answered as rebooted and knows no generation of the newcomer | The group's roll call would then check the logs. It covers only a cut of the whole group, and the model must first learn generations. |
-| Copy before the former holder is shut out | It would end the wait, and is [another design of moves](../bequests.md#options). |
+| A peer has heard of the move, and the former holder has yet to save its witness. | Its files and one other member's could both be backups from before a sale that the third missed. That is `moves::files_for_which_no_witness_speaks_are_not_believed`, and the model's "any bequest is believed". |
+| The newcomer has joined, and has yet to reach its floor. | It may have voted, so it cannot inherit. Nor does its disk say whether a majority had the former holder's commits when it joined. If not, one old disk would lose them. A durable mark of that would end this wait, and was not built. |
 
-**Expected to fail:** [`power-cut-in-a-move-stops-sales.py`](../../testing/defects/power-cut-in-a-move-stops-sales.py).
+Copying before the former holder is shut out would end both, and is [another design of moves](../bequests.md#options).
+
+**Tests.** `moves::those_of_a_holder_that_had_stopped_are_believed_after_a_power_cut`, `moves::twelve_sell_after_a_power_cut_at_any_moment_of_a_move` and [`power-cut-in-a-move-stops-sales.py`](../../testing/defects/power-cut-in-a-move-stops-sales.py).
+
+**Expected to fail:** `moves::so_do_three_if_the_former_holder_has_yet_to_stop` and `moves::and_if_the_newcomer_has_joined_but_has_no_entry_yet`.

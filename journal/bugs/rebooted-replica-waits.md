@@ -11,6 +11,13 @@ the second, where serving would sell that seat again. Only one disk of three is 
 
 A node that restarts without a reboot can tell the two apart, by its witness in the machine's memory. See [one lost and one rebooted](../one-lost-and-one-rebooted.md).
 
+**With twelve.** Two are away after a power cut. They and five of the ten may have made a sale, and those five gone back to old disks, which is a minority. So the ten wait. [Eleven do not](twelve-wait-for-a-dead-machine.md).
+
+**Shards.** A shard that needs a founder waits if most of a decision group has restarted since it had a leader, unless that group has six members or more, and all have rebooted. Both groups could be [from one backup](laggard-speaks-for-restored-groups.md).
+
+**Considered, and not built.** A leader could wait for every member, and have the other coordinators record that one is left out before it commits without that one. The histories would then differ. But by default a group has every coordinator, so there are no others:
+in the second history B and C would record it, and B would forget that too.
+
 **Expected to fail:** `known_issues::a_majority_gives_outcomes_though_one_of_it_has_rebooted`, in the simulator.
 
-**Checked.** There is no fix to break, and no independent check of the argument above is on record.
+**Checked.** `a_patient_asker_waits_exactly_while_a_commit_could_be_missed` shows for every size that a rebooted coordinator waits only if such a second history exists.

@@ -146,7 +146,15 @@ impl Coordinator {
 
     /// A client's request, from the API layer.
     pub fn accept(&mut self, id: RequestId, request: Request, timeout: Duration) {
-        self.gateway.accept(id, request, timeout, &mut self.shared);
+        let is_its = |it: &&DecisionReplica| {
+            !it.replica.is_in_use()
+                && gateway::group_for(&request, &self.shared.topology) == Some(it.replica.group())
+        };
+        match self.decision_replicas.iter().find(is_its).and_then(|it| it.settled_commit(&request))
+        {
+            Some(response) => self.gateway.responses.push((id, response)),
+            None => self.gateway.accept(id, request, timeout, &mut self.shared),
+        }
     }
 
     pub fn withdraw(&mut self, ids: &BTreeSet<RequestId>) {

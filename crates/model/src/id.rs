@@ -44,6 +44,7 @@ number! {
 impl Term {
     /// A round number keeps terms easy to read, and a small one keeps them short on the wire.
     pub const PER_ERA: u64 = 1_000_000;
+    const PER_AGE: u64 = 100 * Self::PER_ERA;
 
     /// The fence of a shard that its heirs have replaced. Nobody ever leads in it.
     pub const RETIRED: Self = Self(u64::MAX);
@@ -55,6 +56,15 @@ impl Term {
 
     pub fn next_era(self) -> Option<Self> {
         self.era().0.checked_add(Self::PER_ERA).map(Self)
+    }
+
+    /// The first term of this one's *age*, which is a hundred eras. A founder after a power cut begins the next.
+    pub fn age(self) -> Self {
+        Self(self.0 - self.0 % Self::PER_AGE)
+    }
+
+    pub fn next_age(self) -> Option<Self> {
+        self.age().0.checked_add(Self::PER_AGE).map(Self)
     }
 
     /// Nobody leads in such a term. A founder has it logged as a fence, and then leads in the next.

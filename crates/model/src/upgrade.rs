@@ -70,6 +70,14 @@ impl ClusterVersion {
     pub const LAST_PLEDGES: Self = Self(17);
     /// Decision groups count their outcomes, and tell none until a shard has logged that count.
     pub const TALLIES: Self = Self(17);
+    /// A shard may be refounded after a power cut of everything, in a new [age](crate::Term::age).
+    pub const AGES: Self = Self(17);
+    /// The planner heals a shard that has only one replica left.
+    pub const LONE_SURVIVORS: Self = Self(17);
+    /// A former holder keeps its witness in its directory.
+    pub const KEPT_WITNESSES: Self = Self(17);
+    /// A decision group that goes on from a loss tells the shards that are ahead of it.
+    pub const SHORTER_FEEDS: Self = Self(17);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
     pub const NEWEST: Self = Self(17);

@@ -6,11 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{io, mem, sync::Arc, time::Duration};
 
-use ledgerline_model::layout::Tenure;
+use ledgerline_model::layout::{ClusterVersion, Tenure};
 use ledgerline_model::{GroupId, NodeId, Timestamp, Topology};
 use ledgerline_protocol::{Moment, probe};
 use ledgerline_storage::bequest::{self, Inheritance, Piece, Place, Will};
-use ledgerline_storage::{Disk, Fault};
+use ledgerline_storage::{Disk, Fault, tenure};
 use serde::{Deserialize, Serialize};
 
 use crate::{Message, Node, Output};
@@ -38,6 +38,7 @@ pub struct Visit {
 }
 
 enum Errand {
+    KeepWitness,
     DrawUp { since: Timestamp, id: u64 },
     Read { will: Arc<Will>, place: Place, most: usize, to: NodeId },
     Add(Inheritance, Piece),
@@ -93,6 +94,7 @@ impl Visit {
 impl Errand {
     fn run(self, disk: &Arc<dyn Disk>) -> Result<Option<Brought>, Fault> {
         Ok(match self {
+            Self::KeepWitness => tenure::keep_witness(&**disk).map(|()| None)?,
             Self::DrawUp { since, id } => Will::draw_up(disk, since, id)?.map(Brought::Will),
             Self::Read { will, place, most, to } => {
                 let piece = will.read(&**disk, place, most)?;
@@ -122,6 +124,16 @@ impl Node {
                 }
             }
             None => {}
+        }
+    }
+
+    /// Closes a replica that has a successor, which may want its files even after a power cut.
+    pub(crate) fn leave(&mut self, group: GroupId) {
+        self.close(group);
+        if self.topology.layout().versions.active >= ClusterVersion::KEPT_WITNESSES
+            && !self.bequests.visited.contains(&group)
+        {
+            self.visit(group, Timestamp::default(), Errand::KeepWitness);
         }
     }
 

@@ -99,7 +99,7 @@ impl Node {
 
     fn set_topology(&mut self, topology: Arc<Topology>) {
         let lost = self.role.replicas().filter(|it| !is_held(&topology, self.me, it));
-        Vec::from_iter(lost.map(|it| it.group())).into_iter().for_each(|group| self.close(group));
+        Vec::from_iter(lost.map(|it| it.group())).into_iter().for_each(|group| self.leave(group));
         self.placement.set_topology(topology.clone());
         match &mut self.role {
             Role::Coordinator(coordinator) => coordinator.set_topology(topology.clone()),

@@ -195,7 +195,7 @@ impl Node {
                     replica.handle_message(from, *envelope);
                     if replica.has_successor() {
                         protocol::probe!("a peer tells a former holder of its successor");
-                        self.close(group);
+                        self.leave(group);
                     }
                 }
                 Ok(())

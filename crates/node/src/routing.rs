@@ -202,11 +202,12 @@ fn may_tell_shard(topology: &Topology, from: NodeId, shard: GroupId, message: &T
         | ToShard::Cleared(_)
         | ToShard::Superseded(_)
         | ToShard::DateReached(_) => topology.is_coordinator(from),
-        ToShard::Survey(group) | ToShard::Tally(group, _) | ToShard::RollCall(group, _) => {
-            is_decision_group(*group)
-        }
+        ToShard::Survey(group)
+        | ToShard::Tally(group, _)
+        | ToShard::RollCall(group, _)
+        | ToShard::ShorterFeed(group, _) => is_decision_group(*group),
         ToShard::Closed(closed) => closed.shard == shard && topology.is_coordinator(from),
-        ToShard::Extent(extent) => is_decision_group(extent.group),
+        ToShard::Extent(extent) => is_decision_group(extent.group) || is_peer(),
         ToShard::Probe(attempt) => is_decision_group(attempt.group),
         ToShard::Page(page) => {
             topology.is_coordinator(from) && is_member(topology, from, page.group) || is_peer()

@@ -7,7 +7,8 @@ use std::{collections::BTreeSet, time::Duration};
 
 use ledgerline_model::{GroupId, Term};
 use ledgerline_protocol::{
-    Every, Extent, Fence, Leader, Moment, Nonce, Outbox, PageSize, ToCoordinator, probe,
+    Every, Extent, Fence, KnownLeader, Leader, Moment, Nonce, Outbox, PageSize, ToCoordinator,
+    ToShard, probe,
 };
 use ledgerline_replica::Replica;
 
@@ -15,6 +16,8 @@ use crate::Setup;
 use crate::state::Progress;
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+/// From then on its peers ask too, and pass the answers on. It may be the one that reaches no coordinator.
+const ASK_FOR_HELP_AFTER: Duration = Duration::from_millis(200);
 
 pub struct Founding {
     /// Its life is the replica's bid, and its term the era, or zero while it glances.
@@ -24,14 +27,26 @@ pub struct Founding {
     /// The groups whose feeds the log has yet to be seen to meet. It is empty once one is out of reach.
     awaited: BTreeSet<GroupId>,
     latest_fence: Term,
+    /// Some group has spoken for suspect disks only as [`KnownLeader::NotSinceAPowerCut`].
+    follows_a_power_cut: bool,
     asking: Every,
+    /// When the bid was made.
+    since: Moment,
 }
 
 impl Founding {
-    pub fn new(nonce: Nonce, log: Progress, setup: &Setup) -> Self {
+    pub fn new(nonce: Nonce, log: Progress, since: Moment, setup: &Setup) -> Self {
         let awaited = setup.topology.decision_groups().iter().map(|it| it.id).collect();
         let asking = Every::new(ASK_AGAIN_AFTER);
-        Self { nonce, log, awaited, latest_fence: Term::default(), asking }
+        Self {
+            nonce,
+            log,
+            awaited,
+            latest_fence: Term::default(),
+            follows_a_power_cut: false,
+            asking,
+            since,
+        }
     }
 
     pub fn bid(&self) -> u64 {
@@ -53,6 +68,9 @@ impl Founding {
             let after = self.log.place(group);
             let fence = Fence { group, shard, leader, nonce, asker, after, size };
             setup.ask_group(group, ToCoordinator::Fence(fence), out);
+            if now - self.since >= ASK_FOR_HELP_AFTER {
+                setup.tell_peers(shard, ToShard::Fence(fence), out);
+            }
         }
     }
 
@@ -65,11 +83,17 @@ impl Founding {
         }
         self.latest_fence = self.latest_fence.max(fence);
         let logged = self.log.place(group);
+        let is_unproved = self.is_glancing()
+            && has_known_a_leader != KnownLeader::Yes
+            && replica.refounder().has_suspects();
+        let may_go_on = has_known_a_leader == KnownLeader::NotSinceAPowerCut
+            && replica.refounder().has_met_every_quorum();
         if !self.is_glancing() && !is_askers {
             replica.refounder().give_up();
-        } else if self.is_glancing() && !has_known_a_leader && replica.refounder().has_suspects() {
+        } else if is_unproved && !may_go_on {
             // Each of the two groups would be confirming the other's disks.
         } else if (dropped..=end).contains(&logged) {
+            self.follows_a_power_cut |= is_unproved;
             self.awaited.remove(&group);
             if self.awaited.is_empty() {
                 self.advance(replica, setup);
@@ -90,8 +114,10 @@ impl Founding {
     fn advance(&mut self, replica: &mut Replica, setup: &Setup) {
         if !self.is_glancing() {
             replica.refounder().note_proof();
-        } else if let Some(term) = replica.refounder().pick_era(self.latest_fence) {
-            *self = Self::new(Nonce { term, ..self.nonce }, self.log.clone(), setup);
+        } else if let Some(term) =
+            replica.refounder().pick_era(self.latest_fence, self.follows_a_power_cut)
+        {
+            *self = Self::new(Nonce { term, ..self.nonce }, self.log.clone(), self.since, setup);
         }
     }
 }

@@ -153,11 +153,20 @@ pub struct Extent {
     pub dropped: FeedOffset,
     /// ...and up to this one.
     pub end: FeedOffset,
-    /// Only for a glance: the shard has had a leader since a majority of the sender's group last started. Otherwise
-    /// both groups may be from one backup.
-    pub has_known_a_leader: bool,
+    /// Only for a glance.
+    pub has_known_a_leader: KnownLeader,
     /// Zero unless it answers [`PageSize::Reopened`].
     pub reopened: Timestamp,
+}
+
+/// Whether the shard has had a leader since a majority of the sender's group last started. Otherwise both groups may be
+/// from one backup. The first two are encoded as `false` and `true` are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum KnownLeader {
+    No,
+    Yes,
+    /// No, but the group is wide, all of it has rebooted, and no shard has contradicted it. It needs cluster version 17.
+    NotSinceAPowerCut,
 }
 
 #[cfg(test)]

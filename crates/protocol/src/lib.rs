@@ -39,7 +39,7 @@ pub mod work;
 
 pub use calendar::DateQuestion;
 pub use census::{AboutCensus, CensusRound, Condition, NodeReport, ReplicaReport};
-pub use feed::{Commit, Extent, FeedOffset, Fence, Page, PageSize, WritesHash};
+pub use feed::{Commit, Extent, FeedOffset, Fence, KnownLeader, Page, PageSize, WritesHash};
 pub use frame::{FrameWriter, send_reply};
 pub use gathered::{Gathered, Readings};
 pub use hash_map::{HashMap, seed_hash_maps_at_random};

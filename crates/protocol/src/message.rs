@@ -86,6 +86,8 @@ pub enum ToShard {
     Cleared(Pledge),
     /// Has the shard log this [tally](crate::tally) of the decision group's.
     Tally(GroupId, Counted),
+    /// An operator has let the group go on with a feed that ends here, before the shard's log. It needs cluster version 17.
+    ShorterFeed(GroupId, FeedOffset),
 }
 
 impl ToShard {

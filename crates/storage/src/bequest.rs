@@ -57,6 +57,7 @@ impl Will {
         if !tenure::freeze(&**disk, since)? {
             return Ok(None);
         }
+        tenure::keep_witness(&**disk)?;
         let spec = SegmentSpec { bytes: 0, is_filled: false };
         let is_current = Log::open(disk.clone(), salt, id, spec)?.2 == Provenance::Current;
         let mut files = Vec::new();

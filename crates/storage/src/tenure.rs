@@ -13,6 +13,8 @@ use crate::{Access, Disk, bequest};
 const PREFIX: &str = "tenure-";
 /// An empty file. See [`freeze`].
 const FROZEN: &str = "bequeathed";
+/// See [`keep_witness`].
+const KEPT_WITNESS: &str = "last-witness";
 
 fn since(disk: &dyn Disk) -> io::Result<Timestamp> {
     Ok(Timestamp(numbered(disk, PREFIX)?.into_iter().max().unwrap_or(0)))
@@ -29,7 +31,36 @@ pub fn begin(disk: &dyn Disk, tenure: Timestamp) -> io::Result<bool> {
         disk.create(&format!("{PREFIX}{}", tenure.0), Access::Bulk)?.sync()?;
         disk.sync()?;
     }
-    Ok(found <= tenure && disk.list()?.iter().all(|name| name != FROZEN))
+    let may_open = found <= tenure && !has(disk, FROZEN)?;
+    if may_open && has(disk, KEPT_WITNESS)? {
+        disk.remove(KEPT_WITNESS)?;
+        disk.sync()?;
+    }
+    Ok(may_open)
+}
+
+fn has(disk: &dyn Disk, name: &str) -> io::Result<bool> {
+    Ok(disk.list()?.iter().any(|it| it == name))
+}
+
+/// Lets a former holder's witness outlast a reboot: saves it in the directory, or else takes it from there.
+///
+/// A witness lives elsewhere because a copy of the directory could be from before later writes. But there are none
+/// after this one, unless a stale layout has the directory opened again, which removes it.
+pub fn keep_witness(disk: &dyn Disk) -> io::Result<()> {
+    let is_kept = has(disk, KEPT_WITNESS)?;
+    match disk.witness()? {
+        None if is_kept => match directory::read_small(disk, KEPT_WITNESS) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(()),
+            kept => disk.set_witness(Some(&kept?)),
+        },
+        Some(witness) if !is_kept && !disk.is_witness_a_copy()? => {
+            let Some(file) = disk.create_if_room(KEPT_WITNESS, &witness)? else { return Ok(()) };
+            file.sync()?;
+            disk.sync()
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Its successor is about to copy the directory, so not even a stale layout may have it opened again.
@@ -59,7 +90,7 @@ fn end(disk: &dyn Disk) -> io::Result<()> {
     let is_waste = |name: &&String| {
         directory::holds_data(name)
             || [LOSS, TRAIL, OVERRULED].iter().any(|prefix| name.starts_with(prefix))
-            || [BALLAST, MERGE_BALLAST, FROZEN].contains(&name.as_str())
+            || [BALLAST, MERGE_BALLAST, FROZEN, KEPT_WITNESS].contains(&name.as_str())
     };
     disk.list()?.iter().filter(is_waste).try_for_each(|name| disk.remove(name))?;
     bequest::discard(disk)?;

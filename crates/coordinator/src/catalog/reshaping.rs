@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use ledgerline_model::layout::{Change, Layout, Stage};
-use ledgerline_model::{ByGroup, Group, GroupId, Term, Timestamp};
+use ledgerline_model::{ByGroup, Group, GroupId, Term, Timestamp, Topology};
 use ledgerline_protocol::{Admin, Every, Message, Request, RequestId, Response};
 
 use super::orders::{Orders, Queue, TOO_LATE};
@@ -31,6 +31,14 @@ impl Default for Reshaping {
     }
 }
 
+/// Whether it is a new shard that has yet to have a leader. It has no commits.
+pub fn is_unformed(group: &Group, topology: &Topology, fences: &ByGroup<Term>) -> bool {
+    match topology.lineage().origin_of(group.id) {
+        Some(succession) => succession.stage == Stage::Forming,
+        None => topology.is_forming(group) && fences[group.id] == Term::default(),
+    }
+}
+
 impl Reshaping {
     /// A replica does not go by its own layout, which may be an old one: it would take a lost disk for a new one.
     pub fn bootstrap(&mut self, fences: &ByGroup<Term>, shared: &mut Shared) {
@@ -38,11 +46,7 @@ impl Reshaping {
             return;
         }
         let Shared { topology, out, .. } = shared;
-        let is_unformed = |it: &&Group| match topology.lineage().origin_of(it.id) {
-            Some(succession) => succession.stage == Stage::Forming,
-            None => topology.is_forming(it) && fences[it.id] == Term::default(),
-        };
-        for shard in topology.shards().iter().filter(is_unformed) {
+        for shard in topology.shards().iter().filter(|it| is_unformed(it, topology, fences)) {
             // No call of the gateway has this number, so the answers are dropped.
             let order = |node| Request::Admin(node, Admin::Bootstrap(shard.id));
             out.extend(

@@ -3,7 +3,7 @@
 use ledgerline_model::{GroupId, NodeId};
 use ledgerline_protocol::closing::AboutClosing;
 use ledgerline_protocol::{
-    Extent, Fence, Finish, Inquiry, PageSize, ToCoordinator, ToShard, probe,
+    Extent, Fence, Finish, Inquiry, KnownLeader, PageSize, ToCoordinator, ToShard, probe,
 };
 
 use super::DecisionReplica;
@@ -62,8 +62,10 @@ impl DecisionReplica {
     }
 
     fn send_page(&mut self, from: NodeId, fence: Fence, shared: &mut Shared) {
-        let has_known_a_leader =
-            fence.size == PageSize::Glance && self.has_outlasted_a_leader_of(fence.shard, shared);
+        let has_known_a_leader = match fence.size {
+            PageSize::Glance => self.has_known_a_leader_of(fence.shard, shared),
+            _ => KnownLeader::No,
+        };
         let (feed, as_of) = (self.state.feeds.of(fence.shard), self.replica.applied_term());
         let answer = match fence.size {
             PageSize::Small | PageSize::Full => {
@@ -77,7 +79,7 @@ impl DecisionReplica {
                 let Some(reopened) = leader.and_then(|it| it.reopening_for(&fence, closing)) else {
                     return;
                 };
-                let extent = Extent { reopened, ..feed.extent(fence, true) };
+                let extent = Extent { reopened, ..feed.extent(fence, KnownLeader::Yes) };
                 if from != fence.asker {
                     let relay = AboutClosing::RelayExtent(fence.asker, extent);
                     return shared.send(from, ToCoordinator::Closing(relay));

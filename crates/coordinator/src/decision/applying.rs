@@ -20,6 +20,9 @@ impl DecisionReplica {
                 Event::CheckpointDue => self.begin_checkpoint(),
                 Event::Restore(state) => self.restore_checkpoint(&state),
             }
+            if self.replica.has_served_with_all_it_applied() {
+                self.settled = self.state.newest;
+            }
         }
     }
 

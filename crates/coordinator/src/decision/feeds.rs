@@ -10,7 +10,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use ledgerline_model::{ByGroup, GroupId, Term, Timestamp, Topology, TxnId};
 use ledgerline_protocol::{
-    Commit, Extent, FeedOffset, Fence, Nonce, PageSize, ToShard, WritesHash, work,
+    Commit, Extent, FeedOffset, Fence, KnownLeader, Nonce, PageSize, ToShard, WritesHash, work,
 };
 use serde::{Deserialize, Serialize};
 
@@ -288,7 +288,7 @@ impl Feed {
         self.commits.front().map(|kept| kept.place)
     }
 
-    pub fn extent(&self, fence: Fence, has_known_a_leader: bool) -> Extent {
+    pub fn extent(&self, fence: Fence, has_known_a_leader: KnownLeader) -> Extent {
         Extent {
             group: fence.group,
             nonce: fence.nonce,

@@ -63,6 +63,8 @@ pub struct DecisionReplica {
     asking: Every,
     /// The highest timestamp that shards have named. Only a read may have had it.
     issued: Timestamp,
+    /// The commits up to here stand, whatever a roll call finds.
+    settled: Timestamp,
     /// The shards that have named a later term of this group while it was in use. Each is believed
     /// only once, or one that lies could depose every leader.
     believed: BTreeSet<GroupId>,
@@ -95,6 +97,7 @@ impl DecisionReplica {
             watching: Every::new(WATCH_PERIOD),
             asking: Every::new(ASK_PERIOD),
             issued: Timestamp::default(),
+            settled: Timestamp::default(),
             believed: BTreeSet::new(),
             later_term: None,
             ignored: None,

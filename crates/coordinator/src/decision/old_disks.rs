@@ -3,12 +3,13 @@
 use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::loss::Cause;
 use ledgerline_model::status::Halt;
-use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology};
+use ledgerline_model::{GroupId, NodeId, Outcome, Term, Timestamp, Topology};
 use ledgerline_protocol::{
-    FeedOffset, LayoutMark, Leader, Moment, Nonce, ShardMemory, ToCoordinator, ToShard,
+    FeedOffset, KnownLeader, LayoutMark, Leader, Moment, Nonce, Request, Response, ShardMemory,
+    ToCoordinator, ToShard,
 };
 
-use super::DecisionReplica;
+use super::{DecisionReplica, leader};
 use crate::Shared;
 use crate::decision::outcomes::State;
 use crate::decision::restarts::Life;
@@ -25,6 +26,19 @@ impl DecisionReplica {
         self.roll_call.as_ref().is_some_and(|it| it.holds_up_service(now))
             || self.shortfall.is_some()
             || self.state.restored_ms == State::UNDATED
+    }
+
+    /// The answer, if the id has committed and no roll call could undo that.
+    pub fn settled_commit(&self, request: &Request) -> Option<Response> {
+        let is_fit = self.replica.leader().is_some()
+            && self.replica.has_whole_table()
+            && !matches!(self.trust, Trust::Broken(_))
+            && self.state.restored_ms != State::UNDATED;
+        let txn = request.txn().filter(|_| is_fit)?;
+        // After a miss or a fault the request takes its usual way, to the leader.
+        let response = leader::known(txn, request, &self.state, self.replica.table()).ok()??;
+        matches!(response, Response::Decided(Outcome::Committed(at)) if at <= self.settled)
+            .then_some(response)
     }
 
     pub fn vouch(&mut self) {
@@ -242,6 +256,9 @@ impl DecisionReplica {
             shared.topology.shards().iter().for_each(|shard| shared.directory.doubt(shard.id));
             self.ask_who_has_outlasted_them(shared);
         }
+        if self.replica.is_in_use_after_a_power_cut() {
+            self.restarts.note_power_cut();
+        }
     }
 
     /// The shards' leaders are asked to speak again, so that restarts do not add up over time. Each keeps
@@ -262,13 +279,25 @@ impl DecisionReplica {
         }
     }
 
-    pub(super) fn has_outlasted_a_leader_of(
+    pub(super) fn has_known_a_leader_of(
         &mut self,
         shard: GroupId,
         shared: &mut Shared,
-    ) -> bool {
+    ) -> KnownLeader {
         self.note_restarts(shared);
-        self.restarts
+        let has_ages = shared.topology.layout().versions.active >= ClusterVersion::AGES;
+        if self
+            .restarts
             .has_outlasted_a_leader_of(shard, self.state.feeds.end_of(shard, &shared.topology))
+        {
+            KnownLeader::Yes
+        } else if has_ages
+            && self.restarts.is_believed_after_a_power_cut()
+            && !matches!(self.trust, Trust::Broken(_))
+        {
+            KnownLeader::NotSinceAPowerCut
+        } else {
+            KnownLeader::No
+        }
     }
 }

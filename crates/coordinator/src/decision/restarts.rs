@@ -3,6 +3,9 @@
 //! It cannot if the group may be from the same backup. A replica that has run all along is no proof against that,
 //! since it may have been cut off. It takes that no majority has restarted since the shard last had a leader.
 //!
+//! A [wide](WIDE) group that has rebooted as a whole is believed without that, once its roll call is over. Otherwise every
+//! power cut that kills a machine would stop its shards. Half of all its disks would have to be old, and one of the shard's.
+//!
 //! A leader that was paused goes on saying that it leads. So after each restart the shards are asked as in a roll
 //! call, which a leader answers only once a majority has confirmed it, and with its place in the feed.
 
@@ -10,6 +13,9 @@ use std::collections::BTreeMap;
 
 use ledgerline_model::GroupId;
 use ledgerline_protocol::{FeedOffset, Nonce};
+
+/// The least size of a group that itself comes back from a power cut without a machine.
+const WIDE: usize = 6;
 
 /// A member's generation, and part of its process's random number.
 pub type Life = (u32, u16);
@@ -20,6 +26,8 @@ pub struct Restarts {
     lives: Vec<(Life, u64)>,
     question: u64,
     nonce: Option<Nonce>,
+    /// The last question before the group came into use after a power cut.
+    power_cut: Option<u64>,
     /// By shard: the last question that it has answered, and its place.
     answers: BTreeMap<GroupId, (u64, FeedOffset)>,
 }
@@ -52,6 +60,14 @@ impl Restarts {
         if self.nonce == Some(nonce) {
             self.answers.insert(shard, (self.question, reached));
         }
+    }
+
+    pub fn note_power_cut(&mut self) {
+        self.power_cut.get_or_insert(self.question);
+    }
+
+    pub fn is_believed_after_a_power_cut(&self) -> bool {
+        self.lives.len() >= WIDE && self.power_cut.is_some_and(|it| !self.has_a_majority_since(it))
     }
 
     pub fn has_outlasted_a_leader_of(&self, shard: GroupId, feed_end: FeedOffset) -> bool {

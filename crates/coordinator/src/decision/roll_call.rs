@@ -28,12 +28,13 @@
 //! A replica that is vouched for takes its seat unknown to some members, which would later accept its former machine
 //! and disk. It leaps to a far later term, which the shards' leaders hear of. A leader whose log lacks that term is contradicted.
 //!
-//! After a vouch it holds nothing up, but goes on asking. Once no shard is ahead, the vouch has lapsed,
-//! and cannot excuse a later loss.
+//! After a vouch it holds nothing up, but goes on asking. It tells the shards that are ahead, so that they halt
+//! while the operator is still there. Once none is ahead, the vouch has lapsed, and cannot excuse a later loss.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology, status::Halt};
 use ledgerline_protocol::{
     AboutLayout, Every, FeedOffset, LayoutMark, Message, Moment, Nonce, Request, ToCoordinator,
@@ -363,9 +364,16 @@ impl RollCall {
         if is_due && !self.later_layouts.is_empty() {
             self.handle_topology(&shared.topology);
         }
+        let has_accepted_a_loss = self.is_vouched
+            && replica.is_serving()
+            && shared.topology.layout().versions.active >= ClusterVersion::SHORTER_FEEDS;
         for &shard in self.silent.keys().filter(|_| is_due) {
             for member in shared.topology.group(shard).members {
                 shared.send(member, ToShard::RollCall(replica.group(), self.nonce));
+                if has_accepted_a_loss && self.heard.contains(&shard) {
+                    let end = feeds.end_of(shard, &shared.topology);
+                    shared.send(member, ToShard::ShorterFeed(replica.group(), end));
+                }
             }
         }
         for spare in self.silent_spares().filter(|_| is_due) {

@@ -198,6 +198,7 @@ impl Leader {
             ToShard::DateReached(date) => self.batches.offers.handle_date(from, date),
             ToShard::Tally(group, counted) => self.handle_tally(from, group, counted, cx),
             ToShard::Probe(attempt) => reply(cx.out, from, attempt, Reply::Probed),
+            ToShard::ShorterFeed(group, end) => self.handle_shorter_feed(group, end, cx),
             _ => unreachable!("no phase admits it"),
         }
         Ok(())
@@ -250,9 +251,7 @@ impl Context<'_> {
     }
 
     fn tell_followers(&mut self, message: ToShard) {
-        let members = self.setup.topology.group(self.replica.group()).members;
-        let followers = members.into_iter().filter(|&member| member != self.setup.me);
-        self.out.extend(followers.map(|follower| (follower, message.clone().into())));
+        self.setup.tell_peers(self.replica.group(), message, self.out);
     }
 }
 

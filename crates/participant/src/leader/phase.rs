@@ -39,7 +39,7 @@ impl Leader {
             ToShard::Page(_) => matches!(self.phase, Phase::TakingOver(_)),
             // To park a group, or to take one back, it must hold all of that group's intents.
             ToShard::Closed(_) => !matches!(self.phase, Phase::Adopting(_)),
-            ToShard::Extent(_) | ToShard::Probe(_) => self.is_serving(),
+            ToShard::Extent(_) | ToShard::Probe(_) | ToShard::ShorterFeed(..) => self.is_serving(),
             // The shard itself deals with these.
             ToShard::Inquire(_)
             | ToShard::Fence(_)

@@ -137,18 +137,25 @@ impl Leader {
         let logged = cx.state.progress.place(attempt.group);
         match self.sessions.trust(attempt, feed_end, logged) {
             Trust::Trusted => return true,
-            // Otherwise an operator has vouched, and the log is about to say so.
-            Trust::Suspect if feed_end < self.batches.progress.place(attempt.group) => {
-                tracing::warn!(
-                    ?feed_end,
-                    ?logged,
-                    "a feed seems to have gone back, so handing over"
-                );
-                cx.replica.hand_over();
-            }
-            Trust::Suspect | Trust::Stale => {}
+            Trust::Suspect => self.handle_shorter_feed(attempt.group, feed_end, cx),
+            Trust::Stale => {}
         }
         false
+    }
+
+    /// The word may have been overtaken. Only a takeover can tell for sure. A sender that gets votes anyway is simply followed.
+    pub(super) fn handle_shorter_feed(
+        &self,
+        group: GroupId,
+        feed_end: FeedOffset,
+        cx: &mut Context,
+    ) {
+        // If an operator has vouched, the place has gone back already, though the log has yet to say so.
+        let logged = self.batches.progress.place(group);
+        if feed_end < logged && !self.sessions.is_checked(group) {
+            tracing::warn!(?feed_end, ?logged, "a feed seems to have gone back, so handing over");
+            cx.replica.hand_over();
+        }
     }
 
     /// Whether the table had this commit before this leader served. A stored parking may still list its intent. A commit

@@ -62,6 +62,10 @@ impl Sessions {
         self.0[group].term
     }
 
+    pub fn is_checked(&self, group: GroupId) -> bool {
+        self.0[group].is_checked
+    }
+
     /// The feed may have commits of this term, which the group's earlier leaders know nothing of.
     pub fn note_page(&mut self, group: GroupId, term: Term) {
         let session = &mut self.0[group];

@@ -117,6 +117,10 @@ pub struct Replica {
     refounding: Refounding,
     /// A tick. See [`Self::stand_back`].
     stands_back_until: u64,
+    /// The first tick since this process last stood still. A message that echoes an earlier one may be of any age.
+    awake_since: u64,
+    /// This machine has rebooted, and so had every peer that it heard from while it was suspect.
+    has_rebooted_with_all: bool,
     detector: Detector,
     tenures: Tenures,
     is_discarding_log: bool,

@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use ledgerline_model::status::StorageStats;
-use ledgerline_model::{GroupId, GroupKind, NodeId, Topology};
+use ledgerline_model::{GroupId, GroupKind, NodeId, Term, Topology};
 use ledgerline_protocol::{Moment, Tuning};
 use ledgerline_storage::{Archive, Disk, Fault, Provenance, SegmentSpec, table::Mark};
 
@@ -75,11 +75,14 @@ impl Replica {
         let may_fetch_log = applied.index < found.entries.base().index && found.copied.is_empty();
         let source = found.source.unwrap_or(Member((me.0 + 1) % size));
         let mut standing = Standing::at_start(found.past, &mut rng);
+        let is_shard = group.store().is_some();
+        let may_be_a_guest = is_shard
+            && group.tenure(me.0).is_new
+            && found.entries.end().term < Term(found.entries.recovered.term).era().0;
         standing.has_only_inherited = group.tenure(me.0).since.0 > 0
             && standing.is_suspect()
             && !standing.is_lost()
-            && found.marks.generation_of(me) == 0;
-        let is_shard = group.store().is_some();
+            && (found.marks.generation_of(me) == 0 || may_be_a_guest);
         let detector =
             Detector::new(me, size, is_shard, found.marks, found.history, found.is_in_use);
         let mut replica = Self {
@@ -105,6 +108,8 @@ impl Replica {
             standing,
             refounding: Default::default(),
             stands_back_until: 0,
+            awake_since: 0,
+            has_rebooted_with_all: !found.is_in_use && found.past.provenance == Provenance::Unknown,
             detector,
             tenures: found.tenures,
             is_discarding_log: false,

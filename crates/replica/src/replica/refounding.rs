@@ -18,8 +18,12 @@
 //! 8. A replica that gives up a log of an earlier era is not one of the bad disks when its peers rejoin, or in a roll call.
 //!    It has acknowledged nothing in this era, and by the sixth rule no leader needs what it acknowledged before.
 //!    But one that may have voted in this era has forgotten something that matters.
+//! 9. After a power cut of everything, the feeds may be from the same backup as the log. A founder then begins a new *age*
+//!    of eras, and overrules nobody: a replica that returns with more stops the shard, which then has two histories.
 //!
-//! Unless some disk was bad, the founder's log has all that was replicated. Otherwise a replica that returns
+//! A hollow founder, like any hollow leader, only brings a whole replica up to date and hands over.
+//!
+//! Unless some disk was bad or new, the founder's log has all that was replicated. Otherwise a replica that returns
 //! with more sets its files aside (see `forks`). What it had came again from the feeds.
 //!
 //! So two of Raft's certainties hold only within an era: that a replicated entry is final, and that a majority knows of all
@@ -27,7 +31,7 @@
 //!
 //! `testing/models/refounding.rs` models these rules. Change it first.
 
-use ledgerline_model::Term;
+use ledgerline_model::{Term, layout::ClusterVersion};
 use ledgerline_protocol::probe;
 
 use super::Replica;
@@ -39,6 +43,8 @@ use crate::rollback::muster::{Muster, Report};
 
 /// A peer whose echo is older than this does not hear this replica, and is of no use to it.
 const DEAF_TICKS: u64 = 40;
+/// A replica that has no peer glances this often, and each glance counts for twice as long.
+const LONE_TICKS: u64 = 40;
 
 #[derive(Default)]
 pub struct Refounding {
@@ -46,6 +52,8 @@ pub struct Refounding {
     bid: Option<Bid>,
     /// The latest era whose invitation this replica has accepted.
     accepted: Term,
+    /// The tick at which its log last met the feeds while it had no peer.
+    met_feeds_at: Option<u64>,
 }
 
 /// One try at being the founder.
@@ -59,6 +67,8 @@ struct Bid {
 enum Stage {
     /// Nothing has been changed anywhere.
     Glancing,
+    /// The same, but nobody could follow it. It asks only so that the planner may give it a peer.
+    Alone,
     Fencing(Era),
     Inviting(Era),
 }
@@ -73,6 +83,11 @@ struct Era {
 impl Refounding {
     pub fn accepted(&self) -> Term {
         self.accepted
+    }
+
+    /// Whether it lacks only a peer, as of that tick.
+    pub fn could_found(&self, tick: u64) -> bool {
+        self.muster.is_alone() && self.met_feeds_at.is_some_and(|at| tick - at < 2 * LONE_TICKS)
     }
 
     /// Whether a log that ends there has yet to fetch the entry of a founder that has invited it.
@@ -90,23 +105,36 @@ impl Refounder<'_> {
         self.0.refounding.bid.as_ref().map(|it| it.number)
     }
 
-    /// Whether this replica or a guest could not vote for its log in an ordinary election.
+    /// Whether this replica or a guest could not vote for its log in an ordinary election. One that has yet to come could not.
     pub fn has_suspects(&self) -> bool {
         let (own, muster) = (self.report(), &self.0.refounding.muster);
         let guests = muster.guests(own, self.0.links.len());
         !own.would_vote_for(own.end)
+            || guests.is_empty()
             || muster.reports().any(|(member, life, it)| {
                 !it.would_vote_for(own.end) && guests.contains(&(member, life))
             })
     }
 
+    /// Whether the furthest log among those that report has all that was replicated, unless a disk is old unawares.
+    pub fn has_met_every_quorum(&self) -> bool {
+        let reports = self.0.refounding.muster.reports();
+        let size = self.0.links.len();
+        reports.clone().count() == size - 1
+            || reports.filter(|(.., it)| !it.is_lost).count() >= size / 2
+    }
+
     /// The log seems to meet the feeds. Returns the era that they are to log, which is later than `fence`.
-    pub fn pick_era(&mut self, fence: Term) -> Option<Term> {
-        let (own, size) = (self.report(), self.0.links.len());
+    pub fn pick_era(&mut self, fence: Term, follows_a_power_cut: bool) -> Option<Term> {
+        let (own, size) = (self.as_founder(), self.0.links.len());
+        if self.0.refounding.bid.take_if(|it| matches!(it.stage, Stage::Alone)).is_some() {
+            self.0.refounding.met_feeds_at = Some(self.0.ticks);
+        }
         let Refounding { muster, bid, .. } = &mut self.0.refounding;
         let bid = bid.as_mut().filter(|_| muster.has_a_following(own, size))?;
         let terms = muster.reports().map(|(.., it)| it.term);
-        let first = terms.fold(own.term.max(fence), Term::max).next_era()?;
+        let latest = terms.fold(own.term.max(fence), Term::max);
+        let first = if follows_a_power_cut { latest.next_age() } else { latest.next_era() }?;
         bid.stage = Stage::Fencing(Era { first, guests: muster.guests(own, size) });
         muster.begin_founding();
         probe!("a replica fences an era");
@@ -136,7 +164,7 @@ impl Refounder<'_> {
             (self.0.refounding.muster, self.0.refounding.bid) = Default::default();
             return;
         }
-        let own = self.report();
+        let own = self.as_founder();
         if !self.0.refounding.muster.tick(own.is_outdated) {
             return;
         }
@@ -208,8 +236,31 @@ impl Refounder<'_> {
         }
     }
 
+    /// Its report, for its own use. A hollow replica is as good as whole if its log continues a whole guest's.
+    fn as_founder(&self) -> Report {
+        let (replica, own, muster) = (&self.0, self.report(), &self.0.refounding.muster);
+        let is_continued = |it: &Report| {
+            let log = replica.raft.store();
+            let is_within = (log.base().index..own.end.index).contains(&it.end.index);
+            it.is_whole && !it.is_lost && is_within && log.position_of(it.end.index) == it.end
+        };
+        let has_a_whole_guest = || {
+            let guests = muster.guests(own, replica.links.len());
+            muster
+                .reports()
+                .any(|(member, life, it)| guests.contains(&(member, life)) && is_continued(&it))
+        };
+        let will_do =
+            || replica.is_hollow() && !replica.may_have_a_second_life() && has_a_whole_guest();
+        Report { is_whole: own.is_whole || will_do(), ..own }
+    }
+
     /// Begins a bid, or ends one.
     fn reconsider(&mut self, own: Report) {
+        let is_stranded = own.is_sound
+            && self.0.refounding.muster.is_stranded(own, self.0.tuning.replace_after)
+            && self.0.active_version >= ClusterVersion::LONE_SURVIVORS
+            && self.0.refounding.met_feeds_at.is_none_or(|at| self.0.ticks - at >= LONE_TICKS);
         let Replica { refounding: Refounding { muster, bid, .. }, links, me, rng, .. } = self.0;
         // Such a peer has just come back, or has a leader. Either way no founder may be needed.
         let is_undecided = |peer: Member| {
@@ -229,12 +280,15 @@ impl Refounder<'_> {
             Some(Bid { stage: Stage::Fencing(era) | Stage::Inviting(era), .. }) => {
                 own.term <= era.first && !own.is_lost && era.has_guests(muster, own, |_| true)
             }
+            Some(Bid { stage: Stage::Alone, .. }) => is_stranded && !has_undecided,
+            None if is_stranded => !has_undecided,
             _ => !has_undecided && muster.is_called(*me, own, links.len()),
         };
         if !is_wanted {
             self.give_up();
         } else if bid.is_none() {
-            *bid = Some(Bid { number: rng.u64(..), end: own.end, stage: Stage::Glancing });
+            let stage = if is_stranded { Stage::Alone } else { Stage::Glancing };
+            *bid = Some(Bid { number: rng.u64(..), end: own.end, stage });
         }
     }
 

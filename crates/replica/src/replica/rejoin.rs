@@ -128,6 +128,8 @@ impl Replica {
             Asker::Legatee
         } else if self.is_newcomer() {
             Asker::Newcomer
+        } else if self.group.store().is_some() {
+            Asker::ShardsMember
         } else {
             Asker::Member
         }
@@ -332,7 +334,7 @@ impl Replica {
     }
 
     fn take_generation(&mut self) {
-        self.standing.has_only_inherited = false;
+        self.standing.has_only_inherited &= self.awaits_a_founders_log();
         self.detector.claim_generation(self.refounding.accepted(), self.unix_ms);
         self.log_generations();
     }

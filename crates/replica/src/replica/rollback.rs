@@ -56,6 +56,10 @@ impl Replica {
         their_marks: &Marks,
     ) -> bool {
         let finding = self.detector.judge_history(theirs, their_marks, self.raft.store());
+        if matches!(finding, Some(Finding::BothServed { .. })) {
+            // A vouch for this history must outrank the other's era.
+            self.hear_of_term(Term(theirs.era).era());
+        }
         self.act_on_word_of(from, their_marks, finding)
     }
 
@@ -175,10 +179,21 @@ impl Replica {
         self.detector.is_in_use()
     }
 
+    pub fn is_in_use_after_a_power_cut(&self) -> bool {
+        self.is_in_use() && self.has_rebooted_with_all
+    }
+
+    /// Whether the group has served with every entry that is applied here. Old disks could replicate others that it had given up.
+    pub fn has_served_with_all_it_applied(&self) -> bool {
+        self.applied.index <= self.detector.history().served_index()
+    }
+
     pub(super) fn hear_of_use(&mut self, from: Member, is_in_use: bool) {
+        self.has_rebooted_with_all &= !(is_in_use && self.standing.is_suspect());
         let link = &mut self.links[from.0];
         let (life, earlier) = (link.their_incarnation(), link.in_use.map(|it| it.0));
-        link.in_use = (is_in_use || earlier == Some(life)).then_some((life, self.now));
+        let spoke_at = (link.answers.echo >= self.awake_since).then_some(self.now);
+        link.in_use = (is_in_use || earlier == Some(life)).then_some((life, spoke_at));
         let has_rebooted = earlier.is_some() && link.in_use.is_none();
         if is_in_use && (self.raft.leader() == Some(from) || self.are_enough_in_use()) {
             self.note_in_use();
@@ -193,8 +208,8 @@ impl Replica {
     /// Fewer may have been away while the others made commits, and then went back to old disks.
     pub(super) fn are_enough_in_use(&self) -> bool {
         // One that is silent may have rebooted since it spoke.
-        let words = self.peers().filter_map(|peer| self.links[peer.0].in_use);
-        let peers = words.filter(|&(_, at)| self.now - at <= TICK * LEASE_TICKS as u32);
+        let words = self.peers().filter_map(|peer| self.links[peer.0].in_use?.1);
+        let peers = words.filter(|&at| self.now - at <= TICK * LEASE_TICKS as u32);
         peers.count() + usize::from(self.detector.has_been_in_use()) > self.group.members.minority()
     }
 

@@ -8,8 +8,9 @@ use ledgerline_storage::Fault;
 
 use super::checkpoint::Checkpoints;
 use super::{Event, Output, Replica};
-use crate::basics::{EntryId, Fitness, Member, Position};
+use crate::basics::{EntryId, Fitness, Member, Position, TICK};
 use crate::catch_up::gap::Gap;
+use crate::consensus::election::LEASE_TICKS;
 use crate::consensus::pulse::Outlook;
 use crate::job::{Done, Finished};
 use crate::lending;
@@ -22,6 +23,9 @@ impl Replica {
         while let Some(at) = self.pulse.take_dozed_tick(clock.now) {
             self.now = at;
             self.tick(false);
+        }
+        if clock.now - self.now > TICK * LEASE_TICKS as u32 {
+            self.awake_since = self.ticks + 1;
         }
         self.now = clock.now;
         self.effort.observe(clock);
@@ -203,6 +207,7 @@ impl Replica {
         };
         let is_calm = self.is_serving() && !is_late && self.peers().all(keeps_up);
         self.pulse.count_tick((self.last_index(), self.next_round()), is_calm);
+        self.standing.tick();
         self.tick_rejoin();
         self.refounder().tick();
         self.tick_leadership(is_late);

@@ -138,7 +138,10 @@ impl Detector {
     /// Only a leader knows who has what. A replicated entry never leaves a log, so it stays true.
     /// Until the group serves, its disks may all be from a backup, whose marks would accuse the newer ones.
     pub fn raise_marks(&mut self, raft: &Raft) {
-        if raft.role() != StateRole::Leader || !self.is_in_use {
+        if raft.role() != StateRole::Leader
+            || !self.is_in_use
+            || self.is_refounded_since(raft.term())
+        {
             return;
         }
         for member in (0..self.size).map(Member) {
@@ -194,11 +197,17 @@ impl Detector {
         if tag.is_some() {
             self.history.samples.note(position.index, checksum);
         }
-        // A founder's marks can arrive before its term does.
-        let is_refounded_since = position.term < Term(self.marks.era()).era().0;
-        if position.term == raft.term() && raft.leader().is_some() && !is_refounded_since {
+        if position.term == raft.term()
+            && raft.leader().is_some()
+            && !self.is_refounded_since(position.term)
+        {
             self.history.era = self.marks.era();
         }
+    }
+
+    /// A founder's marks can arrive before its term does.
+    fn is_refounded_since(&self, term: u64) -> bool {
+        term < Term(self.marks.era()).era().0
     }
 
     /// Takes what the last entry shows, though it may not be replicated.
@@ -287,7 +296,12 @@ impl Detector {
         let fork = self.history.fork_with(theirs)?;
         let is_undecided = theirs.era < self.marks.era().max(their_marks.era());
         Some(match (self.history.era.cmp(&theirs.era), fork) {
-            (Ordering::Less, _) => self.giving_way_to(theirs.era, log),
+            (Ordering::Less, _) => self.giving_way_to(theirs.era, their_marks, log),
+            (Ordering::Greater, _)
+                if self.is_unproved(self.history.era, &self.marks, theirs.era) =>
+            {
+                Finding::BothServed { is_early: false }
+            }
             (Ordering::Greater, _) => Finding::Disagreement,
             // An operator has spoken, and these two have yet to find out for which history.
             (Ordering::Equal, _) if is_undecided => return None,
@@ -346,7 +360,7 @@ impl Detector {
         let is_false = is_later_leader && log.has_a_false_entry_at(other);
         let must_give_way = term >= log.raft.term() && (is_overruled || is_false);
         Some(if must_give_way {
-            self.giving_way_to(term, log.raft.store())
+            self.giving_way_to(term, marks, log.raft.store())
         } else {
             Finding::Disagreement
         })
@@ -392,7 +406,16 @@ impl Detector {
         if self.is_shard { Term(raft.term().saturating_add(1)).era().0 } else { 0 }
     }
 
-    fn giving_way_to(&self, term: u64, log: &Entries) -> Finding {
+    /// Whether a history with that term and those marks was founded after a power cut that the `earlier` one has missed, and
+    /// no operator has chosen it since. The feeds may then have lacked what only the earlier one has.
+    fn is_unproved(&self, term: u64, marks: &Marks, earlier: u64) -> bool {
+        self.is_shard && Term(term).age() > Term(earlier).age() && !marks.has_accepted_a_loss()
+    }
+
+    fn giving_way_to(&self, term: u64, marks: &Marks, log: &Entries) -> Finding {
+        if self.is_unproved(term, marks, self.history.era) {
+            return Finding::BothServed { is_early: false };
+        }
         let era = Term(term).era();
         let is_refounded = self.is_shard && era > Term(log.end().term).era();
         if is_refounded { Finding::Overruled { era } } else { Finding::FalseLog }

@@ -144,6 +144,10 @@ impl History {
         Self { spans, dropped_before, samples, ..*self }
     }
 
+    pub fn served_index(&self) -> u64 {
+        self.served
+    }
+
     pub fn has_served_in(&self, term: u64) -> bool {
         self.first_from(term).is_some_and(|it| it.first <= self.served)
     }

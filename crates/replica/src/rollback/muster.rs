@@ -3,12 +3,12 @@
 //! Replicas that have had no leader for a while send each other [`Report`]s. Nothing here bears on safety: a wrong
 //! choice costs an era, or makes a replica copy its table again. The rules that do are in `refounding`.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, time::Duration};
 
 use ledgerline_model::{Membership, Term};
 use serde::{Deserialize, Serialize};
 
-use crate::basics::{Member, Position};
+use crate::basics::{Member, Position, TICK};
 
 /// A second and a half, in which an ordinary election or rejoining has ended several times over.
 const PATIENCE_TICKS: u64 = 60;
@@ -100,6 +100,16 @@ impl Muster {
         heard.filter_map(|(member, it)| it.map(|it| (Member(member), it.life, it.report)))
     }
 
+    pub fn is_alone(&self) -> bool {
+        self.leaderless_ticks > PATIENCE_TICKS && self.reports().next().is_none()
+    }
+
+    /// Whether it could found, but has no peer, and has had no leader for that long.
+    pub fn is_stranded(&self, own: Report, long: Duration) -> bool {
+        let waited = TICK.saturating_mul(self.leaderless_ticks.try_into().unwrap_or(u32::MAX));
+        own.can_found() && self.is_alone() && waited >= long
+    }
+
     /// Whether a majority is there to follow this replica's log. A peer that has more may have to give up
     /// its files, so only those who could outvote it in an election may go on without it.
     pub fn has_a_following(&self, own: Report, size: usize) -> bool {
@@ -159,9 +169,9 @@ impl Muster {
             return None;
         }
         let can_elect = count(|it| it.is_sound) > size / 2;
-        // One that is fetching what it lost confirms nobody until it has a leader.
+        // One that is new, or has lost its disk, confirms nobody until it has a leader.
         let is_deadlocked =
-            count(|it| it.is_lost && !it.is_suspect) > 0 && count(|it| it.is_suspect) > size / 2;
+            count(|it| it.is_lost) > 0 && count(|it| it.is_suspect && !it.is_lost) > size / 2;
         let can_rejoin =
             count(|_| true) == size && count(|it| it.is_lost) <= size / 2 && !is_deadlocked;
         let should_manage = (can_elect || can_rejoin) && count(|it| !it.is_outdated) > 0;

@@ -6,8 +6,9 @@
 //! 1. It asks the others how far the group got, in rounds. A round has enough answers if a majority of
 //!    the group has given *verified* ones, or if all the others have answered and only a minority is
 //!    known to have lost data. Either way each commit quorum has a member whose answer is true. An empty or
-//!    damaged disk adds nothing to what the rest know, so the second way needs a majority besides those.
-//!    In a group of even size, half will do for either majority: that too has a member in each quorum.
+//!    damaged disk adds nothing to what the rest know, so the second way needs a majority besides those, of which
+//!    a coordinator that asks may be one. In a group of even size, half will do for either majority: that too has a
+//!    member in each quorum. And each quorum has two good disks there, so the second way soon does without one member.
 //!    A replica's answer is verified once it is catching up, if it has lost nothing or is itself *informed*.
 //! 2. Only members that have answered an earlier round in the same life count in the last. That round
 //!    made them deaf to its past lives (see `link`, and `hearsay` for the rest). Whatever was replicated
@@ -37,6 +38,9 @@ use serde::{Deserialize, Serialize};
 use crate::basics::{Member, Position};
 use crate::rollback::history::LEAPS;
 
+/// Half a second, for which an even group waits for its last member too. That one could expose even half of the disks.
+const PATIENCE_TICKS: u64 = 20;
+
 /// How far a replica trusts its own disk.
 pub struct Standing {
     phase: Phase,
@@ -47,7 +51,7 @@ pub struct Standing {
     has_broken_end: bool,
     /// The tick at which a newcomer last got a piece of its predecessor's files.
     pub inherited_at: u64,
-    /// Its files are a predecessor's, and it has taken no generation on them.
+    /// Its files are a predecessor's, and it has taken no generation on them, except as a founder's guest.
     pub has_only_inherited: bool,
     /// The last two ticks at which another disk took its seat while it was taking part.
     pub displaced_at: [Option<u64>; 2],
@@ -57,6 +61,8 @@ pub struct Standing {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Asker {
     Member,
+    /// Beside an empty disk it leaves the group to a founder, which has better evidence.
+    ShardsMember,
     Newcomer,
     /// A newcomer that could still inherit its predecessor's files, which it gives up by joining.
     Legatee,
@@ -152,6 +158,10 @@ struct RejoinRound {
     has_claimed: bool,
     is_vouched_for: bool,
     takes_only_verified: bool,
+    /// The asker's disk has been in use, and is not known to have lost anything.
+    counts_its_own_disk: bool,
+    /// Since the first round began.
+    age_ticks: u64,
     /// The highest heard, in any of a suspect's rounds, or else in this round.
     term: u64,
     floor: Position,
@@ -186,10 +196,14 @@ impl RejoinRound {
     fn suffices(&self, twice: bool, verified: Worth, is_lost: bool, members: usize) -> bool {
         let worths = self.worths(twice);
         let bad = worths.clone().filter(|&it| it <= Worth::Exposed).count() + usize::from(is_lost);
-        let has_heard_all = worths.clone().count() == members - 1 && !self.takes_only_verified;
+        let at_least = |worth| worths.clone().filter(|&it| it >= worth).count();
         let minority = (members - 1) / 2;
-        let least = if has_heard_all && bad <= minority { Worth::Exposed } else { verified };
-        worths.filter(|&it| it >= least).count() > minority
+        let spared = usize::from(members.is_multiple_of(2) && self.age_ticks >= PATIENCE_TICKS);
+        at_least(verified) > minority
+            || !self.takes_only_verified
+                && at_least(Worth::Lost) + spared >= members - 1
+                && bad <= minority
+                && at_least(Worth::Exposed) + usize::from(self.counts_its_own_disk) > minority
     }
 
     /// For a round that has enough answers: a floor that a majority has on whole disks, if there is one yet.
@@ -334,6 +348,14 @@ impl Standing {
         }
     }
 
+    pub fn tick(&mut self) {
+        if let Phase::Suspect { rejoin_round, .. } | Phase::CatchingUp { rejoin_round, .. } =
+            &mut self.phase
+        {
+            rejoin_round.age_ticks += 1;
+        }
+    }
+
     /// The nonce of its question, if it has one.
     pub fn question(&self, may_lower_floor: bool) -> Option<u64> {
         match &self.phase {
@@ -388,7 +410,9 @@ impl Standing {
         asker: Asker,
         rng: &mut fastrand::Rng,
     ) -> Option<AfterRound> {
-        let (lost, is_newcomer) = (self.is_bad(), asker != Asker::Member);
+        let (lost, is_newcomer) =
+            (self.is_bad(), matches!(asker, Asker::Newcomer | Asker::Legatee));
+        let is_blank = self.is_lost() || matches!(self.phase, Phase::Suspect { unused: true, .. });
         let (rejoin_round, floor, verified, reach) = match &mut self.phase {
             Phase::Suspect { rejoin_round, .. } => {
                 (rejoin_round, None, Worth::Floor, answer.end.max(answer.floor))
@@ -406,6 +430,7 @@ impl Standing {
             return None;
         }
         rejoin_round.takes_only_verified = is_newcomer;
+        rejoin_round.counts_its_own_disk = asker == Asker::Member && !is_blank;
         rejoin_round.answers[from.0] = Some((answer, life));
         rejoin_round.hear_of_term(answer.term);
         rejoin_round.floor = rejoin_round.floor.max(reach);

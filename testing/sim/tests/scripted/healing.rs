@@ -130,6 +130,47 @@ fn a_silent_member_is_kept_while_its_group_cannot_do_without_it() -> Result<()> 
 }
 
 #[test]
+fn so_are_two_whose_survivor_lacks_a_sale() -> Result<()> {
+    let (mut script, [first, second, survivor]) = (Script::with_idle_nodes(2, 0), SEATS);
+    script.cut(&[survivor], &[first, second]);
+    script.sell_seat("1")?;
+    [first, second].into_iter().for_each(|node| script.cluster.cut_power(node));
+    script.cluster.network.heal();
+    script.run_for(ms(45_000));
+    ensure!(script.cluster.topology.version() == Timestamp(0), "one has been replaced");
+    script.finish()
+}
+
+/// They come back at each stage: rebooted, or from behind a cut, where they still had a leader.
+#[test]
+fn two_that_were_given_up_for_a_survivor_may_return() -> Result<()> {
+    for (after_ms, is_cut) in
+        [0, 100, 1_600, 1_800, 8_000].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut setup = Setup::steady(Shape::default()).with_spares(2, 0);
+        setup.tuning.replace_after = ms(3_000);
+        let (mut script, gone) = (Script::with(setup), &SEATS[..2]);
+        script.sell_seat("1")?;
+        script.commit_unlogged(C0, vec![ops::take("block", "2", "ann")])?;
+        let others = Vec::from_iter(script.setup.topology.nodes().filter(|it| !gone.contains(it)));
+        script.cut(gone, &others);
+        gone.iter().filter(|_| !is_cut).for_each(|&node| script.cluster.cut_power(node));
+        script.until(script.now() + ms(10_000), "one has moved", |it| {
+            it.cluster.topology.version() > Timestamp(0)
+        })?;
+        script.run_for(ms(after_ms));
+        script.cluster.network.heal();
+        gone.iter().for_each(|&node| script.cluster.start(node));
+        script.run_for(ms(4_000));
+        let sales = script.sell_seat("3").and_then(|_| script.finds_sold(&["1", "2", "3"]));
+        sales
+            .and_then(|()| script.finish())
+            .context(format!("after {after_ms} ms, cut: {is_cut}"))?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_member_that_only_the_catalog_cannot_hear_stays() -> Result<()> {
     let mut script = Script::with_idle_nodes(1, 0);
     script.cut(&[SEATS[1]], &[C0, C1, C2]);

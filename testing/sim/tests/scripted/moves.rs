@@ -244,6 +244,66 @@ fn files_for_which_no_witness_speaks_are_not_believed() -> Result<()> {
     it.script.denies_no_sale(sale)
 }
 
+/// The power goes everywhere, or only where the former holder and the leader are.
+#[test]
+fn those_of_a_holder_that_had_stopped_are_believed_after_a_power_cut() -> Result<()> {
+    for group in [DECISION, SHARD] {
+        for is_everywhere in [true, false] {
+            let mut it = Move::about_to_begin(group)?;
+            let spare = it.spare();
+            it.script.cluster.pause(spare);
+            it.await_the_beginning()?;
+            it.script.run_for(ms(100));
+            let all = it.script.setup.topology.nodes();
+            let is_hit =
+                |node: &NodeId| is_everywhere || [it.leader, it.leaving, spare].contains(node);
+            let hit = Vec::from_iter(all.filter(is_hit));
+            hit.iter().for_each(|&node| it.script.cluster.cut_power(node));
+            hit.iter().for_each(|&node| it.script.cluster.start(node));
+            let case = format!("group {group}, everywhere: {is_everywhere}");
+            it.script.sell_seat("1").context(case)?;
+            it.ends_unaided(&["0", "1"])?;
+        }
+    }
+    Ok(())
+}
+
+fn cut_the_power_as_a_member_moves(size: usize, group: GroupId, after_ms: u64) -> Result<()> {
+    let shape = Shape { coordinators: size, replicas: size, ..Shape::default() };
+    let mut it = Move::among(Setup::steady(shape), group)?;
+    it.leaving = it.script.cluster.topology.group(group).members[1];
+    it.order();
+    it.await_the_beginning()?;
+    it.script.run_for(ms(after_ms));
+    it.script.cut_all_power();
+    it.script.start_all_but(&[]);
+    it.script.sell_seat("1").context(format!("no sale after a cut {after_ms} ms into a move"))?;
+    it.ends_unaided(&["0", "1"])
+}
+
+#[test]
+fn twelve_sell_after_a_power_cut_at_any_moment_of_a_move() -> Result<()> {
+    for after_ms in [0, 2, 6, 20, 26] {
+        cut_the_power_as_a_member_moves(12, DECISION, after_ms)?;
+        cut_the_power_as_a_member_moves(12, SHARD, after_ms)?;
+    }
+    Ok(())
+}
+
+// Known issue: power-cut-in-a-move-stops-sales
+#[test]
+#[should_panic(expected = "no sale after a cut 0 ms into a move")]
+fn so_do_three_if_the_former_holder_has_yet_to_stop() {
+    cut_the_power_as_a_member_moves(3, DECISION, 0).unwrap();
+}
+
+// Known issue: power-cut-in-a-move-stops-sales
+#[test]
+#[should_panic(expected = "no sale after a cut 15 ms into a move")]
+fn and_if_the_newcomer_has_joined_but_has_no_entry_yet() {
+    cut_the_power_as_a_member_moves(3, DECISION, 15).unwrap();
+}
+
 #[test]
 fn a_newcomer_without_a_table_passes_on_the_entries_that_only_it_has() -> Result<()> {
     for group in [DECISION, SHARD] {
@@ -342,6 +402,29 @@ fn nor_if_it_had_joined_by_a_vouch_that_its_only_peer_has_missed() -> Result<()>
     it.script.cluster.crash(it.leader);
     it.wipe_only_the_replica(spare);
     it.script.lose_held();
+    it.inherits_without_passing_for_rebooted(spare)
+}
+
+/// The founder is gone before its log has arrived.
+#[test]
+fn nor_if_it_has_only_accepted_an_invitation() -> Result<()> {
+    let mut it = Move::about_to_begin(SHARD)?;
+    let spare = it.spare();
+    it.script.cluster.pause(spare);
+    it.await_the_beginning()?;
+    it.script.run_for(ms(100));
+    it.script.sell_seat("1")?;
+    it.script.cluster.crash(it.leader);
+    it.script.hold(move |(_, to), message| to == spare && message.contains("Raft("));
+    it.script.cluster.resume(spare, ms(0));
+    it.script.until(it.script.now() + ms(5_000), "it has been invited", |script| {
+        let replica = script.cluster.replica(spare, SHARD);
+        replica.is_some_and(|it| it.last_index > 0 && it.term.era().0 > 0)
+    })?;
+    it.script.run_for(ms(50));
+    it.script.cluster.crash(it.third);
+    it.script.cluster.cut_power(spare);
+    it.script.cluster.start(spare);
     it.inherits_without_passing_for_rebooted(spare)
 }
 

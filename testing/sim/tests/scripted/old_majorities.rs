@@ -150,6 +150,40 @@ fn a_leader_that_slept_while_its_followers_went_back_denies_no_sale() -> Result<
     Ok(())
 }
 
+/// One follower's last words from before it went back are waiting for the leader, which hears no more from it.
+#[test]
+fn nor_if_it_wakes_to_word_from_a_followers_earlier_life() -> Result<()> {
+    let mut script = Script::new();
+    script.sell_seat("0")?;
+    script.run_for(ms(500));
+    let [first, second] =
+        [C0, C1].map(|it| script.cluster.host(it).drive.state().directory(DECISION).copy());
+    script.hold(|link, message| link == (C1, C2) && message.is_within(DECISION));
+    script.run_for(ms(100));
+    let last_words = script.lose_held();
+    script.cluster.pause(C2);
+    let others = Vec::from_iter(script.setup.topology.nodes().filter(|&it| it != C2));
+    script.cut(&[C2], &others);
+    script.run_for(ms(1_000));
+    let sale = script.transaction(vec![ops::take("block", "1", "ann")]);
+    let id = sale.id().context(LOST_TRACK)?;
+    script.decide(C0, sale)?;
+    script.run_for(ms(500));
+    script.cluster.has_lost_data = true;
+    [C0, C1].into_iter().for_each(|node| script.cluster.cut_power(node));
+    for (node, files) in [(C0, first), (C1, second)] {
+        script.cluster.swap_files(node, DECISION, files);
+        script.cluster.start(node);
+    }
+    script.run_for(ms(2_000));
+    script.cluster.network.heal();
+    script.hold(|link, _| link == (C1, C2));
+    script.cluster.resume(C2, ms(0));
+    last_words.into_iter().for_each(|(link, bytes)| script.cluster.release(link, bytes));
+    script.run_for(ms(1_000));
+    script.denies_no_sale(id)
+}
+
 #[test]
 fn a_group_from_before_many_vouches_sells_once_the_loss_is_accepted() -> Result<()> {
     let mut script = Script::new();

@@ -3,15 +3,17 @@
 //! No move takes a copy of a commit away, whatever the census says: the replicas see to that. But a move shuts the
 //! former holder out, and its successor needs a verified majority to begin. So a member is moved only while its
 //! group serves and has such a majority without it. Otherwise the silent holder may be the group's best hope.
+//!
+//! Two kinds of shard need neither: one whose last replica has found that it could refound it, and one that has yet to form.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use ledgerline_model::layout::{Homes, Layout, Pool, Zones};
-use ledgerline_model::{Group, Invalid, NodeId, Topology};
+use ledgerline_model::{Group, Invalid, NodeId, Term, Topology};
 use ledgerline_protocol::{Condition, probe};
 
 use super::View;
-use crate::catalog::census::Census;
+use crate::catalog::{census::Census, reshaping::is_unformed};
 
 /// In multiples of [`View::replace_after`], so ten minutes. A member waits this long for a node in a fitting zone
 /// before any other will do, and a node must have been up this long to get a member that is well where it is.
@@ -109,7 +111,13 @@ pub fn with_members_moved(view: View) -> Option<Layout> {
         );
         homes.note_move(group, member, to);
         moved.insert(group.id);
-        next.get_or_insert_with(|| topology.layout().clone()).reseat(group.id, member, to, version);
+        let next: &mut Layout = next.get_or_insert_with(|| topology.layout().clone());
+        next.reseat(group.id, member, to, version);
+        if has_never_voted(view, group) {
+            // A newcomer would wait for verified answers, which nobody can give until it has answered itself.
+            let tenure = &mut next.group_mut(group.id).tenures[member];
+            (tenure.is_new, tenure.follows) = (false, None);
+        }
     }
     next
 }
@@ -178,7 +186,13 @@ fn reason(view: View, group: &Group, member: usize) -> Option<Reason> {
     } else {
         return None;
     };
-    let leader = census.leader(group)?;
+    let Some(leader) = census.leader(group) else {
+        let is_alone = |it| condition(view, group, it) == Some(Condition::Alone);
+        let has_a_founder =
+            others.clone().any(is_alone) && !{ others }.any(|it| group.tenure(it).is_new);
+        let is_gone = census.absence(group, member) >= replace_after;
+        return (is_gone && (has_a_founder || has_never_voted(view, group))).then_some(reason);
+    };
     let sound = others.clone().filter(|&other| is_sound(view, group, other));
     // A disk is sound however far behind it is, and the holder may have the second copy of all that it lacks.
     let sound = sound.filter(|&other| census.is_in_step(group, group.members[other])).count();
@@ -199,6 +213,15 @@ fn reason(view: View, group: &Group, member: usize) -> Option<Reason> {
     // An heir serves only after the handover, which waits for all of its members.
     let serves = leader.serves || topology.lineage().is_waiting(group.id);
     (is_ready && serves).then_some(reason)
+}
+
+/// Whether it is unformed, and those of its replicas that answer are still waiting for the rest.
+fn has_never_voted(view: View, group: &Group) -> bool {
+    let mut reports =
+        group.members.into_iter().filter_map(|it| view.census.replica(group, it)).peekable();
+    is_unformed(group, view.topology, view.fences)
+        && reports.peek().is_some()
+        && reports.all(|it| (it.condition, it.term) == (Condition::Suspect, Term::default()))
 }
 
 fn homes(View { topology, census, .. }: View) -> Homes {

@@ -53,6 +53,7 @@ use ledgerline_replica::{Replica, Round};
 use ledgerline_storage::Fault;
 use smallvec::SmallVec;
 
+pub use self::requests::known;
 use self::{attempt::Attempt, contention::Contention, proposals::Proposals, stamping::Stamping};
 use self::{cold::ColdRequests, load::Load, undo_timer::UndoTimer};
 use crate::decision::outcomes::State;

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use ledgerline_model::{AppId, Invalid, Rejection};
 use ledgerline_protocol::{CommitPlan, Moment, Request, Response, TxnKey, work};
-use ledgerline_storage::{Fault, Miss};
+use ledgerline_storage::{Fault, Miss, Table};
 
 use super::{Asker, Context, DecisionLeader, Pending};
 use super::{cold::ColdRequest, finish::response, load::Charge};
 use crate::Caller;
-use crate::decision::outcomes::{self, ANY_APP};
+use crate::decision::outcomes::{self, ANY_APP, State};
 use crate::shared::budget::cost;
 
 /// Requests that may wait for one transaction. Beyond that, the oldest is left to ask again.
@@ -47,7 +47,9 @@ impl DecisionLeader {
         let is_pending = self.pending.contains_key(&txn)
             && !cx.state.has_expired(txn)
             && !matches!(request, Request::ResolveAsAdmin(..));
-        let look = || Ok((known(txn, &request, cx)?, is_barred(txn, &request, cx)?));
+        let look = || {
+            Ok((known(txn, &request, cx.state, cx.replica.table())?, is_barred(txn, &request, cx)?))
+        };
         let (known, is_barred) = match if is_pending { Ok((None, false)) } else { look() } {
             Err(Fault::Miss(miss)) => {
                 let cold = ColdRequest { caller, request, deadline: cx.now + timeout, missed };
@@ -124,21 +126,26 @@ impl DecisionLeader {
 }
 
 /// The answer, if the applied log has one. An outcome never changes, so any replica could give it.
-pub fn known(txn: TxnKey, request: &Request, cx: &Context) -> Result<Option<Response>, Fault> {
+pub fn known(
+    txn: TxnKey,
+    request: &Request,
+    state: &State,
+    table: &Table,
+) -> Result<Option<Response>, Fault> {
     let digest = if let Request::Commit(plan) = request { Some(plan.digest) } else { None };
-    if cx.state.has_expired(txn) {
+    if state.has_expired(txn) {
         return Ok(Some(response(None, digest)));
     }
-    let own = outcomes::find(cx.replica.table(), txn)?;
+    let own = outcomes::find(table, txn)?;
     if matches!(request, Request::ResolveAsAdmin(..))
         && own.is_none_or(|it| it.digest.is_none())
-        && outcomes::is_committed_by_any(cx.replica.table(), txn.id)?
+        && outcomes::is_committed_by_any(table, txn.id)?
     {
         let problem = "was committed by another application: name that one with `--as-app`, or in \
             the header `Ledgerline-App`";
         return Ok(Some(Response::Rejected(Rejection::Forbidden(Invalid::new("id", problem)))));
     }
-    if own.is_none() && txn.id.unix_ms() < cx.state.restored_ms {
+    if own.is_none() && txn.id.unix_ms() < state.restored_ms {
         return Ok(Some(Response::Unrestored));
     }
     Ok(own.map(|decided| response(Some(decided), digest)))

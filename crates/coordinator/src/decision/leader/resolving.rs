@@ -102,7 +102,12 @@ impl DecisionLeader {
             && let Some((_, caller, request)) =
                 self.lookups.pop_front_if(|next| next.0 <= confirmed)
         {
-            match known(request.txn().expect("it is about an id"), &request, cx) {
+            match known(
+                request.txn().expect("it is about an id"),
+                &request,
+                cx.state,
+                cx.replica.table(),
+            ) {
                 // The block has been evicted since the lookup arrived, so that begins again.
                 Err(Fault::Miss(_)) => self.handle_request(caller, request, RESEND_AFTER, cx)?,
                 known => self.telling.tell(caller, known?.unwrap_or(Response::Undecided), cx),

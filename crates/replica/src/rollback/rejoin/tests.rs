@@ -47,6 +47,33 @@ fn in_a_group_of_any_size_a_round_needs_just_enough_answers_to_meet_every_quorum
     }
 }
 
+/// A commit is missed if each of its quorum is silent or has a bad disk, as any minority of the unverified may.
+#[test]
+fn a_patient_asker_waits_exactly_while_a_commit_could_be_missed() {
+    let (end, floor) = Default::default();
+    let answer = |worth| Some((Answer { term: 1, end, floor, worth, is_whole: true }, 1));
+    for members in (3..=Membership::MOST).filter(|&it| Membership::is_size(it)) {
+        let minority = (members - 1) / 2;
+        for (heard, sound) in (0..members).flat_map(|heard| (0..=heard).map(move |it| (heard, it)))
+        {
+            for lost in 0..=minority.min(heard - sound) {
+                let mut round = RejoinRound {
+                    age_ticks: PATIENCE_TICKS,
+                    counts_its_own_disk: true,
+                    ..RejoinRound::default()
+                };
+                round.answers[..heard].fill(answer(Worth::Unverified));
+                round.answers[..sound].fill(answer(Worth::Sound));
+                round.answers[sound..][..lost].fill(answer(Worth::Lost));
+                let (silent, unverified) = (members - 1 - heard, 1 + heard - sound);
+                let could_miss = silent + minority.min(unverified) > members / 2;
+                let goes_on = round.suffices(false, Worth::Floor, false, members);
+                assert_eq!(goes_on, !could_miss, "{members}: {heard}, {sound} sound, {lost} lost");
+            }
+        }
+    }
+}
+
 fn started(provenance: Provenance, rng: &mut fastrand::Rng) -> Standing {
     let past = DiskPast {
         is_overruled: false,

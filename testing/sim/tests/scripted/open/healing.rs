@@ -28,9 +28,7 @@ impl Script {
 }
 
 /// The survivor has every sale, and refounds the shard as soon as it has an empty peer.
-// Known issue: two-losses-are-not-healed
 #[test]
-#[should_panic(expected = "the shard stays down beside two idle spares")]
 fn a_shard_that_loses_two_nodes_at_once_is_healed() {
     let mut script = Script::quick_to_heal(Setup::steady(Shape::default()).with_spares(2, 0));
     script.sell_seat("1").unwrap();
@@ -40,9 +38,7 @@ fn a_shard_that_loses_two_nodes_at_once_is_healed() {
     assert!(is_healed, "the shard stays down beside two idle spares");
 }
 
-// Known issue: two-losses-are-not-healed
 #[test]
-#[should_panic(expected = "the new store waits for its dead node beside an idle spare")]
 fn a_store_is_added_though_one_of_its_nodes_dies_before_it_has_formed() {
     let mut script = Script::quick_to_heal(Setup::steady(Shape::default()).with_room_to_grow(4));
     let spares = Vec::from_iter(script.cluster.topology.spares());

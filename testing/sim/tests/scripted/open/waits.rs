@@ -9,9 +9,7 @@ use ledgerline_sim::{clients::ops, ms};
 use super::{COORDINATORS, DECISION, PROMISE};
 use crate::{C0, C1, C2, LOST_TRACK, ORDERS, SEATS, Script, forgetful};
 
-// Known issue: one-lost-and-the-rest-rebooted
 #[test]
-#[should_panic(expected = "two intact disks of three give no outcome")]
 fn a_group_gives_outcomes_after_a_power_cut_that_costs_it_one_disk() {
     let mut script = Script::new();
     let id = script.sell_seat("1").unwrap();
@@ -21,9 +19,7 @@ fn a_group_gives_outcomes_after_a_power_cut_that_costs_it_one_disk() {
     assert!(script.outcome_in_time(id).is_some(), "two intact disks of three give no outcome");
 }
 
-// Known issue: roll-call-waits-for-a-dead-group
 #[test]
-#[should_panic(expected = "the outcome waits for a store that it never touched")]
 fn a_rebooted_decision_group_gives_outcomes_while_another_store_is_down() {
     let mut script = Script::new();
     let id = script.sell_seat("1").unwrap();
@@ -51,9 +47,7 @@ fn a_rebooted_catalog_serves_while_one_decision_group_is_down() {
 }
 
 /// The only replica with a table has rebooted, and the one that is copying from it has run throughout.
-// Known issue: shard-cannot-be-refounded
 #[test]
-#[should_panic(expected = "two replicas that have every sale between them serve nothing")]
 fn a_shard_is_refounded_though_its_furthest_log_is_hollow() {
     let (mut script, [leader, other, hollow]) =
         (Script::left_behind(forgetful(60), None).unwrap(), SEATS);
@@ -68,9 +62,7 @@ fn a_shard_is_refounded_though_its_furthest_log_is_hollow() {
 }
 
 /// A leader would ask by way of its peer, which reaches everybody.
-// Known issue: shard-cannot-be-refounded
 #[test]
-#[should_panic(expected = "the founder does not ask through its peer")]
 fn a_shard_is_refounded_though_its_founder_reaches_no_coordinator() {
     let (mut script, [founder, emptied, dead]) = (Script::new(), SEATS);
     script.sell_seat("1").unwrap();

@@ -1,0 +1,253 @@
+//! Every machine loses power, and one of them, or its disk, does not come back.
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_model::{Group, GroupId, NodeId, Topology, TxnId, status::Standing};
+use ledgerline_protocol::Admin;
+use ledgerline_sim::clients::ops;
+use ledgerline_sim::cluster::platter::Directory;
+use ledgerline_sim::{Setup, Shape, ms};
+
+use crate::{C0, C1, C2, LOST_TRACK, Script};
+
+const DECISION: GroupId = GroupId(1);
+
+impl Script {
+    fn with_groups_of(size: usize, seed: u64) -> Self {
+        let shape = Shape { coordinators: size, replicas: size, ..Shape::default() };
+        Self::seeded(Setup::steady(shape), seed)
+    }
+
+    pub fn cut_all_power(&mut self) {
+        let nodes = Vec::from_iter(self.setup.topology.nodes());
+        nodes.into_iter().for_each(|node| self.cluster.cut_power(node));
+    }
+
+    pub fn start_all_but(&mut self, dead: &[NodeId]) {
+        let nodes = Vec::from_iter(self.setup.topology.nodes().filter(|it| !dead.contains(it)));
+        nodes.into_iter().for_each(|node| self.cluster.start(node));
+    }
+
+    fn empty_the_disk_of(&mut self, node: NodeId) {
+        for group in self.setup.topology.clone().groups_of(node) {
+            self.cluster.swap_files(node, group.id, Directory::default());
+        }
+    }
+
+    fn back_up_each(&mut self, nodes: &[NodeId], group: GroupId) -> Vec<(NodeId, Directory)> {
+        let copy = |&it| (it, self.cluster.host(it).drive.state().directory(group).copy());
+        nodes.iter().map(copy).collect()
+    }
+}
+
+/// The machine has a replica of every group, and leads some. A sale is under way.
+#[test]
+fn twelve_sell_after_a_power_cut_that_kills_a_machine_or_its_disk() -> Result<()> {
+    for seed in 0..12 {
+        let (mut script, at) = (Script::with_groups_of(12, seed), seed as usize % 3);
+        let machine = [[C2, C0, NodeId(11)][at]].into_iter();
+        let shards = script.setup.topology.shards().iter().map(|it| it.members[at]);
+        let machine = Vec::from_iter(machine.chain(shards));
+        script.commit(C1, vec![ops::take("block", "0", "ann")])?;
+        script.commit_unlogged(C1, vec![ops::take("block", "1", "ann")])?;
+        let ask = script.transaction(vec![ops::take("block", "2", "bob")]);
+        script.send(C1, ask, ms(5_000));
+        script.run_for(ms(seed / 2));
+        script.cut_all_power();
+        if seed % 2 == 0 {
+            script.start_all_but(&machine);
+        } else {
+            machine.iter().for_each(|&node| script.empty_the_disk_of(node));
+            script.start_all_but(&[]);
+        }
+        let sale = script.commit(C1, vec![ops::take("block", "3", "cy")]);
+        sale.and_then(|()| script.finish()).with_context(|| format!("seed {seed}"))?;
+    }
+    Ok(())
+}
+
+/// A bare majority has the sale. All but two of them forget it, and those two are away. Either will do.
+#[test]
+fn an_even_group_does_without_one_member_and_not_without_two() -> Result<()> {
+    for size in [6, 8, 10, 12] {
+        let mut script = Script::with_groups_of(size, 0);
+        let nodes = script.setup.topology.coordinators().to_vec();
+        let (majority, others) = nodes.split_at(size / 2 + 1);
+        let (forgetters, keepers) = majority.split_at(size / 2 - 1);
+        let backups = script.back_up_each(forgetters, DECISION);
+        others.iter().for_each(|&node| script.cluster.crash(node));
+        script.commit_unlogged(C0, vec![ops::take("block", "1", "ann")])?;
+        script.cut_all_power();
+        for (node, files) in backups {
+            script.cluster.swap_files(node, DECISION, files);
+        }
+        script.start_all_but(keepers);
+        script.run_for(ms(5_000));
+        let is_sound = |node| {
+            script.cluster.replica(node, DECISION).is_some_and(|it| it.standing == Standing::Sound)
+        };
+        ensure!(!nodes.iter().copied().any(is_sound), "{size} went on without two");
+        script.cluster.start(keepers[0]);
+        script.commit(C0, vec![ops::take("block", "2", "ann")]).context(size)?;
+        script.finds_sold(&["1", "2"])?;
+        script.finish()?;
+    }
+    Ok(())
+}
+
+/// Only the dead machine still has the sale, which the feed has dropped.
+#[test]
+fn a_shard_that_lacks_a_sale_still_waits_for_the_dead_machine() -> Result<()> {
+    let mut script = Script::with_groups_of(12, 0);
+    let shard = script.setup.topology.shards()[0].clone();
+    let [dead, old, behind] = [0, 1, 2].map(|it| shard.members[it]);
+    let (_, backup) = script.back_up_each(&[old], shard.id).remove(0);
+    script.cluster.crash(behind);
+    script.commit(C0, vec![ops::take("block", "1", "ann")])?;
+    script.cut_all_power();
+    script.cluster.swap_files(old, shard.id, backup);
+    script.start_all_but(&[dead]);
+    script.run_for(ms(10_000));
+    let again = script.commit_unlogged(C0, vec![ops::take("block", "1", "bob")]);
+    ensure!(again.is_err() && script.cluster.leader(shard.id).is_none(), "it has gone on");
+    script.cluster.start(dead);
+    script.run_for(ms(5_000));
+    script.finds_sold(&["1"])?;
+    script.finish()
+}
+
+/// Every disk goes back to before a sale, but for those of the `spared` nodes. All are left switched off.
+fn restore_all_but(
+    size: usize,
+    spared: impl Fn(&Topology) -> Vec<NodeId>,
+) -> Result<(Script, Vec<NodeId>, TxnId)> {
+    let mut script = Script::with_groups_of(size, 0);
+    let topology = script.setup.topology.clone();
+    let spared = spared(&topology);
+    script.sell_seat("0")?;
+    script.run_for(ms(500));
+    let backups = Vec::from_iter(
+        topology.groups().iter().map(|it| (it.id, script.back_up_each(&it.members, it.id))),
+    );
+    let sale = script.sell_seat("1")?;
+    script.run_for(ms(500));
+    script.cut_all_power();
+    script.cluster.has_lost_data = true;
+    for (group, copies) in backups {
+        for (node, files) in copies.into_iter().filter(|it| !spared.contains(&it.0)) {
+            script.cluster.swap_files(node, group, files);
+        }
+    }
+    Ok((script, spared, sale))
+}
+
+fn seats_of(topology: &Topology) -> &Group {
+    &topology.shards()[0]
+}
+
+impl Script {
+    fn sells_no_seat(&mut self, seat: &str) -> Result<()> {
+        let sale = self.commit_unlogged(C0, vec![ops::take("block", seat, "eve")]);
+        ensure!(sale.is_err(), "seat {seat} has been sold");
+        Ok(())
+    }
+}
+
+/// One of the two is away, and the other is a coordinator or a replica of the shard.
+#[test]
+fn a_node_that_is_there_and_knows_better_stops_old_disks() -> Result<()> {
+    for (size, away) in [(6, 0), (6, 1), (12, 0), (12, 1)] {
+        let (mut script, spared, sale) =
+            restore_all_but(size, |it| vec![C1, seats_of(it).members[1]])?;
+        script.start_all_but(&[spared[away]]);
+        script.run_for(ms(5_000));
+        script.denies_no_sale(sale).and_then(|()| script.sells_no_seat("1")).context(size)?;
+    }
+    Ok(())
+}
+
+/// It was cut off during the sale, so it knows only that this was no power cut of everything.
+#[test]
+fn so_does_a_coordinator_that_has_run_on() -> Result<()> {
+    for size in [6, 12] {
+        let mut script = Script::with_groups_of(size, 0);
+        let topology = script.setup.topology.clone();
+        let (seats, others) =
+            (seats_of(&topology), Vec::from_iter(topology.nodes().filter(|&it| it != C1)));
+        script.sell_seat("0")?;
+        script.run_for(ms(500));
+        script.cut(&[C1], &others);
+        let restored = [(DECISION, &others[..size - 1]), (seats.id, &seats.members[1..])];
+        let backups = restored.map(|(group, nodes)| (group, script.back_up_each(nodes, group)));
+        script.sell_seat("1")?;
+        script.cluster.has_lost_data = true;
+        others.iter().for_each(|&node| script.cluster.cut_power(node));
+        for (group, copies) in backups {
+            copies
+                .into_iter()
+                .for_each(|(node, it)| drop(script.cluster.swap_files(node, group, it)));
+        }
+        script.cluster.network.heal();
+        script.start_all_but(&seats.members[..1]);
+        script.run_for(ms(5_000));
+        script.await_leader(DECISION).context(LOST_TRACK)?;
+        script.sells_no_seat("1").context(size)?;
+    }
+    Ok(())
+}
+
+/// Until then nothing tells this from a power cut that has killed it.
+#[test]
+fn the_only_node_that_knows_better_stops_its_group_when_it_returns() -> Result<()> {
+    for (size, is_a_shards, sells) in [6, 12]
+        .into_iter()
+        .flat_map(|it| [(it, true, true), (it, true, false), (it, false, true), (it, false, false)])
+    {
+        let case = format!("of {size}, a shard's: {is_a_shards}, after a sale: {sells}");
+        let (mut script, spared, _) = restore_all_but(size, |it| {
+            vec![if is_a_shards { seats_of(it).members[1] } else { C1 }]
+        })?;
+        let (node, topology) = (spared[0], script.setup.topology.clone());
+        let group = if is_a_shards { seats_of(&topology) } else { topology.group(DECISION) };
+        script.start_all_but(&spared);
+        script.run_for(ms(4_000));
+        script.await_leader(group.id).context(LOST_TRACK)?;
+        if sells {
+            script.sell_seat("2")?;
+        }
+        topology.groups().iter().for_each(|it| script.expect_exposure(&it.members, it.id));
+        script.cluster.start(node);
+        script.run_for(ms(5_000));
+        ensure!(script.cluster.leader(group.id).is_none(), "{case}: it serves");
+        script.sells_no_seat("3").context(case.clone())?;
+        let storage = script.cluster.replica(node, group.id).context(LOST_TRACK)?.storage;
+        ensure!(storage.is_forked, "{case}: `status` would not say that it has two histories");
+        ensure!(storage.set_aside_bytes == 0, "{case}: it has given up its files");
+    }
+    Ok(())
+}
+
+/// The files of the history that is not chosen are kept.
+#[test]
+fn an_operator_can_then_choose_either_history_of_the_shard() -> Result<()> {
+    for chosen in [0, 1] {
+        let (mut script, spared, _) = restore_all_but(6, |it| vec![seats_of(it).members[1]])?;
+        let seats = seats_of(&script.setup.topology).clone();
+        script.start_all_but(&spared);
+        script.sell_seat("2")?;
+        script.expect_exposure(&seats.members, seats.id);
+        script.cluster.start(spared[0]);
+        script.run_for(ms(2_000));
+        for _ in 0..3 {
+            if script.cluster.leader(seats.id).is_none() {
+                script.cluster.admin(seats.members[chosen], Admin::Vouch(seats.id));
+            }
+            script.run_for(ms(5_000));
+        }
+        script.commit_unlogged(C0, vec![ops::take("block", "3", "ann")]).context(chosen)?;
+        script.finds_sold(&["0", ["2", "1"][chosen], "3"])?;
+        let other =
+            script.cluster.replica(seats.members[1 - chosen], seats.id).context(LOST_TRACK)?;
+        ensure!(other.storage.set_aside_bytes > 0 && !other.storage.losses.is_empty(), "{other:?}");
+    }
+    Ok(())
+}
