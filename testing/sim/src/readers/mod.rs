@@ -18,13 +18,13 @@ use futures_util::future::{join_all, select};
 use ledgerline_archive::{Source, restore::Instant};
 use ledgerline_follow::Replicas;
 use ledgerline_history::check::{order, outcomes};
-use ledgerline_model::{Group, Timestamp, Topology};
-use ledgerline_protocol::lending::{Borrow, Lent};
+use ledgerline_model::{Group, Timestamp, Topology, loss::Cause};
+use ledgerline_protocol::lending::{AcceptedLoss, Borrow, Lent};
 use ledgerline_protocol::probe;
 
 pub use self::consumer::Consumer;
 use self::exporter::Exporter;
-pub use self::restoring::{at_once, restore, restore_and_check, undone_after_a_loss};
+pub use self::restoring::{at_once, restore, restore_and_check, undone, undone_after_a_loss};
 pub use self::shelf::Shelf;
 pub use self::tasks::{Tasks, World};
 pub(crate) use self::trails::note_full_disk;
@@ -58,7 +58,10 @@ impl Sim {
         let world = self.tasks().world.clone();
         self.complete(async move {
             let answers = join_all(members.iter().map(|&it| world.borrow(it, id, Borrow::Losses)));
-            answers.await.iter().any(|it| matches!(it, Ok(Lent::Losses(it)) if !it.is_empty()))
+            let has_one = |losses: &[AcceptedLoss]| {
+                losses.iter().any(|it| it.loss.cause != Cause::UnaskedShard)
+            };
+            answers.await.iter().any(|it| matches!(it, Ok(Lent::Losses(it)) if has_one(it)))
         })
     }
 

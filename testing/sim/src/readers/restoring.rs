@@ -106,12 +106,21 @@ pub fn restore(
 
 /// The commits that a restore lists as undone, and as following a loss.
 pub fn undone_after_a_loss(old: &Sim, shelf: &Shelf, instant: Instant) -> Result<Vec<Timestamp>> {
+    Ok(restored_disks(old, shelf, instant)?.after_a_loss)
+}
+
+/// All the commits that it lists as undone.
+pub fn undone(old: &Sim, shelf: &Shelf, instant: Instant) -> Result<Vec<Timestamp>> {
+    Ok(restored_disks(old, shelf, instant)?.undone)
+}
+
+fn restored_disks(old: &Sim, shelf: &Shelf, instant: Instant) -> Result<Disks> {
     at_once(async {
         let (archive, mut disks) = (&shelf.archive().await?, Disks::default());
         let point = &Point::find(archive, instant, &[]).await?;
         let (topology, tuning) = (old.setup.topology.clone(), old.setup.tuning.clone());
         let restore = Restore { archive, point, topology, tuning, unix_ms: 0, report: &|_| () };
-        restore.run(&mut disks, 1).await.map(|()| disks.after_a_loss)
+        restore.run(&mut disks, 1).await.map(|()| disks)
     })
 }
 
