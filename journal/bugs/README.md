@@ -182,6 +182,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [backup-from-a-stale-catalog-revives-a-token](backup-from-a-stale-catalog-revives-a-token.md): A backup from a stale catalog revived a token
 - [backup-needs-hard-links](backup-needs-hard-links.md): A backup needed hard links
 - [backup-waits-for-one-cut-off-coordinator](backup-waits-for-one-cut-off-coordinator.md): A backup waited for one cut-off coordinator
+- [base-outlasts-an-undone-loss](base-outlasts-an-undone-loss.md): A base outlasted a loss that had been undone
 - [bench-writes-to-real-data](bench-writes-to-real-data.md): `bench` wrote to real data
 - [blocking-transact-skips-an-async-body](blocking-transact-skips-an-async-body.md): `transact` skipped an async body in a `lambda`
 - [both-twins-exit](both-twins-exit.md): Both machines that ran one coordinator exited
@@ -242,6 +243,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [founder-waits-for-a-hopeless-rejoining](founder-waits-for-a-hopeless-rejoining.md): A founder waited for a rejoining that could not happen
 - [full-archive-cannot-be-pruned](full-archive-cannot-be-pruned.md): A full archive could not be pruned
 - [full-catalog-misdates-a-restore](full-catalog-misdates-a-restore.md): Full disks misdated a restore
+- [full-list-hides-a-loss-from-the-archiver](full-list-hides-a-loss-from-the-archiver.md): A full list of losses hid the next one
 - [full-majority-takes-no-deletes](full-majority-takes-no-deletes.md): A full shard refused the deletes that would free it
 - [full-moment-deletes-the-trail](full-moment-deletes-the-trail.md): A disk that was full for a moment cost the whole trail
 - [gateway-panics-on-a-later-plan](gateway-panics-on-a-later-plan.md): A gateway panicked at a cart that was planned for a later layout
@@ -320,6 +322,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [restart-without-a-zone-stops-carts](restart-without-a-zone-stops-carts.md): Carts do not lapse after a long outage without a zone
 - [restore-by-date-keeps-later-commits](restore-by-date-keeps-later-commits.md): A restore to a date had later commits
 - [restore-drops-sales-after-a-vouch](restore-drops-sales-after-a-vouch.md): A restore dropped sales after a vouch
+- [restore-forgets-an-unasked-shard](restore-forgets-an-unasked-shard.md): A restore forgot a vouch for an unasked shard
 - [restore-from-s3-times-out](restore-from-s3-times-out.md): A restore from S3 timed out
 - [restore-redates-the-last-entries](restore-redates-the-last-entries.md): A restore redated the last entries
 - [restore-takes-the-emptied-catalog](restore-takes-the-emptied-catalog.md): A restore took the emptied catalog

@@ -16,7 +16,7 @@ use ledgerline_replica::lending::cursor_after;
 
 use crate::base::BaseTaker;
 use crate::files::{Archive, Base, Head, Segment, Summary, segment_name};
-use crate::losses::{Losses, ask_shards};
+use crate::losses::{Survey, ask_shards};
 use crate::{Place, Progress, Report, Source, dates};
 
 /// Between two segments. About this much is lost with the cluster.
@@ -258,11 +258,11 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
         self.tail.borrow().as_ref().is_some_and(|tail| tail.chain == base.chain)
     }
 
-    /// Whether the cluster is known to have gone on from a loss since, or the newest base has lost files.
+    /// Whether the cluster is known to have another history by now, or the newest base has lost files.
     async fn is_overtaken(&self, base: &Base) -> bool {
         let layout = self.stored_layout.borrow().clone();
         if let Some(layout) = layout
-            && (!Losses::of(self.source, &layout).await.are_among(&base.losses)
+            && (Survey::of(self.source, &layout).await.contradicts(&base.losses)
                 || self.has_a_retired_shards_loss(base, &layout).await)
         {
             return true;
@@ -355,7 +355,7 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
 
     async fn try_base(&self, checked: &RefCell<BTreeSet<String>>) -> Result<Timestamp> {
         let (_, layout) = self.persist(async || self.follow(Vec::new()).await).await;
-        let losses = Losses::of(self.source, &layout).await;
+        let losses = Survey::of(self.source, &layout).await.known;
         let (start, earlier) = (self.caught_up().await, self.newest_base().await?);
         // Pruning keeps the log only from the newest base on.
         ensure!(earlier.as_ref().is_none_or(|it| it.segment <= start.number), OUTRUN);
@@ -371,11 +371,11 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
             }
             bail!(GAP)
         };
-        let mut base = select(pin!(taker.take(&start)), pin!(gap)).await.factor_first().0?;
+        let mut base =
+            select(pin!(taker.take(&start, &losses)), pin!(gap)).await.factor_first().0?;
         // The log then reaches every checkpoint, and shows that it is of the same history.
         let end = self.caught_up().await;
         ensure!(end.chain == start.chain, GAP);
-        ensure!(base.losses.are_among(&losses), "a group went on from a loss during the base");
         report(Progress::Step("Checking the log", end.number + 1 - start.number));
         archive.demand(&base, end.resolved, end.number + 1, |_| report(Progress::Done(1))).await?;
         base.unix_ms = source.now().as_millis() as u64;

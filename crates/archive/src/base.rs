@@ -18,7 +18,8 @@ use ledgerline_replica::lending::image::Image;
 use ledgerline_storage::table::FileHash;
 
 use crate::files::{Archive, Base, PIECE_BYTES, Part, StoredRun, Summary, base_of_piece};
-use crate::{Place, Progress, Report, Source, losses::Losses};
+use crate::losses::{Losses, Survey};
+use crate::{Place, Progress, Report, Source};
 
 const GROUPS_AT_ONCE: usize = 4;
 const LAYOUT_TRIES: usize = 5;
@@ -69,8 +70,8 @@ impl<'a, S: Source, P: Place> BaseTaker<'a, S, P> {
         Ok(Self { source, archive, report, reader, number, inherited, intact })
     }
 
-    /// `start` is the archive's last segment.
-    pub async fn take(&self, start: &Summary) -> Result<Base> {
+    /// `start` is the archive's last segment. The cluster had these `losses` before that.
+    pub async fn take(&self, start: &Summary, losses: &Losses) -> Result<Base> {
         let layout = self.layout().await?;
         (self.report)(Progress::Step("Copying each group's files", layout.groups.len() as u64));
         let groups = layout.groups.iter().filter(|it| it.store().is_none()).zip(&start.cursors);
@@ -121,7 +122,10 @@ impl<'a, S: Source, P: Place> BaseTaker<'a, S, P> {
             parts.push(part);
         }
         self.archive.put_layout(&layout).await?;
-        let losses = Losses::of(self.source, &layout).await;
+        let survey = Survey::of(self.source, &layout).await;
+        ensure!(!survey.contradicts(losses), "a loss was accepted or undone during the base");
+        // A group that has been copied may be silent by now.
+        let losses = survey.known.with(losses);
         let (earliest, layout): (Timestamp, _) = (earliest.max(layout.version), layout.version);
         let Summary { number: segment, chain, .. } = *start;
         let number = self.number;

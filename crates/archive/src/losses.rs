@@ -1,4 +1,7 @@
-//! The losses that the cluster's groups have gone on from. Each calls for a new base, which records it.
+//! The losses that the cluster's groups have gone on from. Their random ids together name its history.
+//!
+//! A base records that name. It is of no more use once a group has gained a loss, or has dropped one, as it does
+//! when the disks from before the loss are put back.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -43,31 +46,63 @@ pub async fn ask_shards(
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Losses(BTreeMap<(GroupId, u32), AcceptedLoss>);
 
-impl Losses {
-    /// As the replicas that answer know them.
+/// What the replicas that answer say of their groups' losses.
+#[derive(Default)]
+pub struct Survey {
+    /// Those that any of them knows.
+    pub known: Losses,
+    /// By group: how many make a majority, and the ids in each answer.
+    answers: BTreeMap<GroupId, (usize, Vec<BTreeSet<u32>>)>,
+}
+
+impl Survey {
     pub async fn of(source: &impl Source, layout: &Layout) -> Self {
-        let mut losses = Self::default();
+        let mut survey = Self::default();
         if layout.versions.active < ClusterVersion::BREAKS {
-            return losses;
+            return survey;
         }
         let replicas =
-            layout.groups.iter().flat_map(|it| it.members.into_iter().map(|node| (node, it.id)));
-        let ask = async |(node, group)| (group, source.borrow(node, group, Borrow::Losses).await);
-        for (group, answer) in join_all(replicas.map(ask)).await {
+            layout.groups.iter().flat_map(|it| it.members.into_iter().map(move |node| (node, it)));
+        let asks = replicas.map(|(node, group)| async move {
+            (group, source.borrow(node, group.id, Borrow::Losses).await)
+        });
+        for (group, answer) in join_all(asks).await {
             let Ok(Lent::Losses(known)) = answer else { continue };
-            for it in known {
-                losses.0.entry((group, it.loss.id)).or_insert(it).is_cleared |= it.is_cleared;
-            }
+            let own = survey.answers.entry(group.id).or_insert((group.members.majority(), vec![]));
+            own.1.push(known.iter().map(|it| it.loss.id).collect());
+            known.into_iter().for_each(|it| survey.known.add(group.id, it));
         }
-        losses
+        survey
     }
 
-    pub fn are_among(&self, others: &Self) -> bool {
-        self.0.keys().all(|it| others.0.contains_key(it))
+    /// Whether some replica knows of a loss that is not among these, or a majority is without one that is.
+    pub fn contradicts(&self, losses: &Losses) -> bool {
+        let is_undone = |(group, id)| {
+            self.answers.get(&group).is_some_and(|(majority, answers)| {
+                answers.iter().filter(|it| !it.contains(&id)).count() >= *majority
+            })
+        };
+        self.known.name().any(|it| !losses.0.contains_key(&it)) || losses.name().any(is_undone)
+    }
+}
+
+impl Losses {
+    fn add(&mut self, group: GroupId, it: AcceptedLoss) {
+        self.0.entry((group, it.loss.id)).or_insert(it).is_cleared |= it.is_cleared;
     }
 
+    pub fn with(mut self, others: &Self) -> Self {
+        others.0.iter().for_each(|(&(group, _), &it)| self.add(group, it));
+        self
+    }
+
+    fn name(&self) -> impl Iterator<Item = (GroupId, u32)> {
+        self.0.iter().filter(|(_, it)| it.begins_a_history()).map(|(&key, _)| key)
+    }
+
+    /// The name of one group's history.
     pub fn ids_of(&self, group: GroupId) -> BTreeSet<u32> {
-        self.0.keys().filter(|it| it.0 == group).map(|it| it.1).collect()
+        self.name().filter(|it| it.0 == group).map(|it| it.1).collect()
     }
 
     /// Those that no operator had cleared.

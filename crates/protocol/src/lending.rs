@@ -4,7 +4,8 @@
 //! entry commits at or below it. A group that is idle moves its mark only when a reader [asks](Follow).
 
 use bytes::Bytes;
-use ledgerline_model::{GroupId, Timestamp, loss::Loss};
+use ledgerline_model::loss::{Cause, Loss};
+use ledgerline_model::{GroupId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 /// Has a decision group's leader move its mark and note a hold. It answers once the hold is in the log.
@@ -81,6 +82,13 @@ pub enum Lent {
 pub struct AcceptedLoss {
     pub loss: Loss,
     pub is_cleared: bool,
+}
+
+impl AcceptedLoss {
+    /// Otherwise it is only reported, and feeds and archives go on.
+    pub fn begins_a_history(&self) -> bool {
+        self.loss.cause != Cause::UnaskedShard
+    }
 }
 
 /// The place after an entry.

@@ -1,13 +1,14 @@
 //! How far the log can bring a base. Restoring, verifying, pruning and taking a base all go by this.
 //!
-//! A base belongs to one *history*, which ends where any group goes on from a loss. The commits after that were made
-//! on other data than the base and the log add up to, so they need a base of their own.
+//! A base belongs to one *history*, which ends where any group goes on from a loss, or undoes one. The commits after that
+//! were made on other data than the base and the log add up to, so they need a base of their own.
 
 mod branches;
 mod layouts;
+mod reversals;
 mod takeovers;
 
-use std::{ops::Range, pin::pin};
+use std::{collections::BTreeSet, ops::Range, pin::pin};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::TryStreamExt;
@@ -17,6 +18,7 @@ use ledgerline_protocol::lending::{AppliedEntry, Stretch};
 
 use self::branches::MissingBranches;
 pub use self::layouts::Layouts;
+use self::reversals::Reversals;
 use self::takeovers::{Doubt, Takeovers};
 use crate::Place;
 use crate::files::{Archive, Base, Segment, Summary, base_name, segment_name};
@@ -36,6 +38,7 @@ pub struct Audit<'a> {
     through: Timestamp,
     pub missing: MissingBranches,
     takeovers: Takeovers,
+    reversals: Reversals,
     broken: ByGroup<bool>,
     /// The log has reached the base, and has been held against its checkpoints.
     has_begun: bool,
@@ -95,13 +98,17 @@ impl<'a> Audit<'a> {
     /// `layout` is the base's.
     pub fn new(base: &'a Base, layout: &Layout, through: Timestamp) -> Result<Self> {
         let (missing, mut takeovers) = (MissingBranches::new(base, layout)?, Takeovers::default());
+        let mut reversals = Reversals::new(base);
         let decides = |group| group != Topology::CATALOG && layout.slots_of(group).is_none();
         for part in base.parts.iter().filter(|it| decides(it.group)) {
             let (_, feeds) = history::saved_feeds(&part.image.state)?;
-            feeds.iter().for_each(|feed| takeovers.begin_with(part.group, feed));
+            for feed in &feeds {
+                takeovers.begin_with(part.group, feed);
+                reversals.begin_with(part.group, feed);
+            }
         }
         let (broken, has_begun, limit, last) = Default::default();
-        Ok(Self { base, through, missing, takeovers, broken, has_begun, limit, last })
+        Ok(Self { base, through, missing, takeovers, reversals, broken, has_begun, limit, last })
     }
 
     /// For each segment in turn. Returns whether it is of the base's chain, and that has no gap or overlap up to here.
@@ -144,9 +151,13 @@ impl<'a> Audit<'a> {
                     }
                 }
                 Fact::Fenced { shard, term, has } => {
-                    self.takeovers.note_fence(group, shard, term, has)
+                    self.takeovers.note_fence(group, shard, term, has);
+                    self.reversals.note_fence(shard, above);
                 }
-                Fact::Logged(shard, place) => self.takeovers.note_logged(group, shard, place),
+                Fact::Logged(shard, place) => {
+                    self.takeovers.note_logged(group, shard, place);
+                    self.reversals.note_logged(group, shard, place);
+                }
                 Fact::Succeeded(ref parents) => {
                     let next = Timestamp(above.0 + 1);
                     parents.iter().for_each(|&it| self.takeovers.note_commit(group, it, next));
@@ -167,7 +178,8 @@ impl<'a> Audit<'a> {
         layout: &Layout,
     ) -> Result<()> {
         while let Some(Doubt { shard, at, segment }) = self.takeovers.next_doubt() {
-            match archive.shows_a_loss(shard, self.base, segment..end).await? {
+            let word = archive.first_word_of(shard, segment..end).await?;
+            match word.map(|it| !it.is_subset(&self.base.losses.ids_of(shard))) {
                 Some(false) => {}
                 Some(true) => self.end_for_a_loss(just_before(at), shard, layout),
                 None => {
@@ -175,6 +187,19 @@ impl<'a> Audit<'a> {
                     let why = format!("{name} had halted, and may have gone on from a loss");
                     self.end_at(just_before(at), why);
                 }
+            }
+        }
+        while let Some((shard, latest)) = self.reversals.next_suspect() {
+            let (name, segments) = (name_of(shard, layout), self.takeovers.segment..end);
+            match archive.first_word_of(shard, segments).await? {
+                Some(ids) if !ids.is_superset(&self.base.losses.ids_of(shard)) => {
+                    self.end_at(latest, format!("{name} was then found on other disks"));
+                }
+                // It can never be asked. One that is only silent keeps its base, which may be all that is left of it.
+                None if archive.has_retired(shard, end - 1).await? => {
+                    self.end_at(latest, format!("{name} may then have been put on other disks"));
+                }
+                _ => {}
             }
         }
         Ok(())
@@ -249,20 +274,23 @@ impl<P: Place> Archive<P> {
         Ok((limit.as_ref().map_or(resolved.min(goal), |it| it.latest), limit))
     }
 
-    /// Whether the shard's first word in these segments names a loss that the base does not follow.
-    async fn shows_a_loss(
+    /// The losses that the shard first names in these segments.
+    async fn first_word_of(
         &self,
         shard: GroupId,
-        base: &Base,
         segments: Range<u64>,
-    ) -> Result<Option<bool>> {
+    ) -> Result<Option<BTreeSet<u32>>> {
         for number in segments {
             let segment = self.segment_if_intact(number).await?;
             if let Some(ids) = segment.and_then(|mut it| it.losses.remove(&shard)) {
-                return Ok(Some(!ids.is_subset(&base.losses.ids_of(shard))));
+                return Ok(Some(ids));
             }
         }
         Ok(None)
+    }
+
+    async fn has_retired(&self, shard: GroupId, by_segment: u64) -> Result<bool> {
+        Ok(self.layout(self.summary(by_segment).await?.layout).await?.has_retired(shard))
     }
 
     /// Fails unless the log brings the base up to `goal`. It does not read the base's pieces.

@@ -218,7 +218,7 @@ impl Lender {
                 self.loans.end(reader);
                 Err(Lent::NotKept)
             }
-            Borrow::Losses => Err(Lent::Losses(losses.for_readers().collect())),
+            Borrow::Losses => Err(Lent::Losses(losses.all().collect())),
         }
     }
 }

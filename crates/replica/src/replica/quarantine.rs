@@ -9,6 +9,7 @@ impl Replica {
     /// The group goes on by an operator's word, which may be wrong.
     pub fn keep_set_aside(&mut self) {
         self.set_aside.accept_loss(self.unix_ms);
+        self.losses.begin_a_vouch();
     }
 
     /// The group goes on without commits, or may. It reports that until an operator clears it.

@@ -5,6 +5,8 @@
 //! Every message has a digest of the sender's notes, and the notes too unless the receiver's last
 //! digest was the same. So whoever hears from a replica after a vouch also hears of the loss.
 //!
+//! The notes also name the group's history to archivers and the feed, so no vouch that loses anything goes without one.
+//!
 //! A note is the name of an empty file. So it needs no room, and outlives the log if the directory is
 //! started afresh.
 
@@ -18,7 +20,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::basics::Member;
 
-/// A replay can find thousands of transactions to pass over. Beyond this many, only the node's log names them.
+/// A replay can find thousands of transactions to pass over. Beyond this many, each vouch notes its first, and only
+/// the node's log names the rest.
 const MOST_STANDING: usize = 64;
 
 pub struct Losses {
@@ -28,6 +31,8 @@ pub struct Losses {
     /// By member, from its last message.
     their_digests: Vec<u64>,
     unwritten: Vec<String>,
+    /// This process has noted a loss since its last vouch.
+    has_noted_one: bool,
     rng: fastrand::Rng,
 }
 
@@ -65,7 +70,8 @@ impl Losses {
     pub fn open(disk: &dyn Disk, members: usize, seed: u64) -> io::Result<Self> {
         let (notes, digest, unwritten) = Default::default();
         let (their_digests, rng) = (vec![0; members], fastrand::Rng::with_seed(seed));
-        let mut losses = Self { notes, digest, their_digests, unwritten, rng };
+        let mut losses =
+            Self { notes, digest, their_digests, unwritten, has_noted_one: false, rng };
         disk.list()?
             .iter()
             .filter_map(|name| Note::from_file_name(name))
@@ -76,10 +82,10 @@ impl Losses {
 
     /// Those that readers of the log must not pass over, cleared or not.
     pub fn for_readers(&self) -> impl Iterator<Item = AcceptedLoss> {
-        self.all().filter(|it| it.loss.cause != Cause::UnaskedShard)
+        self.all().filter(AcceptedLoss::begins_a_history)
     }
 
-    fn all(&self) -> impl Iterator<Item = AcceptedLoss> {
+    pub fn all(&self) -> impl Iterator<Item = AcceptedLoss> {
         self.notes.values().filter_map(|note| {
             let Note::Accepted(loss) = *note else { return None };
             let is_cleared = self.notes.contains_key(&Note::Cleared(loss.id).file_name());
@@ -92,10 +98,17 @@ impl Losses {
         self.all().filter(|it| !it.is_cleared).map(|it| it.loss)
     }
 
+    /// The next loss is noted however many stand.
+    pub fn begin_a_vouch(&mut self) {
+        self.has_noted_one = false;
+    }
+
     pub fn accept(&mut self, cause: Cause, unix_ms: u64) {
         // A leader may fail before it has logged that it went on, and its successor then finds the same.
         let is_known = cause.names_its_commits() && self.standing().any(|loss| loss.cause == cause);
-        if !is_known && self.standing().count() < MOST_STANDING {
+        let is_a_detail = cause.names_its_commits() && self.has_noted_one;
+        if !is_known && (!is_a_detail || self.standing().count() < MOST_STANDING) {
+            self.has_noted_one = true;
             // A snapshot has the same dice each time that it is resumed.
             let id = self.rng.u32(..) ^ unix_ms as u32;
             self.add(Note::Accepted(Loss { id, unix_ms, cause }));
@@ -164,6 +177,20 @@ mod tests {
             assert!(losses.standing().map(|loss| loss.cause).eq([Cause::BrokenWrite]));
         }
         assert!(second.news_for(Member(0)).notes.is_empty(), "it repeats what is known");
+    }
+
+    #[test]
+    fn a_full_list_takes_one_more_for_each_vouch() {
+        let mut losses = Losses::open(&MemoryDisk::default(), 3, 1).unwrap();
+        for vouch in 0..3 {
+            losses.begin_a_vouch();
+            for fed in 0..100 {
+                losses.accept(Cause::Gap { group: GroupId(1), logged: vouch as u64, fed }, 0);
+            }
+            assert_eq!(losses.standing().count(), MOST_STANDING + vouch);
+        }
+        losses.accept(Cause::BrokenWrite, 0);
+        assert!(losses.standing().any(|it| it.cause == Cause::BrokenWrite));
     }
 
     #[test]

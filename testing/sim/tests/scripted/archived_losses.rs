@@ -5,7 +5,7 @@ use std::{cell::Cell, rc::Rc};
 use anyhow::{Result, ensure};
 use ledgerline_archive::{Archiver, Progress, restore::Instant};
 use ledgerline_model::layout::{Change, ClusterVersion, Stage, Versions};
-use ledgerline_model::{GroupId, Topology};
+use ledgerline_model::{GroupId, Timestamp, Topology, loss::Cause};
 use ledgerline_protocol::{Admin, DateQuestion, Request, Response};
 use ledgerline_sim::readers::{Consumer, Shelf, at_once, undone_after_a_loss};
 use ledgerline_sim::{Setup, Shape, cluster::Cluster, ms};
@@ -34,6 +34,37 @@ impl Script {
         self.restart(&[leader]);
         self.run_for(ms(3_000));
         Ok(())
+    }
+
+    /// As if an earlier vouch had passed over so much that no more is listed.
+    fn fill_the_list_of_losses(&mut self, group: GroupId) {
+        let members = self.setup.topology.group(group).members;
+        for node in members {
+            self.cluster.crash(node);
+            let disk = self.cluster.host(node).drive.mount(group, Default::default());
+            for id in 0..64 {
+                let name = format!("loss-00{id:02x}020801{id:02x}7f");
+                disk.create_if_room(&name, &[]).expect("nothing fails");
+            }
+            self.cluster.start(node);
+        }
+        self.run_for(ms(3_000));
+        let listed = self.cluster.replica(members[0], group).expect(LOST_TRACK).storage.losses;
+        assert_eq!(listed.len(), 64, "{LOST_TRACK}");
+    }
+
+    /// Seats goes on without a sale, is copied into a base, and gets its newer disks back. Returns an instant in between.
+    fn undo_a_loss_that_a_base_follows(&mut self, shelf: &Shelf) -> Result<Timestamp> {
+        let seats = self.group_of(SEATS[0]);
+        let old = self.back_up(seats);
+        self.sale_of("1")?;
+        let newer = self.swap(seats, old, Cluster::cut_power);
+        self.vouch_once_halted(seats)?;
+        self.run_for(ms(1_000));
+        let between = self.archive_to(shelf)?;
+        self.swap(seats, newer, Cluster::cut_power);
+        self.run_for(ms(3_000));
+        Ok(between)
     }
 
     fn refuses_a_second_sale_after_an_election(&mut self, shelf: &Shelf) -> Result<()> {
@@ -329,4 +360,89 @@ fn nor_does_an_archiver_that_was_behind_read_across_such_a_loss() -> Result<()> 
     script.go_on_from(DECISIONS, old);
     script.archive_to(&shelf)?;
     script.restored_from(&shelf, Instant::Latest, 1)?.finds_sold(&["1"])
+}
+
+#[test]
+fn a_full_list_hides_no_loss_of_a_shard_from_the_archiver() -> Result<()> {
+    let (mut script, shelf) = Script::with_a_shelf();
+    let seats = script.group_of(SEATS[0]);
+    script.fill_the_list_of_losses(seats);
+    script.archive_to(&shelf)?;
+    let old = script.back_up(seats);
+    script.sale_of("1")?;
+    script.swap(seats, old, Cluster::cut_power);
+    script.vouch_once_halted(seats)?;
+    script.refuses_a_second_sale_after_an_election(&shelf)?;
+    script.restored_from(&shelf, Instant::Latest, 1)?.finds_sold(&["1"])
+}
+
+#[test]
+fn a_full_list_hides_no_loss_of_a_decision_group_from_the_feed() {
+    let (mut script, consumer) = (Script::new(), Consumer::default());
+    script.fill_the_list_of_losses(DECISIONS);
+    let before = script.expiries_of(&consumer);
+    let old = script.back_up(DECISIONS);
+    script.sale_of("1").unwrap();
+    script.go_on_from(DECISIONS, old);
+    assert_eq!(script.expiries_of(&consumer), before + 1, "the feed has passed over a sale");
+}
+
+#[test]
+fn an_archiver_takes_a_base_once_a_loss_has_been_undone() -> Result<()> {
+    let (mut script, shelf) = Script::with_a_shelf();
+    script.undo_a_loss_that_a_base_follows(&shelf)?;
+    script.archive_to(&shelf)?;
+    script.restored_from(&shelf, Instant::Latest, 1)?.finds_sold(&["1"])
+}
+
+#[test]
+fn a_base_gives_no_instant_after_its_loss_was_undone() -> Result<()> {
+    for is_split in [false, true] {
+        let mut script = Script::with(Setup::steady(Shape::default()).with_spares(6, 0));
+        let world = script.tasks().world.clone();
+        let shelf = Shelf::new(world.clone());
+        let between = script.undo_a_loss_that_a_base_follows(&shelf)?;
+        let sale = script.sale_of("2")?;
+        if is_split {
+            script.ask_to_replace(&[script.group_of(SEATS[0])], false);
+            script.await_stage("it is done", |it| it == Stage::Done)?;
+        }
+        script.copy_the_log(world, &shelf)?;
+        script.neither_lists_nor_restores(&shelf, sale)?;
+        script.restored_from(&shelf, Instant::At(between), 1)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_base_that_follows_a_loss_outlasts_elections_and_gives_what_the_next_loss_takes() -> Result<()>
+{
+    let (mut script, shelf) = Script::with_a_shelf();
+    let (seats, world) = (script.group_of(SEATS[0]), script.tasks().world.clone());
+    script.go_on_from(seats, Default::default());
+    script.archive_to(&shelf)?;
+    script.restart_the_seats_leader()?;
+    script.sale_of("1")?;
+    script.copy_the_log(world.clone(), &shelf)?;
+    script.restart_the_seats_leader()?;
+    let lost = script.sale_of("2")?;
+    script.go_on_from(seats, Default::default());
+    script.copy_the_log(world, &shelf)?;
+    script.restored_from(&shelf, Instant::At(lost), 1)?.finds_sold(&["1", "2"])
+}
+
+#[test]
+fn a_restore_reports_a_vouch_for_an_unasked_shard_which_calls_for_no_base() -> Result<()> {
+    let (mut script, shelf) = Script::with_a_shelf();
+    script.archive_to(&shelf)?;
+    SEATS.into_iter().chain([C0, C1, C2]).for_each(|node| script.cluster.cut_power(node));
+    [C0, C1, C2].into_iter().for_each(|node| script.cluster.start(node));
+    script.run_for(ms(3_000));
+    script.vouch_for_rebooted(&[C0, C1, C2]);
+    SEATS.into_iter().for_each(|node| script.cluster.start(node));
+    script.reports_loss(DECISIONS, Cause::UnaskedShard)?;
+    script.archive_to(&shelf)?;
+    ensure!(!shelf.files.borrow().contains_key("bases/000001"), "it has taken a base");
+    script.add_a_base(&shelf)?;
+    script.restored_from(&shelf, Instant::Latest, 1)?.reports_loss(DECISIONS, Cause::UnaskedShard)
 }
