@@ -329,6 +329,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [restored-cancellation-is-called-expired](restored-cancellation-is-called-expired.md): A restored cancellation was called expired
 - [restored-group-calls-a-sale-aborted](restored-group-calls-a-sale-aborted.md): One member that never rebooted spoke for a restored group
 - [restored-group-is-ignored](restored-group-is-ignored.md): Shards ignored a decision group that was resumed in an earlier term
+- [restored-logs-pass-for-torn](restored-logs-pass-for-torn.md): A restored cluster's logs passed for torn
 - [retried-cart-waits-behind-a-dead-shard](retried-cart-waits-behind-a-dead-shard.md): A retried cart waited behind a dead shard's
 - [retries-hide-a-stuck-follower](retries-hide-a-stuck-follower.md): Retries hid a follower that was stuck on a full disk
 - [revoked-tokens-timers-fire](revoked-tokens-timers-fire.md): A revoked token's timers still moved money
