@@ -175,6 +175,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 
 - [absent-node-never-gets-the-layout](absent-node-never-gets-the-layout.md): A node that was away never got the layout
 - [added-hosts-outgrow-the-handshake](added-hosts-outgrow-the-handshake.md): Added hosts outgrew the handshake
+- [archive-stands-still-without-a-group](archive-stands-still-without-a-group.md): The archive stood still while one decision group was down
 - [archiver-misses-a-hole-in-its-log](archiver-misses-a-hole-in-its-log.md): The archiver missed a hole in its log
 - [archiver-misses-an-accepted-loss](archiver-misses-an-accepted-loss.md): The archiver missed an accepted loss
 - [archiver-misses-an-emptied-place](archiver-misses-an-emptied-place.md): The archiver missed an emptied place
@@ -253,6 +254,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [group-waits-for-a-hollow-newcomer](group-waits-for-a-hollow-newcomer.md): A group waited for entries that only a hollow newcomer had
 - [guides-queue-blames-a-finished-item](guides-queue-blames-a-finished-item.md): The guide's queue blamed an item that a rival had done
 - [guides-queue-jams-in-silence](guides-queue-jams-in-silence.md): The guide's queues jammed in silence
+- [halted-group-makes-a-gap](halted-group-makes-a-gap.md): A halted group made a gap in the archive
 - [halted-group-spoils-the-archive](halted-group-spoils-the-archive.md): A halted group spoiled the archive
 - [hollow-vouch-gives-up-too-much](hollow-vouch-gives-up-too-much.md): A vouch for the last table gave up commits that another replica had
 - [host-added-during-a-rekey-is-shut-out](host-added-during-a-rekey-is-shut-out.md): A host that was added during a `rekey` was shut out

@@ -73,6 +73,10 @@ struct Draft {
     began: Duration,
     /// Each group's mark before its latest entries were read.
     read_from: ByGroup<Timestamp>,
+    /// When a group's log last could not be read, unless it has been since.
+    failed_at: ByGroup<Option<Duration>>,
+    /// The last round has left some log unread, for lack of room.
+    is_behind: bool,
     asked: ByGroup<Asked>,
 }
 
@@ -89,8 +93,20 @@ impl Draft {
     fn after(tail: &Summary, read_from: ByGroup<Timestamp>, began: Duration) -> Self {
         let dates = dates::carried_over(&tail.dates);
         let summary = Summary { number: tail.number + 1, dates, ..tail.clone() };
-        let (segment, asked) = (Segment::empty(summary), ByGroup::default());
-        Self { segment, is_urgent: false, began, read_from, asked }
+        let (segment, (failed_at, is_behind, asked)) =
+            (Segment::empty(summary), Default::default());
+        Self { segment, is_urgent: false, began, read_from, failed_at, is_behind, asked }
+    }
+
+    /// The log that is furthest behind decides what can be restored, so the others wait for it. But they do not wait for
+    /// one that fails, since that group may never return.
+    fn is_due(&self, group: GroupId, now: Duration) -> bool {
+        if let Some(then) = self.failed_at[group] {
+            return !self.is_behind || now.abs_diff(then) >= IDLE_PERIOD;
+        }
+        let mut cursors = self.segment.summary.cursors.clone();
+        cursors.retain(|it| self.failed_at[it.0].is_none());
+        self.read_from[group] <= lowest_mark(&cursors)
     }
 
     /// Returns the mark of the last entry that decides anything.
@@ -421,17 +437,26 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
         let (fresh, layout) = self.hold(holds).await?;
         let new_draft = || Draft::after(&tail, ByGroup::default(), self.source.now());
         let mut draft = slot.take().unwrap_or_else(new_draft);
-        let Summary { cursors, resolved, .. } = draft.segment.summary.clone();
+        let cursors = draft.segment.summary.cursors.clone();
         draft.segment.summary.layout = layout.version.max(tail.layout);
 
         cursors.iter().for_each(|(group, _)| _ = &mut lenders[*group]);
-        // A restore keeps in memory what is not resolved, so no log may get far ahead of the others.
         let due = coordinator_groups(&layout).zip(cursors);
-        let due = due.filter(|(group, _)| draft.read_from[group.id] <= resolved);
-        let lenders = &*lenders;
+        let due = due.filter(|(group, _)| draft.is_due(group.id, self.source.now()));
+        let (lenders, is_one_read) = (&*lenders, Cell::new(false));
         let reads = due.map(async |(group, (_, after))| {
             let mut stretches = Vec::new();
-            let end = self.read_log(group, &lenders[group.id], after, fresh, &mut stretches).await;
+            let end = {
+                let read = self.read_log(group, &lenders[group.id], after, fresh, &mut stretches);
+                let absence = async {
+                    let error = self.absence_of(group, &is_one_read).await;
+                    // The next member may be up, and have the group's last commits.
+                    lenders[group.id].pass_over();
+                    Err(error)
+                };
+                select(pin!(read), pin!(absence)).await.factor_first().0
+            };
+            is_one_read.update(|it| it || group.kind == GroupKind::Decision && end.is_ok());
             (group, stretches, end)
         });
         let (mut has_more, mut setback, mut lost) = (false, None, None);
@@ -445,12 +470,15 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
                 draft.is_urgent |= decided.is_some();
                 self.owed.update(|owed| owed.max(decided.unwrap_or_default()));
             }
+            draft.failed_at[group.id] = end.is_err().then(|| self.source.now());
             match end {
                 Ok(Ok(is_full)) => has_more |= is_full,
                 Ok(Err(NotKept)) => lost = Some(group),
                 Err(error) => setback = Some(error),
             }
         }
+
+        draft.is_behind = has_more;
 
         // A new chain gives up the commits that are yet to be copied.
         lost.take_if(|it| it.id == Topology::CATALOG && draft.segment.summary.resolved < fresh);
@@ -479,7 +507,8 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
             }
             let summary = &draft.segment.summary;
             let next = Draft::after(summary, draft.read_from, self.source.now());
-            *slot = is_own.then_some(Draft { asked: draft.asked, ..next });
+            let Draft { asked, failed_at, is_behind, .. } = draft;
+            *slot = is_own.then_some(Draft { asked, failed_at, is_behind, ..next });
         } else {
             *slot = Some(draft);
         }
@@ -522,6 +551,19 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
             let has_answered = draft.segment.losses.contains_key(&shard.id);
             draft.asked[shard.id] =
                 if has_answered { Asked::Answered } else { Asked::InVainAt(now) };
+        }
+    }
+
+    /// Returns once the group is found to lack a majority while another's log waits to be written. To ask each of its
+    /// members for the log in turn could take a minute.
+    async fn absence_of(&self, group: &Group, is_one_read: &Cell<bool>) -> anyhow::Error {
+        loop {
+            self.source.sleep(RETRY_AFTER).await;
+            if is_one_read.get()
+                && let Err(error) = end_of_log(self.source, group).await
+            {
+                return error;
+            }
         }
     }
 

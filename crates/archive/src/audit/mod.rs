@@ -129,6 +129,11 @@ impl<'a> Audit<'a> {
         }
     }
 
+    /// The next entries are of this segment, which has been entered.
+    pub fn return_to(&mut self, segment: u64) {
+        self.takeovers.segment = segment;
+    }
+
     /// For each entry of such a segment, followed by [`settle_doubts`](Self::settle_doubts).
     pub fn take_in(&mut self, logged: &Logged, facts: &[Fact], layout: &Layout) {
         let Logged { above, group, index, .. } = *logged;

@@ -23,6 +23,8 @@ pub enum Item {
     /// A commit after the instant. These follow all the others.
     Undone(Commit),
     Outcome(Decision),
+    /// One from beyond where some other group's log ends. These follow all the others too.
+    UnresolvedOutcome(Decision),
     /// An entry of the catalog's log, for its dates alone.
     Dates(AppliedEntry),
     /// One for its changes to the registry.
@@ -42,7 +44,7 @@ impl Item {
             Self::Dates(entry) | Self::CatalogEntry(entry) | Self::StrayCatalogEntry(entry) => {
                 &mut entry.data
             }
-            Self::Outcome(_) | Self::End => return size_of::<Self>(),
+            Self::Outcome(_) | Self::UnresolvedOutcome(_) | Self::End => return size_of::<Self>(),
         };
         *content = Bytes::copy_from_slice(content);
         size_of::<Self>() + content.len()
@@ -125,7 +127,9 @@ impl Owner {
             (Self::Catalog(it), Item::Dates(entry)) => it.apply_dates(&entry, table)?,
             (Self::Catalog(it), Item::CatalogEntry(entry)) => it.apply_changes(&entry)?,
             (Self::Catalog(it), Item::StrayCatalogEntry(entry)) => it.apply_removals(&entry)?,
-            (Self::Decisions, Item::Outcome(decision)) => decision.restore(through, table),
+            (Self::Decisions, Item::Outcome(it) | Item::UnresolvedOutcome(it)) => {
+                it.restore(through, table)
+            }
             (Self::Shard(shard), Item::Commit(commit)) => ensure!(
                 shard.replay(&commit, table)?,
                 "transaction {} at {} does not write what it wrote when it committed. If the \
@@ -170,7 +174,9 @@ fn build(order: Order, mut items: impl Iterator<Item = Item>) -> Result<()> {
             None => bail!("the restore was abandoned"),
             Some(Item::End) => break,
             // The archive may have more of them than at an earlier try.
-            Some(item @ Item::Undone(_)) => workshop.change(|it| owner.apply(item, through, it))?,
+            Some(item @ (Item::Undone(_) | Item::UnresolvedOutcome(_))) => {
+                workshop.change(|it| owner.apply(item, through, it))?
+            }
             Some(item) => workshop.take(|table| owner.apply(item, through, table))?,
         }
     }

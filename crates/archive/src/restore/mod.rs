@@ -5,6 +5,7 @@
 //! restore follows the old one's changes of layout without knowing what they were.
 
 mod builder;
+mod entries;
 mod losses;
 mod point;
 mod replay;

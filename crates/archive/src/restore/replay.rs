@@ -6,17 +6,18 @@ use std::pin::pin;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use ledgerline_coordinator::history::{Branches, Fact};
+use ledgerline_coordinator::history::{Branches, Decision, Fact};
 use ledgerline_model::{ByGroup, GroupId, Timestamp, Topology, TxnId, layout::Layout};
 use ledgerline_protocol::{Commit, changes::LoggedCommit};
 
+use super::entries::{Entries, Origin};
 use super::{Builders, Destination, Point, Restore, builder::Item};
 use crate::audit::{Audit, Layouts, Logged, merged};
 use crate::files::{Base, READ_AHEAD, Segment, Summary, segment_name};
 use crate::{Place, Progress};
 
 /// Raise it if the builders get their items in another order, so that no unfinished restore is resumed by its count.
-pub const ORDER: u32 = 2;
+pub const ORDER: u32 = 3;
 
 pub struct Replay<'a, P, D> {
     restore: &'a Restore<'a, P>,
@@ -26,8 +27,9 @@ pub struct Replay<'a, P, D> {
     audit: Audit<'a>,
     /// The archive's resolved timestamp so far.
     resolved: Timestamp,
-    /// The log has gone on without a gap from the base up to the present segment.
-    is_of_the_chain: bool,
+    entries: Entries,
+    /// Some group's log ends here, long before another's. That is a gap if any commit follows.
+    short_end: Option<Timestamp>,
     /// By group: how far the earlier segments go. A new chain may begin before that.
     marks: ByGroup<Timestamp>,
     /// The same for the catalog: a chain and an index.
@@ -53,7 +55,8 @@ impl<'a, P: Place, D: Destination> Replay<'a, P, D> {
         Ok(Self {
             restore,
             resolved,
-            is_of_the_chain: true,
+            entries: Entries::default(),
+            short_end: None,
             marks,
             catalog_end,
             layouts,
@@ -73,27 +76,17 @@ impl<'a, P: Place, D: Destination> Replay<'a, P, D> {
         ));
         let (mut segments, mut last) = (pin!(archive.segments(numbers.clone())), None);
         while let Some(segment) = segments.try_next().await? {
-            self.is_of_the_chain = self.audit.enter(&segment);
+            let is_of_the_chain = self.audit.enter(&segment);
             if last.is_some_and(|it| !segment.follows_on_from(&it)) {
                 let through = segment.starts().map(|it| it.1.mark).max();
                 self.destination.note_gap(self.resolved, through.filter(|&it| it > self.resolved));
             }
             let Segment { summary, logs, .. } = segment;
             self.layouts.advance_to(summary.layout).await?;
-            let (name, mut passed) = (segment_name(summary.number), Timestamp::default());
-            for logged in merged(logs) {
-                if passed < logged.above.min(summary.resolved) {
-                    passed = logged.above.min(summary.resolved);
-                    self.hand_out_commits(passed, &name)?;
-                    self.hand_out_undone(passed)?;
-                }
-                match logged.group {
-                    Topology::CATALOG => self.take_in_catalog(logged, &summary)?,
-                    _ => self.take_in(logged, &summary).await?,
-                }
-            }
-            self.hand_out_commits(summary.resolved, &name)?;
-            self.hand_out_undone(summary.resolved)?;
+            let (marks, name) = (self.marks.clone(), segment_name(summary.number));
+            self.entries
+                .add(logs, Origin { summary: summary.clone(), is_of_the_chain, marks }.into());
+            self.advance_to(summary.resolved, &name).await?;
             self.resolved = summary.resolved;
             for &(group, cursor) in &summary.cursors {
                 self.marks[group] = self.marks[group].max(cursor.mark);
@@ -104,7 +97,8 @@ impl<'a, P: Place, D: Destination> Replay<'a, P, D> {
         if self.restore.point.is_cut_short {
             self.destination.note_gap(self.resolved, None);
         }
-        self.hand_out_undone(Timestamp::MAX)?;
+        self.short_end = Some(self.resolved);
+        self.advance_to(Timestamp::MAX, &segment_name(numbers.end - 1)).await?;
         let strays = stream::iter(strays).map(|&it| archive.segment_if_intact(it));
         let mut strays = pin!(strays.buffered(READ_AHEAD));
         while let Some(segment) = strays.try_next().await? {
@@ -116,6 +110,27 @@ impl<'a, P: Place, D: Destination> Replay<'a, P, D> {
             report(Progress::Done(1));
         }
         Ok(())
+    }
+
+    /// [`Timestamp::MAX`] stands for all that is left at the archive's end.
+    async fn advance_to(&mut self, resolved: Timestamp, name: &str) -> Result<()> {
+        let outcome =
+            if resolved < Timestamp::MAX { Item::Outcome } else { Item::UnresolvedOutcome };
+        let mut passed = Timestamp::default();
+        while let Some((logged, origin)) = self.entries.next(self.restore.archive, resolved).await?
+        {
+            if passed < logged.above.min(resolved) {
+                passed = logged.above.min(resolved);
+                self.hand_out_commits(passed, name)?;
+                self.hand_out_undone(passed)?;
+            }
+            match logged.group {
+                Topology::CATALOG => self.take_in_catalog(logged, &origin.summary)?,
+                _ => self.take_in(logged, &origin, outcome).await?,
+            }
+        }
+        self.hand_out_commits(resolved, name)?;
+        self.hand_out_undone(resolved)
     }
 
     fn take_in_catalog(&mut self, logged: Logged, summary: &Summary) -> Result<()> {
@@ -135,22 +150,28 @@ impl<'a, P: Place, D: Destination> Replay<'a, P, D> {
         give(self.builders, logged.group, item(logged.entry))
     }
 
-    async fn take_in(&mut self, logged: Logged, summary: &Summary) -> Result<()> {
+    async fn take_in(
+        &mut self,
+        logged: Logged,
+        origin: &Origin,
+        outcome: fn(Decision) -> Item,
+    ) -> Result<()> {
         let Restore { archive, topology, point: Point { through, segments, .. }, .. } =
             self.restore;
-        let is_of_the_chain = self.is_of_the_chain;
+        let Origin { ref summary, is_of_the_chain, ref marks } = *origin;
         if is_of_the_chain && self.audit.missing.is_in_the_base(logged.group, logged.index) {
             return Ok(());
         }
         let facts = logged.facts(summary)?;
         self.layouts.cover(&facts).await?;
         if is_of_the_chain {
+            self.audit.return_to(summary.number);
             self.audit.take_in(&logged, &facts, &self.layouts.current);
             self.audit.settle_doubts(archive, segments.end, &self.layouts.current).await?;
         }
         // A group that has gone on from a loss may have given an id a second outcome.
         let is_own = is_of_the_chain && !self.audit.has_broken(logged.group);
-        let known = self.marks[logged.group].max(*through);
+        let known = marks[logged.group].max(*through);
         for fact in facts {
             if let Fact::Broken = fact {
                 self.destination.note_gap(logged.above, None);
@@ -158,9 +179,13 @@ impl<'a, P: Place, D: Destination> Replay<'a, P, D> {
             let Fact::Decided(decision, branches) = fact else { continue };
             let id = decision.txn.id;
             if is_own {
-                give(self.builders, topology.decision_group_of(id), Item::Outcome(decision))?;
+                give(self.builders, topology.decision_group_of(id), outcome(decision))?;
             }
             if let Some(at) = decision.committed_at().filter(|&at| at > known) {
+                self.short_end
+                    .take()
+                    .into_iter()
+                    .for_each(|it| self.destination.note_gap(it, None));
                 self.undone.push((at, id, branches));
             }
         }

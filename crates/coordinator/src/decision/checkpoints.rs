@@ -5,6 +5,7 @@ use ledgerline_model::layout::ClusterVersion;
 use super::DecisionReplica;
 use crate::Shared;
 use crate::decision::outcomes::State;
+use crate::decision::roll_call::Trust;
 
 impl DecisionReplica {
     pub(super) fn restore_checkpoint(&mut self, state: &[u8]) {
@@ -25,6 +26,7 @@ impl DecisionReplica {
         let has_breaks = shared.topology.layout().versions.active >= ClusterVersion::BREAKS;
         let (breaks, replica) = (&self.state.breaks, &mut self.replica);
         replica.lender.shows_breaks = has_breaks;
+        replica.lender.may_be_old = matches!(self.trust, Trust::Unknown | Trust::Broken(_));
         replica.lender.whole_after = match has_breaks {
             true => breaks.whole_after().filter(|_| breaks.unlogged(replica).is_none()),
             false => self.stopgap.whole_after(replica, shared),

@@ -45,6 +45,9 @@ pub struct Lender {
     pub whole_after: Option<Timestamp>,
     /// Otherwise the log does not say where it went on from a loss, so an archiver must not read across that either.
     pub shows_breaks: bool,
+    /// The group may be on old disks, which newer ones will replace. What it has logged since its mark last moved may
+    /// then be taken back, and a reader that is beyond that mark may be right.
+    pub may_be_old: bool,
     loans: Loans,
     chunk_bytes: usize,
     asked: Vec<(Reader, Moment, Borrow, Extract)>,
@@ -99,6 +102,7 @@ impl Lender {
             trail,
             whole_after,
             shows_breaks: true,
+            may_be_old: false,
             loans,
             chunk_bytes: tuning.chunk_bytes,
             asked,
@@ -173,6 +177,7 @@ impl Lender {
             Borrow::Log { after } if !self.shows_breaks && Some(after.mark) < self.whole_after => {
                 Err(Lent::NotKept)
             }
+            Borrow::Log { after } if self.may_be_old && after.mark >= end.mark => Err(Lent::NotYet),
             // A log that is no longer, and yet has got further or ends otherwise, is of another history.
             Borrow::Log { after } if after.index >= end.index => {
                 let is_further = end.mark > after.mark || end.term > after.term;
@@ -181,8 +186,11 @@ impl Lender {
             }
             Borrow::Log { after } => {
                 let read = self.trail.read_beyond(after.index, |it| it.index);
+                let last_mark = if self.may_be_old { end.mark } else { Timestamp::MAX };
                 Ok(read.ok_or(Lent::NotKept)?.map(move |stretch| {
-                    Ok(stretch.and_then(|it| rest_of(&it, after)).unwrap_or(Lent::NotKept))
+                    Ok(stretch
+                        .and_then(|it| rest_of(&it, after, last_mark))
+                        .unwrap_or(Lent::NotKept))
                 }))
             }
             Borrow::Changes { .. } if self.whole_after.is_none() => Err(Lent::NotYet),
@@ -223,10 +231,11 @@ impl Lender {
     }
 }
 
-/// What follows the cursor, if that is a place in this stretch.
-fn rest_of(stretch: &Stretch, after: LogCursor) -> Option<Lent> {
+/// What follows the cursor, if that is a place in this stretch, up to the entry that reaches `last_mark`.
+fn rest_of(stretch: &Stretch, after: LogCursor, last_mark: Timestamp) -> Option<Lent> {
     let passed = (after.index - stretch.after.index) as usize;
-    cursor_after(stretch, passed)
-        .agrees_with(&after)
-        .then(|| Lent::Log(Box::new(Stretch { after, entries: stretch.entries[passed..].into() })))
+    cursor_after(stretch, passed).agrees_with(&after).then(|| {
+        let mut parts = stretch.entries[passed..].split_inclusive(|it| it.mark >= last_mark);
+        Lent::Log(Box::new(Stretch { after, entries: parts.next().unwrap_or_default().into() }))
+    })
 }
