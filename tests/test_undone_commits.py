@@ -3,9 +3,12 @@
 import json
 import re
 import subprocess
+from contextlib import contextmanager
 
-from harness import BINARY, PATIENCE, dev, orders, payments, seats
-from ledgerline import Client
+import pytest
+
+from harness import BINARY, PATIENCE, dev, eventually, orders, payments, seats
+from ledgerline import ABSENT, Client, Version
 
 
 def buy(client, buyer, seat):
@@ -53,3 +56,78 @@ def test_a_replay_without_the_bad_commit_sells_no_seat_twice(cluster, client, tm
         with Client(new.urls, timeout=PATIENCE) as restored:
             owners = {it["key"]: it["value"] for it in restored.scan(seats.rows())}
         assert owners == {"1": "ann", "2": "bob"}
+
+
+@contextmanager
+def restored_to(instant, cluster, tmp_path):
+    """A client of the restored cluster, the undone commits, and a function that sends one."""
+    back_up(cluster, tmp_path)
+    restoring = ["--restore-from", tmp_path / "archive", "--at", instant]
+    with dev(tmp_path / "new", *restoring) as new, Client(new.urls, timeout=PATIENCE) as client:
+
+        def send(line, *without):
+            body = {
+                name: it for name, it in line.items() if name not in ("id", "timestamp", *without)
+            }
+            words = [BINARY, "send", "-"]
+            return subprocess.run(words, input=json.dumps(body), text=True, env=new.env).returncode
+
+        lines = (tmp_path / "new/undone.jsonl").read_text().splitlines()
+        yield client, list(map(json.loads, lines)), send
+
+
+def back_up(cluster, tmp_path):
+    words = [BINARY, "backup", "--to", tmp_path / "archive"]
+    return re.search("up to (\\w+)", subprocess.check_output(words, env=cluster.env, text=True))[1]
+
+
+def test_no_line_keeps_an_undone_version_unmarked(cluster, client, tmp_path):
+    kept = client.commit(orders.patch("cy", "kept", {})).timestamp
+    instant = back_up(cluster, tmp_path)
+    client.commit(orders.delete("cy", "kept", if_=Version(kept)))
+    large = orders.put("cy", "large", "x" * 5000)
+    writes = orders.put("cy", "small", {}), orders.patch("cy", "patched", {}), large
+    same = Version(client.commit(*writes, seats.add("cy", "sum", 1)).timestamp)
+    client.commit(seats.set_timer("cy", "t", orders.delete("cy", "small", if_=same), seconds=900))
+    for store, key in [(orders, "small"), (orders, "patched"), (orders, "large"), (seats, "sum")]:
+        client.commit(store.delete("cy", key, if_=same))
+
+    with restored_to(instant, cluster, tmp_path) as (_, lines, send):
+        marks = [",".join(it.get("unchecked", [])) for it in lines]
+        assert marks[:4] == ["", "", "orders/cy/small", ""]
+        assert marks[4:] == ["orders/cy/patched", "orders/cy/large", "seats/cy/sum"]
+        assert [send(it, "unchecked") for it in lines] == [0] * 7
+
+
+@pytest.mark.parametrize("is_restored", [True, False], ids=["restored timer", "replayed timer"])
+def test_a_line_that_a_timer_overtakes_is_held_back_and_the_lapse_stands(is_restored, tmp_path):
+    old = dev(tmp_path / "old", "--archive", tmp_path / "archive")
+    with old as cluster, Client(cluster.urls, timeout=PATIENCE) as client:
+
+        def await_the_lapse(client):
+            eventually("the lapse", lambda: not client.read(seats.timer("dee", "t")))
+
+        lapse = seats.delete("dee", "seat"), seats.add("dee", "held", -1)
+        cart = seats.put("dee", "seat", "Dee"), seats.add("dee", "held", 1)
+        before = client.commit(seats.put("dee", "other", "free")).timestamp
+        timers = [seats.set_timer("dee", "t", *lapse, seconds=8)]
+        timers += [seats.set_timer("dee", "paid", seats.delete("dee", "other"), seconds=900)]
+        opened = client.commit(*cart, *timers).timestamp
+        client.commit(seats.put("dee", "seat", "Di"))
+        client.commit(seats.add("dee", "held", 5), seats.put("dee", "other", "Di"))
+        client.commit(seats.cancel_timer("dee", "paid"))
+        await_the_lapse(client)
+        client.commit(seats.put("dee", "seat", "Eve", if_=ABSENT))
+
+        instant = opened if is_restored else before
+        with restored_to(instant, cluster, tmp_path) as (restored, lines, send):
+            assert is_restored or send(lines.pop(0)) == 0
+            await_the_lapse(restored)
+            assert send(lines[0]) == 1
+            renaming, firing = marked = [it for it in lines if "races_a_timer" in it]
+            assert [it["races_a_timer"] for it in marked] == [["seats/dee/seat"]] * 2
+            assert [send(it, "races_a_timer") for it in (renaming, firing)] == [0, 3]
+            assert send({"ops": [it for it in firing["ops"] if it["key"] == "seat"]}) == 0
+            assert [send(it) for it in lines if it not in marked] == [0] * 3
+            found = {it.key: it.value for it in restored.scan(seats.scan("dee"))}
+            assert found == {"seat": "Eve", "held": 5, "other": "Di"}

@@ -319,6 +319,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [removed-node-runs-on](removed-node-runs-on.md): A node that was removed while it was down ran on
 - [renewed-pins-make-a-gap](renewed-pins-make-a-gap.md): Renewed pins made a gap in the archive
 - [replay-after-a-loss-sells-a-seat-twice](replay-after-a-loss-sells-a-seat-twice.md): A replay after a loss sold a seat twice
+- [replay-overwrites-a-lapse](replay-overwrites-a-lapse.md): A replay undid a cart's lapse in silence
 - [replay-sells-a-seat-twice-in-silence](replay-sells-a-seat-twice-in-silence.md): A replay sold a seat twice in silence
 - [restart-breaks-a-pin](restart-breaks-a-pin.md): A restart broke a pin
 - [restart-without-a-zone-stops-carts](restart-without-a-zone-stops-carts.md): Carts do not lapse after a long outage without a zone
@@ -375,6 +376,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [typescript-spoils-a-cloned-price](typescript-spoils-a-cloned-price.md): The TypeScript client spoilt a cloned price, and emptied private fields
 - [undated-answer-has-a-false-id](undated-answer-has-a-false-id.md): A coordinator without a date made up an id
 - [undated-spell-refuses-pins](undated-spell-refuses-pins.md): No snapshot could be pinned while commits went undated
+- [undone-line-keeps-a-dead-version](undone-line-keeps-a-dead-version.md): A good line of `undone.jsonl` kept a version that no key had
 - [undone-list-hides-a-gap](undone-list-hides-a-gap.md): The undone list hid a gap
 - [undone-list-repeats-payments](undone-list-repeats-payments.md): The undone list repeated payments
 - [unread-health-watch-hangs-readyz](unread-health-watch-hangs-readyz.md): An unread health watch hung `/readyz`

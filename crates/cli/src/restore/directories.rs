@@ -12,6 +12,7 @@ use ledgerline_model::{Group, NodeId, Timestamp, Topology, layout::Layout};
 use ledgerline_protocol::changes::LoggedCommit;
 use ledgerline_storage::{Access, Disk, File, Space};
 
+use super::spool::Spool;
 use super::undone::{Tally, Undone};
 
 pub const UNFINISHED: &str = "unfinished-restore";
@@ -21,7 +22,7 @@ pub const UNDONE: &str = "undone.jsonl";
 pub struct Directories {
     dir: PathBuf,
     topology: Arc<Topology>,
-    undone: Undone<BufWriter<fs::File>>,
+    spool: Spool<BufWriter<fs::File>>,
     _lock: fs::File,
 }
 
@@ -52,13 +53,15 @@ pub fn is_unfinished_mark(dir: &Path, mark: &str) -> bool {
 }
 
 impl Directories {
-    pub fn begin(dir: &Path, topology: Arc<Topology>) -> Result<Self> {
+    pub fn begin(dir: &Path, topology: Arc<Topology>, instant: Timestamp) -> Result<Self> {
         let unfinished = create_private(dir.join(UNFINISHED))?;
         let lock = fs::File::open(&unfinished)?;
         lock.try_lock().context("another restore is writing there")?;
         fs::remove_dir_all(create_private(unfinished.join(DATA))?)?;
-        let undone = BufWriter::new(private_file(true).open(unfinished.join(UNDONE))?);
-        Ok(Self { dir: dir.into(), topology, undone: Undone::new(undone), _lock: lock })
+        let lines = BufWriter::new(private_file(true).open(unfinished.join(UNDONE))?);
+        let mut spool = Spool::new(tempfile::tempfile_in(&unfinished)?, Undone::new(lines));
+        spool.undone.instant = instant;
+        Ok(Self { dir: dir.into(), topology, spool, _lock: lock })
     }
 
     /// The cluster file is about to get this try's mark.
@@ -70,14 +73,15 @@ impl Directories {
 
     pub fn finish(self) -> Result<Tally> {
         let unfinished = self.dir.join(UNFINISHED);
-        self.undone.lines.into_inner()?.sync_all()?;
+        let Undone { lines, tally, .. } = self.spool.finish()?;
+        lines.into_inner()?.sync_all()?;
         fs::rename(unfinished.join(UNDONE), self.dir.join(UNDONE))?;
         fs::read_dir(unfinished.join(DATA))?.try_for_each(|node| sync(&node?.path()))?;
         sync(&unfinished.join(DATA))?;
         fs::rename(unfinished.join(DATA), self.dir.join(DATA))?;
         sync(&self.dir)?;
         fs::remove_dir_all(unfinished)?;
-        Ok(self.undone.tally)
+        Ok(tally)
     }
 }
 
@@ -93,15 +97,15 @@ impl Destination for Directories {
     }
 
     fn note_undone(&mut self, commit: &LoggedCommit, layout: &Layout) -> io::Result<()> {
-        self.undone.add(commit, layout)
+        self.spool.add(commit, layout)
     }
 
     fn note_gap(&mut self, after: Timestamp, through: Option<Timestamp>) {
-        self.undone.tally.note_gap(after, through);
+        self.spool.undone.tally.note_gap(after, through);
     }
 
     fn note_loss(&mut self, after: Timestamp) {
-        let loss = self.undone.tally.loss.get_or_insert(after);
+        let loss = self.spool.undone.tally.loss.get_or_insert(after);
         *loss = after.min(*loss);
     }
 }

@@ -1,6 +1,8 @@
 //! `ledgerline restore`: a new cluster from an archive.
 
 mod directories;
+mod firings;
+mod spool;
 mod undone;
 
 use std::path::{Path, PathBuf};
@@ -175,7 +177,8 @@ async fn build_at(
 ) -> Result<()> {
     let (topology, began) = (marked(file, dir)?, SystemTime::now());
     note!("Restoring cluster {} --at {}", archive.identity.cluster, point.through);
-    let (mut directories, narrator) = (Directories::begin(dir, topology.clone())?, Narrator::new());
+    let (mut directories, narrator) =
+        (Directories::begin(dir, topology.clone(), point.through)?, Narrator::new());
     let (tuning, report) =
         (Tuning::within(0), &|it: ledgerline_archive::Progress| narrator.tell(it));
     let unix_ms = Date::from(began).0;
@@ -184,7 +187,7 @@ async fn build_at(
     drop(narrator);
     directories.note_mark()?;
     cluster::save(topology.file(), file)?;
-    let (undone::Tally { count, unchecked, gaps, loss, .. }, took) =
+    let (undone::Tally { count, unchecked, racing, gaps, loss, .. }, took) =
         (directories.finish()?, began.elapsed().unwrap_or_default());
     note!("Restored every commit up to {}, in {took:.1?}", point.through);
     note!("The log ends at {}. Any commit after that may be missing", point.resolved);
@@ -193,6 +196,11 @@ async fn build_at(
     }
     if unchecked > 0 {
         note!("{unchecked} of them are marked `unchecked`: what they read may differ now");
+    }
+    if racing > 0 {
+        note!(
+            "{racing} of them are marked `races_a_timer`: a timer may now write there out of turn"
+        );
     }
     if let Some(after) = loss {
         note!("warning: the commits after {after} may follow a loss, and contradict earlier ones");

@@ -4,17 +4,18 @@
 //! So a line begins with a check for each key that it read and that an earlier line had written. Where no check can
 //! say what it found, the line names the place as `unchecked`, and cannot be sent until somebody removes that field.
 //! That goes for every read after a gap or a loss, and for those whose checks would not fit in a request.
+//! A condition on an undone commit's version is a read of that kind. The field `races_a_timer` stops a line likewise.
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Write};
 
 use ledgerline_api::json::Change;
-use ledgerline_model::layout::Layout;
 use ledgerline_model::{
     Action, Committed, Condition, Json, Op, Query, Text, Timestamp, doc, kv, limits,
 };
-use ledgerline_protocol::{BranchBody, changes::LoggedCommit, codec};
+
+use super::firings::Firings;
 
 const MOST_BYTES: usize = 64 << 20;
 const ENTRY_BYTES: usize = 128;
@@ -24,6 +25,9 @@ const VALUE_BYTES: usize = 4 << 10;
 pub struct Undone<W> {
     pub lines: W,
     pub tally: Tally,
+    pub firings: Firings,
+    /// The restored instant. No key there has a later version.
+    pub instant: Timestamp,
     written: Written,
 }
 
@@ -31,6 +35,7 @@ pub struct Undone<W> {
 pub struct Tally {
     pub count: u64,
     pub unchecked: u64,
+    pub racing: u64,
     /// The list is whole only up to here.
     pub gap: Option<Timestamp>,
     /// It is of one history only up to here.
@@ -54,6 +59,8 @@ struct Line {
     change: Change,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     unchecked: Vec<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    races_a_timer: Vec<String>,
 }
 
 /// What the lines so far have left, by the hash of a store, a partition and perhaps a key.
@@ -73,38 +80,34 @@ enum Left {
 
 impl<W: Write> Undone<W> {
     pub fn new(lines: W) -> Self {
-        Self { lines, tally: Tally::default(), written: Written::default() }
+        let (tally, firings, instant, written) = Default::default();
+        Self { lines, tally, firings, instant, written }
     }
 
-    pub fn add(&mut self, commit: &LoggedCommit, layout: &Layout) -> io::Result<()> {
-        let Some(whole) = commit.assemble(layout, |_| true) else {
-            self.tally.note_gap(Timestamp(commit.at.0 - 1), None);
-            return Ok(());
-        };
-        // It only cleared up after a timer, so the feed does not have it either.
-        if whole.ops.is_empty() {
-            return Ok(());
-        }
-        let mut reads = Vec::new();
-        for &(shard, body) in &commit.branches {
-            let body: BranchBody<Vec<Query>, ()> = codec::decode(body).map_err(io::Error::other)?;
-            let (store, _) = layout.slots_of(shard).expect("it has been assembled");
-            reads.extend(body.reads.into_iter().map(|it| (&*store.name, it)));
-        }
-        self.write(whole, &reads)
-    }
-
-    fn write(&mut self, whole: Committed, reads: &[(&str, Query)]) -> io::Result<()> {
+    pub fn write(&mut self, whole: Committed, reads: &[(&str, Query)]) -> io::Result<()> {
         let is_known =
             [self.tally.gap, self.tally.loss].iter().flatten().all(|&it| whole.timestamp <= it);
-        let guarded = is_known.then(|| self.written.guard(whole.clone(), reads)).flatten();
-        whole.ops.iter().for_each(|op| self.written.take_in(op));
-        let line = guarded.unwrap_or_else(|| Line {
-            change: whole.into(),
-            unchecked: reads.iter().map(|(store, query)| place_of(store, query)).collect(),
+        let guarded = is_known.then(|| {
+            guard(whole.clone(), reads, self.instant, |store, partition, key| {
+                self.written.left_at(store, partition, key)
+            })
         });
+        let guarded = guarded.filter(|(it, _)| it.ops.len() <= limits::OPS);
+        let guarded = guarded.map(|(it, unchecked)| (Change::from(it), unchecked));
+        let fits = |(it, _): &(Change, _)| {
+            serde_json::to_vec(it).is_ok_and(|it| it.len() <= limits::REQUEST_BYTES)
+        };
+        whole.ops.iter().for_each(|op| self.written.take_in(op));
+        let races_a_timer = self.firings.races(&whole);
+        let (change, unchecked) = guarded.filter(fits).unwrap_or_else(|| {
+            let (bare, unchecked) =
+                guard(whole, reads, self.instant, |_, _, _| Some(&Left::Unknown));
+            (bare.into(), unchecked)
+        });
+        let line = Line { change, unchecked, races_a_timer };
         self.tally.count += 1;
         self.tally.unchecked += u64::from(!line.unchecked.is_empty());
+        self.tally.racing += u64::from(!line.races_a_timer.is_empty());
         serde_json::to_writer(&mut self.lines, &line)?;
         writeln!(self.lines)
     }
@@ -123,50 +126,47 @@ fn place_of(store: &str, query: &Query) -> String {
     [store, query.partition(), key_of(query).unwrap_or("")].join("/")
 }
 
+/// The transaction with its checks, and the places for which it has none.
+fn guard<'a>(
+    mut transaction: Committed,
+    reads: &[(&str, Query)],
+    instant: Timestamp,
+    left_at: impl Fn(&str, &str, Option<&str>) -> Option<&'a Left>,
+) -> (Committed, Vec<String>) {
+    let (mut checks, mut unchecked) = (Vec::new(), Vec::new());
+    for &(store, ref query) in reads {
+        let Some(left) = left_at(store, query.partition(), key_of(query)) else { continue };
+        match left.check_for(query) {
+            Some(action) => checks.push(Op { store: store.into(), action }),
+            None => unchecked.push(place_of(store, query)),
+        }
+    }
+    for op in &mut transaction.ops {
+        // A timer's is kept, so that it fails. By its value, it could free a seat that was since written as sold.
+        let later = op.action.later().iter().filter_map(|it| undone_version_in(it, instant));
+        unchecked.extend(later.map(|place| place.join("/")));
+        if let Some(place @ [store, partition, key]) = undone_version_in(op, instant) {
+            let left = left_at(store, partition, Some(key)).unwrap_or(&Left::Unknown);
+            unchecked.extend(matches!(left, Left::Unknown).then(|| place.join("/")));
+            left.replace_version(&mut op.action);
+        }
+    }
+    transaction.ops.splice(..0, checks);
+    (transaction, unchecked)
+}
+
+/// Its store, partition and key, if its condition is on a version after the instant.
+fn undone_version_in(Op { store, action }: &Op, instant: Timestamp) -> Option<[&str; 3]> {
+    match action {
+        Action::Kv(kv::Op { partition, key, condition: Some(Condition::Version(at)), .. })
+        | Action::Doc(doc::Op {
+            partition, key, condition: Some(Condition::Version(at)), ..
+        }) => (*at > instant).then(|| [store, partition, key].map(Text::as_str)),
+        _ => None,
+    }
+}
+
 impl Written {
-    /// The transaction with its checks, unless that is too large to send.
-    fn guard(&self, mut transaction: Committed, reads: &[(&str, Query)]) -> Option<Line> {
-        let (mut checks, mut unchecked) = (Vec::new(), Vec::new());
-        for &(store, ref query) in reads {
-            let Some(left) = self.left_at(store, query.partition(), key_of(query)) else {
-                continue;
-            };
-            match left.check_for(query) {
-                Some(action) => checks.push(Op { store: store.into(), action }),
-                None => unchecked.push(place_of(store, query)),
-            }
-        }
-        transaction.ops.iter_mut().for_each(|op| self.replace_version(op));
-        transaction.ops.splice(..0, checks);
-        let (ops, line) = (transaction.ops.len(), Line { change: transaction.into(), unchecked });
-        let bytes = serde_json::to_vec(&line.change).ok()?.len();
-        (ops <= limits::OPS && bytes <= limits::REQUEST_BYTES).then_some(line)
-    }
-
-    /// An earlier line gets another timestamp when it is sent again, so its value must stand for its version.
-    fn replace_version(&self, Op { store, action }: &mut Op) {
-        let left = |partition: &str, key: &str| self.left_at(store, partition, Some(key));
-        match action {
-            Action::Kv(kv::Op {
-                partition,
-                key,
-                condition: Some(it @ Condition::Version(_)),
-                ..
-            }) => {
-                *it = left(partition, key).and_then(Left::of_a_value).unwrap_or(it.clone());
-            }
-            Action::Doc(doc::Op {
-                partition,
-                key,
-                condition: Some(it @ Condition::Version(_)),
-                ..
-            }) => {
-                *it = left(partition, key).and_then(Left::of_a_document).unwrap_or(it.clone());
-            }
-            _ => {}
-        }
-    }
-
     fn take_in(&mut self, Op { store, action }: &Op) {
         let row = match action {
             Action::Kv(kv::Op { key, change, .. }) => Some((
@@ -216,6 +216,15 @@ impl Written {
 }
 
 impl Left {
+    /// An earlier line gets another timestamp when it is sent again, so its value must stand for its version.
+    fn replace_version(&self, action: &mut Action) {
+        match action {
+            Action::Kv(op) => op.condition = self.of_a_value().or(Some(Condition::Present)),
+            Action::Doc(op) => op.condition = self.of_a_document().or(Some(Condition::Present)),
+            _ => {}
+        }
+    }
+
     fn check_for(&self, query: &Query) -> Option<Action> {
         match query.clone() {
             Query::Kv(kv::Query::Get { partition, key }) => {
