@@ -176,8 +176,11 @@ fn so_does_a_coordinator_that_has_run_on() -> Result<()> {
         script.sell_seat("0")?;
         script.run_for(ms(500));
         script.cut(&[C1], &others);
-        let restored = [(DECISION, &others[..size - 1]), (seats.id, &seats.members[1..])];
-        let backups = restored.map(|(group, nodes)| (group, script.back_up_each(nodes, group)));
+        let backups = Vec::from_iter(topology.groups()[1..].iter().map(|group| {
+            let restored =
+                group.members.into_iter().filter(|it| ![C1, seats.members[0]].contains(it));
+            (group.id, script.back_up_each(&Vec::from_iter(restored), group.id))
+        }));
         script.sell_seat("1")?;
         script.cluster.has_lost_data = true;
         others.iter().for_each(|&node| script.cluster.cut_power(node));
@@ -242,6 +245,12 @@ fn an_operator_can_then_choose_either_history_of_the_shard() -> Result<()> {
                 script.cluster.admin(seats.members[chosen], Admin::Vouch(seats.id));
             }
             script.run_for(ms(5_000));
+        }
+        if chosen == 1 {
+            // That history has a tally which the decision group lacks.
+            script.sells_no_seat("4")?;
+            script.vouch_once_halted(DECISION)?;
+            script.run_for(ms(2_000));
         }
         script.commit_unlogged(C0, vec![ops::take("block", "3", "ann")]).context(chosen)?;
         script.finds_sold(&["0", ["2", "1"][chosen], "3"])?;
