@@ -7,7 +7,8 @@
 
 **Cause.** A move shuts the former holder out before the newcomer has anything. After a reboot no witness spoke for its files, so they were inherited as an old disk.
 
-**Fix.** From cluster version 17, a former holder saves its witness in its directory as it stops. Nothing is written there afterwards, so any copy that has that file is current.
+**Fix.** From cluster version 17, a former holder saves its witness in its directory as it stops. It promises nothing afterwards, so any copy that has that file is current.
+If it starts with a stale layout, it removes the file before it takes part. A first version removed it on opening, and so still waited if the cut had cost the node its new layout.
 [A group of even size](twelve-wait-for-a-dead-machine.md) also does without the newcomer, and refounds its shards, at whatever moment the power goes.
 
 **Cost.** Two syncs for each move.

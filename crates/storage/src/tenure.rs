@@ -27,16 +27,12 @@ pub fn begin(disk: &dyn Disk, tenure: Timestamp) -> io::Result<bool> {
     let found = since(disk)?;
     if found < tenure {
         disk.remove_if_there(FROZEN)?;
+        disk.remove_if_there(KEPT_WITNESS)?;
         directory::condemn(disk)?;
         disk.create(&format!("{PREFIX}{}", tenure.0), Access::Bulk)?.sync()?;
         disk.sync()?;
     }
-    let may_open = found <= tenure && !has(disk, FROZEN)?;
-    if may_open && has(disk, KEPT_WITNESS)? {
-        disk.remove(KEPT_WITNESS)?;
-        disk.sync()?;
-    }
-    Ok(may_open)
+    Ok(found <= tenure && !has(disk, FROZEN)?)
 }
 
 fn has(disk: &dyn Disk, name: &str) -> io::Result<bool> {
@@ -45,8 +41,8 @@ fn has(disk: &dyn Disk, name: &str) -> io::Result<bool> {
 
 /// Lets a former holder's witness outlast a reboot: saves it in the directory, or else takes it from there.
 ///
-/// A witness lives elsewhere because a copy of the directory could be from before later writes. But there are none
-/// after this one, unless a stale layout has the directory opened again, which removes it.
+/// A witness lives elsewhere because a copy of the directory could be from before later promises. But there are none
+/// after this, unless a stale layout has the replica take part again. It must then [drop it](drop_kept_witness) first.
 pub fn keep_witness(disk: &dyn Disk) -> io::Result<()> {
     let is_kept = has(disk, KEPT_WITNESS)?;
     match disk.witness()? {
@@ -61,6 +57,15 @@ pub fn keep_witness(disk: &dyn Disk) -> io::Result<()> {
         }
         _ => Ok(()),
     }
+}
+
+pub fn has_kept_witness(disk: &dyn Disk) -> io::Result<bool> {
+    has(disk, KEPT_WITNESS)
+}
+
+pub fn drop_kept_witness(disk: &dyn Disk) -> io::Result<()> {
+    disk.remove_if_there(KEPT_WITNESS)?;
+    disk.sync()
 }
 
 /// Its successor is about to copy the directory, so not even a stale layout may have it opened again.

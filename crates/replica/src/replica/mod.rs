@@ -121,6 +121,8 @@ pub struct Replica {
     awake_since: u64,
     /// This machine has rebooted, and so had every peer that it heard from while it was suspect.
     has_rebooted_with_all: bool,
+    /// It is a former holder that a stale layout has opened again, and it has promised nothing since.
+    has_kept_witness: bool,
     detector: Detector,
     tenures: Tenures,
     is_discarding_log: bool,

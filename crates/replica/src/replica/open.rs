@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc};
 use ledgerline_model::status::StorageStats;
 use ledgerline_model::{GroupId, GroupKind, NodeId, Term, Topology};
 use ledgerline_protocol::{Moment, Tuning};
-use ledgerline_storage::{Archive, Disk, Fault, Provenance, SegmentSpec, table::Mark};
+use ledgerline_storage::{Archive, Disk, Fault, Provenance, SegmentSpec, table::Mark, tenure};
 
 use super::checkpoint::Checkpoints;
 use super::fetches::Reading;
@@ -75,6 +75,9 @@ impl Replica {
         let may_fetch_log = applied.index < found.entries.base().index && found.copied.is_empty();
         let source = found.source.unwrap_or(Member((me.0 + 1) % size));
         let mut standing = Standing::at_start(found.past, &mut rng);
+        if !standing.is_suspect() && tenure::has_kept_witness(&*disk)? {
+            tenure::drop_kept_witness(&*disk)?;
+        }
         let is_shard = group.store().is_some();
         let may_be_a_guest = is_shard
             && group.tenure(me.0).is_new
@@ -109,6 +112,7 @@ impl Replica {
             refounding: Default::default(),
             stands_back_until: 0,
             awake_since: 0,
+            has_kept_witness: tenure::has_kept_witness(&*disk)?,
             has_rebooted_with_all: !found.is_in_use && found.past.provenance == Provenance::Unknown,
             detector,
             tenures: found.tenures,

@@ -4,7 +4,7 @@ use std::{io, time::Duration};
 
 use ledgerline_model::{GroupKind, Term, loss::Cause};
 use ledgerline_protocol::probe;
-use ledgerline_storage::{Job, Lane, directory};
+use ledgerline_storage::{Job, Lane, directory, tenure};
 use raft::StateRole;
 
 use super::Replica;
@@ -334,6 +334,11 @@ impl Replica {
     }
 
     fn take_generation(&mut self) {
+        if std::mem::take(&mut self.has_kept_witness) {
+            // Its lane puts this before the next frame.
+            let disk = self.disk.clone();
+            self.spawn_chores([Job::new(Lane::Log, move || tenure::drop_kept_witness(&*disk))]);
+        }
         self.standing.has_only_inherited &= self.awaits_a_founders_log();
         self.detector.claim_generation(self.refounding.accepted(), self.unix_ms);
         self.log_generations();
