@@ -113,3 +113,13 @@ def test_the_rust_client_sells_only_in_the_cluster_of_its_file(scene):
     scene.hand_over()
     assert not sell(driver, "rust", timeout_ms=3000)
     assert sellers(scene.in_new) == []
+
+
+def test_clients_go_on_once_their_only_given_coordinator_is_dead_and_removed(tmp_path):
+    with dev(tmp_path, "--shape", "coordinators=6,groups=1") as cluster, ExitStack() as stack:
+        url = cluster.nodes["coordinator-5"]["http"]
+        drivers = [stack.enter_context(driving(it, cluster, URLS=url)) for it in LANGUAGES]
+        assert all(sell(it, "before") for it in drivers)
+        cluster.kill("coordinator-5")
+        subprocess.run([BINARY, "host", "remove", "coordinator-5"], env=cluster.env, check=True)
+        assert all(sell(it, "after") for it in drivers)
