@@ -337,6 +337,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [retries-hide-a-stuck-follower](retries-hide-a-stuck-follower.md): Retries hid a follower that was stuck on a full disk
 - [revoked-tokens-timers-fire](revoked-tokens-timers-fire.md): A revoked token's timers still moved money
 - [rust-drops-a-first-condition](rust-drops-a-first-condition.md): Rust's builders dropped a first condition
+- [rust-gives-up-at-an-expired-read](rust-gives-up-at-an-expired-read.md): Rust's `transact` gave up at an expired read
 - [s3-refuses-the-usual-variables](s3-refuses-the-usual-variables.md): S3 refused the usual variables
 - [sale-is-dated-after-its-confirmation](sale-is-dated-after-its-confirmation.md): A sale was dated after its confirmation
 - [scan-locks-keys-beyond-its-bound](scan-locks-keys-beyond-its-bound.md): A scan held keys beyond its end

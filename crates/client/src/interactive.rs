@@ -17,6 +17,8 @@ pub struct Interactive {
     conditions_first: bool,
     /// A read has shown that something changed after the snapshot, so no write can commit.
     doomed: bool,
+    /// A read has failed because the snapshot is too old.
+    has_expired: bool,
 }
 
 impl Client {
@@ -27,10 +29,11 @@ impl Client {
             ops: Vec::new(),
             conditions_first: false,
             doomed: false,
+            has_expired: false,
         }
     }
 
-    /// Runs `body` and commits what it pushed. After a conflict or another passing abort it runs
+    /// Runs `body` and commits what it pushed. After a passing abort or an expired snapshot it runs
     /// `body` again, until the timeout has passed. Returns the last verdict and that run's value.
     ///
     /// ```no_run
@@ -52,7 +55,11 @@ impl Client {
         let (deadline, mut tries) = (Instant::now() + self.timeout, 0);
         loop {
             let mut transaction = self.interactive();
-            let value = body(&mut transaction).await?;
+            let value = body(&mut transaction).await;
+            if transaction.has_expired && Instant::now() < deadline {
+                continue;
+            }
+            let value = value?;
             let mut verdict = match transaction.commit().await {
                 Err(Rejection::SnapshotExpired) => {
                     Verdict::Aborted { reason: Reason::Conflict, op: None }
@@ -129,7 +136,12 @@ impl Interactive {
     pub async fn read(&mut self, reads: Vec<Read>) -> Result<Vec<Answer>, Error> {
         let response = match &self.basis {
             None => self.client.read(reads.clone()).await?,
-            Some(basis) => self.client.read_at(basis.snapshot, reads.clone()).await?,
+            Some(basis) => {
+                let response = self.client.read_at(basis.snapshot, reads.clone()).await;
+                self.has_expired |=
+                    matches!(response, Err(Error::Rejected(Rejection::SnapshotExpired)));
+                response?
+            }
         };
         let empty = Basis::new(response.snapshot, Vec::new());
         self.basis.get_or_insert(empty).reads.extend(reads);

@@ -267,3 +267,27 @@ async fn transact_under_a_saved_id_gives_no_value_for_a_run_that_may_have_had_no
     });
     assert_eq!(unanswered.await, Ok((Verdict::Unknown(id), None)));
 }
+
+#[tokio::test]
+async fn a_body_runs_again_if_its_snapshot_expires_between_two_reads() {
+    let cluster = Cluster::small().await;
+    let mut file = cluster.topology().file().clone();
+    file.retention.versions_s = 1;
+    std::fs::write(cluster.cluster_file(), file.to_toml()).unwrap();
+    cluster.restart_all().unwrap();
+    let (client, mut runs) = (cluster.client.with_timeout(std::time::Duration::from_secs(120)), 0);
+    let sale = client.transact(async |txn| {
+        runs += 1;
+        txn.read(vec![seats().get("gala", "1")]).await?;
+        if runs == 1 {
+            let fail = async || {
+                cluster.commit(vec![seats().put("gala", "2", "bob").into()]).await;
+                txn.read(vec![seats().get("gala", "1")]).await.err()
+            };
+            return Err(eventually("the snapshot to expire", fail).await);
+        }
+        txn.push(seats().put("gala", "1", "ann"));
+        Ok(())
+    });
+    committed(sale.await.unwrap().0);
+}
