@@ -32,5 +32,6 @@ That is the case of a client which still has an address of the old cluster, and 
 
 **Other clients.** Go, TypeScript and Java keep a stream to each given address, so their commits and reads move. [Their open feeds did not](feed-stays-with-the-old-cluster.md).
 Rust knows every coordinator from the start, so it has no one address to follow. Without TLS it sold in whichever cluster had an address, so in both. It now sends `Expected-Cluster`, and stays with its own.
+Our first version computed the name from the file, and so a client made by `connect`, which is sent a trimmed file, was turned away by its own cluster. `Describe` now tells the name.
 
 **Tests.** `sdk/conformance/test_moves.py`, which all five failed, and `tests/test_client_moves.py`. The script is [`python-stays-with-the-old-cluster.py`](../../testing/defects/python-stays-with-the-old-cluster.py).

@@ -93,7 +93,7 @@ impl Dialler {
                 credentials.token.as_ref().map(shown),
             )
         });
-        let cluster = Some(topology.cluster_name());
+        let cluster = Some(topology.cluster_name()).filter(|it| !it.is_empty());
         Self { address: entry.api.clone(), tls, app: credentials.app.clone(), cluster }
     }
 

@@ -45,6 +45,7 @@ struct NodeState {
 struct Origin {
     file: Arc<ClusterFile>,
     fingerprint: u64,
+    name: String,
     /// How many groups the first layout has.
     groups: u16,
     /// The file's nodes that are in no group and are no spares. No server starts one.
@@ -100,7 +101,8 @@ impl Topology {
         let catalog = file.nodes.iter().filter(|node| file.catalog.contains(&node.name));
         let is_one_machine = BTreeSet::from_iter(catalog.map(NodeEntry::host)).len() == 1;
         let (file, limits) = (file.into(), Limits::DEFAULT);
-        Self::of(Origin { file, fingerprint, groups, unused, is_one_machine, limits }, layout)
+        let name = format!("{fingerprint:016x}");
+        Self::of(Origin { file, fingerprint, name, groups, unused, is_one_machine, limits }, layout)
     }
 
     /// The same cluster, with another of its layouts. The cluster file has the say on where its own nodes are,
@@ -220,7 +222,12 @@ impl Topology {
 
     /// How clients and nodes name this cluster to each other.
     pub fn cluster_name(&self) -> String {
-        format!("{:016x}", self.fingerprint())
+        self.origin.name.clone()
+    }
+
+    /// The file that [clients are sent](ClusterFile::for_clients) lacks some of what the name is made from.
+    pub fn with_cluster_name(self, name: &str) -> Self {
+        Self { origin: Origin { name: name.into(), ..self.origin }, ..self }
     }
 
     /// What a replica's directory records of whose it is.

@@ -3815,7 +3815,9 @@ type Cluster struct {
 	File string `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
 	// The nodes, stores and groups as they are now, in the JSON of GET /v1/layout. The file has
 	// those that the cluster began with.
-	Layout        string `protobuf:"bytes,2,opt,name=layout,proto3" json:"layout,omitempty"`
+	Layout string `protobuf:"bytes,2,opt,name=layout,proto3" json:"layout,omitempty"`
+	// The same as `Coordinators.cluster`. An earlier build leaves it empty.
+	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3860,6 +3862,13 @@ func (x *Cluster) GetFile() string {
 func (x *Cluster) GetLayout() string {
 	if x != nil {
 		return x.Layout
+	}
+	return ""
+}
+
+func (x *Cluster) GetName() string {
+	if x != nil {
+		return x.Name
 	}
 	return ""
 }
@@ -4149,10 +4158,11 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\x0fKIND_ID_EXPIRED\x10\x03\x12\x19\n" +
 	"\x15KIND_SNAPSHOT_EXPIRED\x10\x04\x12\x18\n" +
 	"\x14KIND_UNAUTHENTICATED\x10\x05\x12\x12\n" +
-	"\x0eKIND_FORBIDDEN\x10\x06\"5\n" +
+	"\x0eKIND_FORBIDDEN\x10\x06\"I\n" +
 	"\aCluster\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\tR\x04file\x12\x16\n" +
-	"\x06layout\x18\x02 \x01(\tR\x06layout*\xc4\x02\n" +
+	"\x06layout\x18\x02 \x01(\tR\x06layout\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name*\xc4\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17REASON_CONDITION_FAILED\x10\x01\x12\x1d\n" +

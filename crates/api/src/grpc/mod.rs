@@ -137,7 +137,8 @@ impl Ledgerline for Api {
     async fn describe(&self, _: tonic::Request<pb::Empty>) -> Served<pb::Cluster> {
         let topology = self.topology();
         let (file, layout) = (topology.file().for_clients().to_toml(), topology.layout().to_json());
-        Ok(tonic::Response::new(pb::Cluster { file: file.into(), layout: layout.into() }))
+        let name = topology.cluster_name().into();
+        Ok(tonic::Response::new(pb::Cluster { file: file.into(), layout: layout.into(), name }))
     }
 }
 
