@@ -301,6 +301,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [paused-gateway-lapses-a-cart-early](paused-gateway-lapses-a-cart-early.md): A paused gateway lapsed a cart early
 - [paused-replica-breaks-a-pin](paused-replica-breaks-a-pin.md): A paused replica broke a pin
 - [pin-fails-on-an-empty-small-disk](pin-fails-on-an-empty-small-disk.md): A pin failed on an empty small disk
+- [power-cut-in-a-rekey-defeats-the-vouch](power-cut-in-a-rekey-defeats-the-vouch.md): A power cut during a `rekey` defeated the vouch
 - [prune-deletes-last-good-backup](prune-deletes-last-good-backup.md): Pruning deleted the last good backup
 - [prune-trusts-the-archivers-clock](prune-trusts-the-archivers-clock.md): Pruning trusted the archiver's clock
 - [put-back-place-pays-twice](put-back-place-pays-twice.md): A restore paid twice after an archive's place went back

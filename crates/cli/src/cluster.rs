@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, fs::File, io, io::Write, sync::Arc, sync::OnceLock, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use ledgerline_client::{Client, Credentials};
+use ledgerline_client::{Client, Credentials, Error};
 use ledgerline_model::access::ROOT_APP;
 use ledgerline_model::{Membership, NodeId, Topology, cluster::ClusterFile, status::NodeStatus};
 use ledgerline_security::Keys;
@@ -179,4 +179,16 @@ pub async fn survey(client: &Client) -> Vec<Result<NodeStatus>> {
         status.context("another node listens there; is this the right cluster file?")
     };
     topology.nodes().zip(client.survey().await).map(check).collect()
+}
+
+/// The nodes of a [`survey`] that are up, and do not take the caller's token.
+pub fn refusing(topology: &Topology, answers: &[Result<NodeStatus>]) -> Vec<NodeId> {
+    let refuses = |(_, answer): &(NodeId, &Result<_>)| {
+        answer
+            .as_ref()
+            .err()
+            .and_then(|it| it.downcast_ref())
+            .is_some_and(Error::is_about_the_token)
+    };
+    topology.nodes().zip(answers).filter(refuses).map(|it| it.0).collect()
 }

@@ -11,12 +11,12 @@ mod restart;
 use std::{io::Write, process::ExitCode, time::Duration};
 
 use anyhow::{Result, bail};
-use ledgerline_client::{Client, Error};
+use ledgerline_client::Client;
 use ledgerline_model::overview::{ClusterStatus, GroupStatus, SOME_GROUP_WAITS, SOME_LOSS_STANDS};
 use ledgerline_model::status::{LOCKS_CLEAR_WITHIN, ReplicaStatus, Standing};
-use ledgerline_model::{Group, NodeId, Rejection, Topology};
+use ledgerline_model::{Group, NodeId, Topology};
 
-use crate::cluster::{ClusterArg, survey};
+use crate::cluster::{ClusterArg, refusing, survey};
 use crate::table::table;
 use crate::vouch::rebooted::Members;
 
@@ -83,14 +83,7 @@ impl Survey {
             let (first, why) = (&topology.file().nodes[0], answers.remove(0).unwrap_err());
             bail!("no node answered. {} at {}: {why:#}", first.name, first.api);
         }
-        let refuses = |(_, answer): &(NodeId, &Result<_>)| {
-            let error = answer.as_ref().err().and_then(|it| it.downcast_ref());
-            matches!(
-                error,
-                Some(Error::Rejected(Rejection::Unauthenticated | Rejection::Forbidden(_)))
-            )
-        };
-        let refusing = topology.nodes().zip(&answers).filter(refuses).map(|it| it.0).collect();
+        let refusing = refusing(topology, &answers);
         let status = ClusterStatus::new(topology, answers.into_iter().map(Result::ok).collect());
         Ok(Self { status, refusing })
     }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use http::{HeaderMap, Method, Request, StatusCode};
 use http_body_util::BodyExt;
-use ledgerline_model::access::{Grant, TokenEntry};
+use ledgerline_model::access::{Grant, TokenEntry, UNVERIFIED};
 use ledgerline_model::layout::Layout;
 use ledgerline_model::overview::{ClusterStatus, Digest, Locks};
 use ledgerline_model::{
@@ -19,6 +19,18 @@ use tower::ServiceExt;
 use crate::dial::{self, Dialler};
 use crate::{Client, Error, Token};
 
+impl Error {
+    /// Whether the node is up, and does not take the caller's token, or cannot check it just now.
+    pub fn is_about_the_token(&self) -> bool {
+        matches!(self, Self::Rejected(Rejection::Unauthenticated | Rejection::Forbidden(_)))
+            || self.is_unverified()
+    }
+
+    fn is_unverified(&self) -> bool {
+        matches!(self, Self::Unavailable(why) if why == UNVERIFIED)
+    }
+}
+
 impl Client {
     /// Every node and group, as the first coordinator to answer finds them.
     pub async fn status(&self) -> Result<ClusterStatus, Error> {
@@ -26,7 +38,8 @@ impl Client {
     }
 
     /// Asks every node for itself, so that the answers depend on no leader and no majority. But a
-    /// store node answers only to the root token: with any other, a coordinator asks for us.
+    /// store node answers only to the root token: with any other, a coordinator asks for us. It also asks
+    /// any coordinator that cannot check our token, as in a change of keys while the catalog is down.
     pub async fn survey(&self) -> Vec<Result<NodeStatus, Error>> {
         let relayed = OnceCell::new();
         let ask = async |node| match self.node(node).status().await {
@@ -37,6 +50,11 @@ impl Client {
                     relayed.get_or_init(|| self.status()).await.as_ref().map_err(Error::clone)?;
                 let status = all.of_node(&self.topology().node(node).name).cloned();
                 status.ok_or_else(|| Error::unavailable("it did not answer the coordinator"))
+            }
+            Err(error) if error.is_unverified() => {
+                let all = relayed.get_or_init(|| self.status()).await.as_ref().ok();
+                let name = &self.topology().node(node).name;
+                all.and_then(|it| it.of_node(name).cloned()).ok_or(error)
             }
             answer => answer,
         };

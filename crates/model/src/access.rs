@@ -9,6 +9,8 @@ use crate::{AppId, Invalid};
 
 /// The root token's application.
 pub const ROOT_APP: &str = "root";
+/// What a coordinator answers, with 503, to a token that it can neither take nor refuse. Operators' calls go by these words.
+pub const UNVERIFIED: &str = "the token cannot be checked while the catalog is out of reach";
 /// In the registry, a token's hash follows this, and the value is its [`Grant`] in JSON.
 pub const REGISTRY_PREFIX: &str = "token/";
 

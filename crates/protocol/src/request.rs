@@ -193,7 +193,7 @@ impl fmt::Display for Unavailable {
             Self::Overloaded => "too many requests are in flight",
             Self::Stalled => "a part of the cluster that this request needs is behind or away",
             Self::DiskFull => "the coordinators' disks are full, so they take no new transactions",
-            Self::Unverified => "the token cannot be checked while the catalog is out of reach",
+            Self::Unverified => ledgerline_model::access::UNVERIFIED,
         })
     }
 }
