@@ -208,6 +208,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [cut-off-replica-breaks-a-pin](cut-off-replica-breaks-a-pin.md): A cut-off replica broke a pin
 - [damage-over-a-seal-passes-for-torn](damage-over-a-seal-passes-for-torn.md): Damage over a frame and its seal passed for a tear
 - [damaged-head-stops-every-archiver](damaged-head-stops-every-archiver.md): A damaged head stopped every archiver
+- [damaged-layout-blocks-every-restore](damaged-layout-blocks-every-restore.md): One damaged layout blocked every restore
 - [damaged-log-revives-a-token](damaged-log-revives-a-token.md): A damaged log revived a token
 - [date-runs-a-millisecond-ahead](date-runs-a-millisecond-ahead.md): A commit was dated in a second that had not begun
 - [dead-shard-holds-up-other-carts](dead-shard-holds-up-other-carts.md): Timers for a dead shard held up all others

@@ -6,6 +6,7 @@
 //! | `head` | how many segments and bases there are at least, which shows if the last ones are missing |
 //! | `log/N` | a [`Segment`] |
 //! | `layouts/VERSION` | a layout that a segment or a base names |
+//! | `layouts/VERSION.copy` | the same bytes, since one layout may serve every base. Early archives lack it. |
 //! | `layouts/identity` | a copy of `identity`, without which no other file can be checked. Early archives lack it. |
 //! | `bases/N` | a [`Base`], once all that it needs is there |
 //! | `pruned/N` | nothing. It shows that the bases before N have been pruned. |
@@ -37,6 +38,7 @@ const FORMAT: u32 = 1;
 const IDENTITY: &str = "identity";
 const IDENTITY_COPY: &str = "layouts/identity";
 pub const IDENTITIES: [&str; 2] = [IDENTITY, IDENTITY_COPY];
+const LAYOUT_COPY: &str = ".copy";
 pub const HEAD: &str = "head";
 /// A run is stored in pieces of this size, so that memory does not grow with it.
 pub const PIECE_BYTES: u64 = 8 << 20;
@@ -47,6 +49,8 @@ const SAMPLED_PIECES: usize = 4;
 pub struct Archive<P> {
     pub(crate) place: P,
     pub identity: Identity,
+    /// The layouts of which it reads the copies.
+    spurned_layouts: Vec<Timestamp>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -174,13 +178,13 @@ pub fn base_of_piece(name: &str) -> Option<u64> {
 
 /// Whether an archive could have a file of exactly this name.
 pub fn is_own_name(name: &str) -> bool {
-    layout_version(name).is_some()
+    layout_version(name.strip_suffix(LAYOUT_COPY).unwrap_or(name)).is_some()
         || [HEAD, IDENTITY, IDENTITY_COPY].contains(&name)
         || floor_number(name).is_some()
         || segment_number(name).or(base_number(name)).or(base_of_piece(name)).is_some()
 }
 
-fn layout_version(name: &str) -> Option<Timestamp> {
+pub(crate) fn layout_version(name: &str) -> Option<Timestamp> {
     name.strip_prefix("layouts/")?.parse().ok().filter(|&it| layout_name(it) == name)
 }
 
@@ -280,7 +284,7 @@ impl StoredRun {
 }
 
 impl<P: Place> Archive<P> {
-    /// It does not read a copy of the identity that is among `without`.
+    /// It does not read a layout or a copy of the identity that is among `without`.
     pub async fn open(place: P, without: &[String]) -> Result<Self> {
         let mut names = IDENTITIES.into_iter().filter(|name| !without.iter().any(|it| it == name));
         let name = names.next().context("one copy of the identity is needed")?;
@@ -299,7 +303,8 @@ impl<P: Place> Archive<P> {
             }
             _ => content?,
         };
-        Ok(Self { place, identity: Identity::decode(&content)? })
+        let spurned_layouts = without.iter().filter_map(|it| layout_version(it)).collect();
+        Ok(Self { place, identity: Identity::decode(&content)?, spurned_layouts })
     }
 
     /// Opens the cluster's archive, or makes one with this identity if the place has none.
@@ -531,20 +536,48 @@ impl<P: Place> Archive<P> {
     }
 
     pub(crate) async fn layout(&self, version: Timestamp) -> Result<Layout> {
-        let layout = Layout::from_json(&self.content(&layout_name(version)).await?)?;
+        let name = layout_name(version);
+        let content = if self.spurned_layouts.contains(&version) {
+            let copy = self.layout_copy(version).await?;
+            copy.with_context(|| format!("{name}{LAYOUT_COPY} is missing"))?
+        } else {
+            match self.content(&name).await {
+                Err(error) if matches!(self.layout_copy(version).await, Ok(Some(_))) => {
+                    bail!(
+                        "{error:#}. {name}{LAYOUT_COPY} is intact, so a restore can do `--without` it"
+                    )
+                }
+                content => content?,
+            }
+        };
+        let layout = Layout::from_json(&content)?;
         check_version(&layout).map(|()| layout)
+    }
+
+    pub(crate) async fn layout_copy(&self, version: Timestamp) -> Result<Option<Bytes>> {
+        let name = layout_name(version);
+        let copy = format!("{name}{LAYOUT_COPY}");
+        let file = self.place.get(&copy).await.with_context(|| format!("reading {copy}"))?;
+        let content = file.map(|it| unseal(self.identity.id, &name, it)).transpose();
+        content.map_err(|_| anyhow!("{copy} is damaged, or from another archive"))
     }
 
     /// Their versions, in order.
     pub(crate) async fn layouts_after(&self, version: Timestamp) -> Result<Vec<Timestamp>> {
         let all = self.numbers_in("layouts", |it| Some(layout_version(it)?.0)).await?;
-        Ok(all.into_iter().map(Timestamp).filter(|&it| it > version).collect())
+        let all = all.into_iter().map(Timestamp).chain(self.spurned_layouts.iter().copied());
+        Ok(BTreeSet::from_iter(all).into_iter().filter(|&it| it > version).collect())
     }
 
     pub(crate) async fn put_layout(&self, layout: &Layout) -> Result<()> {
         check_version(layout)?;
         self.check_place().await?;
-        self.put(&layout_name(layout.version), layout.to_json().into()).await
+        let name = layout_name(layout.version);
+        let file = seal(self.identity.id, &name, layout.to_json().into());
+        for name in [name.clone(), name + LAYOUT_COPY] {
+            self.place.put(&name, file.clone()).await.with_context(|| format!("writing {name}"))?;
+        }
+        Ok(())
     }
 
     pub(crate) async fn put(&self, name: &str, content: Vec<u8>) -> Result<()> {

@@ -67,6 +67,7 @@ impl<P: Place> Archive<P> {
         }
         for version in layouts {
             self.layout(version).await?;
+            self.layout_copy(version).await?;
         }
         let why = last_limit.map_or("the log reaches no base".into(), |it| it.to_string());
         ensure!(!reaches.is_empty(), "nothing can be restored: {why}");

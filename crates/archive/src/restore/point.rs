@@ -7,7 +7,8 @@ use ledgerline_model::{Timestamp, Topology, layout::Layout};
 
 use crate::audit::{Layouts, merged};
 use crate::files::{
-    Archive, Base, HEAD, IDENTITIES, Segment, Summary, base_number, segment_name, segment_number,
+    Archive, Base, HEAD, IDENTITIES, Segment, Summary, base_number, layout_version, segment_name,
+    segment_number,
 };
 use crate::{Place, dates};
 
@@ -62,7 +63,10 @@ impl Point {
             match (segment_number(name), base_number(name)) {
                 (Some(number), _) => end = end.min(number),
                 (_, Some(number)) => numbers.retain(|&it| it != number),
-                _ => bail!("`{name}` is not `head`, `identity` or a file in `log` or `bases`"),
+                _ if layout_version(name).is_some() => {}
+                _ => bail!(
+                    "`{name}` is not `head`, `identity`, a layout or a file in `log` or `bases`"
+                ),
             }
         }
         // From the newest back, so that no damage to older files can stand in the way.

@@ -46,8 +46,8 @@ pub struct Args {
     /// adds a line to it [default: a cluster on this machine, for `dev --dir DIR`]
     #[arg(long, value_name = "FILE")]
     into: Option<PathBuf>,
-    /// Do without a damaged base, as in bases/000003, without `head` or `identity`, or without the log from
-    /// a damaged file on
+    /// Do without a damaged base, as in bases/000003, without `head`, `identity` or a layout, or without the
+    /// log from a damaged file on
     #[arg(long, value_name = "FILE")]
     without: Vec<String>,
 }

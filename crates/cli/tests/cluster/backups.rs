@@ -311,6 +311,34 @@ async fn a_restore_can_do_without_a_broken_identity_and_a_backup_mends_it() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_can_do_without_a_broken_layout_and_its_copy_mends_it() {
+    let (cluster, dir) = (Cluster::small().await, tempfile::tempdir().unwrap());
+    let place = dir.path().join("archive");
+    cluster.commit(vec![seats().put("A", "1", "sold").into()]).await;
+    back_up(&cluster, &place);
+    drop(cluster);
+    let name = format!("layouts/{}", ledgerline_model::Timestamp::default());
+    let (file, copy) = (place.join(&name), place.join(format!("{name}.copy")));
+    let restore = |to: &str, options: &str| {
+        let words = format!("restore --from {{}} --dir {{}}{options}");
+        outcome(&mut ledgerline(&words, &[&place, &dir.path().join(to)]))
+    };
+    for (to, content) in [("first", Some("damaged")), ("second", None)] {
+        content.map_or_else(|| fs::remove_file(&file), |it| fs::write(&file, it)).unwrap();
+        assert!(restore(to, "").unwrap_err().contains(&name));
+        restore(to, &format!(" --without {name}")).unwrap();
+    }
+    let cluster = Cluster::in_directory(&dir.path().join("second")).await;
+    assert_eq!(text(&cluster.get(seats().get("A", "1")).await), Some("sold"));
+
+    let verify = || outcome(&mut ledgerline("archive verify {}", &[&place]));
+    fs::copy(&copy, &file).unwrap();
+    verify().unwrap();
+    fs::write(&copy, "damaged").unwrap();
+    assert!(verify().unwrap_err().contains(".copy is damaged"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_node_refuses_the_directory_from_another_restore_into_the_same_file() {
     let (cluster, dir) = (Cluster::small().await, tempfile::tempdir().unwrap());
     let [place, first, second] = ["archive", "first", "second"].map(|it| dir.path().join(it));
