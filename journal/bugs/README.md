@@ -192,6 +192,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [catalogs-vouch-is-forgotten](catalogs-vouch-is-forgotten.md): A vouch for the catalog was forgotten
 - [chart-runs-removed-hosts](chart-runs-removed-hosts.md): The chart ran removed hosts
 - [checks-make-an-undone-line-too-long](checks-make-an-undone-line-too-long.md): Checks made an undone line too long
+- [checks-wait-behind-a-stuck-writer](checks-wait-behind-a-stuck-writer.md): Checks waited behind a writer that could not move
 - [client-keeps-a-wrong-clock](client-keeps-a-wrong-clock.md): Clients kept a clock that had been wrong
 - [clients-late-copy-drops-a-pin](clients-late-copy-drops-a-pin.md): A client's late copy of a release dropped a new pin
 - [clients-misread-an-authority-with-a-mark](clients-misread-an-authority-with-a-mark.md): Clients misread a `ca.crt` with a byte-order mark

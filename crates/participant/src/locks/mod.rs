@@ -73,10 +73,35 @@ impl Changer {
 
 type CheckedRange = (Key, Ticket, Option<Key>);
 
+/// How many branches check a key, and how many of those may be parked.
+#[derive(Clone, Copy, Default)]
+struct Checkers {
+    all: u32,
+    /// Those that arrived after `parked_through`.
+    later: u32,
+    parked_through: Ticket,
+}
+
+impl Checkers {
+    /// A new parking is later than every branch that there is.
+    fn as_of(self, parked_through: Ticket) -> Self {
+        let later = if parked_through == self.parked_through { self.later } else { 0 };
+        Self { later, parked_through, ..self }
+    }
+
+    fn count(&mut self, owner: Owner, change: i32, parked_through: Option<Ticket>) {
+        *self = self.as_of(parked_through.unwrap_or(Ticket::MAX));
+        self.all = self.all.checked_add_signed(change).expect("it was counted");
+        if owner.ticket > self.parked_through {
+            self.later = self.later.saturating_add_signed(change);
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Locks {
     changers: KeyMap<Changer>,
-    checkers: KeyMap<u32>,
+    checkers: KeyMap<Checkers>,
     /// The starts of the checked ranges, with their owners' tickets and their ends.
     ranges: BTreeSet<CheckedRange>,
     /// A branch up to this one that still holds keys is parked, or else is about to end.
@@ -148,15 +173,25 @@ impl Locks {
 
     /// Whether some branch needs the key to stay as it is. `asker`'s own ranges do not count.
     pub fn is_checked(&self, key: &Key, asker: Owner) -> bool {
-        self.checkers.get(key).is_some()
-            || self
-                .ranges_up_to(key)
-                .any(|(_, ticket, end)| *ticket != asker.ticket && is_before(key, end.as_deref()))
+        self.checkers.get(key).is_some() || self.scanners_of(key).any(|it| it != asker.ticket)
     }
 
-    /// The lane in which a branch waits. If only a parked addition is in its way, it must hold up nobody.
+    fn has_a_parked_checker(&self, key: &Key, through: Ticket) -> bool {
+        self.checkers.get(key).is_some_and(|it| it.all > it.as_of(through).later)
+            || self.scanners_of(key).any(|it| it <= through)
+    }
+
+    /// The branches whose ranges have the key.
+    fn scanners_of(&self, key: &Key) -> impl Iterator<Item = Ticket> {
+        self.ranges_up_to(key).filter(|(_, _, end)| is_before(key, end.as_deref())).map(|it| it.1)
+    }
+
+    /// The lane in which a branch waits. If a parked check, or only a parked addition, is in its way, it must hold up nobody.
     pub fn lane_for(&self, Obstacle { key, mode }: &Obstacle, ticket: Ticket) -> LockMode {
         let Some(through) = self.parked_through else { return *mode };
+        if self.has_a_parked_checker(key, through) && !self.queues.is_reserved(key, ticket) {
+            return LockMode::Confirm;
+        }
         let Some(Changer::Adders(escrow)) = self.changer(key) else { return *mode };
         let [is_any_parked, are_all_parked] =
             escrow.oldest_and_newest().map(|it| it.ticket <= through);
@@ -176,7 +211,10 @@ impl Locks {
     pub fn claim(&mut self, owner: Owner, key: &[u8], claim: Claim, counter: Counter) {
         work::charge(LOCK_WORK);
         match claim {
-            Claim::Check => *self.checkers.get_or_insert_with(key, || 0) += 1,
+            Claim::Check => {
+                let checkers = self.checkers.get_or_insert_with(key, Checkers::default);
+                checkers.count(owner, 1, self.parked_through);
+            }
             Claim::CheckFrom(end) => {
                 self.ranges.insert((Key::from_bytes(key), owner.ticket, end.map(Key::from_bytes)));
             }
@@ -226,8 +264,8 @@ impl Locks {
         match claim {
             Claim::CheckFrom(end) => return self.remove_range(owner, key, end, urgency),
             Claim::Check => self.checkers.update(key, |checkers| {
-                *checkers -= 1;
-                *checkers > 0
+                checkers.count(owner, -1, self.parked_through);
+                checkers.all > 0
             }),
             Claim::Write => self.changers.update(key, |changer| {
                 assert!(matches!(changer, Changer::Writer(writer) if *writer == owner));
@@ -314,6 +352,22 @@ mod tests {
         assert_eq!(locks.queues.next_to_try(), None);
         locks.queues.wake_deferred();
         assert_eq!(locks.queues.next_to_try(), Some(2));
+    }
+
+    #[test]
+    fn a_writer_lacks_priority_only_while_a_checker_from_before_the_parking_is_left() {
+        let (mut locks, key) = (Locks::default(), Key::new("block", "a"));
+        let obstacle = Obstacle { key: key.clone(), mode: LockMode::Exclusive };
+        locks.claim(owner(1), &key, Claim::Check, Counter::default());
+        assert_eq!(locks.lane_for(&obstacle, 9), LockMode::Exclusive);
+        for parked in 1..=2 {
+            locks.parked_through = Some(parked);
+            assert_eq!(locks.lane_for(&obstacle, 9), LockMode::Confirm);
+            locks.claim(owner(parked + 1), &key, Claim::Check, Counter::default());
+            assert_eq!(locks.lane_for(&obstacle, 9), LockMode::Confirm);
+            locks.release(owner(parked), &key, Claim::Check);
+            assert_eq!(locks.lane_for(&obstacle, 9), LockMode::Exclusive);
+        }
     }
 
     #[test]

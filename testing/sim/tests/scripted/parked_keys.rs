@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_history::Ask;
 use ledgerline_model::{
-    Basis, Outcome, Query, Read, ReadRequest, Scan, StoreKind, Transaction, kv,
+    Basis, Condition, Outcome, Query, Read, ReadRequest, Scan, StoreKind, Transaction, kv,
 };
 use ledgerline_protocol::Response;
 use ledgerline_sim::{clients::ops, ms};
@@ -134,4 +134,30 @@ fn nobody_passes_a_debit_that_does_not_depend_on_the_parked_addition() -> Result
     script.run_for(ms(100));
     ensure!(is_committed(script.response(large)));
     script.finish()
+}
+
+#[test]
+fn a_check_passes_those_that_wait_to_change_a_key_that_a_parked_sale_checks() -> Result<()> {
+    let check = || ops::kv("block", "B1", kv::Change::Check, Some(Condition::Absent));
+    for is_scanned in [false, true] {
+        let mut script = Script::with_two_decision_groups();
+        let basis = is_scanned.then(|| script.look_at_row("B")).transpose()?;
+        let ops = [ops::take("block", "C1", "ann")].into_iter().chain((!is_scanned).then(check));
+        let sale = Transaction { id: script.id_led_by(C2), ops: ops.collect(), basis };
+        let sale = script.history.add(sale);
+        script.leave_in_doubt(sale)?;
+        for change in [ops::put("block", "B1", "closed"), ops::add("block", "B1", 1, None, None)] {
+            let writer = script.led_by(C0, vec![change]);
+            let writer = script.send(C0, writer, ms(5_000));
+            script.run_for(ms(100));
+            for _ in 0..2 {
+                ensure!(script.is_committed_in(C0, check()), "the check waits");
+            }
+            ensure!(script.response(writer).is_none(), "the writer does not wait");
+            script.run_for(ms(5_000));
+            script.change_the_leader_of_seats()?;
+        }
+        script.finish()?;
+    }
+    Ok(())
 }
