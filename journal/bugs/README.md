@@ -326,6 +326,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [replay-sells-a-seat-twice-in-silence](replay-sells-a-seat-twice-in-silence.md): A replay sold a seat twice in silence
 - [restart-breaks-a-pin](restart-breaks-a-pin.md): A restart broke a pin
 - [restart-without-a-zone-stops-carts](restart-without-a-zone-stops-carts.md): Carts do not lapse after a long outage without a zone
+- [restarting-archiver-raises-no-alert](restarting-archiver-raises-no-alert.md): An archiver that kept restarting raised no alert
 - [restore-by-date-keeps-later-commits](restore-by-date-keeps-later-commits.md): A restore to a date had later commits
 - [restore-drops-sales-after-a-vouch](restore-drops-sales-after-a-vouch.md): A restore dropped sales after a vouch
 - [restore-forgets-an-unasked-shard](restore-forgets-an-unasked-shard.md): A restore forgot a vouch for an unasked shard

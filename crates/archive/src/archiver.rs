@@ -195,7 +195,7 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
         })
     }
 
-    /// Copies the logs until `task` ends. The next four need that.
+    /// Copies the logs until `task` ends. The methods that wait for the log or a base need that.
     pub async fn copy_logs_during<T>(&self, task: impl Future<Output = T>) -> T {
         let Either::Left((result, _)) = select(pin!(task), pin!(self.copy_logs())).await;
         result
@@ -204,6 +204,21 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
     /// Waits until the archive has every commit that has been acknowledged so far. Returns its resolved timestamp.
     pub async fn catch_up(&self) -> Timestamp {
         self.caught_up().await.resolved
+    }
+
+    /// Catches up, and takes a base if it lacks one. An earlier archiver may have died trying, as this one may. So its
+    /// holds meanwhile stand where any restart puts them again, and the alert's time goes on running.
+    pub async fn resume(&self) {
+        let start = self.tail.borrow().clone().map(|mut it| {
+            it.cursors.iter_mut().for_each(|it| it.1.index = 0);
+            (self.source.now(), it)
+        });
+        self.standstill.replace(start);
+        self.catch_up().await;
+        if self.lacks_a_base().await {
+            self.take_base().await;
+        }
+        self.standstill.take();
     }
 
     /// Tries until it has added a base, and the log up to then. Returns the resolved timestamp.
@@ -227,8 +242,7 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
             }
             (self.report)(Progress::Setback(&error));
             if self.is_continuous && self.lacks_a_base().await {
-                let since =
-                    self.standstill.take().filter(|it| now.abs_diff(it.0) < LONGEST_STANDSTILL);
+                let since = self.standstill.take();
                 self.standstill.replace(since.or_else(|| Some((now, self.tail.borrow().clone()?))));
             }
             self.source.sleep(pause).await;
@@ -431,6 +445,11 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
         let Some(tail) = self.tail.borrow().clone() else {
             return self.begin_chain(None).await.map(|()| true);
         };
+        if let Some(it) = &mut *self.standstill.borrow_mut()
+            && self.source.now().abs_diff(it.0) >= LONGEST_STANDSTILL
+        {
+            *it = (self.source.now(), tail.clone());
+        }
         let held = self.standstill.borrow().as_ref().map_or(&tail, |it| &it.1).cursors.clone();
         let holds = tail.cursors.iter().zip(held);
         let holds = holds.map(|((group, it), (_, held))| (*group, it.index.min(held.index)));

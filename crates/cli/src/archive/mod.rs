@@ -163,10 +163,7 @@ pub async fn keep_archive(
     let archiver = archiver.with_context(|| to.to_string())?;
     let is_prune_due = Notify::new();
     let take_bases = async {
-        archiver.catch_up().await;
-        if archiver.lacks_a_base().await {
-            archiver.take_base().await;
-        }
+        archiver.resume().await;
         ready();
         loop {
             is_prune_due.notify_one();

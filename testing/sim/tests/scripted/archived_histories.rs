@@ -213,6 +213,31 @@ fn an_archiver_that_cannot_take_the_base_that_it_lacks_raises_its_alert() -> Res
 }
 
 #[test]
+fn so_does_one_that_keeps_restarting() -> Result<()> {
+    let (mut script, shelf) = Script::with_a_shelf();
+    let age_after_restarts = |script: &mut Script| {
+        for _ in 0..12 {
+            script.tasks().kill_all();
+            let shelf = shelf.clone();
+            script.tasks().spawn(async move {
+                let archiving = shelf.archive_during(async |it| {
+                    it.resume().await;
+                    std::future::pending::<()>().await
+                });
+                _ = archiving.await;
+            });
+            script.run_for(ms(20_000));
+        }
+        script.trail().1
+    };
+    ORDERS.into_iter().for_each(|node| script.cluster.crash(node));
+    ensure!(age_after_restarts(&mut script) >= 180, "nothing can be restored, and nobody is told");
+    ORDERS.into_iter().for_each(|node| script.cluster.start(node));
+    ensure!(age_after_restarts(&mut script) <= 60 && verify(&shelf)?.len() == 1);
+    Ok(())
+}
+
+#[test]
 fn an_archiver_writes_nothing_while_its_files_are_away_and_then_leaves_no_gap() -> Result<()> {
     let (mut script, shelf) = Script::with_a_shelf();
     script.run_an_archiver(&shelf);
