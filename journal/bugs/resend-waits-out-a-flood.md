@@ -28,6 +28,16 @@ tell that it is a repeat. `resolve` ends the doubt in both cases.
 ## Still open
 
 The outcome should be queryable within five seconds, and only `resolve`, which cancels, is sure to give one. If a decision leader dies before it has logged a commit, the keys are freed, but a lookup says "unknown" for ever, since a resend could still commit.
-No fix has been tried. That an overloaded leader turns away every resend has no test here.
+That an overloaded leader turns away every resend has no test here.
+
+**Why it stays.** A new leader cannot tell an id whose request died with its predecessor from one whose request is still on its way. The only true final answer is then a logged cancellation, which is what `resolve` is. Three ways around that were weighed, and none was built.
+
+| option | why not |
+|---|---|
+| A lookup cancels an id that is over five seconds old | The documents say that a lookup changes nothing. A program that saves an id, looks it up and then commits would lose its sale. |
+| The new leader aborts the ids whose keys the shards ask about | It would pass the test, but misses every commit that reached no shard. A store could cancel other stores' sales, and none of the documented reasons would be true. |
+| Each id is logged before its branches are sent | A second round of syncs for every commit, and it still misses a request that was lost before that. |
+
+A resend without an outcome is new work for the same reason, so a leader that sheds load cannot favour it.
 
 **Expected to fail:** `open::waits::a_lookup_finds_the_outcome_of_a_commit_that_was_interrupted`.

@@ -37,6 +37,10 @@ So the later build was slower in each pair, by 0.3 to 1.2 s. Run 33 had eight ti
 [A time line of the start](../a-start-after-a-power-cut.md) found the two builds equally slow on the same disk, and showed why more data took longer. That is fixed.
 What remains is the reading of the logs, and then [1.5 s of listening](slow-start-skips-the-listening.md). With that fix, [run 33 still failed](../runs/promises-at-version-14.md#the-waits): the nodes started in 2.3 s, but outcomes again took 6.0 s.
 
+**Where those six seconds go.** The first 2.3 are the reading of the logs, in which no node can reach another. The recorder counts them, though the promise does not. The groups then took up to 1.7 s to have leaders, against 0.1 in the time line on a disk in memory.
+The simulator shows a cause for that: where syncs are slow, as on a disk that 162 nodes are reading, [a group's members took their generations one after another](seals-slow-a-recovery.md). That is fixed, but the recorder's run at the peak has not been repeated.
+The listening overlaps the elections. The last two seconds are still not traced: they hold the roll calls, the shards' takeovers and the backlog of every client. The default groups of twelve read about as many logs as eleven groups of five, but each coordinator applies all the busy ones.
+
 **Expected to fail:** `test_recorder[slow-start-at-the-peak]`, in `tests/test_known_issues.py`.
 
 **Checked.** An independent check read the removal of spare files, and found no fault. It killed a leader ten times among 2,125 large commits, with no damage or wrong read, but did not confirm that a file was removed in that run.

@@ -6,6 +6,11 @@
 
 **Cause.** Each cancellation is a request and a record of its own, and [the leader's thread is full](commits-delay-outcomes.md).
 
-**Towards a fix.** Not built: many ids in one request and one record. Some backlog will always be too large.
+**Traced.** All 18,750 take 10.1 s, which is 4.2 µs of a real thread for each, by the meter of work. Of that, 0.8 each go to taking the request on, proposing its record and applying it, and 0.4 to the answer.
+The rest is the table, the entry's bytes, and the leader's own gateway. So a group cancels about 240,000 ids a second. The default four groups of twelve took 4.7 s, in one run with four times as many calls under way:
+only twice as quick, since every coordinator applies every group's records. No real cluster was timed.
+
+**Why it stays.** Each id needs its own lookup, row and answer, or a late copy of its commit could still win. So some backlog is always too large. Many ids in one request and one record would at best halve the cost,
+and every reader of the log, archives included, would have to learn that record. It was not built.
 
 **Expected to fail:** `open::slowness::a_large_backlog_of_ids_is_resolved_in_time`.
