@@ -389,6 +389,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [upgrade-takes-an-old-loss-for-new](upgrade-takes-an-old-loss-for-new.md): An upgrade took an old loss for new
 - [upgraded-cluster-heals-into-one-zone](upgraded-cluster-heals-into-one-zone.md): An upgraded cluster healed into one zone
 - [vouch-overrides-a-later-layout](vouch-overrides-a-later-layout.md): A vouch for a reboot gave up a later layout
+- [wide-groups-pack-loosely](wide-groups-pack-loosely.md): Groups of twelve wrote a fifth more log under load than they had to
 - [witness-of-the-release-passes-for-an-original](witness-of-the-release-passes-for-an-original.md): A copy of the release's witness passed for an original
 - [woken-leader-counts-an-old-word](woken-leader-counts-an-old-word.md): A leader that had slept took an old word for a new one
 - [woken-leader-lifts-a-closing](woken-leader-lifts-a-closing.md): A leader that woke alone lifted its group's closing

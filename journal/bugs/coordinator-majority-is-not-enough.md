@@ -21,6 +21,7 @@ stand-in would do no better, and would need a change of membership.
 size up to twelve, but seldom reach the five bad disks that a mistake would need there. So a unit test checks the count for each size, and
 `twelve::a_sale_outlasts_five_old_or_empty_disks` plays the worst case. The simulator's other `twelve` scripts take five away, and split six from six. Its seeds from
 12,000,000,000,000 have groups of six to twelve. `any_seven_of_twelve_coordinators_go_on_selling` runs on real processes. None of these clusters could be formed before.
+`seven_of_twelve_coordinators_sell_and_resolve_within_five_seconds` holds real processes to the five seconds under load, and `status_says_what_groups_of_five_survive_and_a_restore_widens_them` follows the changelog's steps.
 
 **Cost.** A decision leader sends each entry to eleven followers, not four, and waits for the seventh sync. Every coordinator keeps every outcome: 2.4 times the disk of
 groups of five. A batch of timestamps needs seven answers, not three. Messages and log frames now carry a list of marks as long as the group, in place of five.
@@ -41,4 +42,4 @@ Duplicates multiplied those chains. A stale message is now answered once in a ti
 An independent check killed, paused, wiped or rolled back the largest minority of groups of 12, 8 and 6 on real processes, sixteen times each, under sales. With twelve, outcomes took 1.3 s at most.
 None of 7,391 seats was lost or sold twice.
 
-**Measured.** With this default, one machine [carried 66,000–72,000 of the peak's 81,000 a second](../runs/second-fixes-after-372662da.md#what-they-cost), with clean audits.
+**Measured.** With this default, one machine [carried 66,000–72,000 of the peak's 81,000 a second](../runs/second-fixes-after-372662da.md#what-they-cost), with clean audits. [It now carries 80,500](../runs/twelve-on-one-machine.md).

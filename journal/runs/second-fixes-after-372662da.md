@@ -33,7 +33,7 @@ With `--coordinator-replicas 5 --accounts 3000000 --time-scale 0.25`:
 | Seconds that the cores waited for the host | 4, 30, 85 | 3, 68, 1 |
 
 So seals and pledges together add about half to the median and to the syncs, and nothing to the CPU. They were not measured apart.
-The lost rate probably comes from the groups of twelve, which raise the logs' writes from 392 to 731 MB/s on the one disk. That is not shown, since groups of five ran only the shortened peak.
+The lost rate probably comes from the groups of twelve, which raise the logs' writes from 392 to 731 MB/s on the one disk. That is not shown, since groups of five ran only the shortened peak. It was [traced later](twelve-on-one-machine.md).
 
 ## Weak evidence
 
