@@ -43,4 +43,13 @@ Twelve machines were not tried.
 
 ## Without five of the twelve
 
-`cargo xtask chaos --shape medium --minorities` found no fault. On a crowded machine, 17 of its 18 recoveries took 0.3 to 2.7 s, and one took 4.6. The slowest sync of that run took 5.8 s.
+`cargo xtask chaos --shape medium --minorities` ran three times, on a machine whose cores and disk other work was filling. No answer was wrong.
+
+| build | slowest of 37 recoveries, s | verdict |
+|---|--:|---|
+| Release, before these fixes. A kill's own time did not count yet | 4.6 | Passed |
+| Debug, `6e640aac`, with a load average of several hundred | 17.5, and then 7.7 | **Failed** |
+| The same, with about a hundred | 3.0 | Passed |
+
+In the failure, every group had its leader 2.1 s after the fault, at the first election. But the shared disk stalled: single syncs took up to 5.8 s, and each of three logs that we looked at spent 17 or 18 of the next 19 s in its syncs.
+With seven of twelve every commit waits for the slowest of them. So the test needs the disk to itself.
