@@ -34,3 +34,9 @@ To write frames twice on quicker disks was not tried, since one sync that lies w
 **The limit.** After a power cut a sale still waits for about twenty syncs in a row, so the five seconds end near syncs of 240 ms (calculated). That is now part of [very-slow-syncs-elect-nobody](very-slow-syncs-elect-nobody.md).
 
 **Tests.** The simulator's `slow_syncs`, and [the script](../../testing/defects/seals-slow-a-recovery.py). The planted bug is `leads-before-its-vote-is-sealed`.
+
+**With [tallies](../tallies.md),** 2 of the 18 recoveries with syncs of 150 ms took 5.0 and 5.5 s. Another member had rejoined sooner than the preferred leader and stood first, which cost a second election or a hand-back. That one's head start now grows by two writes.
+A third then took 5.2 s, because a shard's fence was dropped during the roll call, and its repeat missed the first entry. After a reboot, fences now wait for the roll call.
+
+A draft kept them in every roll call, which shifted each script's schedule from its start. Two tests that have no reboot then failed, and **neither was traced**: in `floods::overloaded_groups_of_twelve_hold_no_key_for_long` a key was held for 2.8 s,
+and in `open::full_disks::a_shard_that_fills_a_second_time_takes_deletes_again` no delete was taken the second time. So both probably fail on some other seeds.

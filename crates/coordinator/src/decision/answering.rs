@@ -17,6 +17,11 @@ impl DecisionReplica {
 
     pub(super) fn answer_questions(&mut self, shared: &mut Shared) {
         let slice = shared.budget.slice();
+        // After a reboot they are kept, so that the shards' fences go into the first entry after the roll call.
+        let has_rebooted = !self.replica.is_in_use() && self.state.newest.0 > 0;
+        if has_rebooted && self.is_held_up(shared.clock.now) {
+            return;
+        }
         while shared.budget.allows(slice)
             && let Some((from, question)) = self.questions.pop()
         {

@@ -12,7 +12,9 @@
 //! majority has lost the leader too. And a node's turns are bounded, so a leader that is merely busy
 //! still sends its heartbeats. `journal/quick-failover.md` has the measurements.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
+
+use crate::basics::TICK;
 
 /// An idle leader speaks this often.
 pub const HEARTBEAT_TICKS: usize = 2;
@@ -42,6 +44,9 @@ const PATIENT_TICKS: Range<usize> = 22..34;
 const MOST_EXTENSIONS: usize = 3;
 /// After a power cut the preferred leader has this much of a start.
 const HEAD_START_TICKS: usize = 8;
+/// It may also finish rejoining this many writes after the others. To pass it over costs an election or a hand-back.
+const LAG_WRITES: u32 = 2;
+const LONGEST_LAG: Duration = Duration::from_millis(600);
 
 /// Whether a follower whose pre-vote was answered this late would do better than its late leader: it would
 /// be timely, or else twice as quick.
@@ -115,14 +120,15 @@ impl ElectionTimer {
         self.ticks_left = STAGGER_TICKS * (1 + rank);
     }
 
-    /// The whole group has probably just started. The preferred leader has `rank` 0.
-    pub fn expect_no_leader(&mut self, term: u64, rank: usize) {
+    /// The whole group has probably just started. The preferred leader has `rank` 0. A `write` to the log takes that long.
+    pub fn expect_no_leader(&mut self, term: u64, rank: usize, write: Duration) {
         self.term = term;
+        let lag_ticks = (LAG_WRITES * write).min(LONGEST_LAG).div_duration_f32(TICK) as usize;
         self.ticks_left = match rank {
             0 => 1,
             // A new group's replicas are told one after another that they are new.
             _ if term == 0 => self.rng.usize(PATIENT_TICKS),
-            _ => HEAD_START_TICKS + STAGGER_TICKS * rank,
+            _ => HEAD_START_TICKS + lag_ticks + STAGGER_TICKS * rank,
         };
     }
 

@@ -162,7 +162,7 @@ impl Replica {
     /// together with the others. It stands early, and the preferred leader first.
     pub(super) fn expect_no_leader(&mut self) {
         if self.leader().is_none() {
-            self.leadership.timer.expect_no_leader(self.raft.term(), self.me.0);
+            self.leadership.timer.expect_no_leader(self.raft.term(), self.me.0, self.last_write());
         }
     }
 

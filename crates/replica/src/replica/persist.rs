@@ -208,6 +208,11 @@ impl Replica {
             && self.persistence.last_batch_bytes > PAGE_BYTES as u64
     }
 
+    /// How long it took.
+    pub(super) fn last_write(&self) -> Duration {
+        self.persistence.last_write
+    }
+
     pub(super) fn since_last_write(&self) -> Duration {
         self.now - self.persistence.write_ended
     }
