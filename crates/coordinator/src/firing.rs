@@ -174,7 +174,7 @@ impl Firing {
         work::charge(cost::STEP + 2 * offer.timer.len() as u64);
         let topology = &shared.topology;
         let store = &topology.stores()[topology.find_group(shard)?.store()?];
-        let (timer, setter) = Timer::decode(&offer.timer, topology)?;
+        let (timer, setter, delay) = Timer::decode(&offer.timer, topology)?;
         if store.shard_of(&timer.partition) != shard {
             return None;
         }
@@ -184,7 +184,6 @@ impl Firing {
             self.clearing.1 += bytes_of(offer);
             return None;
         }
-        let delay = Duration::from_millis(timer.after_ms);
         let (ops, tried) = (shared.reached_after_ms(delay)? >= timer.due().0).then(|| {
             let ops = timer.firing(&store.name, seal);
             let preamble = (ops.len() - timer.ops.len()) as u16;

@@ -62,6 +62,8 @@ pub enum TimerChange {
     /// Puts the application after the stored timer that this transaction sets, where the seal covers it too.
     /// It is that of the token which sent it, if that can be revoked.
     SetBy(Seal, AppId),
+    /// Likewise, and after that, for the `after_ms` that a lengthened timer was sent with.
+    Asked(Seal, u64),
 }
 
 impl Action {

@@ -64,6 +64,7 @@ impl Operation for Op {
             | Change::Release(_)
             | Change::Lengthened(_)
             | Change::SetBy(..)
+            | Change::Asked(..)
             | Change::Register(..) => form::name(limits, "partition", &self.partition),
         }
     }
@@ -91,6 +92,7 @@ impl Operation for Op {
             Change::Redeem(seal) => content.add("timer.redeem").bytes(&seal.0),
             Change::Release(seal) => content.add("timer.release").bytes(&seal.0),
             Change::Lengthened(by_ms) => content.add("timer.lengthened").add(&(*by_ms as i64)),
+            Change::Asked(seal, ms) => content.add("timer.asked").bytes(&seal.0).add(&(*ms as i64)),
             Change::SetBy(seal, app) => {
                 content.add("timer.set_by").bytes(&seal.0).add(&(app.0 as i64))
             }
@@ -116,6 +118,7 @@ impl Operation for Op {
             | Change::Release(_)
             | Change::Lengthened(_)
             | Change::SetBy(..)
+            | Change::Asked(..)
             | Change::Register(..) => Risk::None,
         }
     }

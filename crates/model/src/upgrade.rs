@@ -78,6 +78,8 @@ impl ClusterVersion {
     pub const KEPT_WITNESSES: Self = Self(17);
     /// A decision group that goes on from a loss tells the shards that are ahead of it.
     pub const SHORTER_FEEDS: Self = Self(17);
+    /// A lengthened timer keeps the delay that was [asked for](crate::timer::Change::Asked).
+    pub const ASKED_DELAYS: Self = Self(17);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
     pub const NEWEST: Self = Self(17);

@@ -52,7 +52,8 @@ fn try_ops(given: Vec<pb::Op>) -> Result<Vec<Op>, Invalid> {
 impl From<Op> for pb::Op {
     fn from(Op { store, action }: Op) -> Self {
         use timer::Change::{
-            Cancel, Fail, Fire, Forget, Lengthened, Pledge, Redeem, Register, Release, Set, SetBy,
+            Asked, Cancel, Fail, Fire, Forget, Lengthened, Pledge, Redeem, Register, Release, Set,
+            SetBy,
         };
         let action = match action {
             Action::Kv(op) => op::Action::Kv(op.into()),
@@ -64,7 +65,7 @@ impl From<Op> for pb::Op {
                 }
                 Cancel | Fire(_) => op::Action::TimerCancel(pb::Get { partition, key }),
                 Fail(..) | Forget(_) | Pledge(_) | Redeem(_) | Release(_) | Register(..)
-                | Lengthened(_) | SetBy(..) => {
+                | Lengthened(_) | SetBy(..) | Asked(..) => {
                     return Self { store, action: None };
                 }
             },

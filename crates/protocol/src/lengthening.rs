@@ -3,12 +3,16 @@
 
 use std::collections::BTreeMap;
 
+use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::timer::{self, Change, Event, Seal};
 use ledgerline_model::{Action, GroupId, Topology, TxnId};
 
 use crate::replan::store_of;
 use crate::timing::TIMER_GRACE;
 use crate::{CommitPlan, Step, Timer, codec};
+
+/// After a step of the clocks a timer waits until its delay has elapsed. It may wait so much more, to save a step.
+const UNNOTED_MS: u64 = 1_000;
 
 impl CommitPlan {
     /// Makes its timers count from no earlier than this date.
@@ -26,19 +30,28 @@ fn lengthen(steps: &mut Vec<(GroupId, Step)>, topology: &Topology, id: TxnId, by
     let setters = BTreeMap::from_iter(steps.iter_mut().filter_map(|(_, step)| {
         if let Change::SetBy(seal, app) = *change_in(step)? { Some((seal, app)) } else { None }
     }));
+    let is_noted =
+        by_ms > UNNOTED_MS && topology.layout().versions.active >= ClusterVersion::ASKED_DELAYS;
+    let last_op = steps.iter().map(|it| it.1.op).max().unwrap_or(0);
     for (shard, Step { op, action, .. }) in &mut *steps {
         if let Action::Timer(timer::Op { partition, key, change }) = action
             && let Change::Set { after_ms, ops, seal } = change
         {
+            let asked_ms = is_noted.then_some(*after_ms);
             *after_ms += by_ms;
             let (set_by, partition, key) = ((id, *op), partition.clone(), key.clone());
             let timer =
                 Timer { set_by, partition: &partition, key: &key, after_ms: *after_ms, ops };
             let stored = Timer::with_setter(codec::encode(&timer), setters.get(seal).copied());
+            let stored = Timer::with_asked(stored, asked_ms);
             let new_seal = Seal::of(&store_of(topology, *shard).name, &stored);
             new_seals.insert(seal.0, new_seal);
             *seal = new_seal;
             let note = timer::Op { partition, key, change: Change::Lengthened(by_ms) };
+            notes.extend(asked_ms.map(|ms| {
+                let asked = timer::Op { change: Change::Asked(new_seal, ms), ..note.clone() };
+                (*shard, Step { op: last_op, leg: 0, action: Action::Timer(asked) })
+            }));
             notes.push((*shard, Step { op: *op, leg: 0, action: Action::Timer(note) }));
         }
     }
@@ -88,6 +101,19 @@ mod tests {
         for setter in [None, Some(AppId(8))] {
             let stored = Timer::with_setter(timer.clone(), setter);
             assert_eq!(Timer::decode(&stored, &one_store(StoreKind::Ledger)).unwrap().1, setter);
+        }
+    }
+
+    #[test]
+    fn a_stored_timer_gives_back_its_setter_and_the_delay_that_was_asked_for() {
+        let (set_by, ops) = ((TxnId::from_parts(1_000, 1), 0), Vec::<Op>::new());
+        let timer = codec::encode(&Timer { set_by, partition: "p", key: "k", after_ms: 900, ops });
+        for setter in [None, Some(AppId(0)), Some(AppId(u64::MAX))] {
+            for asked_ms in [None, Some(0), Some(300)] {
+                let stored = Timer::with_asked(Timer::with_setter(timer.clone(), setter), asked_ms);
+                let (_, found, delay) = Timer::decode(&stored, &one_store(StoreKind::Kv)).unwrap();
+                assert_eq!((found, delay.as_millis() as u64), (setter, asked_ms.unwrap_or(900)));
+            }
         }
     }
 

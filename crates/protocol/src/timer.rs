@@ -2,7 +2,7 @@
 //!
 //! [`ledgerline_model::timer`] says what pledges and registrars are for.
 
-use std::{borrow::Cow, collections::BTreeSet};
+use std::{borrow::Cow, collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use ledgerline_model::form::{Checked, length};
@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{TxnKey, check, codec, registrar};
 
-/// A timer is held to the limit as it was sent. A longer `after_ms` and its setter may then take so much more.
-const ADDED_BYTES: usize = 9 + 10;
+/// A timer is held to the limit as it was sent. A longer `after_ms`, its setter and the delay that was asked for may then take so much more.
+const ADDED_BYTES: usize = 9 + 10 + 7;
 
 /// From a shard's leader to a coordinator, who believes none of it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,8 +59,15 @@ impl Timer {
         encoded
     }
 
-    /// With the application that set it, if it names one. `None` unless a client could have set it.
-    pub fn decode(bytes: &[u8], topology: &Topology) -> Option<(Self, Option<AppId>)> {
+    /// The same for any [`Change::Asked`]. It is two numbers, so as not to pass for a setter.
+    pub fn with_asked(mut encoded: Vec<u8>, asked_ms: Option<u64>) -> Vec<u8> {
+        asked_ms.iter().for_each(|ms| codec::encode_into(&(0u64, ms), &mut encoded));
+        encoded
+    }
+
+    /// With the application that set it, if it names one, and the most that it can have been asked to wait.
+    /// `None` unless a client could have set it.
+    pub fn decode(bytes: &[u8], topology: &Topology) -> Option<(Self, Option<AppId>, Duration)> {
         let limits = topology.limits();
         length("ops", bytes.len(), limits.value_bytes + ADDED_BYTES).ok()?;
         let (Timer::<Text, Vec<_>> { set_by, partition, key, after_ms, ops }, rest) =
@@ -76,8 +83,16 @@ impl Timer {
         }));
         let is_sound =
             ops.len() < limits.ops && ops.iter().all(|op| check::op(topology, op).is_ok());
-        let setter = codec::decode(rest).ok();
-        is_sound.then_some((Self { set_by, partition, key, after_ms, ops }, setter))
+        let added: Result<Vec<u64>, _> = codec::decode_each(rest).take(4).collect();
+        let (setter, asked_ms) = match added.ok()?[..] {
+            [] => (None, after_ms),
+            [app] => (Some(AppId(app)), after_ms),
+            [0, asked_ms] => (None, asked_ms),
+            [app, 0, asked_ms] => (Some(AppId(app)), asked_ms),
+            _ => return None,
+        };
+        let delay = Duration::from_millis(asked_ms);
+        is_sound.then_some((Self { set_by, partition, key, after_ms, ops }, setter, delay))
     }
 
     /// The timer's own operations come last. So a shard that lacks a pledge evaluates none of them, and

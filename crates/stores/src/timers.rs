@@ -121,19 +121,28 @@ fn prepare(op: &timer::Op, set_by: (TxnId, u16), draft: &mut Draft) -> Result<()
         Change::Redeem(seal) => require(remove(&pledge(seal), draft)?),
         Change::Release(seal) => remove(&pledge(seal), draft).map(drop),
         Change::Lengthened(_) => Ok(()),
-        Change::SetBy(seal, app) => {
-            let row = draft.get(&key_of(partition, key))?.map(|it| decode::<Row>(&it.value));
-            // The same transaction may have cancelled it.
-            let due = row.filter(|it| it.seal == seal).map(|it| it.state.due);
-            let place = Key::scheduled(due, seal, partition);
-            let Some(Value::Blob(timer)) = draft.get(&place)?.map(|it| it.value) else {
-                return require(false);
-            };
-            let signed = Timer::with_setter(timer.to_vec(), Some(app));
-            draft.write(&place, Some(Value::Blob(signed.into())))
-        }
+        Change::SetBy(seal, app) => extend(op, seal, draft, |it| Timer::with_setter(it, Some(app))),
+        Change::Asked(seal, ms) => extend(op, seal, draft, |it| Timer::with_asked(it, Some(ms))),
         Change::Register(name, event) => register(partition, name, event, draft),
     }
+}
+
+/// Adds to the stored timer that this transaction sets.
+fn extend(
+    timer::Op { partition, key, .. }: &timer::Op,
+    seal: Seal,
+    draft: &mut Draft,
+    add: impl FnOnce(Vec<u8>) -> Vec<u8>,
+) -> Result<(), Stop> {
+    let row = draft.get(&key_of(partition, key))?.map(|it| decode::<Row>(&it.value));
+    // The same transaction may have cancelled it.
+    let due = row.filter(|it| it.seal == seal).map(|it| it.state.due);
+    let place = Key::scheduled(due, seal, partition);
+    let Some(Value::Blob(timer)) = draft.get(&place)?.map(|it| it.value) else {
+        return require(false);
+    };
+    let extended = add(timer.to_vec());
+    draft.write(&place, Some(Value::Blob(extended.into())))
 }
 
 fn register(partition: &str, name: Seal, event: Event, draft: &mut Draft) -> Result<(), Stop> {

@@ -197,3 +197,13 @@ fn a_fast_clock_dates_no_id_and_no_timer_before_the_first_election() -> Result<(
     ensure!(!is_set(&mut script, "cart")?, "it is late");
     script.finish()
 }
+
+#[test]
+fn a_timer_under_a_rightly_dated_id_is_on_time_after_a_step_ahead() -> Result<()> {
+    let mut script = Script::new();
+    script.run_for(ms(1_000));
+    step(&mut script, &[C1, C2], HOUR_MS);
+    script.run_for(ms(8_000));
+    lapses_on_time(&mut script, 0, |_| ())?;
+    script.finish()
+}
