@@ -291,6 +291,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [old-root-token-outlasts-a-rolling-rekey](old-root-token-outlasts-a-rolling-rekey.md): The old root token outlasted a rolling rekey
 - [one-lost-and-the-rest-rebooted](one-lost-and-the-rest-rebooted.md): A power cut that cost one disk needed an operator
 - [one-slow-clock-lapses-a-cart-early](one-slow-clock-lapses-a-cart-early.md): One slow clock made a cart lapse early
+- [others-releases-starve-a-renewal](others-releases-starve-a-renewal.md): Releases of other names made a renewal fail
 - [outage-backdates-new-ids](outage-backdates-new-ids.md): An outage shortened the carts that were set after it
 - [overtaken-pong-hides-a-cut](overtaken-pong-hides-a-cut.md): An overtaken pong hid a cut
 - [page-waits-for-a-key-beyond-its-limit](page-waits-for-a-key-beyond-its-limit.md): A page waits for a key beyond its limit

@@ -71,6 +71,15 @@ impl Pins {
             .ok_or_else(|| Invalid::new("name", "has been pinned by a later call").into())
     }
 
+    /// Renews a pin that is held, but never shortens it. That undoes no order, however much later it was.
+    fn prolong(&mut self, order: PinOrder, present: Present) -> Option<Timestamp> {
+        let (held, until_s) = self.0.get_mut(&(order.app, order.name))?;
+        (order.ttl_s > 0 && order.snapshot.is_none_or(|it| it == *held)).then(|| {
+            *until_s = (present.start_s + u64::from(order.ttl_s)).max(*until_s);
+            *held
+        })
+    }
+
     fn obey(
         &mut self,
         order: PinOrder,
@@ -143,8 +152,11 @@ impl Pinning {
                     Err(Invalid::new("began", "has not been issued yet").into())
                 }
                 Some((this, _)) if precedents.is_too_old(this) => {
-                    self.proposed.push((ticket, TOO_LATE));
-                    continue;
+                    let Some(held) = pins.prolong(order, present) else {
+                        self.proposed.push((ticket, TOO_LATE));
+                        continue;
+                    };
+                    Ok(held)
                 }
                 Some((this, Some(later))) if later.at > this.at => {
                     pins.pass_over(order, this, later)

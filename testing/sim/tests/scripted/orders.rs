@@ -327,3 +327,25 @@ fn a_cancellation_stands_while_orders_are_delayed_and_repeated_and_leaders_crash
     ensure!(cancelled >= 10, LOST_TRACK);
     Ok(())
 }
+
+#[test]
+fn a_copy_from_before_a_thousand_other_names_renews_its_pin_and_revives_none() -> Result<()> {
+    for is_released in [false, true] {
+        let mut script = Script::new();
+        let began = pin(&mut script, 3_600)?;
+        if is_released {
+            pin(&mut script, 0)?;
+        }
+        let Request::Pin(order) = pinning(3_600) else { bail!(LOST_TRACK) };
+        for number in 0..1_100 {
+            let other = PinOrder { name: number.to_string(), ttl_s: 0, ..*order.clone() };
+            ask(&mut script, C1, Request::Pin(other.into()), 5_000);
+        }
+        match ask(&mut script, C1, Request::PinBegun(order, began), 5_000) {
+            Some(Response::Read(it)) if !is_released && it.snapshot == began => {}
+            Some(Response::Unavailable(_)) if is_released => {}
+            other => bail!("{other:?}"),
+        }
+    }
+    Ok(())
+}
