@@ -11,4 +11,4 @@ And with exactly half of the clocks wrong, it [refused a true date](dates-are-bo
 
 **Not changed.** The checker was [thought](../bugs/majority-of-wrong-clocks.md) not to count a resumed machine's clock as wrong. `steps::the_checker_counts_the_clock_of_a_resumed_machine_as_wrong` stages those clocks, and it does.
 
-Nobody else has reviewed it yet.
+An independent check, by reading, accepted the checker's change, and did not look at the scripts'. It noted that a majority's step still excuses a firing, so only `scripted/steps.rs` would catch a broken stopwatch.

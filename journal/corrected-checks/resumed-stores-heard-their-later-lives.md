@@ -9,4 +9,4 @@ They rightly concluded that they had lost data. The simulator objected, since it
 
 **Is it as strict?** Its demands are the same, and the resumed nodes have one hint fewer.
 
-Nobody else has reviewed it yet.
+An independent check, by reading, accepted it. It noted that the pause also applies to the test before, and that neither now has a heartbeat from a later life.
