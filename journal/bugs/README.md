@@ -393,5 +393,6 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [vouch-overrides-a-later-layout](vouch-overrides-a-later-layout.md): A vouch for a reboot gave up a later layout
 - [wide-groups-pack-loosely](wide-groups-pack-loosely.md): Groups of twelve wrote a fifth more log under load than they had to
 - [witness-of-the-release-passes-for-an-original](witness-of-the-release-passes-for-an-original.md): A copy of the release's witness passed for an original
+- [woken-coordinator-lapses-carts-early](woken-coordinator-lapses-carts-early.md): A coordinator that woke upset the stopwatch
 - [woken-leader-counts-an-old-word](woken-leader-counts-an-old-word.md): A leader that had slept took an old word for a new one
 - [woken-leader-lifts-a-closing](woken-leader-lifts-a-closing.md): A leader that woke alone lifted its group's closing

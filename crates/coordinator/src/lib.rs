@@ -106,7 +106,7 @@ impl Coordinator {
                 budget: Budget::new(&tuning),
                 cores: Cores::default(),
                 dates: Dates::new(me, &topology),
-                stopwatch: Stopwatch::new(me, now),
+                stopwatch: Stopwatch::new(me, first_number, now),
                 detours: Detours::new(me),
                 directory: Directory::new(),
                 forgotten: LayoutMark::default(),

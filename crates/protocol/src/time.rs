@@ -65,6 +65,8 @@ impl Every {
 /// What one coordinator knows of the time that has elapsed while any of them was running.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StopwatchReading {
+    /// Names the start of the process that it counts from.
+    pub origin: u64,
     pub elapsed: Duration,
     pub leads: Vec<Lead>,
     /// What the date would be had it not lately stepped back, and up to which reading that counts.

@@ -179,6 +179,11 @@ impl Dates {
             && before.is_some_and(|&it| it.min(offset) >= self.own - JUMP_MS)
     }
 
+    /// This node's clocks may both have stood still.
+    pub fn shake_belief(&mut self) {
+        self.is_belief_shaken = true;
+    }
+
     pub fn hear_of_log(&mut self, logged_ms: Option<u64>) {
         self.logged = self.logged.max(logged_ms.map(|it| self.offset_of(it)));
     }

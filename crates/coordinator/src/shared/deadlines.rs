@@ -10,6 +10,12 @@ use super::dates::{self, JUMP_MS};
 impl Shared {
     /// Earlier lives of the coordinators have set timers too, so the date is noted even if none is set now.
     pub fn watch_the_date(&mut self) {
+        if let Some(missed) = self.stopwatch.just_missed() {
+            if missed.as_millis() > JUMP_MS as u128 {
+                self.dates.shake_belief();
+            }
+            return;
+        }
         let is_own = |it: &u64| it.abs_diff(self.clock.unix_ms) <= JUMP_MS as u64;
         if let Some(date_ms) = self.dates.for_a_deadline_ms().filter(is_own) {
             self.stopwatch.note_start(date_ms);
@@ -27,7 +33,7 @@ impl Shared {
                 && self.stopwatch.has_listened(&self.topology);
         self.dates
             .for_a_deadline_ms()
-            .filter(|_| has_heard_enough)
+            .filter(|_| has_heard_enough && self.stopwatch.just_missed().is_none())
             .inspect(|&it| self.stopwatch.note_start(it))
     }
 

@@ -18,17 +18,35 @@ use super::dates::{FORGET_AFTER, JUMP_MS, doubt};
 /// Leads are rounded down to this, so that jitter makes few of them.
 const GRAIN_MS: i64 = 100;
 const LEADS: usize = 32;
+/// A reading that is further ahead shows that this machine was suspended. Readings are further apart than this.
+const MISSED: Duration = Duration::from_millis(100);
+/// By then it has heard the clocks afresh.
+const WAKING: Duration = Duration::from_secs(1);
 
 pub struct Stopwatch {
     me: NodeId,
-    started: Moment,
+    /// That of the longest that it has heard of.
+    origin: u64,
+    taken_up: Option<Moment>,
     now: Moment,
     elapsed: Duration,
     /// Both fields ascend. A lead says nothing more once a lower one has followed it.
     leads: Vec<Lead>,
     /// The furthest that a majority of the clocks have lately been.
     peak: Option<Peak>,
+    /// Who has told it all that they know, since it started or ended a silence.
     heard: BTreeSet<NodeId>,
+    listening_since: Moment,
+    last_heard: Moment,
+    suspension: Option<Suspension>,
+}
+
+/// Readings have shown it so much time that it had missed, between these moments.
+#[derive(Clone, Copy)]
+struct Suspension {
+    missed: Duration,
+    first: Moment,
+    last: Moment,
 }
 
 #[derive(Clone, Copy)]
@@ -40,9 +58,21 @@ struct Peak {
 }
 
 impl Stopwatch {
-    pub fn new(me: NodeId, now: Moment) -> Self {
+    pub fn new(me: NodeId, origin: u64, now: Moment) -> Self {
         let (elapsed, leads, peak) = Default::default();
-        Self { me, started: now, now, elapsed, leads, peak, heard: [me].into() }
+        Self {
+            me,
+            origin,
+            listening_since: now,
+            last_heard: now,
+            suspension: None,
+            taken_up: None,
+            now,
+            elapsed,
+            leads,
+            peak,
+            heard: [me].into(),
+        }
     }
 
     pub fn advance(&mut self, now: Moment) {
@@ -54,6 +84,7 @@ impl Stopwatch {
     pub fn reading_for(&self, node: NodeId, topology: &Topology) -> Option<StopwatchReading> {
         let peak = self.peak_ms().zip(self.peak.map(|it| it.until));
         (node != self.me && is_shared(topology)).then(|| StopwatchReading {
+            origin: self.origin,
             elapsed: self.elapsed,
             leads: self.leads.clone(),
             peak,
@@ -61,8 +92,31 @@ impl Stopwatch {
     }
 
     pub fn hear(&mut self, from: NodeId, reading: StopwatchReading) {
+        let (now, behind) = (self.now, reading.elapsed.saturating_sub(self.elapsed));
+        if now - std::mem::replace(&mut self.last_heard, now) > FORGET_AFTER {
+            (self.heard, self.listening_since) = ([self.me].into(), now);
+        }
+        if reading.origin != self.origin {
+            // The sender will take up this one, and then tell its leads again.
+            if reading.elapsed + WAKING < self.elapsed {
+                return;
+            }
+            // Two that began together each hear that the other is a little behind.
+            if behind > Duration::ZERO || reading.origin > self.origin {
+                (self.origin, self.taken_up) = (reading.origin, Some(now));
+                self.backdate(behind);
+            }
+        } else if self.taken_up.is_some_and(|at| now - at < WAKING) {
+            // The first reading may have been held up.
+            self.backdate(behind);
+        } else if behind > MISSED {
+            let ongoing = self.suspension.filter(|it| now - it.last <= FORGET_AFTER);
+            let (missed, first) =
+                ongoing.map_or((behind, now), |it| (it.missed + behind, it.first));
+            self.suspension = Some(Suspension { missed, first, last: now });
+        }
         self.heard.insert(from);
-        self.elapsed = self.elapsed.max(reading.elapsed);
+        self.elapsed += behind;
         reading.leads.into_iter().for_each(|it| self.remember(it));
         if let Some((date_ms, until)) = reading.peak
             && self.peak_ms().is_none_or(|own_ms| is_a_step(own_ms, date_ms))
@@ -71,10 +125,24 @@ impl Stopwatch {
         }
     }
 
+    /// Its origin turns out to be so much older. No time passes by this.
+    fn backdate(&mut self, older: Duration) {
+        for Lead { by_ms, last_ms } in &mut self.leads {
+            *by_ms -= older.as_millis() as i64;
+            *last_ms += older.as_millis() as u64;
+        }
+        self.peak.iter_mut().for_each(|it| it.until = it.until.saturating_add(older));
+    }
+
+    /// The time that this machine has missed, if it has only just found out.
+    pub fn just_missed(&self) -> Option<Duration> {
+        self.suspension.filter(|it| self.now - it.first < WAKING).map(|it| it.missed)
+    }
+
     /// Until then, another coordinator may have seen a step that this one has not.
     pub fn has_listened(&self, topology: &Topology) -> bool {
         !is_shared(topology)
-            || self.now - self.started > FORGET_AFTER
+            || self.now - self.listening_since > FORGET_AFTER
             || topology.coordinators().iter().all(|it| self.heard.contains(it))
     }
 
@@ -148,7 +216,7 @@ mod tests {
 
     #[test]
     fn no_delay_ends_early_though_the_date_steps_more_often_than_is_remembered() {
-        let (mut watch, delay_s) = (Stopwatch::new(NodeId(0), Moment(0)), 100);
+        let (mut watch, delay_s) = (Stopwatch::new(NodeId(0), 0, Moment(0)), 100);
         let date_ms = |second: u64| 1_000 * second + 5_000 * second.min(200);
         for second in 0..500 {
             watch.advance(Moment(second * 1_000_000));

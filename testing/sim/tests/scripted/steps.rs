@@ -207,3 +207,32 @@ fn a_timer_under_a_rightly_dated_id_is_on_time_after_a_step_ahead() -> Result<()
     lapses_on_time(&mut script, 0, |_| ())?;
     script.finish()
 }
+
+#[test]
+fn a_coordinator_that_wakes_with_an_older_stopwatch_hastens_no_timer() -> Result<()> {
+    let mut script = Script::new();
+    script.run_for(ms(60_000));
+    script.cluster.pause(C0);
+    script.run_for(ms(30_000));
+    restart(&mut script, &[C1, C2]);
+    lapses_on_time(&mut script, 0, |script| {
+        step(script, &ALL, HOUR_MS);
+        script.run_for(ms(5_000));
+        script.cluster.resume(C0, ms(0));
+    })?;
+    script.finish()
+}
+
+#[test]
+fn one_machine_whose_clocks_both_stood_still_delays_no_timer_and_undates_no_sale() -> Result<()> {
+    let mut script = Script::new();
+    script.run_for(ms(3_000));
+    lapses_on_time(&mut script, 0, |script| {
+        script.cluster.pause(C1);
+        script.run_for(ms(10_000));
+        script.cluster.resume_unaware(C1, ms(10_000));
+    })?;
+    let sale = commit(&mut script)?;
+    check(&mut script, &[sale])?;
+    script.finish()
+}
