@@ -13,7 +13,7 @@
 Such a founder begins a new *age* of eras, at the next hundred million, and overrules no replica of an earlier age. It founds beside an empty disk only if the third replica is there too.
 
 **Evidence.** [The model](../../testing/models/old-disks.txt) now also begins just after a power cut, with as many old disks as the group survives, at every size from three to twelve. The rule holds, and doing without one more member breaks at each size.
-Groups of four are explored in full. A unit test shows for every size that the code waits exactly when a commit could be missed. [The model of refounding](../../testing/models/refounding.txt) already let anybody found while the feed is intact.
+Groups of four are explored in full. Most of the older cases of five, and some of three, were not run again. A unit test shows for every size that the code waits exactly when a commit could be missed. [The model of refounding](../../testing/models/refounding.txt) already let anybody found while the feed is intact.
 On real processes, twelve hosts sold 1.7 s after their start with one dead, and 2.1 s with one emptied, against 1.6 s with all back. `e6b48afd` read nothing in 15 s. Those are single runs of an idle cluster, on a crowded machine.
 
 **Cost.** Both rules are safe while a minority of each group's disks is bad. Beyond that, one case **used to wait, and now serves**: half or more of the coordinators are put back on old copies of their disks, and the only machine that knows better is off.
