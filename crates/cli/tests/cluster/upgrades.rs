@@ -92,7 +92,7 @@ async fn finishing_needs_every_node_and_then_shuts_out_the_old_build_whatever_it
     cluster.kill(node);
     fs::remove_dir_all(cluster.data_dir(node)).unwrap();
     start(&cluster, node, OLD);
-    until_it_logs(&cluster, node, "it speaks protocol version 13").await;
+    until_it_logs(&cluster, node, "it speaks protocol version 14").await;
     cluster.kill(node);
     assert!(!cluster.data_dir(node).join("version-18").exists());
     start(&cluster, node, NEW);
