@@ -340,6 +340,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [restored-logs-pass-for-torn](restored-logs-pass-for-torn.md): A restored cluster's logs passed for torn
 - [retried-cart-waits-behind-a-dead-shard](retried-cart-waits-behind-a-dead-shard.md): A retried cart waited behind a dead shard's
 - [retries-hide-a-stuck-follower](retries-hide-a-stuck-follower.md): Retries hid a follower that was stuck on a full disk
+- [returning-replica-stops-a-sound-shard](returning-replica-stops-a-sound-shard.md): A returning replica stopped a shard that had lost nothing
 - [revoked-tokens-timers-fire](revoked-tokens-timers-fire.md): A revoked token's timers still moved money
 - [rust-drops-a-first-condition](rust-drops-a-first-condition.md): Rust's builders dropped a first condition
 - [rust-gives-up-at-an-expired-read](rust-gives-up-at-an-expired-read.md): Rust's `transact` gave up at an expired read

@@ -296,9 +296,13 @@ impl Detector {
         let fork = self.history.fork_with(theirs)?;
         let is_undecided = theirs.era < self.marks.era().max(their_marks.era());
         Some(match (self.history.era.cmp(&theirs.era), fork) {
+            (Ordering::Less, _) if theirs.was_refounded_in_the_age_of(self.history.era) => {
+                self.overruled_by(theirs.era, log)
+            }
             (Ordering::Less, _) => self.giving_way_to(theirs.era, their_marks, log),
             (Ordering::Greater, _)
-                if self.is_unproved(self.history.era, &self.marks, theirs.era) =>
+                if self.is_unproved(self.history.era, &self.marks, theirs.era)
+                    && !self.history.was_refounded_in_the_age_of(theirs.era) =>
             {
                 Finding::BothServed { is_early: false }
             }
@@ -416,6 +420,10 @@ impl Detector {
         if self.is_unproved(term, marks, self.history.era) {
             return Finding::BothServed { is_early: false };
         }
+        self.overruled_by(term, log)
+    }
+
+    fn overruled_by(&self, term: u64, log: &Entries) -> Finding {
         let era = Term(term).era();
         let is_refounded = self.is_shard && era > Term(log.end().term).era();
         if is_refounded { Finding::Overruled { era } } else { Finding::FalseLog }

@@ -8,6 +8,7 @@
 
 use std::{cmp::Reverse, ops::Range};
 
+use ledgerline_model::Term;
 use serde::{Deserialize, Serialize};
 
 use crate::basics::Position;
@@ -142,6 +143,12 @@ impl History {
         let samples = self.samples.excerpt(self.last_tagged(u64::MAX), theirs.0[1]);
         let dropped_before = if self.spans.len() < TERMS { 0 } else { self.spans[0].first };
         Self { spans, dropped_before, samples, ..*self }
+    }
+
+    /// Whether it has had a founder since that term, and before the next age. That one has overruled the term's history.
+    pub fn was_refounded_in_the_age_of(&self, term: u64) -> bool {
+        let mut terms = self.spans.iter().map(|it| Term(it.term));
+        terms.any(|it| it.era() > Term(term).era() && it.age() == Term(term).age())
     }
 
     pub fn served_index(&self) -> u64 {

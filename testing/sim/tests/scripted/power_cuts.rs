@@ -260,3 +260,32 @@ fn an_operator_can_then_choose_either_history_of_the_shard() -> Result<()> {
     }
     Ok(())
 }
+
+/// Its last entry was overruled by an ordinary founder, whose feeds had that sale.
+#[test]
+fn a_replica_that_was_overruled_before_the_power_cut_stops_nothing() -> Result<()> {
+    let mut script = Script::with_groups_of(6, 0);
+    let seats = seats_of(&script.setup.topology).clone();
+    let [away, emptied, behind] = seats.members.three();
+    script.sell_seat("0")?;
+    script.run_for(ms(500));
+    script.cut(&[behind], &[away, emptied]);
+    script.hold(move |(from, _), message| from == away && message.contains("Surveyed {"));
+    script.commit_unlogged(C0, vec![ops::take("block", "1", "ann")])?;
+    script.run_for(ms(600));
+    [away, emptied].into_iter().for_each(|node| script.cluster.cut_power(node));
+    script.lose_held();
+    script.empty_the_disk_of(emptied);
+    script.cluster.network.heal();
+    script.cluster.start(emptied);
+    script.run_for(ms(4_000));
+    script.sell_seat("2")?;
+    script.cut_all_power();
+    script.start_all_but(&[away]);
+    script.sell_seat("3")?;
+    script.expect_exposure(&[away], seats.id);
+    script.cluster.start(away);
+    script.run_for(ms(3_000));
+    script.sell_seat("4").context("after the replica has returned")?;
+    script.finds_sold(&["0", "1", "2", "3", "4"])
+}
