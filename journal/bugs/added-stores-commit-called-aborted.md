@@ -12,8 +12,10 @@ On a secure cluster, a node of a later host is believed only with a [ticket](../
 
 **Why no rule in the nodes is enough.** Assume that every node that answers is from before the `store add`, that no other is heard, and that `resolve` names only an id.
 Take a second history, with a power cut at the time of the backup, and a client whose request under that id never arrived. The nodes' disks, clocks and messages are the same in both.
-In the second, the id is promised an outcome within five seconds, and that can only be "aborted". Nobody else has tried to refute this.
+In the second, the id is promised an outcome within five seconds, and that can only be "aborted".
 
 **Left to try.** Drop the last assumption: a client that sends the latest timestamp or layout that it has seen would expose the old disks, unless it has restarted too.
 
 **Expected to fail:** `reshaping::an_added_stores_sale_survives_though_only_its_silent_nodes_know_of_it`.
+
+**An independent review**, by argument alone, found that the argument stands. Tallies do not help, since every shard that answers has gone back too. Only the client can bring later evidence, as above.

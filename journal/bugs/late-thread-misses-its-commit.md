@@ -16,3 +16,5 @@ The two runs are the same in every byte until the call has ended.
 **Towards a fix.** Refusing the transaction to other threads comes too late, since the first use is the late write. Only a new interface would do, in which a body declares its end or starts its tasks through the client.
 
 **Expected to fail:** `test_a_body_that_leaves_a_thread_waiting_commits_all_of_its_writes_or_none` and `test_a_body_that_leaves_an_older_task_at_work_commits_all_or_nothing` in `tests/test_open_bugs.py`.
+
+**An independent review**, by argument alone, found that the argument stands for a worker that was there before the body. A thread or promise that the body itself starts can be seen, through an inheritable thread-local in Java or `async_hooks` in Node. Refusing such a body is left to try, though it would also refuse a right one that happens to start a pool's thread.

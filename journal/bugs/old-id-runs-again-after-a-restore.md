@@ -22,3 +22,5 @@ The restored stores have the purchase once, and its seat is checked again. Only 
 **Considered, and not built.** Refusing only ids that are still ahead when they arrive would pass the test, but the same id would run a minute later. Dropping an assumption means accepting ids only seconds ahead, or a cluster's mark in every id. Either breaks programs that follow the release's documents. [The design](../ids-after-a-restore.md) has the other options.
 
 **Expected to fail:** `open::archives::an_id_that_committed_after_the_archives_end_does_not_run_again`.
+
+**An independent review**, by argument alone, found that the argument stands for ids that callers make. It does not cover those that the clients make. A mark need not be in every id: the clients could mark theirs with the cluster, or date them by it, while unmarked ids keep the present rule. That is left to try.

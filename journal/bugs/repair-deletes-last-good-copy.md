@@ -47,3 +47,5 @@ It cannot know then that the other disks will fail a moment later. So it either 
 `deletions::an_old_table_outlasts_the_loss_of_both_other_disks_during_its_repair` is expected to fail.
 
 An independent check ran its script once more, unchanged, after the fix, and it passed.
+
+**An independent review**, by argument alone, found that the argument stands for one disk. But it assumes that the copy must go to that disk. Left to try: where a spare has room, move the replica there, and delete the old table only once the new one is whole.

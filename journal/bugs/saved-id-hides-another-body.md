@@ -19,3 +19,5 @@ And it would miss the likely mistake, in which one `checkout` function is called
 **Towards a fix.** The caller must say which purchase it means, and the cluster must keep that with the outcome. That is a new argument in five clients and a new stored field, and it would not help a program that leaves the argument out. Only Python is tested.
 
 **Expected to fail:** `test_another_purchase_under_a_used_id_does_not_pass_for_committed` in `tests/test_open_bugs.py`.
+
+**An independent review**, by argument alone, found that the argument stands. A right program and a mistaken one make the same calls, so only a further word from the caller can tell them apart.

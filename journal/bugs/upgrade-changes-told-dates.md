@@ -15,3 +15,5 @@ Refusing only those from before the upgrade does no better. The script shows why
 It demands that the first keeps its answer, and that the second loses it, and no rule on the marks can do both. To refuse both would also take the date from each entry that a quiet spell followed, which in a small shop is nearly every one.
 
 **Expected to fail:** `calendar::tests::a_second_in_a_gap_that_an_earlier_build_left_is_not_placed`. [`upgrade-changes-told-dates.py`](../../testing/defects/upgrade-changes-told-dates.py) shows both cases, but needs a binary of 372662da in `$LEDGERLINE_RELEASED`, so CI does not run it.
+
+**An independent review**, by argument alone, found that the argument stands. The only other evidence is the dates in ids, which come from callers' clocks. After a rollback, leaving the mark out would only bring back the released build's own early date.

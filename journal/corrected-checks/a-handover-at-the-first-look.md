@@ -9,4 +9,4 @@ Here a leader with a slow disk began to hand over 25 ms before the first.
 
 **Is it as strict?** It allows at its first look only what it allowed at every other.
 
-Nobody else has reviewed it yet.
+**Review.** An independent review, by reading, accepted it. No limit, seed or workload has changed, and a healthy replica must still lead within `HANDOVER`.

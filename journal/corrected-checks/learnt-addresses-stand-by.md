@@ -7,4 +7,4 @@ Learnt addresses now get calls only after a removal, so without one these tests 
 
 **Is it as strict?** Every assertion, limit and timing is the same. They no longer demand a failover without a removal. `sdk/conformance/test_moves.py` forbids that, and a new test in `test_client_firewall.py` has the removal of a silent coordinator.
 
-**Review.** There has been none yet.
+**Review.** An independent check accepted it: the old tests demanded a failover that was never promised. But `test_client_moves.py` and the script remove nobody. They give an address that was never listed, so they also show that one stale or misspelt address turned the fix off, as it then was.

@@ -6,4 +6,4 @@
 
 **Is it as strict?** Yes. It counts the same losses as before.
 
-**Review.** There has been none yet.
+**Review.** An independent review, by reading, accepted it. It only keeps an excuse from widening.

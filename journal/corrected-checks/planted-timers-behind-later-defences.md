@@ -5,4 +5,4 @@ For the second, a node forgets its readings when its monotonic clock leaps.
 
 Each now removes that defence too. The tests are unchanged.
 
-Nobody else has reviewed it yet.
+**Review.** An independent review, by reading, accepted it. The mistakes and their tests are the same. Neither edit shows that the loss of the later defence alone would be caught.

@@ -12,4 +12,10 @@
 
 They are as strict about those rules, none of which depends on the version. They no longer show how those rules meet the others of version 17. `tallies.rs` tells the stories of the first row's kind with tallies.
 
-There has been no review yet.
+**Review.** An independent review, by reading, **rejected this in part.** The scenes did need retelling, and their assertions, limits and seeds are the same. But the replacements are not as strict:
+
+- Version 16 turns off every rule of 17, and those for founders, witnesses and pledges have changed too. So 24 passing scripts, some about a seat sold twice, no longer test what a new cluster runs. They should run at 17, with only the tallies taken out.
+- The four expected failures now show their bugs only at 16. The one for `slow-links` passed at 17 for no known reason, and needs a scene that fails there.
+- The failures in `absence`, `room` and `resumed_majority` were not traced, so a real fault at 17 is not ruled out.
+
+It accepted the change to the step rig, whose shards answer a tally at once. No assertion has changed there.
