@@ -30,6 +30,7 @@ So a tally names its leader, another leader's is compared with the count at the 
 
 - Every answer waits for one more round trip, and for a shard's replicated write, which is two syncs. No key is held meanwhile. Lookups wait too.
 - For each decision group, one shard logs a small entry for each of the group's.
+- So a buyer who loses a race, who used to cost no store a write, now has a share in one. It holds no row.
 - If that shard fails, answers wait 20 to 60 ms once. If all do, they wait a second, once for each leader.
 - Old disks that lack only aborts now halt, and need `vouch --accept-loss`.
 - A store that has been taken over can [halt a group](bugs/lying-store-halts-decisions.md) at any time, where it had to wait for an election, or cause one.

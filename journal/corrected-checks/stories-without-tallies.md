@@ -10,7 +10,10 @@
 | Three in `absence`, and one in `room` | They count on a shard's log having one entry for each sale and none afterwards, to hit a batch's index or a checkpoint. That too is by reading. |
 | `open::slowness::a_shard_is_taken_over_across_slow_links` | It is an expected failure, and passed with tallies, which change nothing about pages. The bug is taken to be still there. |
 
-They are as strict about those rules, none of which depends on the version. They no longer show how those rules meet the others of version 17. `tallies.rs` tells the stories of the first row's kind with tallies.
+`on_sale::refused_buyers_cost_no_store_a_write_and_after_three_the_other_stores_no_message`, on real processes, now runs at version 16 too. **What it demands no longer holds at 17**, where some shard logs a count of the refusals.
+Its twin for 17 is weaker in that: it demands that no table grows, and the same of messages.
+
+Those in the table are as strict about those rules, none of which depends on the version. They no longer show how those rules meet the others of version 17. `tallies.rs` tells the stories of the first row's kind with tallies.
 
 **Review.** An independent review, by reading, **rejected this in part.** The scenes did need retelling, and their assertions, limits and seeds are the same. But the replacements are not as strict:
 

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use futures_util::future::join_all;
 use ledgerline_client::Verdict;
 use ledgerline_model::{Op, Reason, Transaction, TxnId};
+use ledgerline_model::{layout::ClusterVersion, status::StorageStats};
 use serde_json::json;
 
 use crate::harness::*;
@@ -150,7 +151,18 @@ async fn readers_never_see_part_of_a_checkout() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn refused_buyers_cost_no_store_a_write_and_after_three_the_other_stores_no_message() {
-    let cluster = Cluster::small().await;
+    const UNTALLIED: ClusterVersion = ClusterVersion(ClusterVersion::TALLIES.0 - 1);
+    let cluster = Cluster::launch(Default::default(), |it| it.with_first_version(UNTALLIED)).await;
+    refuse_buyers(cluster, |storage| storage.log_bytes).await;
+}
+
+/// Some shard logs the count of their outcomes.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn with_tallies_they_cost_no_store_a_row() {
+    refuse_buyers(Cluster::small().await, |it| it.table_memory_bytes + it.table_disk_bytes).await;
+}
+
+async fn refuse_buyers(cluster: Cluster, written: fn(&StorageStats) -> u64) {
     sales::open_shop(&cluster).await;
     cluster.commit(sales::checkout(0)).await;
     cluster.until_nothing_is_held().await;
@@ -167,7 +179,7 @@ async fn refused_buyers_cost_no_store_a_write_and_after_three_the_other_stores_n
         {
             for replica in cluster.replicas(shard).await {
                 let replica = replica.unwrap();
-                *logged += replica.storage.log_bytes;
+                *logged += written(&replica.storage);
                 *messages += stats(&replica).messages;
                 *refused += stats(&replica).refused;
             }

@@ -233,6 +233,11 @@ impl Rig {
                 self.readings.push(result.expect("no read is shed"));
             }
             protocol::Message::Coordinator(ToCoordinator::Fence(fence)) => self.send_page(fence),
+            protocol::Message::Coordinator(ToCoordinator::Pledges(message)) => {
+                if let protocol::pledge::AboutPledges::Clear(chain) = *message {
+                    self.send(ToShard::Cleared(chain.tip().expect("it has made a pledge")));
+                }
+            }
             _ => {}
         }
     }
