@@ -14,7 +14,7 @@ from cluster import require, run
 
 
 def trial(idle_ones):
-    with Clocked("--decision-groups", "1", hosts=7) as site:
+    with Clocked("--decision-groups", "1", "--coordinator-replicas", "5", hosts=7) as site:
         busy = site.file()["catalog"]
         idle = [name for name in site.coordinators() if name not in busy]
         require((len(busy), len(idle)) == (5, 2), f"`init` made the coordinators {busy} and {idle}")

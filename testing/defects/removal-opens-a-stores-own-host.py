@@ -23,7 +23,7 @@ def hosts_of(site, shard):
 
 
 def gets_the_ledger(removes):
-    site = Upgraded(BINARY, "--decision-groups", "1", "--spares", "2", zones=[""] * 6)
+    site = Upgraded(BINARY, "--decision-groups", "1", "--coordinators", "5", "--spares", "2", zones=[""] * 6)
     network = next(iter(site.zones)).rpartition(".")[0]
     site.init += ["--coordinator-hosts", ",".join(f"{network}.{number}" for number in (11, 12, 13))]
     with site:

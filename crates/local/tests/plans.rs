@@ -108,7 +108,8 @@ fn any_hosts_get_the_safest_layout_that_they_allow_and_a_true_account_of_it() {
             1 | 2 => zones.iter().copied().powerset().collect(),
             _ => vec![zones.clone()],
         };
-        let usual = [3, 5].into_iter().chain(6..=wishes.coordinators.unwrap_or(own).min(12));
+        let most = wishes.coordinators.unwrap_or(if own == 0 { 6 } else { own });
+        let usual = [3, 5].into_iter().chain(6..=most.min(12));
         let sizes = wishes.coordinator_replicas.map_or(usual.collect(), |size| vec![size]);
         let possible = aims.iter().cartesian_product(sizes).filter(|&(aim, size)| {
             let are_enough = wishes.coordinators.is_none_or(|count| count >= size);
@@ -134,7 +135,9 @@ fn the_defaults_are_all_the_coordinators_where_that_is_safe_and_a_coordinator_fo
         ("abc", "", 3, 3),
         ("aabc", "", 3, 3),
         ("aabbc", "", 5, 5),
-        ("aaaaaaaa", "", 5, 5),
+        ("aaaaaaaa", "", 6, 6),
+        ("aabbcc", "", 6, 6),
+        ("aaabbc", "", 5, 5),
         ("aaabc", "", 3, 3),
         ("abc", "aabbc", 5, 5),
         ("abc", "aaabc", 5, 3),
