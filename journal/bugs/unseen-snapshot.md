@@ -42,7 +42,10 @@ Now the shard's answer ends the wait, and a batch is repeated no sooner than the
 
 ## What remains
 
-**Odd groups.** A and B are a bare majority, and commit a sale. A is cut off, B is resumed from just before the record reached it, and B and C go on without it. A decision leader's aborts have the same gap. So have the catalog's timestamps, and there it is wider: its leader waits for nobody, so it can repeat any that no log has yet.
+**Odd groups.** `init` now makes six coordinators, and not five. A group is still odd with under six hosts, with zones that six would depend on, or if an odd number of coordinators or of their hosts is given.
+Since [tallies](../tallies.md), the second condition below holds only once no shard has logged one for a second. But a successor does not wait for the shard that has the tally, so that only narrows the gap.
+
+A and B are a bare majority, and commit a sale. A is cut off, B is resumed from just before the record reached it, and B and C go on without it. A decision leader's aborts have the same gap. So have the catalog's timestamps, and there it is wider: its leader waits for nobody, so it can repeat any that no log has yet.
 
 That is forced if all of these hold:
 

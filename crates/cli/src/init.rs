@@ -29,7 +29,7 @@ pub struct Args {
     coordinators: Option<usize>,
     /// Replicas of the catalog and of each decision group. Fewer than all the coordinators are
     /// quicker, but then a majority of those is not enough. Shards always have three [default: all, or
-    /// as many as the hosts allow without depending more on a zone. At most 5 without
+    /// as many as the hosts allow without depending more on a zone. At most 6 without
     /// --coordinators or --coordinator-hosts]
     #[arg(long, value_name = "3|5..12", value_parser = group_size)]
     coordinator_replicas: Option<usize>,

@@ -8,6 +8,10 @@ use ledgerline_model::{Membership, Topology, cluster::ClusterFile};
 
 use crate::{Host, Layout, StoreLayout, Survival};
 
+/// They survive as many failures as five. But two majorities of six share two members, so one machine that is
+/// resumed from a snapshot can hide nothing.
+const USUAL_COORDINATORS: usize = 6;
+
 /// What an operator asks for. Whatever is `None` is chosen.
 #[derive(Clone, Debug, Default)]
 pub struct Wishes {
@@ -47,7 +51,8 @@ impl Wishes {
         let own = self.coordinator_hosts.len();
         let hosts = if own == 0 { self.hosts.len() } else { own };
         // Only groups of all the coordinators go on with any majority of them.
-        let widest = self.coordinators.unwrap_or(own).min(hosts).clamp(5, Membership::MOST);
+        let usual = if own == 0 { USUAL_COORDINATORS } else { own };
+        let widest = self.coordinators.unwrap_or(usual).min(hosts).clamp(5, Membership::MOST);
         let sizes = match self.coordinator_replicas {
             Some(size) => vec![size],
             None => (3..=widest).rev().filter(|&it| Membership::is_size(it)).collect(),
