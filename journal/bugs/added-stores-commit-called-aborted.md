@@ -14,7 +14,9 @@ On a secure cluster, a node of a later host is believed only with a [ticket](../
 Take a second history, with a power cut at the time of the backup, and a client whose request under that id never arrived. The nodes' disks, clocks and messages are the same in both.
 In the second, the id is promised an outcome within five seconds, and that can only be "aborted".
 
-**Left to try.** Drop the last assumption: a client that sends the latest timestamp or layout that it has seen would expose the old disks, unless it has restarted too.
+[Tallies](../tallies.md) change nothing in that, since the first stores go back too.
+
+**Without the last assumption,** a client could send the latest layout that it has seen. In `testing/models/remainders.py` that exposes the old disks only if the client has not restarted, and one that has is just the one that calls `resolve`. It is not built.
 
 **Expected to fail:** `reshaping::an_added_stores_sale_survives_though_only_its_silent_nodes_know_of_it`.
 

@@ -16,6 +16,8 @@
 
 - **A term that no decision group could log**, or in the moment before one has. [The model](../../testing/models/restored.py) shows that gap, and none if the catalog issues no timestamp until a group has logged its term.
   That is left to build. The record must name the leader's nonce, or the catalog would take its own term for a repeat. It costs a sync in each failover, and all reads while no decision group serves.
+  **Built, and not kept:** [a rebooted catalog skips 64 terms](restored-catalog-changes-snapshots.patch), which stops no read. The expected failure passed with it. But three scripts about power cuts, in `moves` and `power_cuts`, failed in that run.
+  They passed on a later commit without it. The cause was not traced, so this does not show that the idea is wrong.
 - By [the design](../a-whole-group-on-old-disks.md), reads can miss commits after a vouch, and revoked tokens can come back. Nothing has been tried for those, and they have no test here.
 
 [Recovery](../../docs/recovery.md#a-whole-group-on-old-disks) has the steps to take by hand.

@@ -23,4 +23,8 @@ It does not help if nobody knows either entry to be replicated. Of 24 such histo
 Only the side with the longer log can see that the two differ, and a replica that rejoins takes that log for its floor. Not built: a replica that sees half of the group without its entry gives it up, and floors name entries by checksum.
 The first makes several disks empty at once, and the second changes the rule for rejoining, so both want the model first.
 
+**Built, and not yet applied:** [a candidate also counts such a vote](resumed-leader-leaves-no-leader.patch) if half of the group, not counting the former leader, has its own entry there. The other can then have had no majority.
+`testing/models/remainders.py` lists every placing of the two entries in groups of three, five, six and eight, and breaks if the former leader counts. With it `resumed_even::and_elects_a_leader` passes, as do the other scripts about resumptions and forks.
+It lacks a complete run of the simulator's seeds.
+
 **Expected to fail:** `resumed::a_group_elects_a_leader_though_each_follower_has_entries_of_another_life` and `resumed_even::and_elects_a_leader`.

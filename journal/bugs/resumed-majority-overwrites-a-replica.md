@@ -56,4 +56,9 @@ Both arguments are about what the group's own replicas can compare. In both test
 
 One idea was not tried. A leader's marks only rise, so two sets of one term's marks, each ahead in some seat, show that it was resumed. But one resumed leader can cause that with no fork at all, and the next leader's marks erase the evidence.
 
+`testing/models/remainders.py` lists the few histories for a like idea: a replica that returns with a later mark of its own than the others know. A leader that merely dies leaves the same evidence.
+With marks in the log, one that the replica knows to be replicated would tell, and the second case would shrink to the first. That is not built.
+
+No such rule keeps the seat from being sold twice. Assume that every machine which answers is resumed, that nothing tells it so, and that a majority must sell without the third. Then it sells that seat before the third returns. A rule can only report it afterwards.
+
 To set aside the files of every replica that cannot be compared exactly was weighed, and not built. Nobody would be told, and an ordinary catch-up could fill a disk.

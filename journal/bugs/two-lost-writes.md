@@ -8,6 +8,11 @@
 
 **Tried.** Telling a tear from damage by its bytes [failed](damage-over-a-seal-passes-for-torn.md). Not tried: a seal far from its frame, so that one spoilt stretch cannot take both.
 
-**Expected to fail:** `disks::a_sale_survives_a_vouch_for_a_disk_that_has_lost_its_frame_and_its_seal`.
+**It is now noticed as a rule.** Some shard has logged [a tally](../tallies.md) that counts the commit, so the vouched group halts and denies nothing: `tallies::a_vouch_for_a_disk_that_has_lost_two_writes_denies_no_sale`.
+
+**No rule brings the commit back.** Assume that a disk may lose any number of its last synced writes without a trace, that the only other replica with them stays away, and that no store has heard the outcome.
+Then no node that is present has the commit, wherever its seals were.
+
+**Expected to fail,** without tallies: `disks::a_sale_survives_a_vouch_for_a_disk_that_has_lost_its_frame_and_its_seal`.
 
 **An independent review**, by argument alone, found that the cause assumes that only the disk is asked. From version 17 a shard's [tally](../tallies.md) halts the decision group, as in `tallies::a_vouch_for_a_disk_that_has_lost_two_writes_denies_no_sale`. For such a group the argument stands only if no shard with that tally answers. The expected failure runs at version 16, and should stage that at 17. The distant seal is still left to try.
