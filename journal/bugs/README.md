@@ -375,7 +375,6 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [twelve-wait-for-a-dead-machine](twelve-wait-for-a-dead-machine.md): After a power cut, twelve machines waited for one that was dead
 - [twin-forms-after-a-rekey](twin-forms-after-a-rekey.md): A twin formed after a `rekey`
 - [twins-displace-each-other](twins-displace-each-other.md): Two machines that ran one node kept displacing each other
-- [two-losses-are-not-healed](two-losses-are-not-healed.md): A shard waited beside idle spares
 - [typescript-copies-lose-exact-numbers](typescript-copies-lose-exact-numbers.md): A copy of a document lost its exact numbers in TypeScript
 - [typescript-empties-other-objects](typescript-empties-other-objects.md): TypeScript emptied other objects
 - [typescript-leaks-sockets-after-a-restart](typescript-leaks-sockets-after-a-restart.md): After a coordinator's restart, a TypeScript program outlived `close`

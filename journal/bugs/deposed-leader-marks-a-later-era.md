@@ -1,6 +1,6 @@
 # A deposed leader's marks left a refounded shard without a leader
 
-**Fixed. Found** in the simulator, by attacking [the healing of two losses](two-losses-are-not-healed.md).
+**Fixed. Found** in the simulator, by attacking [an attempt to heal two losses](two-losses-are-not-healed.md).
 
 **How it showed.** A shard's leader was cut off with a replicated entry that the founder lacked. It came back just as the shard was refounded. All three replicas were sound, and none ever led again.
 
@@ -8,4 +8,4 @@
 
 **Fix.** A leader raises no marks of an era that is later than its term.
 
-**Test.** `healing::two_that_were_given_up_for_a_survivor_may_return`.
+**Test.** `healing::a_leader_that_returns_as_its_shard_is_refounded_stops_nothing`.

@@ -1,20 +1,20 @@
-# A shard waited beside idle spares
+# A shard waits beside idle spares
 
-**Fixed.** The documents gave it as a shortfall, and a review of them against the promises counted it as a bug.
+**Open for two losses at once, and fixed for a shard that has yet to form.** The documents gave it as a shortfall, and a review of them against the promises counted it as a bug.
 
-**How it showed.** A shard lost two nodes at once, and its survivor had every sale. Or a node of a new store died before its shard had formed. Spares were idle, and none was used.
+**How it shows.** A shard loses two nodes at once, and its survivor has every sale. Spares are idle, and none is used. So it was if a node of a new store died before its shard had formed.
 
 **Cause.** [The planner](../healing.md) moved a member only of a group that served.
 
-**Fix.** From cluster version 17, a sound replica that has been alone for 30 s holds its log against the feeds once a second, and tells the census if it could [refound](../refounding.md) the shard. The planner then moves one silent member.
-The survivor founds beside that newcomer, and the other member is healed as usual. A former holder that runs on meanwhile is the twin of [the model](../../testing/models/refounding.rs).
+**What is fixed.** A shard that has no fence in the catalog, and whose replicas still wait in term 0, has no commits. Its silent member is moved, and the new holder is bootstrapped like the first ones.
 
-A shard that has no fence in the catalog, and whose replicas still wait in term 0, has no commits. Its silent member is moved too, and the new holder is bootstrapped like the first ones.
+**The attempt that failed.** In `b7e49406`, a survivor that had been alone for 30 s held its log against the feeds. If it could [refound](../refounding.md) the shard, the planner gave one silent member to a spare. That passed the test below, and was undone.
 
-Moving a member without that glance was rejected. A survivor that lacks a sale, or that no decision group speaks for, would stay stuck, and a holder that came back rebooted would by then count as an old disk.
+An independent check lost confirmed sales with it. Of the two that went down, one was a sale behind, and the planner moved the other. The newcomer skipped to a position that only the survivor and that former holder had reached, and by joining gave up its inheritance.
+The survivor lost its disk during the copy. Both others came back, yet no member had a whole table, and the vouches that `status` offered gave up the sales. Without a spare, the same lost disk costs nothing.
 
-**Cost.** If the two were only cut off, one of them has to copy the table again.
+The planner cannot ask two silent nodes which has the second copy. A safe fix must let a hollow newcomer fetch the table from its predecessor after it has joined.
 
-**What it broke.** Its own test found [a leader that marked a later era](deposed-leader-marks-a-later-era.md).
+**Tests.** `open::healing::a_store_is_added_though_one_of_its_nodes_dies_before_it_has_formed` and `healing::so_are_two_whose_survivor_lacks_a_sale`.
 
-**Tests.** `open::healing::a_shard_that_loses_two_nodes_at_once_is_healed`, `open::healing::a_store_is_added_though_one_of_its_nodes_dies_before_it_has_formed`, `healing::so_are_two_whose_survivor_lacks_a_sale` and `healing::two_that_were_given_up_for_a_survivor_may_return`.
+**Expected to fail:** `open::healing::a_shard_that_loses_two_nodes_at_once_is_healed`.

@@ -72,8 +72,6 @@ impl ClusterVersion {
     pub const TALLIES: Self = Self(17);
     /// A shard may be refounded after a power cut of everything, in a new [age](crate::Term::age).
     pub const AGES: Self = Self(17);
-    /// The planner heals a shard that has only one replica left.
-    pub const LONE_SURVIVORS: Self = Self(17);
     /// A former holder keeps its witness in its directory.
     pub const KEPT_WITNESSES: Self = Self(17);
     /// A decision group that goes on from a loss tells the shards that are ahead of it.

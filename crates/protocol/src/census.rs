@@ -60,6 +60,4 @@ pub enum Condition {
     Sound,
     /// It is sound, but another member may have old log for readers that it lacks.
     Backfilling,
-    /// It is sound, hears no peer, and could refound its shard beside an empty one. It needs cluster version 17.
-    Alone,
 }

@@ -31,7 +31,7 @@
 //!
 //! `testing/models/refounding.rs` models these rules. Change it first.
 
-use ledgerline_model::{Term, layout::ClusterVersion};
+use ledgerline_model::Term;
 use ledgerline_protocol::probe;
 
 use super::Replica;
@@ -43,8 +43,6 @@ use crate::rollback::muster::{Muster, Report};
 
 /// A peer whose echo is older than this does not hear this replica, and is of no use to it.
 const DEAF_TICKS: u64 = 40;
-/// A replica that has no peer glances this often, and each glance counts for twice as long.
-const LONE_TICKS: u64 = 40;
 
 #[derive(Default)]
 pub struct Refounding {
@@ -52,8 +50,6 @@ pub struct Refounding {
     bid: Option<Bid>,
     /// The latest era whose invitation this replica has accepted.
     accepted: Term,
-    /// The tick at which its log last met the feeds while it had no peer.
-    met_feeds_at: Option<u64>,
 }
 
 /// One try at being the founder.
@@ -67,8 +63,6 @@ struct Bid {
 enum Stage {
     /// Nothing has been changed anywhere.
     Glancing,
-    /// The same, but nobody could follow it. It asks only so that the planner may give it a peer.
-    Alone,
     Fencing(Era),
     Inviting(Era),
 }
@@ -83,11 +77,6 @@ struct Era {
 impl Refounding {
     pub fn accepted(&self) -> Term {
         self.accepted
-    }
-
-    /// Whether it lacks only a peer, as of that tick.
-    pub fn could_found(&self, tick: u64) -> bool {
-        self.muster.is_alone() && self.met_feeds_at.is_some_and(|at| tick - at < 2 * LONE_TICKS)
     }
 
     /// Whether a log that ends there has yet to fetch the entry of a founder that has invited it.
@@ -105,12 +94,11 @@ impl Refounder<'_> {
         self.0.refounding.bid.as_ref().map(|it| it.number)
     }
 
-    /// Whether this replica or a guest could not vote for its log in an ordinary election. One that has yet to come could not.
+    /// Whether this replica or a guest could not vote for its log in an ordinary election.
     pub fn has_suspects(&self) -> bool {
         let (own, muster) = (self.report(), &self.0.refounding.muster);
         let guests = muster.guests(own, self.0.links.len());
         !own.would_vote_for(own.end)
-            || guests.is_empty()
             || muster.reports().any(|(member, life, it)| {
                 !it.would_vote_for(own.end) && guests.contains(&(member, life))
             })
@@ -127,9 +115,6 @@ impl Refounder<'_> {
     /// The log seems to meet the feeds. Returns the era that they are to log, which is later than `fence`.
     pub fn pick_era(&mut self, fence: Term, follows_a_power_cut: bool) -> Option<Term> {
         let (own, size) = (self.as_founder(), self.0.links.len());
-        if self.0.refounding.bid.take_if(|it| matches!(it.stage, Stage::Alone)).is_some() {
-            self.0.refounding.met_feeds_at = Some(self.0.ticks);
-        }
         let Refounding { muster, bid, .. } = &mut self.0.refounding;
         let bid = bid.as_mut().filter(|_| muster.has_a_following(own, size))?;
         let terms = muster.reports().map(|(.., it)| it.term);
@@ -257,10 +242,6 @@ impl Refounder<'_> {
 
     /// Begins a bid, or ends one.
     fn reconsider(&mut self, own: Report) {
-        let is_stranded = own.is_sound
-            && self.0.refounding.muster.is_stranded(own, self.0.tuning.replace_after)
-            && self.0.active_version >= ClusterVersion::LONE_SURVIVORS
-            && self.0.refounding.met_feeds_at.is_none_or(|at| self.0.ticks - at >= LONE_TICKS);
         let Replica { refounding: Refounding { muster, bid, .. }, links, me, rng, .. } = self.0;
         // Such a peer has just come back, or has a leader. Either way no founder may be needed.
         let is_undecided = |peer: Member| {
@@ -280,15 +261,12 @@ impl Refounder<'_> {
             Some(Bid { stage: Stage::Fencing(era) | Stage::Inviting(era), .. }) => {
                 own.term <= era.first && !own.is_lost && era.has_guests(muster, own, |_| true)
             }
-            Some(Bid { stage: Stage::Alone, .. }) => is_stranded && !has_undecided,
-            None if is_stranded => !has_undecided,
             _ => !has_undecided && muster.is_called(*me, own, links.len()),
         };
         if !is_wanted {
             self.give_up();
         } else if bid.is_none() {
-            let stage = if is_stranded { Stage::Alone } else { Stage::Glancing };
-            *bid = Some(Bid { number: rng.u64(..), end: own.end, stage });
+            *bid = Some(Bid { number: rng.u64(..), end: own.end, stage: Stage::Glancing });
         }
     }
 

@@ -85,9 +85,6 @@ impl From<&Replica> for ReplicaReport {
                 status::Standing::Suspect { .. } => Condition::Suspect,
                 status::Standing::CatchingUp { .. } => Condition::CatchingUp,
                 status::Standing::Copying => Condition::Copying,
-                status::Standing::Sound if replica.refounding.could_found(replica.ticks) => {
-                    Condition::Alone
-                }
                 status::Standing::Sound if replica.is_backfilling() => Condition::Backfilling,
                 status::Standing::Sound => Condition::Sound,
             },

@@ -3,12 +3,12 @@
 //! Replicas that have had no leader for a while send each other [`Report`]s. Nothing here bears on safety: a wrong
 //! choice costs an era, or makes a replica copy its table again. The rules that do are in `refounding`.
 
-use std::{cmp::Reverse, time::Duration};
+use std::cmp::Reverse;
 
 use ledgerline_model::{Membership, Term};
 use serde::{Deserialize, Serialize};
 
-use crate::basics::{Member, Position, TICK};
+use crate::basics::{Member, Position};
 
 /// A second and a half, in which an ordinary election or rejoining has ended several times over.
 const PATIENCE_TICKS: u64 = 60;
@@ -98,16 +98,6 @@ impl Muster {
     pub fn reports(&self) -> impl Iterator<Item = (Member, u64, Report)> + Clone {
         let heard = self.heard.iter().enumerate();
         heard.filter_map(|(member, it)| it.map(|it| (Member(member), it.life, it.report)))
-    }
-
-    pub fn is_alone(&self) -> bool {
-        self.leaderless_ticks > PATIENCE_TICKS && self.reports().next().is_none()
-    }
-
-    /// Whether it could found, but has no peer, and has had no leader for that long.
-    pub fn is_stranded(&self, own: Report, long: Duration) -> bool {
-        let waited = TICK.saturating_mul(self.leaderless_ticks.try_into().unwrap_or(u32::MAX));
-        own.can_found() && self.is_alone() && waited >= long
     }
 
     /// Whether a majority is there to follow this replica's log. A peer that has more may have to give up

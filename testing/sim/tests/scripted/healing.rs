@@ -141,33 +141,36 @@ fn so_are_two_whose_survivor_lacks_a_sale() -> Result<()> {
     script.finish()
 }
 
-/// They come back at each stage: rebooted, or from behind a cut, where they still had a leader.
+/// It wakes with an entry that the founder lacks, and gets the founder's marks before its term.
 #[test]
-fn two_that_were_given_up_for_a_survivor_may_return() -> Result<()> {
-    for (after_ms, is_cut) in
-        [0, 100, 1_600, 1_800, 8_000].into_iter().flat_map(|it| [(it, false), (it, true)])
-    {
-        let mut setup = Setup::steady(Shape::default()).with_spares(2, 0);
-        setup.tuning.replace_after = ms(3_000);
-        let (mut script, gone) = (Script::with(setup), &SEATS[..2]);
-        script.sell_seat("1")?;
-        script.commit_unlogged(C0, vec![ops::take("block", "2", "ann")])?;
-        let others = Vec::from_iter(script.setup.topology.nodes().filter(|it| !gone.contains(it)));
-        script.cut(gone, &others);
-        gone.iter().filter(|_| !is_cut).for_each(|&node| script.cluster.cut_power(node));
-        script.until(script.now() + ms(10_000), "one has moved", |it| {
-            it.cluster.topology.version() > Timestamp(0)
-        })?;
-        script.run_for(ms(after_ms));
-        script.cluster.network.heal();
-        gone.iter().for_each(|&node| script.cluster.start(node));
-        script.run_for(ms(4_000));
-        let sales = script.sell_seat("3").and_then(|_| script.finds_sold(&["1", "2", "3"]));
-        sales
-            .and_then(|()| script.finish())
-            .context(format!("after {after_ms} ms, cut: {is_cut}"))?;
-    }
-    Ok(())
+fn a_leader_that_returns_as_its_shard_is_refounded_stops_nothing() -> Result<()> {
+    let (mut script, [away, emptied, founder]) = (Script::new(), SEATS);
+    let seats = script.group_of(away);
+    script.sell_seat("0")?;
+    script.run_for(ms(500));
+    script.cut(&[founder], &[away, emptied]);
+    script.hold(move |(from, _), message| from == away && message.contains("Surveyed {"));
+    script.commit_unlogged(C0, vec![ops::take("block", "1", "ann")])?;
+    script.run_for(ms(600));
+    script.cluster.pause(away);
+    script.lose_held();
+    script.cluster.network.heal();
+    script.cut(&[away], &[C0, C1, C2, emptied, founder]);
+    script.reboot_on(emptied, Default::default());
+    script.hold(move |(from, _), message| {
+        from == founder && message.contains("Raft(") || message.contains("Superseded")
+    });
+    script.until(script.now() + ms(5_000), "it has founded", |it| {
+        it.cluster.replica(founder, seats).is_some_and(|it| it.leader == Some(founder))
+    })?;
+    script.cluster.network.heal();
+    script.cluster.resume(away, ms(0));
+    script.run_for(ms(200));
+    script.lose_held();
+    script.run_for(ms(4_000));
+    script.sell_seat("2")?;
+    script.finds_sold(&["0", "1", "2"])?;
+    script.finish()
 }
 
 #[test]

@@ -4,7 +4,7 @@
 //! former holder out, and its successor needs a verified majority to begin. So a member is moved only while its
 //! group serves and has such a majority without it. Otherwise the silent holder may be the group's best hope.
 //!
-//! Two kinds of shard need neither: one whose last replica has found that it could refound it, and one that has yet to form.
+//! A shard that has yet to form needs neither.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -187,11 +187,8 @@ fn reason(view: View, group: &Group, member: usize) -> Option<Reason> {
         return None;
     };
     let Some(leader) = census.leader(group) else {
-        let is_alone = |it| condition(view, group, it) == Some(Condition::Alone);
-        let has_a_founder =
-            others.clone().any(is_alone) && !{ others }.any(|it| group.tenure(it).is_new);
         let is_gone = census.absence(group, member) >= replace_after;
-        return (is_gone && (has_a_founder || has_never_voted(view, group))).then_some(reason);
+        return (is_gone && has_never_voted(view, group)).then_some(reason);
     };
     let sound = others.clone().filter(|&other| is_sound(view, group, other));
     // A disk is sound however far behind it is, and the holder may have the second copy of all that it lacks.
