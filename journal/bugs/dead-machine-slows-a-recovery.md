@@ -1,0 +1,9 @@
+# With a dead machine, slow disks miss the five seconds sooner
+
+**Open.** Nothing is lost. **Found** by an independent check of [the fix for dead machines](twelve-wait-for-a-dead-machine.md), before which this cluster waited for a vouch.
+
+**How it shows.** Six coordinators lose power, and one stays dead with a shard's replica. With syncs of 120, 150 and 180 ms, sales resumed after 4.7 to 5.5 s, 5.0 to 5.3 s and 5.7 to 6.0 s. With all back it took 3.2 to 4.0 s. Other clusters shared the cores.
+
+**Cause,** by reading. A founder begins only after the roll call. Its fence, invitation and takeover then add their sealed writes in a row. No fix has been tried.
+
+**Expected to fail:** [`dead-machine-slows-a-recovery.py`](../../testing/defects/dead-machine-slows-a-recovery.py).
