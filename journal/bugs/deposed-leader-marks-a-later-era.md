@@ -8,4 +8,5 @@
 
 **Fix.** A leader raises no marks of an era that is later than its term.
 
-**Test.** `healing::a_leader_that_returns_as_its_shard_is_refounded_stops_nothing`.
+**Test.** None guards it now. `healing::two_that_were_given_up_for_a_survivor_may_return`, in `b7e49406`, failed without the fix and passed with it, but needed the healing that was undone.
+Its replacement, `healing::a_leader_that_returns_as_its_shard_is_refounded_stops_nothing`, also passes without the fix. Two tries at sharpening it failed, whatever the subject of `d3b531e7` says.
