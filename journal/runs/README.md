@@ -33,6 +33,7 @@ Each page records runs as they went, failures included, with the commit and the 
 - [Sorting the bugs that were known at `372662da`](sorting-the-known-bugs.md)
 - [The first fixes after `372662da`: their cost, and the leads that are left](first-fixes-after-372662da.md)
 - [The second fixes after `372662da`: their cost, and the leads that are left](second-fixes-after-372662da.md)
+- [The third fixes after `372662da`: their cost, and what is left to try](third-fixes-after-372662da.md)
 - [Groups of twelve on one machine: where the peak's rate went](twelve-on-one-machine.md)
 
 Three of their results have not been explained or cured:
