@@ -26,10 +26,11 @@ use std::time::Duration;
 
 use ledgerline_model::{GroupId, Invalid, NodeId, Topology};
 use ledgerline_node::{Message, Output};
-use ledgerline_protocol::Message::Coordinator;
+use ledgerline_protocol::Message::{Coordinator, Shard};
 use ledgerline_protocol::{
     PageSize, Request, RequestId, Response, ToCoordinator, Tuning, Unavailable, codec, probe, work,
 };
+use ledgerline_protocol::{ToShard, tally::AboutTallies};
 use ledgerline_storage::Lane;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -61,6 +62,8 @@ pub struct Cluster {
     /// Whether every turn must keep to [`growth::most_work`]. With tiny files it cannot, because
     /// one lookup may then have hundreds of them to search.
     pub checks_turns: bool,
+    /// No shard gets a tally, and its sender hears at once that it is logged.
+    pub swallows_tallies: bool,
     /// Otherwise each part of a frame is a message of its own, with its own fate.
     pub keeps_frames_whole: bool,
     /// Groups whose replicas' messages to each other are lost.
@@ -92,6 +95,8 @@ pub type Sieve = Box<dyn FnMut(Link, &Message) -> bool>;
 pub type Reply = (RequestId, Option<Response>);
 
 enum Event {
+    /// It arrives whatever the state of the link.
+    Forged(Link, Box<Message>),
     /// With the time at which it was sent.
     Message(Link, Vec<u8>, Time),
     Request(NodeId, RequestId, Box<Request>, Duration),
@@ -130,6 +135,7 @@ impl Cluster {
             clock_errors: Default::default(),
             urgent_checkpoints: 0,
             checks_turns: false,
+            swallows_tallies: false,
             keeps_frames_whole: false,
             hold: None,
             held: Vec::new(),
@@ -237,6 +243,7 @@ impl Cluster {
                 }
                 self.deliver(node, input);
             }
+            Event::Forged((from, to), message) => self.deliver(to, Input::Message(from, *message)),
             Event::PeerGone((peer, node)) => self.deliver(node, Input::PeerGone(peer)),
             Event::Inspect => self.inspect(),
             Event::Local(node, life, _) if life != self.host(node).life => {}
@@ -370,6 +377,14 @@ impl Cluster {
         self.fingerprint = xxh3_64_with_seed(&bytes, self.fingerprint ^ self.now.as_nanos() as u64);
         if matches!(message, Message::Replica(group, _) if self.silenced.contains(group)) {
             return self.idleness.note_sent(&self.topology, link, message, (self.now, None));
+        }
+        if let Some(Shard(ToShard::Tally(group, counted))) = message.protocol()
+            && self.swallows_tallies
+        {
+            let logged =
+                ToCoordinator::Tallied(*group, (counted.tally, AboutTallies::Logged).into());
+            let answer = Message::Protocol(Coordinator(logged));
+            return self.agenda.add(at, Event::Forged((link.1, link.0), answer.into()));
         }
         if let Some(Coordinator(ToCoordinator::Fence(fence))) = message.protocol()
             && fence.size == PageSize::Extent
