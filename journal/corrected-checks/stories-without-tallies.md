@@ -1,6 +1,6 @@
 # Stories that are told without tallies
 
-[Tallies](../tallies.md) end some scripts before they reach the rule that they are about. Each of those now begins with `untallied::begin()`, which forms its cluster at version 16. Nothing else in them has changed.
+[Tallies](../tallies.md) end some scripts before they reach the rule that they are about. Each of those now begins with `untallied::begin()`, after which the simulator keeps every tally from the shards, and answers it itself. Nothing else in them has changed.
 
 | scripts | why |
 |---|---|
@@ -11,14 +11,16 @@
 | `open::slowness::a_shard_is_taken_over_across_slow_links` | It is an expected failure, and passed with tallies, which change nothing about pages. The bug is taken to be still there. |
 
 `on_sale::refused_buyers_cost_no_store_a_write_and_after_three_the_other_stores_no_message`, on real processes, now runs at version 16 too. **What it demands no longer holds at 17**, where some shard logs a count of the refusals.
-Its twin for 17 is weaker in that: it demands that no table grows, and the same of messages.
+Its twin for 17 is weaker in that: it demands that no table grows, and the same of messages. An independent review **rejected** the twin as less strict, and asks for a bound on the bytes logged. That is still to do.
 
-Those in the table are as strict about those rules, none of which depends on the version. They no longer show how those rules meet the others of version 17. `tallies.rs` tells the stories of the first row's kind with tallies.
+`tallies.rs` tells the stories of the first row's kind with tallies.
 
-**Review.** An independent review, by reading, **rejected this in part.** The scenes did need retelling, and their assertions, limits and seeds are the same. But the replacements are not as strict:
+**Review.** At first those scripts formed their clusters at version 16. An independent review, by reading, **rejected that in part.** The scenes did need retelling, and their assertions, limits and seeds are the same. But the replacements are not as strict:
 
 - Version 16 turns off every rule of 17, and those for founders, witnesses and pledges have changed too. So 24 passing scripts, some about a seat sold twice, no longer test what a new cluster runs. They should run at 17, with only the tallies taken out.
 - The four expected failures now show their bugs only at 16. The one for `slow-links` passed at 17 for no known reason, and needs a scene that fails there.
 - The failures in `absence`, `room` and `resumed_majority` were not traced, so a real fault at 17 is not ruled out.
 
 It accepted the change to the step rig, whose shards answer a tally at once. No assertion has changed there.
+
+They now run at 17, where the 24 pass and the four fail as expected. A second independent review, by reading, accepted that. The failures with real tallies are still untraced, and `slow-links` still needs a scene that fails with them.
