@@ -50,6 +50,7 @@ impl<'a> Sent<'a> {
         is_fence_of_an_era: Coordinator(ToCoordinator::Fence(Fence { size: PageSize::Extent, .. })),
         is_word_of_closings: Shard(ToShard::Closed(_)),
         is_reopen: Coordinator(ToCoordinator::Closing(AboutClosing::Reopen(_))),
+        is_tally: Shard(ToShard::Tally(..)),
         is_roll_call: Shard(ToShard::RollCall(..)),
         is_surveyed: Coordinator(ToCoordinator::Surveyed { .. }),
         is_surveyed_by_leader: Coordinator(ToCoordinator::SurveyedByLeader { .. }),

@@ -10,6 +10,7 @@ use ledgerline_sim::{Setup, Shape, clients::ops, ms};
 use crate::{C0, C1, C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script};
 
 const GROUP: GroupId = GroupId(1);
+const SHARD: GroupId = GroupId(2);
 
 fn stores() -> Vec<NodeId> {
     [SEATS, PAYMENTS, ORDERS].concat()
@@ -41,6 +42,20 @@ impl Script {
             "it has committed"
         );
         Ok(())
+    }
+
+    /// Makes theirs the shard that was last the quickest, and lets the others catch up.
+    fn favour_the_seats(&mut self) -> Result<()> {
+        self.cut(&[C0, C1, C2], &[PAYMENTS, ORDERS].concat());
+        self.cancel_a_sale()?;
+        self.cluster.network.heal();
+        self.run_for(ms(500));
+        Ok(())
+    }
+
+    fn await_retirement(&mut self) -> Result<()> {
+        let is_retired = |it: &mut Self| it.cluster.topology.group(SHARD).is_retired;
+        self.until(self.now() + ms(15_000), "the parent is retired", is_retired)
     }
 
     fn reboot_the_stores(&mut self) {
@@ -110,6 +125,121 @@ fn a_tally_outlasts_the_shard_that_logged_it() -> Result<()> {
     script.replace(&[GroupId(2)])?;
     script.swap(GROUP, backup, Cluster::cut_power);
     script.never_commits(sale)
+}
+
+fn about_to_split() -> Result<Script> {
+    let mut script = Script::with(Setup::steady(Shape::default()).with_room_to_grow(9));
+    script.sell_seat("0")?;
+    script.favour_the_seats()?;
+    script.ask_to_replace(&[SHARD], false);
+    Ok(script)
+}
+
+/// Runs are deterministic, so the first one says when the parent's files will go.
+#[test]
+fn no_outcome_rests_on_a_parent_that_is_about_to_be_retired() -> Result<()> {
+    let mut rehearsal = about_to_split()?;
+    rehearsal.await_retirement()?;
+    for ahead in [10, 20, 40, 60, 80, 120, 200, 300] {
+        let mut script = about_to_split()?;
+        let wait = rehearsal.now() - script.now() - ms(ahead);
+        script.run_for(wait);
+        let members = script.setup.topology.group(GROUP).members.three();
+        let backup =
+            members.map(|it| script.cluster.host(it).drive.state().directory(GROUP).copy());
+        let sale = script.cancel_a_sale()?;
+        script.await_retirement()?;
+        script.swap(GROUP, backup, Cluster::cut_power);
+        script.run_for(ms(3_000));
+        script.never_commits(sale).context(ahead)?;
+    }
+    Ok(())
+}
+
+/// The group serves throughout, but no tally reaches any shard except the parent.
+// Known issue: unnoticed-old-majority
+#[test]
+#[should_panic(expected = "it has committed")]
+fn a_parent_is_kept_while_no_other_shard_has_its_tally() {
+    let mut script = Script::with(Setup::steady(Shape::default()).with_room_to_grow(9));
+    let backup = script.back_up(GROUP);
+    script.hold(|(_, to), sent| sent.is_tally() && !SEATS.contains(&to));
+    let sale = script.cancel_a_sale().unwrap();
+    script.replace(&[SHARD]).unwrap();
+    script.lose_held();
+    script.swap(GROUP, backup, Cluster::cut_power);
+    script.never_commits(sale).unwrap();
+}
+
+/// Putting its newer disks back is the remedy for its halt, and takes away whatever it has logged meanwhile.
+#[test]
+fn no_outcome_rests_on_a_shard_that_is_on_old_disks() -> Result<()> {
+    for delay in (0..3_000).step_by(130) {
+        let mut script = Script::new();
+        let older = script.back_up(SHARD);
+        script.sell_seat("0")?;
+        script.favour_the_seats()?;
+        let backup = script.back_up(GROUP);
+        let newer = script.swap(SHARD, older, Cluster::cut_power);
+        script.run_for(ms(delay));
+        let sale = script.cancel_a_sale()?;
+        ensure!(delay < 2_000 || script.halt_of(SHARD).is_some(), "{LOST_TRACK}");
+        script.swap(SHARD, newer, Cluster::cut_power);
+        script.swap(GROUP, backup, Cluster::cut_power);
+        script.run_for(ms(3_000));
+        script.never_commits(sale).context(delay)?;
+    }
+    Ok(())
+}
+
+/// Nothing shows a reboot, so the group serves after a second without the shards. Its next leader inherits the count.
+// Known issue: unnoticed-old-majority
+#[test]
+#[should_panic(expected = "it has committed")]
+fn other_outcomes_do_not_make_up_for_a_forgotten_one() {
+    let mut script = Script::new();
+    let backup = script.back_up(GROUP);
+    let members = script.setup.topology.group(GROUP).members.three();
+    let witnesses =
+        members.map(|it| script.cluster.host(it).drive.state().witnesses[&GROUP].clone());
+    let sale = script.cancel_a_sale().unwrap();
+    script.run_for(ms(500));
+    script.cut(&members, &stores());
+    script.cluster.has_lost_data = true;
+    for ((node, files), witness) in members.into_iter().zip(backup).zip(witnesses) {
+        script.cluster.crash(node);
+        script.cluster.swap_files(node, GROUP, files);
+        script.cluster.host(node).drive.state().witnesses.insert(GROUP, witness);
+    }
+    members.into_iter().for_each(|node| script.cluster.start(node));
+    script.run_for(ms(3_000));
+    let other = Ask::Resolve(script.new_id(0));
+    let told = script.call(C2, other, ms(5_000));
+    assert!(matches!(told, Some(Response::Decided(_))), "{LOST_TRACK}: {told:?}");
+    script.restart(&[C0, C1, C2]);
+    script.cluster.network.heal();
+    script.run_for(ms(3_000));
+    script.never_commits(sale).unwrap();
+}
+
+/// The first disks have an outcome that nobody was told, so the copies rightly serve. Then the first are put back.
+// Known issue: unnoticed-old-majority
+#[test]
+#[should_panic(expected = "it has committed")]
+fn nor_does_one_that_was_never_told() {
+    let mut script = Script::new();
+    let backup = script.back_up(GROUP);
+    script.hold(|_, sent| sent.is_tally());
+    let untold = Ask::Resolve(script.new_id(0));
+    assert!(script.call(C2, untold, ms(200)).is_none_or(|it| !matches!(it, Response::Decided(_))));
+    script.lose_held();
+    let first = script.swap(GROUP, backup, Cluster::cut_power);
+    script.run_for(ms(3_000));
+    let sale = script.cancel_a_sale().expect(LOST_TRACK);
+    script.run_for(ms(500));
+    script.swap(GROUP, first, Cluster::cut_power);
+    script.run_for(ms(3_000));
+    script.never_commits(sale).unwrap();
 }
 
 /// The stores have restarted, so no receipt exposes it, and it has no reason to hold a roll call.
