@@ -160,7 +160,7 @@ struct RejoinRound {
     takes_only_verified: bool,
     /// The asker's disk has been in use, and is not known to have lost anything.
     counts_its_own_disk: bool,
-    /// Since the first round began.
+    /// Since the last member to have answered did so for the first time.
     age_ticks: u64,
     /// The highest heard, in any of a suspect's rounds, or else in this round.
     term: u64,
@@ -431,7 +431,10 @@ impl Standing {
         }
         rejoin_round.takes_only_verified = is_newcomer;
         rejoin_round.counts_its_own_disk = asker == Asker::Member && !is_blank;
-        rejoin_round.answers[from.0] = Some((answer, life));
+        let before = rejoin_round.answers[from.0].replace((answer, life));
+        if before.or(rejoin_round.earlier[from.0]).is_none() {
+            rejoin_round.age_ticks = 0;
+        }
         rejoin_round.hear_of_term(answer.term);
         rejoin_round.floor = rejoin_round.floor.max(reach);
         if !rejoin_round.suffices(false, verified, lost, members) {

@@ -1,8 +1,9 @@
 //! Every machine loses power, and one of them, or its disk, does not come back.
 
 use anyhow::{Context, Result, ensure};
-use ledgerline_model::{Group, GroupId, NodeId, Topology, TxnId, status::Standing};
-use ledgerline_protocol::Admin;
+use ledgerline_history::Ask;
+use ledgerline_model::{Group, GroupId, NodeId, Outcome, Topology, TxnId, status::Standing};
+use ledgerline_protocol::{Admin, Response};
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::cluster::platter::Directory;
 use ledgerline_sim::{Setup, Shape, ms};
@@ -150,6 +151,85 @@ impl Script {
         ensure!(sale.is_err(), "seat {seat} has been sold");
         Ok(())
     }
+}
+
+/// A bare majority has the sale, and all of it but `C0` goes back, which is half of the disks. All are left switched off.
+fn restore_half(size: usize, and_the_stores: bool) -> Result<(Script, TxnId)> {
+    let mut script = Script::with_groups_of(size, 0);
+    let topology = script.setup.topology.clone();
+    let (majority, absent) = topology.coordinators().split_at(size / 2 + 1);
+    script.sell_seat("0")?;
+    script.run_for(ms(500));
+    absent.iter().for_each(|&node| script.cluster.crash(node));
+    let goes_back =
+        |it: &NodeId| majority[1..].contains(it) || and_the_stores && !topology.is_coordinator(*it);
+    let backups = Vec::from_iter(topology.groups().iter().map(|group| {
+        let nodes = Vec::from_iter(group.members.into_iter().filter(goes_back));
+        (group.id, script.back_up_each(&nodes, group.id))
+    }));
+    let sale = script.sell_seat("1")?;
+    script.cut_all_power();
+    script.cluster.has_lost_data = true;
+    for (group, copies) in backups {
+        script.expect_exposure(&topology.group(group).members, group);
+        copies.into_iter().for_each(|(node, it)| drop(script.cluster.swap_files(node, group, it)));
+    }
+    Ok((script, sale))
+}
+
+#[test]
+fn half_of_the_disks_may_be_old_however_late_the_last_member_is() -> Result<()> {
+    for (size, late) in
+        [6, 12].into_iter().flat_map(|it| [0, 550, 700, 1_500, 4_000].map(|late| (it, late)))
+    {
+        let (mut script, sale) = restore_half(size, false)?;
+        script.start_all_but(&[C0]);
+        let early = script.call(C1, Ask::Resolve(sale), ms(late));
+        ensure!(!matches!(early, Some(Response::Decided(_))), "it was told {early:?}");
+        script.cluster.start(C0);
+        script.run_for(ms(5_000));
+        let case = format!("of {size}, {late} ms late");
+        script
+            .denies_no_sale(sale)
+            .and_then(|()| script.sells_no_seat("1"))
+            .context(case.clone())?;
+        let storage = script.cluster.replica(C0, DECISION).context(LOST_TRACK)?.storage;
+        ensure!(storage.set_aside_bytes == 0, "{case}: the last copy of the sale is set aside");
+    }
+    Ok(())
+}
+
+/// Machines boot one after another, so most have been asking for long when the last two come.
+#[test]
+fn the_wait_for_the_last_member_begins_when_the_last_but_one_answers() -> Result<()> {
+    for size in [6, 12] {
+        let (mut script, sale) = restore_half(size, true)?;
+        script.start_all_but(&[C0, C1]);
+        script.run_for(ms(3_000));
+        script.cluster.start(C1);
+        script.run_for(ms(300));
+        script.send(C2, Ask::Resolve(sale), ms(100));
+        script.run_for(ms(100));
+        script.cluster.start(C0);
+        let told = script.call(C2, Ask::Resolve(sale), ms(5_000));
+        ensure!(
+            !matches!(told, Some(Response::Decided(Outcome::Aborted { .. }))),
+            "{size}: {told:?}"
+        );
+        script.sells_no_seat("1").context(size)?;
+    }
+    Ok(())
+}
+
+// Known issue: unnoticed-old-majority
+#[test]
+#[should_panic(expected = "seat 1 has been sold")]
+fn half_of_the_disks_and_the_stores_may_be_old_while_the_last_member_is_off() {
+    let (mut script, _) = restore_half(6, true).unwrap();
+    script.start_all_but(&[C0]);
+    script.run_for(ms(4_000));
+    let again = script.commit_unlogged(C1, vec![ops::take("block", "1", "eve")]);
+    assert!(again.is_err(), "seat 1 has been sold twice");
 }
 
 /// One of the two is away, and the other is a coordinator or a replica of the shard.
