@@ -166,7 +166,10 @@ fn the_only_peer_with_an_archive_is_waited_for_when_it_pauses() -> Result<()> {
 /// Until it has a checkpoint beyond the gap, a crash would leave it hollow again.
 #[test]
 fn a_replica_that_has_closed_its_gap_is_whole_only_once_it_has_a_checkpoint() -> Result<()> {
-    crate::untallied::begin();
+    crate::untallied::and_with_tallies(close_a_gap_with_checkpoints_stalled)
+}
+
+fn close_a_gap_with_checkpoints_stalled() -> Result<()> {
     let mut it = Absence::begin()?;
     it.write(MISSED_ROWS)?;
     it.fetches(1)?;
@@ -177,7 +180,7 @@ fn a_replica_that_has_closed_its_gap_is_whole_only_once_it_has_a_checkpoint() ->
     it.wait("it is nearly there", |it| applied(it, AWAY) >= Some(last - 4))?;
     it.script.cluster.stall(AWAY, &[Lane::Checkpoint]);
     it.script.run_for(ms(1_000));
-    ensure!(applied(&mut it, AWAY) == Some(last), "{LOST_TRACK}");
+    ensure!(applied(&mut it, AWAY) == applied(&mut it, LEADER).max(Some(last)), "{LOST_TRACK}");
     ensure!(it.script.standing(AWAY) == Some(Standing::Copying), "it counts as a second copy");
     it.script.cluster.stall(AWAY, &[]);
     it.costs_what_it_missed(0)
@@ -299,7 +302,9 @@ fn with_an_overruled_batch() -> Result<(Absence, Held)> {
     let shard = script.group_of(AWAY);
     let last_index =
         |it: &mut Script, node| it.cluster.replica(node, shard).map_or(0, |it| it.last_index);
-    let last_batch = format!("FetchLog {{ index: {},", last_index(script, LEADER) + 1);
+    // It begins right after the last large row, which a tally has followed.
+    let first = last_index(script, LEADER) + u64::from(script.cluster.swallows_tallies);
+    let last_batch = format!("FetchLog {{ index: {first},");
     (10..40).try_for_each(|seat| script.sell_seat(&seat.to_string()).map(drop))?;
     let [_, backup, _] = script.back_up(shard);
     script.cut(&[OTHER], &[AWAY]);
@@ -334,7 +339,10 @@ fn with_an_overruled_batch() -> Result<(Absence, Held)> {
 /// The batch comes first, and waits for room on the disk until the founder's skip has widened the gap.
 #[test]
 fn a_batch_that_waits_to_be_applied_is_dropped_when_an_era_begins() -> Result<()> {
-    crate::untallied::begin();
+    crate::untallied::and_with_tallies(begin_an_era_while_a_batch_waits)
+}
+
+fn begin_an_era_while_a_batch_waits() -> Result<()> {
     let (mut it, batch) = with_an_overruled_batch()?;
     let script = &mut it.script;
     script.cluster.resume(AWAY, ms(60_000));
@@ -363,7 +371,10 @@ fn a_batch_that_waits_to_be_applied_is_dropped_when_an_era_begins() -> Result<()
 /// The batch comes after the founder's term, and just before its skip.
 #[test]
 fn what_was_fetched_before_a_refounding_is_not_applied_after_it() -> Result<()> {
-    crate::untallied::begin();
+    crate::untallied::and_with_tallies(deliver_a_batch_after_a_refounding)
+}
+
+fn deliver_a_batch_after_a_refounding() -> Result<()> {
     let (mut it, batch) = with_an_overruled_batch()?;
     let script = &mut it.script;
     script.hold(|_, sent| sent.contains("MsgSnapshot"));

@@ -55,9 +55,12 @@ impl Script {
         self.cluster.admin(node, Admin::Vouch(SHARD));
         for _ in 0..4 {
             self.run_for(ms(1_500));
-            let waits = [node].into_iter().chain(SEATS).find(|&node| {
-                self.cluster.replica(node, SHARD).is_some_and(|it| {
-                    it.halt().is_some() || matches!(it.standing, Standing::Suspect { .. })
+            let waits = [node].into_iter().chain(SEATS).find(|&member| {
+                self.cluster.replica(member, SHARD).is_some_and(|it| {
+                    // The fork may come to light only after the first vouch.
+                    member == node && it.storage.is_forked
+                        || it.halt().is_some()
+                        || matches!(it.standing, Standing::Suspect { .. })
                 })
             });
             waits.into_iter().for_each(|it| drop(self.cluster.admin(it, Admin::Vouch(SHARD))));
@@ -96,7 +99,10 @@ fn an_operator_can_keep_either_history_however_long_each_is() -> Result<()> {
 /// The third has the longer history, so only its log has the entry at which the other ends.
 #[test]
 fn a_shorter_history_of_the_same_leader_is_told_by_the_log() -> Result<()> {
-    crate::untallied::begin();
+    crate::untallied::and_with_tallies(meet_a_longer_history)
+}
+
+fn meet_a_longer_history() -> Result<()> {
     for kept in [SEATS[0], THIRD] {
         let (mut first, mut resumed) = (Script::new(), Script::new());
         first.sell_in_turn("ann", 8)?;
@@ -113,7 +119,10 @@ fn a_shorter_history_of_the_same_leader_is_told_by_the_log() -> Result<()> {
 /// The third's log begins just where the others' ends, so it has no checksum there to show them.
 #[test]
 fn the_history_that_is_kept_is_not_applied_on_top_of_the_other() -> Result<()> {
-    crate::untallied::begin();
+    crate::untallied::and_with_tallies(keep_a_history_that_begins_where_the_other_ends)
+}
+
+fn keep_a_history_that_begins_where_the_other_ends() -> Result<()> {
     let [mut first, mut resumed] = [(); 2].map(|()| Script::forgetful(3_600));
     first.sell_in_turn("ann", 2)?;
     let [.., files] = first.back_up(SHARD);

@@ -324,13 +324,16 @@ fn begins_a_copy(script: &mut Script, node: NodeId, bytes: u64) -> Result<()> {
 /// Checkpoints stand back for other work, so on busy cores they take seconds.
 #[test]
 fn a_copy_hurries_the_checkpoint_that_it_needs_and_waits_for_no_other() -> Result<()> {
-    crate::untallied::begin();
+    crate::untallied::and_with_tallies(copy_with_checkpoints_stalled)
+}
+
+fn copy_with_checkpoints_stalled() -> Result<()> {
     let (mut script, node) = (with_small_files(), SEATS[1]);
     script.cluster.crash(node);
     (0..100).try_for_each(|key| script.commit(C0, put(key, 0)))?;
     script.run_for(ms(3_000));
-    // Checkpoints fall due at random, so this commit may bring one on. The next then cannot.
-    for _ in 0..2 {
+    // Checkpoints fall due at random, so this commit may bring one on. With its tally, so may the next.
+    for _ in 0..20 {
         let before = script.storage(SEATS[0])?.checkpoints;
         script.commit(C0, vec![ops::put("block", "since the last checkpoint", "")])?;
         script.run_for(ms(1_000));

@@ -4,6 +4,7 @@
 
 use std::cell::Cell;
 
+use anyhow::{Context, Result};
 use ledgerline_sim::Sim;
 
 thread_local! {
@@ -13,6 +14,14 @@ thread_local! {
 /// For the rest of this test.
 pub fn begin() {
     IS_WANTED.set(true);
+}
+
+/// Tells the story with a log that has one entry for each sale, and again with the tallies among those.
+pub fn and_with_tallies(story: impl Fn() -> Result<()>) -> Result<()> {
+    [true, false].into_iter().try_for_each(|is_wanted| {
+        IS_WANTED.set(is_wanted);
+        story().context(if is_wanted { "without tallies" } else { "with tallies" })
+    })
 }
 
 pub fn adapt(mut sim: Sim) -> Sim {

@@ -46,9 +46,9 @@ fn a_starved_leader_leaves_by_way_of_a_hollow_follower() {
 #[test]
 #[should_panic(expected = "a takeover of 1 MB has not ended in ten times its time on the link")]
 fn a_shard_is_taken_over_across_slow_links() {
-    crate::untallied::begin();
     let mut script = Script::new();
-    script.hold(|(from, _), message| from == ORDERS[0] && message.contains("Announce"));
+    // Otherwise the shard could log the commit while the answer waits for a tally.
+    script.hold(|_, message| message.carries_a_finish());
     let put = |key: u64| {
         let body = Json(format!(r#""{}""#, noise(250_000, key)));
         ops::doc("ann", &key.to_string(), doc::Change::Put(body), None)
