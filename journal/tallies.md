@@ -22,7 +22,7 @@ The rules are in `crates/protocol/src/tally.rs`. The leader keeps to the shard t
 So a tally names its leader, another leader's is compared with the count at the start of the term, and a shard keeps one that speaks against the asker. The model also found two limits, which the bug's page lists.
 
 - The wait had no limit at first, which stopped all outcomes while every shard awaited an operator. Now it ends after a second, and no answer waits until a shard has logged one again.
-- A shard whose disk is filling logs none.
+- A shard whose disk is filling logs none. One whose log [is due to go](bugs/tally-goes-with-its-shard.md) acknowledges none.
 - A halt for a tally hid the later finding that names the lost commits. That one now replaces it.
 - A shift of timing showed that a leader refused writes for up to a heartbeat after its followers had room again. They now say so at once.
 

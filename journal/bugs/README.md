@@ -267,6 +267,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [invited-newcomer-passes-for-rebooted](invited-newcomer-passes-for-rebooted.md): A newcomer that a founder had invited passed for rebooted
 - [java-client-refuses-host-names](java-client-refuses-host-names.md): The Java client refused some host names
 - [java-client-stops-for-good](java-client-stops-for-good.md): The Java client stopped for good
+- [last-member-is-not-waited-for](last-member-is-not-waited-for.md): An even group did not wait its half second for the last member
 - [late-copy-removes-a-kept-host](late-copy-removes-a-kept-host.md): A late copy of an order undid the order after it
 - [late-copy-revives-a-pin](late-copy-revives-a-pin.md): A client's late copy revived a pin
 - [late-hold-undoes-a-release](late-hold-undoes-a-release.md): An archiver's late hold undid its release
@@ -368,6 +369,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [store-scan-is-never-stale](store-scan-is-never-stale.md): A page of a whole store was never stale
 - [stray-task-commits-part-of-a-body](stray-task-commits-part-of-a-body.md): A body that left a task running committed only some of its writes
 - [stream-stays-with-a-cut-off-coordinator](stream-stays-with-a-cut-off-coordinator.md): A stream stayed with a coordinator that was cut off
+- [tally-goes-with-its-shard](tally-goes-with-its-shard.md): An outcome rested on a tally in a log that was due to go
 - [timers-go-by-the-wrong-tokens](timers-go-by-the-wrong-tokens.md): A timer was judged by the wrong tokens
 - [tls-probe-blocks-the-first-bootstrap](tls-probe-blocks-the-first-bootstrap.md): A TLS probe blocked the first `bootstrap`
 - [tokens-have-unlisted-limits](tokens-have-unlisted-limits.md): Tokens had limits that no document listed

@@ -23,4 +23,18 @@ Its twin for 17 is weaker in that: it demands that no table grows, and the same 
 
 It accepted the change to the step rig, whose shards answer a tally at once. No assertion has changed there.
 
-They now run at 17, where the 24 pass and the four fail as expected. A second independent review, by reading, accepted that. The failures with real tallies are still untraced, and `slow-links` still needs a scene that fails with them.
+They now run at 17, where the 24 pass and the four fail as expected. A second independent review, by reading, accepted that.
+
+## The failures, traced
+
+None was a fault of the nodes. The six scripts in `absence`, `room` and `resumed_majority` now run twice, without tallies and with them. The one for `slow-links` runs only with them. That leaves 21 which never have any.
+
+| script | what the trace showed | change |
+|---|---|---|
+| `absence`, the closed gap | A tally came after the script had noted the leader's last index. The replica had applied 801 entries, where it expected 800. | It must have applied all that the leader has. |
+| `absence`, the two overruled batches | The script waited for a request from index 802. The last batch began with a tally, at 801. | It allows for that tally. |
+| `room` | With its tally, a commit logs 24 KB of the 32 that bring a checkpoint on. So both of the script's commits could, and the copy then needed none. | It tries up to 20 commits, where it tried two. |
+| `resumed_majority` | The two histories came to light only after the first vouch. The script did not repeat its choice, but vouched for the other history. | It vouches again for the chosen node if that reports two histories. |
+| `slow-links` | The shard had logged the large commit by the time that the client was told, so nothing large had to cross a link. | The finish is held back, where the announcement was. It fails as expected. |
+
+These changes have had no review yet.
