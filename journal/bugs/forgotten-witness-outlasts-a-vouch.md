@@ -36,4 +36,4 @@ The shards now log the term, in [a tally](../tallies.md). That covers their rest
 
 **Tests.** `contradicted::a_machine_that_was_replaced_under_a_vouch_denies_no_sale`, `nor_if_every_store_has_restarted_too`, which was an expected failure, and `nor_if_every_store_stays_away`, which is one. In the script the old disk still starts as sound, and its group now answers nobody.
 
-**An independent review**, by argument alone, found that the argument stands while every store is away. It does not cover the catalog while stores answer. Left to try: a roll call of limited length by each new leader of the catalog.
+**An independent review**, by argument alone, found that the argument stands while every store is away. It does not cover the catalog while stores answer. Left to try: a roll call of limited length by each new leader of the catalog. It has been neither modelled nor built.

@@ -24,3 +24,4 @@ The restored stores have the purchase once, and its seat is checked again. Only 
 **Expected to fail:** `open::archives::an_id_that_committed_after_the_archives_end_does_not_run_again`.
 
 **An independent review**, by argument alone, found that the argument stands for ids that callers make. It does not cover those that the clients make. A mark need not be in every id: the clients could mark theirs with the cluster, or date them by it, while unmarked ids keep the present rule. That is left to try.
+It has not been built. It would change all five clients, and would not make the expected failure pass, whose id is the caller's own.

@@ -49,3 +49,4 @@ It cannot know then that the other disks will fail a moment later. So it either 
 An independent check ran its script once more, unchanged, after the fix, and it passed.
 
 **An independent review**, by argument alone, found that the argument stands for one disk. But it assumes that the copy must go to that disk. Left to try: where a spare has room, move the replica there, and delete the old table only once the new one is whole.
+That has not been built. It would not help a cluster without such a spare.

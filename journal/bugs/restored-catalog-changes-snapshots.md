@@ -18,6 +18,8 @@
   That is left to build. The record must name the leader's nonce, or the catalog would take its own term for a repeat. It costs a sync in each failover, and all reads while no decision group serves.
   **Built, and not kept:** [a rebooted catalog skips 64 terms](restored-catalog-changes-snapshots.patch), which stops no read. The expected failure passed with it. But three scripts about power cuts, in `moves` and `power_cuts`, failed in that run.
   They passed on a later commit without it. The cause was not traced, so this does not show that the idea is wrong.
+  On `8d7ad85c`, together with the rule for [a resumed leader's voters](resumed-leader-leaves-no-leader.md), all 964 scripts gave the right result with it, those three included.
+  It is still not applied: it changes every election of a rebooted catalog, and has had no random seeds and no run on real processes.
 - By [the design](../a-whole-group-on-old-disks.md), reads can miss commits after a vouch, and revoked tokens can come back. Nothing has been tried for those, and they have no test here.
 
 [Recovery](../../docs/recovery.md#a-whole-group-on-old-disks) has the steps to take by hand.

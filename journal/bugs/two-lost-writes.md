@@ -16,3 +16,4 @@ Then no node that is present has the commit, wherever its seals were.
 **Expected to fail,** without tallies: `disks::a_sale_survives_a_vouch_for_a_disk_that_has_lost_its_frame_and_its_seal`.
 
 **An independent review**, by argument alone, found that the cause assumes that only the disk is asked. From version 17 a shard's [tally](../tallies.md) halts the decision group, as in `tallies::a_vouch_for_a_disk_that_has_lost_two_writes_denies_no_sale`. For such a group the argument stands only if no shard with that tally answers. The expected failure runs at version 16, and should stage that at 17. The distant seal is still left to try.
+It has not been built. It would help only against one spoilt stretch, and not in the expected failure, where every write since the sale is gone, wherever it lay.

@@ -59,7 +59,7 @@ For every node but A is then in the state that it would have if the record had n
 The requirements demand 3, and not 2. But to wait for the sale's own stores is not enough. A `resolve` names no stores, so B and C must answer it while any given store is away, and would deny the sale. To wait for fixed witnesses would stop outcomes while those are away, against 3.
 And three hosts that run everything have nobody else. Waiting for the stores would still keep the seat from being sold again on more hosts. That was not built.
 
-**An independent review**, by argument alone, found that this stands for three hosts that run everything. On more hosts the second assumption fails from version 17: as a rule, some shard has logged a [tally](../tallies.md) before the commit is told. Left to try: every new leader, rebooted or not, waits a second for all shards' tallies before its first outcome. The script that loses the sale runs at version 16, and would not show the gain.
+**An independent review**, by argument alone, found that this stands for three hosts that run everything. On more hosts the second assumption fails from version 17: as a rule, some shard has logged a [tally](../tallies.md) before the commit is told. Left to try: every new leader, rebooted or not, waits a second for all shards' tallies before its first outcome. That has been neither modelled nor built. The script that loses the sale runs at version 16, and would not show the gain.
 
 If A returns, B and C [stop](unnoticed-old-majority.md), so that its disk is not overwritten.
 
