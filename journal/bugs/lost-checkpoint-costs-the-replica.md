@@ -12,3 +12,17 @@ One replica is rebuilt from its peers, but the disks of a group can all lose the
 **Cost.** At most one more frame for each checkpoint and each step of a merge, and none on a busy log. Room comes back one sync later.
 
 **Test.** `sealing::a_table_outlasts_the_last_write_at_the_moment_that_a_merges_inputs_go`.
+
+## The same after a restart
+
+**Found** by reading that fix, and then shown in the simulator. It has not been staged on real processes.
+
+**How it showed.** A node was restarted between a merge's frame and its seal, and lost that frame in a power cut before it wrote another. The next start found no table.
+
+**Cause.** A start removed at once every run that the last checkpoint did not name, whether or not that was sealed.
+
+**Open, with [a patch](lost-checkpoint-costs-the-replica.patch)** that passed every script and 200 seeds. Runs that the last sealed checkpoint names stay until the seal, which every start writes. Other leftovers still go at once, since a full disk may need their room for the seal.
+
+**Cost.** After such a start, room comes back and merges resume one sync later.
+
+**Expected to fail:** `sealing::and_after_a_restart_between_the_merges_frame_and_its_seal`.

@@ -25,6 +25,6 @@ The first makes several disks empty at once, and the second changes the rule for
 
 **Built, and not yet applied:** [a candidate also counts such a vote](resumed-leader-leaves-no-leader.patch) if half of the group, not counting the former leader, has its own entry there. The other can then have had no majority.
 `testing/models/remainders.py` lists every placing of the two entries in groups of three, five, six and eight, and breaks if the former leader counts. With it `resumed_even::and_elects_a_leader` passes, as do the other scripts about resumptions and forks.
-It lacks a complete run of the simulator's seeds.
+On `8d7ad85c` it passed every script and 200 seeds of the routine stories. The 600 random resumptions were not repeated with it.
 
 **Expected to fail:** `resumed::a_group_elects_a_leader_though_each_follower_has_entries_of_another_life` and `resumed_even::and_elects_a_leader`.

@@ -114,27 +114,66 @@ fn damage_to_a_frame_and_its_seal_needs_a_word_of_its_own() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn a_table_outlasts_the_last_write_at_the_moment_that_a_merges_inputs_go() -> Result<()> {
+fn with_a_merge_held_back(node: NodeId) -> Result<Script> {
     let mut setup = Setup::steady(Shape::default());
     (setup.tuning.checkpoint_table_bytes, setup.tuning.merge_runs) = (4 << 10, 2);
     setup.tuning.segment_bytes = 4 << 20;
-    let (mut script, node) = (Script::with(setup), SEATS[1]);
+    let mut script = Script::with(setup);
     script.cluster.stall(node, &[Lane::Merge]);
     for seat in 0..40 {
         script.commit(C0, vec![ops::take("block", &seat.to_string(), &"sold".repeat(500))])?;
     }
     script.run_for(ms(1_000));
+    Ok(script)
+}
+
+fn keeps_its_table_without_the_last_write(mut script: Script, node: NodeId) -> Result<()> {
+    let (seats, mut files) = (script.group_of(node), script.seats_directory(node));
+    files.erase_end_of_log();
+    script.cluster.cut_power(node);
+    script.cluster.stall(node, &[]);
+    script.cluster.swap_files(node, seats, files);
+    script.cluster.start(node);
+    ensure!(script.storage(node)?.table_disk_bytes > 0, "the start found no table");
+    script.finish()
+}
+
+#[test]
+fn a_table_outlasts_the_last_write_at_the_moment_that_a_merges_inputs_go() -> Result<()> {
+    let node = SEATS[1];
+    let mut script = with_a_merge_held_back(node)?;
     let inputs = script.contents(node, "run-");
     script.cluster.stall(node, &[]);
     script.until(script.now() + ms(1_000), "a run is removed", |it| {
         !inputs.is_subset(&it.contents(node, "run-"))
     })?;
-    let (seats, mut files) = (script.group_of(node), script.seats_directory(node));
-    files.erase_end_of_log();
-    script.cluster.cut_power(node);
-    script.cluster.swap_files(node, seats, files);
-    script.cluster.start(node);
-    ensure!(script.storage(node)?.table_disk_bytes > 0, "the start found no table");
-    script.finish()
+    keeps_its_table_without_the_last_write(script, node)
+}
+
+/// The last frame records a merge. The node is then restarted, and its log takes no write.
+fn restarted_before_a_merges_seal(node: NodeId) -> Result<Script> {
+    let mut script = with_a_merge_held_back(node)?;
+    script.cluster.stall(node, &[Lane::Log]);
+    script.run_for(ms(100));
+    ensure!(script.storage(node)?.merges == 1, "{LOST_TRACK}");
+    let logged = script.storage(node)?.log_bytes;
+    script.cluster.host(node).disk_delay = ms(30);
+    script.cluster.stall(node, &[]);
+    script.until(script.now() + ms(1_000), "the seal is begun", |it| {
+        it.storage(node).is_ok_and(|it| it.log_bytes > logged)
+    })?;
+    script.cluster.stall(node, &[Lane::Log]);
+    script.restart(&[node]);
+    script.cluster.stall(node, &[Lane::Log]);
+    script.cluster.host(node).disk_delay = ms(0);
+    script.run_for(ms(100));
+    Ok(script)
+}
+
+// Known issue: lost-checkpoint-costs-the-replica
+#[test]
+#[should_panic(expected = "the start found no table")]
+fn and_after_a_restart_between_the_merges_frame_and_its_seal() {
+    let script = restarted_before_a_merges_seal(SEATS[1]).unwrap();
+    keeps_its_table_without_the_last_write(script, SEATS[1]).unwrap();
 }
