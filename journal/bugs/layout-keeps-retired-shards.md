@@ -45,6 +45,8 @@ So threads are level, and memory is not. A store node grew from 4 to 13 MB over 
 
 **Traced in part.** Heaptrack watched 80 hosts come and go, on a development build with the system's allocator. A follower of the catalog then had 5.6 MB in use, of which the largest part, 1.3 MB, was log entries.
 Each change logs the whole layout. The leader had 9.1 MB: the same entries, and 4 MB of buffers in which layouts had been queued for peers.
-That run was too short to explain the two coordinators that grew by over 200 kB for each host, or the open files. A longer one should tell live memory from what the allocator keeps.
+That run was too short to explain the two coordinators that grew by over 200 kB for each host, or the open files.
+The allocator is not the cause: with the system's, 1,000 hosts left 59, 224 and 214 MB.
+The growth is about one layout for each host, and `Peer::dismiss` does not free a removed node's queues. To free them there is the first thing to try.
 
 **Expected to fail:** `test_a_split_that_is_merged_again_leaves_the_layout_no_larger`.
