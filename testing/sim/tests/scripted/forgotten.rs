@@ -75,7 +75,7 @@ fn a_restored_decision_group_takes_no_vote_from_a_deposed_shard_leader() -> Resu
 
 /// The shards' leaders ignore whoever has an earlier term than they have heard of.
 #[test]
-fn a_decision_group_that_is_restored_to_an_earlier_term_commits_again() -> Result<()> {
+pub fn a_decision_group_that_is_restored_to_an_earlier_term_commits_again() -> Result<()> {
     let mut script = Script::new();
     let backup = script.back_up(GROUP);
     script.restart_leaders(GROUP, 4)?;
@@ -198,7 +198,7 @@ fn a_restored_decision_group_commits_on_a_shard_that_names_its_later_term_too_la
 
 /// Another leader would serve until it had the same answer, so this one stays until the loss is accepted.
 #[test]
-fn a_late_answer_that_also_shows_a_loss_halts_the_group_before_it_moves_on() -> Result<()> {
+pub fn a_late_answer_that_also_shows_a_loss_halts_the_group_before_it_moves_on() -> Result<()> {
     let mut script = Script::new();
     let backup = script.back_up(GROUP);
     script.restart_leaders(GROUP, 4)?;

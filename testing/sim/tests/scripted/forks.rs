@@ -356,7 +356,7 @@ fn two_histories_that_have_served_in_the_same_term_are_reported() {
 
 /// Two newer disks are put back, and begin a term. They meet the old third before their roll call ends.
 #[test]
-fn newer_disks_that_have_served_in_the_same_term_do_not_give_way_to_an_old_one() {
+pub fn newer_disks_that_have_served_in_the_same_term_do_not_give_way_to_an_old_one() {
     crate::untallied::begin();
     let (mut script, group) = (Script::new(), GroupId(1));
     let members @ [a, b, c] = script.members(group);

@@ -147,7 +147,7 @@ fn a_payer_who_keeps_being_refused_does_not_shut_a_distant_shards_window() -> Re
 
 /// No payer is refused twice, so the coordinator never learns to ask payments first and alone.
 #[test]
-fn nor_do_many_payers_who_are_refused_once_each() -> Result<()> {
+pub fn nor_do_many_payers_who_are_refused_once_each() -> Result<()> {
     let mut script = Script::new();
     script.cluster.network.limp(ORDERS[0], Limp { delay: ms(5), ..Limp::default() });
     for number in 0..400 {

@@ -282,7 +282,7 @@ fn coordinators_that_have_rebooted_with_the_shard_do_not_speak_for_it() -> Resul
 
 /// The third has run all along, but has heard nothing from its group since the backup.
 #[test]
-fn nor_does_one_that_ran_on_while_most_of_its_group_rebooted() -> Result<()> {
+pub fn nor_does_one_that_ran_on_while_most_of_its_group_rebooted() -> Result<()> {
     let (mut script, decisions) = (Script::new(), GroupId(1));
     let [first, second, third] = script.setup.topology.group(decisions).members.three();
     script.sell_seat("1")?;

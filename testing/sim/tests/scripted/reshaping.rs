@@ -118,7 +118,7 @@ fn coordinators_from_before_a_store_do_not_cancel_its_commits() -> Result<()> {
 
 /// Only the first shard's answer can then show that the layout is old.
 #[test]
-fn nor_do_they_while_that_stores_nodes_are_down() -> Result<()> {
+pub fn nor_do_they_while_that_stores_nodes_are_down() -> Result<()> {
     let mut script = Script::with_spares(Shape::default());
     let backups = [Topology::CATALOG, DECISION].map(|group| (group, script.back_up(group)));
     let id = script.add_payments()?;

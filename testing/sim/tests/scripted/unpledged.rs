@@ -3,9 +3,10 @@
 
 use std::cell::Cell;
 
-use anyhow::Result;
 use ledgerline_model::layout::ClusterVersion;
 use ledgerline_sim::Setup;
+
+use crate::retelling::retell;
 
 thread_local! {
     static IS_RETOLD: Cell<bool> = const { Cell::new(false) };
@@ -16,23 +17,17 @@ pub fn adapt(setup: Setup) -> Setup {
     if IS_RETOLD.get() { setup.with_first_version(earlier) } else { setup }
 }
 
-macro_rules! retell {
-    ($($module:ident::$story:ident,)*) => {$(
-        #[test]
-        fn $story() -> Result<()> {
-            IS_RETOLD.set(true);
-            crate::$module::$story()
-        }
-    )*};
-}
-
 retell! {
+    after IS_RETOLD.set(true);
     commit::a_branch_that_only_checks_does_not_outlive_a_failover,
     deposed::a_shard_leader_answers_no_read,
     deposed::a_shard_leader_answers_no_read_under_the_next_catalog_leader,
     deposed::a_shard_leader_answers_no_read_while_the_catalog_leader_is_behind_its_followers,
     deposed::a_shard_leader_refuses_nothing,
+    forgotten::a_decision_group_that_is_restored_to_an_earlier_term_commits_again,
+    forks::newer_disks_that_have_served_in_the_same_term_do_not_give_way_to_an_old_one,
     gone_back::a_catalog_leader_that_is_resumed_from_a_snapshot_repeats_no_timestamp,
     resumed::a_shards_leader_whose_clock_shows_a_resumption_sells_no_seat_again_through_another_group,
     takeover::a_fenced_leader_is_not_told_what_became_of_its_votes,
+    woken::a_follower_that_was_paused_with_a_farewell_does_not_rely_on_it,
 }

@@ -7,6 +7,8 @@ use std::cell::Cell;
 use anyhow::{Context, Result};
 use ledgerline_sim::Sim;
 
+use crate::retelling::retell;
+
 thread_local! {
     static IS_WANTED: Cell<bool> = const { Cell::new(false) };
 }
@@ -27,4 +29,16 @@ pub fn and_with_tallies(story: impl Fn() -> Result<()>) -> Result<()> {
 pub fn adapt(mut sim: Sim) -> Sim {
     sim.cluster.swallows_tallies = IS_WANTED.get();
     sim
+}
+
+// With tallies, these end well even without the rule that each is about. So they are told both ways.
+retell! {
+    after begin();
+    forgotten::a_late_answer_that_also_shows_a_loss_halts_the_group_before_it_moves_on,
+    gone_back::a_shards_leader_that_is_resumed_just_after_a_sale_does_not_sell_it_again,
+    losses::a_deposed_shard_leader_does_not_end_a_roll_call,
+    losses::a_roll_call_after_a_reboot_waits_for_every_shard,
+    overload::nor_do_many_payers_who_are_refused_once_each,
+    refounding::nor_does_one_that_ran_on_while_most_of_its_group_rebooted,
+    reshaping::nor_do_they_while_that_stores_nodes_are_down,
 }

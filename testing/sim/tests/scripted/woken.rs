@@ -26,7 +26,7 @@ fn a_decision_leader_that_wakes_alone_lifts_no_closing() -> Result<()> {
 
 /// The other two go back to old disks, and give it the successor's term again.
 #[test]
-fn a_follower_that_was_paused_with_a_farewell_does_not_rely_on_it() -> Result<()> {
+pub fn a_follower_that_was_paused_with_a_farewell_does_not_rely_on_it() -> Result<()> {
     for unnoticed in [Time::ZERO, Time::MAX] {
         let mut script = Script::with_two_decision_groups();
         // It would refuse a second takeover in one term, had it seen the first.
