@@ -7,3 +7,5 @@
 **Cause.** `Transaction.run` refuses only a future that is not done, and a failed one is done.
 
 **A fix that has not been tried.** Take the future's result, and commit nothing if that throws.
+
+**Test.** [`java-commits-a-failed-future.py`](../../testing/defects/java-commits-a-failed-future.py), which is expected to fail.

@@ -7,3 +7,5 @@
 **Cause.** `copy` assumes that the tables are empty.
 
 **A fix that has not been tried.** Refuse tables that have rows.
+
+**Test.** [`rebuilt-mirror-keeps-old-rows.py`](../../testing/defects/rebuilt-mirror-keeps-old-rows.py), which is expected to fail.

@@ -7,3 +7,5 @@
 **Cause.** `Firings` marks only timers that fired in the old cluster.
 
 **A fix that has not been tried.** Give the longest delay to a timer that a later line cancels.
+
+**Test.** [`resent-cart-drops-its-changes.py`](../../testing/defects/resent-cart-drops-its-changes.py), which is expected to fail.
