@@ -17,6 +17,6 @@ It goes back at once the first time, and after ten minutes from then on, so that
 
 **Cost.** A second copy after each such healing, also where there are no zones.
 
-**Limit.** What an operator orders (`host remove`, `store add`, a split) still goes by the zones in the file, so [the upgrade](../../CHANGELOG.md#upgrading-1) keeps its step that names them.
+**Limit.** What an operator orders (`host remove`, `store add`, a split) still goes by the zones in the file, so [the upgrade](../../CHANGELOG.md#upgrading-2) keeps its step that names them.
 
 **Tests.** `homes::where_zones_may_be_unrecorded_a_replica_goes_back_to_its_first_host`, and [`upgraded-cluster-heals-into-one-zone.py`](../../testing/defects/upgraded-cluster-heals-into-one-zone.py).

@@ -80,7 +80,7 @@ impl ClusterVersion {
     pub const ASKED_DELAYS: Self = Self(17);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
-    pub const NEWEST: Self = Self(17);
+    pub const NEWEST: Self = Self(18);
 
     pub(crate) fn is_first(&self) -> bool {
         *self == Self::FIRST
