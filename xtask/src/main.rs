@@ -7,6 +7,7 @@ mod explore;
 mod models;
 mod plant;
 mod python;
+mod same;
 mod sdk;
 mod search;
 mod sweep;
@@ -37,6 +38,8 @@ enum Task {
     Setup,
     /// Run the cluster in the deterministic simulator: --seed N, or --seeds COUNT
     Sim(Rest),
+    /// Compare the simulator's fingerprints with those of a commit, and name the runs that differ
+    Same(same::Args),
     /// Look for new bugs: run the simulator and the property tests on many fresh seeds
     Explore,
     /// Break real processes under load: --seed N, --seconds N, --shape S
@@ -96,6 +99,7 @@ fn main() -> Result<()> {
         }
         Task::Setup => python::set_up(),
         Task::Sim(rest) => cargo("run --profile sim -p ledgerline-sim --", &rest.arguments),
+        Task::Same(args) => same::run(&args),
         Task::Explore => explore::run(),
         Task::Chaos(rest) => {
             cargo("build --release -p ledgerline", &[])?;

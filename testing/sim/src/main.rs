@@ -5,7 +5,7 @@ use std::num::NonZero;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use clap::Parser;
+use clap::{Parser, ValueEnum};
 use ledgerline_sim::{Story, TRACING, probes, runner, seeds_of_all_sizes};
 
 #[global_allocator]
@@ -21,6 +21,9 @@ struct Args {
     /// The stories that each seed tells.
     #[arg(long, value_delimiter = ',', default_values_t = Story::ROUTINE)]
     story: Vec<Story>,
+    /// Tell all the stories.
+    #[arg(long, conflicts_with = "story")]
+    every_story: bool,
     /// Print every message, job and fault of that seed.
     #[arg(long, requires = "seed")]
     trace: bool,
@@ -39,7 +42,10 @@ struct Args {
 }
 
 fn main() -> Result<()> {
-    let args = Args::parse();
+    let mut args = Args::parse();
+    if args.every_story {
+        args.story = Story::value_variants().into();
+    }
     let Some(seed) = args.seed else { return run_many(&args) };
     TRACING.set(args.trace);
     for &story in &args.story {
@@ -47,7 +53,7 @@ fn main() -> Result<()> {
             .with_context(|| format!("seed {seed}, story {story}"))?;
         let (requests, fingerprint) = (sim.history.calls.len(), sim.cluster.fingerprint());
         println!(
-            "seed {seed}, story {story}, passed: {requests} requests in {:.1?}, fingerprint {fingerprint:x}",
+            "seed {seed}, story {story}, passed: {requests} requests in {:.1?}, {fingerprint}",
             sim.now()
         );
     }

@@ -11,6 +11,7 @@ use anyhow::{Result, anyhow, ensure};
 use ledgerline_model::Outcome;
 use ledgerline_protocol::{Response, probe};
 
+use crate::cluster::fingerprint;
 use crate::sim::{WRONG_ANSWER, check_wreck, forget_wreck};
 use crate::{Sim, Story, Time, both};
 
@@ -78,6 +79,7 @@ thread_local! {
 }
 
 fn run_caught(seed: u64, story: Story) -> Result<Sim> {
+    fingerprint::name_run(seed, story);
     caught(|| {
         let sim = story.tell(seed)?;
         if seed.is_multiple_of(REPLAYED) {

@@ -8,6 +8,7 @@ use ledgerline_model::GroupId;
 use ledgerline_node::HypervisorWatch;
 use ledgerline_storage::{Access, Disk, File, PAGE_BYTES, Space};
 
+use super::fingerprint::Hash;
 use super::page_cache::PageCache;
 use super::platter::{Directory, Edit, Inode};
 
@@ -48,6 +49,8 @@ pub struct DriveState {
     /// Without one, all of every file counts as cached.
     pub page_cache: Option<PageCache>,
     handles: u64,
+    /// What the process has done to it since the cluster's fingerprint last took that in.
+    changes: Option<Hash>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,6 +68,10 @@ impl Drive {
         self.0.lock().expect("a run ends at its first panic")
     }
 
+    pub(super) fn take_changes(&self) -> Option<Hash> {
+        self.state().changes.take()
+    }
+
     pub fn mount(&self, group: GroupId, hypervisor: HypervisorWatch) -> Arc<dyn Disk> {
         Arc::new(Mount { drive: self.clone(), group, hypervisor })
     }
@@ -73,6 +80,13 @@ impl Drive {
 impl DriveState {
     pub fn directory(&mut self, group: GroupId) -> &mut Directory {
         self.directories.entry(group).or_default()
+    }
+
+    /// `file` is a hash of the group, and of the name under which the file was opened.
+    fn note_change(&mut self, file: Hash, what: &str, offset: u64, bytes: &[u8]) {
+        let changes = self.changes.get_or_insert_default();
+        changes.add(file.into(), what.as_bytes());
+        changes.add(offset, bytes);
     }
 
     fn begin(&mut self, operation: Operation) -> io::Result<()> {
@@ -137,9 +151,22 @@ impl Mount {
         Ok(drive)
     }
 
-    fn handle(&self, drive: &mut DriveState, inode: Inode, access: Access) -> Arc<dyn File> {
+    fn path(&self, name: &str) -> Hash {
+        let mut path = Hash::default();
+        path.add(self.group.0.into(), name.as_bytes());
+        path
+    }
+
+    fn handle(
+        &self,
+        drive: &mut DriveState,
+        name: &str,
+        inode: Inode,
+        access: Access,
+    ) -> Arc<dyn File> {
         drive.handles += 1;
-        Arc::new(Handle { drive: self.drive.clone(), inode, access, number: drive.handles })
+        let (path, number) = (self.path(name), drive.handles);
+        Arc::new(Handle { drive: self.drive.clone(), path, inode, access, number })
     }
 
     fn find(&self, drive: &mut DriveState, name: &str) -> io::Result<Inode> {
@@ -158,19 +185,21 @@ impl Disk for Mount {
         let inode = Inode::default();
         let add = Some((name.into(), inode.clone()));
         drive.directory(self.group).edit(Edit { remove: None, add });
-        Ok(self.handle(&mut drive, inode, access))
+        drive.note_change(self.path(name), "create", 0, &[]);
+        Ok(self.handle(&mut drive, name, inode, access))
     }
 
     fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
         let mut drive = self.begin(Operation::Read)?;
         let inode = self.find(&mut drive, name)?;
-        Ok(self.handle(&mut drive, inode, access))
+        Ok(self.handle(&mut drive, name, inode, access))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let mut drive = self.begin(Operation::Edit)?;
         let add = Some((to.into(), self.find(&mut drive, from)?));
         drive.directory(self.group).edit(Edit { remove: Some(from.into()), add });
+        drive.note_change(self.path(from), "rename", 0, to.as_bytes());
         Ok(())
     }
 
@@ -178,11 +207,14 @@ impl Disk for Mount {
         let mut drive = self.begin(Operation::Edit)?;
         self.find(&mut drive, name)?;
         drive.directory(self.group).edit(Edit { remove: Some(name.into()), add: None });
+        drive.note_change(self.path(name), "remove", 0, &[]);
         Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.begin(Operation::Sync)?.directory(self.group).sync();
+        let mut drive = self.begin(Operation::Sync)?;
+        drive.directory(self.group).sync();
+        drive.note_change(self.path(""), "sync", 0, &[]);
         Ok(())
     }
 
@@ -207,6 +239,12 @@ impl Disk for Mount {
     fn set_witness(&self, witness: Option<&[u8]>) -> io::Result<()> {
         let mut drive = self.begin(Operation::Witness)?;
         drive.copied_witnesses.remove(&self.group);
+        drive.note_change(
+            self.path(""),
+            "witness",
+            witness.is_some().into(),
+            witness.unwrap_or_default(),
+        );
         let boot_id = self.hypervisor.extend_boot_id(&[]);
         match witness {
             Some(witness) => drive.witnesses.insert(self.group, [&boot_id, witness].concat()),
@@ -218,6 +256,7 @@ impl Disk for Mount {
 
 struct Handle {
     drive: Drive,
+    path: Hash,
     inode: Inode,
     access: Access,
     /// Names it in the page cache.
@@ -237,6 +276,7 @@ impl Handle {
         let mut drive = self.drive.state();
         let (free_bytes, mut content) = (drive.space().free_bytes, self.inode.content());
         let was_alive = !drive.blown;
+        drive.note_change(self.path, "write", offset, bytes);
         let mut result = drive.begin(Operation::Write);
         if result.is_ok() && content.growth(&range) as u64 > free_bytes {
             assert!(!drive.must_keep_room, "a replica has filled its own disk");
@@ -308,6 +348,7 @@ impl File for Handle {
             return Err(ErrorKind::Unsupported.into());
         }
         self.drive.state().begin(Operation::Write)?;
+        self.drive.state().note_change(self.path, "punch", offset, &[]);
         self.inode.content().punch_below(offset as usize);
         Ok(())
     }
@@ -315,6 +356,7 @@ impl File for Handle {
     fn sync(&self) -> io::Result<()> {
         let mut drive = self.drive.state();
         let result = drive.begin(Operation::Sync);
+        drive.note_change(self.path, "sync", 0, &[]);
         match result {
             Ok(()) => self.inode.content().sync(),
             Err(_) if drive.blown => {}

@@ -7,6 +7,7 @@
 mod control;
 pub mod drive;
 mod eras;
+pub mod fingerprint;
 mod followings;
 mod host;
 mod hypervisor;
@@ -32,7 +33,6 @@ use ledgerline_protocol::{
 };
 use ledgerline_protocol::{ToShard, tally::AboutTallies};
 use ledgerline_storage::Lane;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::host::Process;
 pub use self::host::{Doubt, Host};
@@ -86,7 +86,7 @@ pub struct Cluster {
     resumptions: resumption::Resumptions,
     layouts: layouts::Layouts,
     output: Output,
-    fingerprint: u64,
+    fingerprint: fingerprint::Fingerprint,
 }
 
 pub type Sieve = Box<dyn FnMut(Link, &Message) -> bool>;
@@ -152,7 +152,7 @@ impl Cluster {
             resumptions: resumption::Resumptions::default(),
             layouts: layouts::Layouts::new(&topology),
             output: Output::default(),
-            fingerprint: 0,
+            fingerprint: fingerprint::Fingerprint::default(),
             topology,
         };
         for node in cluster.topology.nodes() {
@@ -170,11 +170,6 @@ impl Cluster {
 
     pub fn host(&mut self, node: NodeId) -> &mut Host {
         &mut self.hosts[usize::from(node.0)]
-    }
-
-    /// A hash of every message and its time. Two runs of one seed must agree on it.
-    pub fn fingerprint(&self) -> u64 {
-        self.fingerprint
     }
 
     /// Sends a client's request, which spends `delay` longer than usual on the way.
@@ -208,9 +203,11 @@ impl Cluster {
                 break;
             };
             self.now = at;
+            let local = if let Event::Local(node, ..) = event { Some(node) } else { None };
             self.handle(event);
+            local.into_iter().for_each(|node| self.note_disk_changes(node));
         }
-        self.replies.pop_front()
+        self.replies.pop_front().inspect(|reply| self.fingerprint.note_answer(self.now, reply))
     }
 
     fn handle(&mut self, event: Event) {
@@ -374,7 +371,7 @@ impl Cluster {
 
     fn send(&mut self, link: Link, message: &Message, at: Time) {
         let (mut bytes, topology) = (codec::encode(message), self.topology_of(link.0));
-        self.fingerprint = xxh3_64_with_seed(&bytes, self.fingerprint ^ self.now.as_nanos() as u64);
+        self.fingerprint.note_message(self.now, link, &bytes);
         if matches!(message, Message::Replica(group, _) if self.silenced.contains(group)) {
             return self.idleness.note_sent(&self.topology, link, message, (self.now, None));
         }

@@ -41,7 +41,7 @@ pub struct Readers {
 
 impl Sim {
     pub fn tasks(&mut self) -> &mut Tasks {
-        let seed = self.cluster.fingerprint();
+        let seed = self.cluster.fingerprint().seed();
         self.tasks.get_or_insert_with(|| Tasks::new(Dice::new(seed)))
     }
 
