@@ -21,8 +21,16 @@ One replica is rebuilt from its peers, but the disks of a group can all lose the
 
 **Cause.** A start removed at once every run that the last checkpoint did not name, whether or not that was sealed.
 
-**Open, with [a patch](lost-checkpoint-costs-the-replica.patch)** that passed every script and 200 seeds. Runs that the last sealed checkpoint names stay until the seal, which every start writes. Other leftovers still go at once, since a full disk may need their room for the seal.
+**Fix** (`crates/replica/src/durable/superseded.rs`). A start takes up the unsealed record as the last life left it. The runs that the last sealed checkpoint names, and the frames that it needs, stay until the seal, which every start writes.
+Other leftovers still go at once, since a full disk may need their room for the seal.
+
+**What the first patch missed.** It passed every script and 200 seeds, but a review found two more cases.
+
+- It kept the runs only if the witness vouched for the log. After a reboot they were set aside at once, and a second power cut cost the table as before.
+- It still released the log's old frames at once, so the seal itself could go over them. If that write was torn and the one before it lost, the log had no beginning.
+
+Without a witness the log may be old, and a name in it may have been used again since. So a run counts as superseded only if its summary has the checkpoint's hash. After an accepted loss it is set aside, and not removed.
 
 **Cost.** After such a start, room comes back and merges resume one sync later.
 
-**Expected to fail:** `sealing::and_after_a_restart_between_the_merges_frame_and_its_seal`.
+**Tests.** `sealing::and_after_a_restart_between_the_merges_frame_and_its_seal`, `and_after_a_reboot_there`, and `a_start_overwrites_no_frame_on_the_word_of_a_cut_that_is_not_sealed` in `recovery.rs`. The planted bug is `start-frees-superseded-runs`.

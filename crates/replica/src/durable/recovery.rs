@@ -12,6 +12,7 @@ use crate::consensus::entries::Entries;
 use crate::durable::manifest::Manifest;
 use crate::durable::record::{DurableState, Record};
 use crate::durable::scrub::Scrub;
+use crate::durable::superseded::Superseded;
 use crate::rollback::history::History;
 use crate::rollback::marks::Marks;
 use crate::rollback::quarantine::Quarantine;
@@ -23,6 +24,7 @@ pub struct Recovered {
     pub table: Table,
     pub entries: Entries,
     pub checkpoint: Manifest,
+    pub superseded: Superseded,
     /// Of a copy that was interrupted.
     pub source: Option<Member>,
     pub copied: Vec<Arc<Run>>,
@@ -77,7 +79,11 @@ fn replay(
     let (mut progress, mut tenures) = (None, Tenures::default());
     let mut logged = BTreeMap::new();
     let first_number = frames.first().map(|first| first.number);
+    let (mut sealed_runs, mut sealed_from) = (Vec::new(), needed_from);
     for frame in frames {
+        if frame.number > log.sealed_frame() {
+            (sealed_runs, sealed_from) = (checkpoint.runs.clone(), needed_from);
+        }
         for record in codec::decode_each(&frame.records) {
             match record.map_err(unreadable)? {
                 Record::Entry(Position { term, index }, data) => {
@@ -102,7 +108,7 @@ fn replay(
         probe!("recovery finds a bad frame in mid-log");
         return Err(damaged("has a bad frame before its end"));
     }
-    log.release_before(needed_from);
+    log.release_before(sealed_from.max(first_number.unwrap_or(1)));
 
     let mut entries = Entries::after(start);
     for (index, (term, data, frame)) in logged.split_off(&(start.index + 1)) {
@@ -127,7 +133,10 @@ fn replay(
     }
     let is_current = provenance == Provenance::Current;
     let is_settled = Quarantine::find(&**disk, durable_state.last_loss)?.is_settled();
-    clear_strays(&**disk, &table, &copied, mark, is_current && is_settled)?;
+    let mut strays = table.strays()?;
+    strays.retain(|name| copied.iter().all(|run| *name != Run::file_name(run.info.name)));
+    let superseded = Superseded::among(&mut strays, &sealed_runs, needed_from, &**disk);
+    clear_strays(&**disk, &strays, mark, is_current && is_settled)?;
     directory::keep_set_aside_if(&**disk, |name| mark.disowns(name))?;
     let has_broken_end = !is_current && (durable_state.has_broken_end || log.has_broken_end());
 
@@ -147,6 +156,7 @@ fn replay(
         table,
         entries,
         checkpoint,
+        superseded,
         source,
         copied,
         past: DiskPast { provenance, lost, unused, is_exposed, is_overruled, has_broken_end },
@@ -161,19 +171,45 @@ fn replay(
 
 /// A run that the last checkpoint does not name is waste only if the log is known to be complete. After
 /// an accepted loss it may also be part of a table that was about to be set aside.
-fn clear_strays(
-    disk: &dyn Disk,
-    table: &Table,
-    copied: &[Arc<Run>],
-    mark: Mark,
-    are_waste: bool,
-) -> io::Result<()> {
-    let mut strays = table.strays()?;
-    strays.retain(|name| copied.iter().all(|run| *name != Run::file_name(run.info.name)));
+fn clear_strays(disk: &dyn Disk, strays: &[String], mark: Mark, are_waste: bool) -> io::Result<()> {
     let are_waste = are_waste && !strays.iter().any(|name| mark.disowns(name));
     if are_waste || strays.is_empty() {
         return strays.iter().try_for_each(|name| disk.remove(name));
     }
     tracing::warn!(files = strays.len(), "setting aside table files that the log does not name");
-    directory::set_aside(disk, &strays)
+    directory::set_aside(disk, strays)
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_storage::{MemoryDisk, PAGE_BYTES};
+
+    use super::*;
+
+    /// Each frame has a file of its own, so the seal would go over the first that is free.
+    #[test]
+    fn a_start_overwrites_no_frame_on_the_word_of_a_cut_that_is_not_sealed() {
+        let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::default());
+        let start = || {
+            let spec = SegmentSpec { bytes: PAGE_BYTES as u64, is_filled: true };
+            let (mark, mut rng) = (Mark::of_seat(1, "seats", 0), fastrand::Rng::with_seed(1));
+            recover(&disk, "seats", mark, &Tuning::default(), spec, &mut rng).unwrap()
+        };
+        for (frames, is_freed) in [(3, false), (1, true)] {
+            let mut log = start().log;
+            for _ in 0..frames {
+                if let Some(job) = log.prepare_segment() {
+                    log.handle_segment(job.run().unwrap());
+                }
+                if log.open_frame() == 3 {
+                    log.append(&Record::Cut { base: Position::default(), first_frame: 3 });
+                }
+                log.write(true).1.run().unwrap();
+                log.handle_synced();
+            }
+            let found = start();
+            assert_eq!(found.log.needs_frames_before(2), !is_freed);
+            assert_eq!(found.superseded.first_frame, 3);
+        }
+    }
 }

@@ -17,6 +17,7 @@ use super::Replica;
 use crate::basics::Position;
 use crate::durable::manifest::{Checkpoint, Manifest};
 use crate::durable::record::Record;
+use crate::durable::superseded::Superseded;
 use crate::job::Finished;
 
 /// Checkpoints that have fallen behind stay urgent for as long as they come this close together.
@@ -433,6 +434,21 @@ impl Replica {
             frame: self.log.open_frame(),
             first_frame,
             remove_obsolete: Job::new(Lane::Cleanup, || Ok(())),
+        });
+    }
+
+    /// Takes up the record that the last life left unsealed. Merges wait for its runs to go, as they did then.
+    pub(super) fn free_once_sealed(&mut self, superseded: &Superseded) {
+        if !superseded.has_runs() && !self.log.needs_frames_before(superseded.first_frame) {
+            return;
+        }
+        let frame = self.log.synced_frame();
+        self.checkpoints.merged_frame = superseded.has_runs().then_some(frame);
+        self.checkpoints.recorded.push_back(Recorded {
+            index: self.checkpoints.latest.manifest.position.index,
+            frame,
+            first_frame: superseded.first_frame,
+            remove_obsolete: superseded.dispose(&mut self.set_aside, self.disk.clone()),
         });
     }
 

@@ -153,6 +153,7 @@ impl Replica {
             now,
             disk,
         };
+        replica.free_once_sealed(&found.superseded);
         replica.measure_room();
         replica.note_tenures((&replica.group).into());
         if found.past.provenance == Provenance::Behind {

@@ -4,7 +4,8 @@ use anyhow::{Context, Result, ensure};
 use ledgerline_history::Ask;
 use ledgerline_model::{GroupId, NodeId, Outcome, layout::ClusterVersion};
 use ledgerline_protocol::{Admin, Response};
-use ledgerline_sim::{Setup, Shape, clients::ops, cluster::Doubt, ms};
+use ledgerline_sim::cluster::{Cluster, Doubt};
+use ledgerline_sim::{Setup, Shape, clients::ops, ms};
 use ledgerline_storage::{Lane, PAGE_BYTES};
 
 use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
@@ -151,7 +152,7 @@ fn a_table_outlasts_the_last_write_at_the_moment_that_a_merges_inputs_go() -> Re
 }
 
 /// The last frame records a merge. The node is then restarted, and its log takes no write.
-fn restarted_before_a_merges_seal(node: NodeId) -> Result<Script> {
+fn restarted_before_a_merges_seal(node: NodeId, stop: fn(&mut Cluster, NodeId)) -> Result<Script> {
     let mut script = with_a_merge_held_back(node)?;
     script.cluster.stall(node, &[Lane::Log]);
     script.run_for(ms(100));
@@ -163,17 +164,38 @@ fn restarted_before_a_merges_seal(node: NodeId) -> Result<Script> {
         it.storage(node).is_ok_and(|it| it.log_bytes > logged)
     })?;
     script.cluster.stall(node, &[Lane::Log]);
-    script.restart(&[node]);
+    stop(&mut script.cluster, node);
+    script.cluster.start(node);
     script.cluster.stall(node, &[Lane::Log]);
     script.cluster.host(node).disk_delay = ms(0);
     script.run_for(ms(100));
     Ok(script)
 }
 
-// Known issue: lost-checkpoint-costs-the-replica
 #[test]
-#[should_panic(expected = "the start found no table")]
-fn and_after_a_restart_between_the_merges_frame_and_its_seal() {
-    let script = restarted_before_a_merges_seal(SEATS[1]).unwrap();
-    keeps_its_table_without_the_last_write(script, SEATS[1]).unwrap();
+fn and_after_a_restart_between_the_merges_frame_and_its_seal() -> Result<()> {
+    let script = restarted_before_a_merges_seal(SEATS[1], Cluster::crash)?;
+    keeps_its_table_without_the_last_write(script, SEATS[1])
+}
+
+/// Without a witness, a start sets aside the runs that it would otherwise remove.
+#[test]
+fn and_after_a_reboot_there() -> Result<()> {
+    let script = restarted_before_a_merges_seal(SEATS[1], Cluster::cut_power)?;
+    keeps_its_table_without_the_last_write(script, SEATS[1])
+}
+
+#[test]
+fn the_merges_inputs_go_once_the_start_has_sealed_that_frame() -> Result<()> {
+    for stop in [Cluster::crash, Cluster::cut_power] {
+        let node = SEATS[1];
+        let mut script = restarted_before_a_merges_seal(node, stop)?;
+        let before = script.contents(node, "run-");
+        script.cluster.stall(node, &[Lane::Merge]);
+        script.run_for(ms(1_000));
+        ensure!(!before.is_subset(&script.contents(node, "run-")), "they are still there");
+        script.cluster.stall(node, &[]);
+        script.finish()?;
+    }
+    Ok(())
 }
