@@ -16,7 +16,26 @@ And after a rollback the remains of the addition passed for another file's, so t
 
 **Cost.** None per sync. A node whose runtime directory is on a disk, and is mounted anew for each start, now rejoins each time as after a reboot.
 
-**Where it ends.** A file system that is rolled back while it stays mounted, or a kernel before 6.8 that gives the new mount the old one's number. Both need a runtime directory outside memory, against the manual.
-And an earlier build's witness that a plain `cp` wrote over an older copy within 0.5 s, until the machine's next reboot.
-
 **Tests.** `so_is_one_that_was_copied_as_soon_as_it_was_written_and_is_moved_into_place` and `a_witness_outlasts_an_upgrade_and_a_rollback`. The script still starts the old disk, which is now suspect, as in its control.
+
+## A rollback in place
+
+**Found** by reading. A file system that is rolled back while it stays mounted keeps the device, inode, birth, mount and times. So does a new mount under a kernel before 6.8, which may reuse the old one's number.
+
+**Fix** (`crates/server/src/disk/echo.rs`). A witness that is not in memory gets a rising stamp with each write. The stamp is then repeated in `/dev/shm`, in a file named after the witness's path. A witness that is behind its echo, or has a stamp and no echo, is a copy.
+
+| option | verdict |
+|---|---|
+| Believe no witness outside memory | Argued, again. A restart that is safe today would need an operator while another member is away. |
+| Move such witnesses to `/dev/shm` | Argued. To empty the runtime directory would no longer count as a reboot, which the steps for going back rely on. |
+| An echo that must equal the witness | Argued. A kill between the two writes would count as a reboot. With a stamp the witness may be ahead. |
+| Name the echo after the file's inode | Argued. A node replaces a witness that was removed, and a rollback would bring back the old file, which agrees with its own old echo. |
+
+An earlier build writes no stamp. Its witness is believed if no echo exists, or if its time is later than the echo, so neither an upgrade nor a second one counts as a reboot.
+
+**Cost.** Nothing for a runtime directory in memory, as with the default, the unit and the chart. Otherwise one more write to memory after each sync, and a page for each replica. Starts remove the echoes of witnesses that are gone.
+Without a writable `/dev/shm` in memory, such a node warns, and each restart counts as a reboot.
+
+**Where it ends.** A witness of an earlier build has no echo until this build has written it once. And a node that takes turns between two `/dev/shm`, with one mount of its runtime directory, can find a stale echo in either.
+
+**Tests.** `a_witness_on_a_disk_that_is_rolled_back_in_place_counts_as_a_copy` and the two after it. They put the old bytes back within the slack. No real file system was rolled back.

@@ -2,6 +2,7 @@
 //!
 //! Only its owner can read anything in it.
 
+mod echo;
 mod file;
 mod file_system;
 mod freeing;
