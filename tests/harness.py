@@ -65,7 +65,7 @@ def running(command, **options):
 
 
 @contextmanager
-def dev(directory, *arguments):
+def dev(directory, *arguments, keeps_data=False):
     command = [BINARY, "dev", "--dir", directory, *arguments]
     env = os.environ | {"LEDGERLINE_RUNTIME_DIR": str(directory)}
     try:
@@ -74,7 +74,8 @@ def dev(directory, *arguments):
             yield Cluster(directory)
     finally:
         # The logs stay, for whoever looks into a failure.
-        shutil.rmtree(directory / "data", ignore_errors=True)
+        if not keeps_data:
+            shutil.rmtree(directory / "data", ignore_errors=True)
 
 
 def tool(*names):

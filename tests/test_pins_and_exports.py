@@ -8,8 +8,9 @@ import time
 import httpx
 import pytest
 
-from harness import BINARY, eventually, running, seats
+from harness import BINARY, PATIENCE, dev, eventually, running, seats
 from known_issues import StillBroken
+from ledgerline import Client
 
 
 def copy_of(method, call, monkeypatch):
@@ -75,3 +76,23 @@ def test_read_prints_a_page_of_a_whole_store(cluster, client):
     client.commit(seats.put("gala", "1", "ann"))
     reads, read = json.dumps({"reads": [seats.rows().json]}), [BINARY, "read", "--file", "-"]
     assert '"ann"' in subprocess.check_output(read, input=reads, env=cluster.env, text=True)
+
+
+def test_a_pin_from_before_the_cluster_was_secured_is_renewed_and_released(tmp_path):
+    home = tmp_path / "cluster"
+    with dev(home, keeps_data=True) as cluster, Client(cluster.urls, timeout=PATIENCE) as client:
+        pinned = {name: client.pin(name, seconds=600) for name in ("renewed", "released")}
+        shortened = client.pin("shortened", seconds=600)
+    subprocess.run([BINARY, "rekey", "--cluster", home / "cluster.toml"], check=True)
+    token, ca_file = (home / "keys/root.token").read_text(), home / "keys/ca.crt"
+    with (
+        dev(home) as cluster,
+        Client(cluster.urls, token=token, ca_file=ca_file, timeout=PATIENCE) as client,
+    ):
+        assert client.pin("renewed", seconds=600) == pinned["renewed"]
+        for name, snapshot in pinned.items():
+            client.unpin(name)
+            assert client.pin(name, seconds=600) != snapshot
+        assert client.pin("shortened", seconds=1) == shortened
+        time.sleep(3)
+        assert client.pin("shortened", seconds=600) != shortened

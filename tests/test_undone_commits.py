@@ -94,9 +94,10 @@ def test_no_line_keeps_an_undone_version_unmarked(cluster, client, tmp_path):
 
     with restored_to(instant, cluster, tmp_path) as (_, lines, send):
         marks = [",".join(it.get("unchecked", [])) for it in lines]
-        assert marks[:4] == ["", "", "orders/cy/small", ""]
+        assert marks[:4] == ["", "", "orders/cy/small", "orders/cy/small"]
         assert marks[4:] == ["orders/cy/patched", "orders/cy/large", "seats/cy/sum"]
-        assert [send(it, "unchecked") for it in lines] == [0] * 7
+        assert [it for it in lines if "races_a_timer" in it] == [lines[3]]
+        assert [send(it, "unchecked", "races_a_timer") for it in lines] == [0] * 7
 
 
 @pytest.mark.parametrize("is_restored", [True, False], ids=["restored timer", "replayed timer"])
@@ -131,3 +132,40 @@ def test_a_line_that_a_timer_overtakes_is_held_back_and_the_lapse_stands(is_rest
             assert [send(it) for it in lines if it not in marked] == [0] * 3
             found = {it.key: it.value for it in restored.scan(seats.scan("dee"))}
             assert found == {"seat": "Eve", "held": 5, "other": "Di"}
+
+
+def test_another_buyers_equal_value_does_not_pass_for_an_undone_version(cluster, client, tmp_path):
+    def hold(seat):
+        return Version(client.commit(seats.put("gala", seat, "held", if_=ABSENT)).timestamp)
+
+    hold("1")
+    instant = back_up(cluster, tmp_path)
+    client.commit(seats.delete("gala", "1"))
+    for seat in "12":
+        client.commit(seats.put("gala", seat, "bob", if_=hold(seat)))
+
+    with restored_to(instant, cluster, tmp_path) as (restored, (_, *good), send):
+        exits = [send(it) for it in good]
+        assert [it.value for it in restored.scan(seats.scan("gala"))] == ["held", "bob"]
+        assert exits == [3, 1, 0, 0]
+
+
+def test_a_line_is_held_back_by_a_timer_that_outlasts_the_archive(cluster, client, tmp_path):
+    def open_carts(*names):
+        timers = (seats.set_timer("p", it, seats.delete("p", it), seconds=900) for it in names)
+        client.commit(*timers)
+
+    early = [f"early-{n}" for n in range(1_500)]
+    for start in range(0, len(early), 100):
+        open_carts(*early[start : start + 100])
+    open_carts("paid")
+    instant = back_up(cluster, tmp_path)
+    open_carts("late", "paid late")
+    for names in early[:750], early[750:], ["late", "paid", "paid late", "no cart"]:
+        client.commit(*(seats.put("p", it, "renamed") for it in names))
+    client.commit(seats.cancel_timer("p", "paid"), seats.cancel_timer("p", "paid late"))
+
+    with restored_to(instant, cluster, tmp_path) as (_, lines, send):
+        marks = [mark for it in lines for mark in it.get("races_a_timer", [])]
+        assert marks == [f"seats/p/{it}" for it in [*early, "late"]]
+        assert [send(it) for it in lines] == [0, 1, 1, 1, 0]

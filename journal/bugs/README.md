@@ -11,8 +11,11 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 
 - [bootstrap-forms-a-twin](bootstrap-forms-a-twin.md): `bootstrap` took silence for a new cluster
 - [a-copy-of-an-overruled-history](a-copy-of-an-overruled-history.md): A replica installed a copy of an overruled history
+- [equal-value-passes-for-a-version](equal-value-passes-for-a-version.md): In a replay, another buyer's equal value passed for a version
 - [missed-log-of-an-overruled-history](missed-log-of-an-overruled-history.md): A replica applied missed entries that a founder had overruled
 - [overruled-replica-forgets-a-twin](overruled-replica-forgets-a-twin.md): An overruled replica forgot that a machine had been replaced
+- [rejected-upgrade-rules-out-going-back](rejected-upgrade-rules-out-going-back.md): `upgrade finish` was rejected after it had ruled out going back
+- [securing-changes-a-pin](securing-changes-a-pin.md): After a cluster was secured, renewing a pin gave a new snapshot
 - [two-old-disks-of-five](two-old-disks-of-five.md): Two old disks of five made a group forget commits
 - [old-disks-pass-for-current](old-disks-pass-for-current.md): An old disk that came back with its witness was trusted
 - [resumed-snapshot](resumed-snapshot.md): A machine that was resumed with its memory was trusted

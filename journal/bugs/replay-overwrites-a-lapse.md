@@ -16,6 +16,7 @@ A check in the line cannot do it: no operation tests a timer, and the list does 
 
 **Cost.** A scratch file of about the list's size, and a second pass. In memory, a byte for each timer that the list sets, and the keys' hashes of those that are pending at one time.
 
-**Limit.** A timer that is still pending at the archive's end has no line, and marks none. If it falls due during a long replay, a later line without a check can still write after it, as it could have in the old cluster.
+**Timers that outlast the archive.** The first fix missed those: they have no line, and marked none, though they are often overdue when the restored cluster starts. Now a timer that the list sets counts unless the list also cancels it.
+Those from before the instant are read from each restored shard's schedule, which costs one pass over it. `test_a_line_is_held_back_by_a_timer_that_outlasts_the_archive` has both kinds.
 
 **Test.** `test_a_line_that_a_timer_overtakes_is_held_back_and_the_lapse_stands` in `tests/test_undone_commits.py`, for both kinds of timer. The script is `testing/defects/replay-overwrites-a-lapse.py`.

@@ -7,7 +7,7 @@
 **Cause.** A line gets a new timestamp when it is sent again. A condition on its version was replaced only if the value was known, and was otherwise kept without a mark. That was so after a patch, an addition,
 a large put, a gap or a loss, in a line that checks would make too large, once the list's memory was full, and among a timer's own operations.
 
-**Fix** (`guard` in `crates/cli/src/restore/undone.rs`). A version up to the instant is kept, since the restored key has it. A later one becomes `equals` if the value is known. Otherwise it becomes `present`, and the place is `unchecked`.
+**Fix** (`guard` in `crates/cli/src/restore/undone.rs`). A version up to the instant is kept, since the restored key has it. A later one becomes `equals` if the value is known, which [may need a mark too](equal-value-passes-for-a-version.md). Otherwise it becomes `present`, and the place is `unchecked`.
 
 Among a timer's operations it is kept, and marked. That timer fails, which raises an alert, and its own line can still do its work. With `equals` it could free a seat that a payment had since written with the same value.
 

@@ -3,7 +3,7 @@
 
 An earlier line gets a new timestamp when it is sent again. A condition on its `version` is rewritten only if that line
 was a put of up to 4 KiB or a delete. After a patch, an addition or a larger put, the old version stays in the line,
-with no `unchecked`, and a good payment is aborted. The control is an order that was written by a small put.
+with no `unchecked`, and a good payment is aborted. The control is an order that was written by a small put, `if` absent.
 """
 
 import subprocess
@@ -20,7 +20,8 @@ def check():
         archiver = cluster.start_archiver(place)
         start = cluster.commit_for_sure([ledger("open", name, overdraft=True) for name in ("ann", "gala")])
         for key, (verb, body) in ORDERS.items():
-            unchanged = {"if": {"version": cluster.commit_for_sure([doc(verb, "ann", key=key, body=body)])}}
+            is_new = {"if": "absent"} if key == "a small put" else {}
+            unchanged = {"if": {"version": cluster.commit_for_sure([doc(verb, "ann", key=key, body=body, **is_new)])}}
             cluster.commit_for_sure([doc("patch", "ann", key=key, body={"paid": True}, **unchanged), transfer("ann", "gala", 45)])
         cluster.stop_archiver(archiver)
         cluster.kill(cluster.nodes)

@@ -11,16 +11,22 @@ use ledgerline_model::{
     Action, ByGroup, GroupId, Limits, Reason, Text, Timestamp, Topology, TxnId, partition_hash,
 };
 use ledgerline_protocol::codec::{self, Malformed};
-use ledgerline_protocol::{BranchBody, Commit, FeedOffset, Step, Tuning};
+use ledgerline_protocol::{BranchBody, Commit, FeedOffset, Step, Timer, Tuning};
 use ledgerline_storage::table::{Retention, Verdict as Kept};
 use ledgerline_storage::{Fault, Table};
 
 use crate::branch::effect::Intent;
 use crate::branch::evaluation::{Evaluation, Verdict};
 use crate::locks::{Locks, Owner};
-use crate::mvcc::{ageing::Ages, totals::RecentTotals, version, view::View};
+use crate::mvcc::key::{self, Key, SCHEDULE};
+use crate::mvcc::{
+    ageing::Ages,
+    totals::RecentTotals,
+    version,
+    view::{self, View},
+};
 use crate::state::State;
-use crate::{Setup, Store};
+use crate::{Setup, Store, Value};
 
 pub struct RestoredShard {
     setup: Setup,
@@ -56,6 +62,47 @@ pub fn latest_rows(slots: Range<u16>) -> Retention {
         if slots.contains(&crate::slot_of(key)) { latest(key, row) } else { Kept::Tombstone }
     };
     Retention { sieve: Arc::new(sieve), ..Retention::everything() }
+}
+
+/// Reads the timers that have yet to fire, a few at a time, so that the table's cache can be trimmed in between.
+pub struct Schedule(Key);
+
+impl Default for Schedule {
+    fn default() -> Self {
+        Self(Key::from_bytes(&SCHEDULE))
+    }
+}
+
+impl Schedule {
+    const ROWS: usize = 1_024;
+
+    /// Returns whether there may be more.
+    pub fn read_on(&mut self, table: &Table, visit: impl Fn(Timer)) -> Result<bool, Fault> {
+        loop {
+            let start = self.0.clone();
+            match self.read_cached(table, &visit) {
+                Err(Fault::Miss(_)) if self.0 != start => return Ok(true),
+                Err(Fault::Miss(miss)) => miss.fetch(|| ()).run()?,
+                result => return result,
+            };
+        }
+    }
+
+    fn read_cached(&mut self, table: &Table, visit: impl Fn(Timer)) -> Result<bool, Fault> {
+        let mut rows = table.seek(&self.0)?;
+        for _ in 0..Self::ROWS {
+            let Some((key, row)) = rows.row().filter(|it| it.0.starts_with(&SCHEDULE)) else {
+                return Ok(false);
+            };
+            if let (Some(_), Some(Value::Blob(timer))) = (key::due(key), view::decode(row).value) {
+                visit(codec::decode_first(&timer).expect("a shard encoded it").0);
+            }
+            let key = Key::from_bytes(key);
+            self.0 = key.clone().then(&[0]);
+            rows.skip(&key)?;
+        }
+        Ok(true)
+    }
 }
 
 impl RestoredShard {

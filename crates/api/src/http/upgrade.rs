@@ -25,6 +25,7 @@ const POLL: Duration = Duration::from_millis(50);
 ))]
 pub async fn finish_upgrade(api: Api) -> Result<Json<Versions>, Problem> {
     let deadline = Instant::now() + limits::TIMEOUT_DEFAULT;
+    let mut has_acted = false;
     while Instant::now() < deadline {
         let topology = api.topology();
         let versions = topology.layout().versions;
@@ -46,11 +47,19 @@ pub async fn finish_upgrade(api: Api) -> Result<Json<Versions>, Problem> {
         });
         let obstacles = Vec::from_iter(obstacles).join(", ");
         if !obstacles.is_empty() {
-            let problem = format!("all must run a build of version {newest}, but {obstacles}");
+            // A rejection says that nothing has changed, and so that the nodes can still be rolled back.
+            if has_acted {
+                break;
+            }
+            let mut problem = format!("all must run a build of version {newest}, but {obstacles}");
+            if versions.required > versions.active {
+                problem += ". An earlier call has ruled out going back";
+            }
             return Err(Invalid::new("nodes", problem).into());
         }
         if versions.required < newest {
             _ = reshape(&api, Change::Upgrade(Versions { required: newest, ..versions })).await?;
+            has_acted = true;
         } else if statuses.iter().flatten().all(|it| it.layout >= topology.version()) {
             // A node has the required version on its disk before it tells of such a layout.
             _ = reshape(&api, Change::Upgrade(Versions { active: newest, ..versions })).await?;

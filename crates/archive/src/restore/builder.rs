@@ -7,8 +7,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use ledgerline_coordinator::history::{self, Decision, RestoredCatalog};
 use ledgerline_model::{Group, GroupKind, Term, Timestamp, Topology, loss::Loss};
-use ledgerline_participant::restore::{self, RestoredShard};
-use ledgerline_protocol::{Commit, lending::AppliedEntry};
+use ledgerline_participant::restore::{self, RestoredShard, Schedule};
+use ledgerline_protocol::{Commit, Timer, lending::AppliedEntry};
 use ledgerline_replica::lending::inherit_loss;
 use ledgerline_storage::{Disk, Table};
 
@@ -17,6 +17,8 @@ use super::workshop::{Site, Stock, Workshop};
 /// Items go to a thread in batches of about this size, and so many batches may wait.
 const BATCH_BYTES: usize = 512 << 10;
 const BATCHES: usize = 8;
+/// So many pending timers may wait to be taken from a thread.
+const TIMERS: usize = 64;
 
 pub enum Item {
     Commit(Commit),
@@ -74,6 +76,7 @@ pub struct Builder {
     batch_bytes: usize,
     /// `None` once it has ended.
     thread: Option<(Batches, JoinHandle<Result<()>>)>,
+    timers: mpsc::Receiver<Timer>,
 }
 
 type Batches = mpsc::SyncSender<Vec<Item>>;
@@ -81,11 +84,12 @@ type Batches = mpsc::SyncSender<Vec<Item>>;
 impl Builder {
     pub fn start(order: Order) -> Self {
         let (batches, items) = mpsc::sync_channel::<Vec<_>>(BATCHES);
+        let (pending, timers) = mpsc::sync_channel(TIMERS);
         let thread = thread::spawn(move || {
             let name = format!("restoring {}", order.group.name);
-            build(order, items.into_iter().flatten()).context(name)
+            build(order, items.into_iter().flatten(), |it| _ = pending.send(it)).context(name)
         });
-        Self { batch: Vec::new(), batch_bytes: 0, thread: Some((batches, thread)) }
+        Self { batch: Vec::new(), batch_bytes: 0, thread: Some((batches, thread)), timers }
     }
 
     pub fn give(&mut self, mut item: Item) -> Result<()> {
@@ -102,6 +106,11 @@ impl Builder {
         Ok(())
     }
 
+    /// They come after [`Item::End`].
+    pub fn pending_timers(&self) -> impl Iterator<Item = Timer> {
+        self.timers.iter()
+    }
+
     pub fn join(&mut self) -> Result<()> {
         let thread = self.thread.take().map(|(_, thread)| thread);
         thread.map_or(Ok(()), |it| it.join().expect("a panic ends the process"))
@@ -111,7 +120,9 @@ impl Builder {
 /// A restore that has failed leaves nobody writing.
 impl Drop for Builder {
     fn drop(&mut self) {
-        _ = self.thread.take().map(|(_, thread)| thread).map(JoinHandle::join);
+        let thread = self.thread.take().map(|(_, thread)| thread);
+        self.pending_timers().for_each(drop);
+        _ = thread.map(JoinHandle::join);
     }
 }
 
@@ -144,7 +155,11 @@ impl Owner {
     }
 }
 
-fn build(order: Order, mut items: impl Iterator<Item = Item>) -> Result<()> {
+fn build(
+    order: Order,
+    mut items: impl Iterator<Item = Item>,
+    note_timer: impl Fn(Timer),
+) -> Result<()> {
     let Order {
         topology,
         group,
@@ -191,6 +206,14 @@ fn build(order: Order, mut items: impl Iterator<Item = Item>) -> Result<()> {
         image.install(&disk, (&owner, salt), term, || workshop.copy_runs_to(&*disk))?;
         losses.iter().try_for_each(|&loss| inherit_loss(&*disk, loss))?;
     }
+    let mut schedule = Schedule::default();
+    let mut has_more = matches!(group.kind, GroupKind::Shard { .. });
+    while has_more {
+        workshop.change(|table| {
+            has_more = schedule.read_on(table, &note_timer)?;
+            Ok(())
+        })?;
+    }
     Ok(())
 }
 
@@ -205,7 +228,8 @@ mod tests {
     fn a_large_branch_fills_a_batch_and_a_small_one_waits_without_its_entry() {
         let (batches, sent) = mpsc::sync_channel(BATCHES);
         let thread = Some((batches, thread::spawn(|| Ok(()))));
-        let mut builder = Builder { batch: Vec::new(), batch_bytes: 0, thread };
+        let timers = mpsc::channel().1;
+        let mut builder = Builder { batch: Vec::new(), batch_bytes: 0, thread, timers };
         let (entry, txn) = (Bytes::from(vec![0; BATCH_BYTES]), TxnId::generate());
         let mut give = |bytes| {
             let (place, at, writes) = codec::decode(&entry).unwrap();

@@ -20,7 +20,7 @@ use ledgerline_model::cluster::ClusterFile;
 use ledgerline_model::layout::{Layout, StoreRecord};
 use ledgerline_model::{Group, GroupId, GroupKind, NodeId, Term, Timestamp, Topology};
 use ledgerline_participant::restore::latest_rows;
-use ledgerline_protocol::{Tuning, changes::LoggedCommit, codec};
+use ledgerline_protocol::{Timer, Tuning, changes::LoggedCommit, codec};
 use ledgerline_storage::table::{Retention, Run, RunInfo};
 use ledgerline_storage::{Access, Disk};
 use xxhash_rust::xxh3::xxh3_64;
@@ -45,6 +45,8 @@ pub trait Destination {
     fn replica(&mut self, group: &Group, node: NodeId) -> io::Result<Arc<dyn Disk>>;
     /// An archived commit that came after the instant. They come in order, each once.
     fn note_undone(&mut self, commit: &LoggedCommit, layout: &Layout) -> io::Result<()>;
+    /// A timer that is pending in the new cluster. They follow those commits.
+    fn note_timer(&mut self, _store: &str, _timer: &Timer) {}
     /// Some commits after this timestamp may be missing from those, up to `through` if that is known.
     /// It may be said of several.
     fn note_gap(&mut self, after: Timestamp, through: Option<Timestamp>);
@@ -134,6 +136,10 @@ impl<P: Place> Restore<'_, P> {
         Replay::new(self, layout, &mut builders, destination)?.run().await?;
         report(Progress::Step("Writing each group's replicas", builders.len() as u64));
         builders.values_mut().try_for_each(|it| it.give(Item::End))?;
+        for store in topology.stores() {
+            let timers = store.shards.iter().flat_map(|shard| builders[shard].pending_timers());
+            timers.for_each(|timer| destination.note_timer(&store.name, &timer));
+        }
         builders.values_mut().try_for_each(|it| it.join().map(|()| report(Progress::Done(1))))
     }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use ledgerline_archive::restore::Destination;
 use ledgerline_model::{Group, NodeId, Timestamp, Topology, layout::Layout};
-use ledgerline_protocol::changes::LoggedCommit;
+use ledgerline_protocol::{Timer, changes::LoggedCommit};
 use ledgerline_storage::{Access, Disk, File, Space};
 
 use super::spool::Spool;
@@ -98,6 +98,10 @@ impl Destination for Directories {
 
     fn note_undone(&mut self, commit: &LoggedCommit, layout: &Layout) -> io::Result<()> {
         self.spool.add(commit, layout)
+    }
+
+    fn note_timer(&mut self, store: &str, timer: &Timer) {
+        self.spool.undone.firings.note_restored(store, timer);
     }
 
     fn note_gap(&mut self, after: Timestamp, through: Option<Timestamp>) {

@@ -7,17 +7,18 @@ use std::collections::{HashMap, VecDeque};
 use std::hash::{BuildHasher, RandomState};
 
 use ledgerline_model::{Action, Committed, Op, Timestamp, doc, kv, timer};
+use ledgerline_protocol::Timer;
 
 /// Every commit goes through [`foresee`](Self::foresee), and then every one through [`races`](Self::races).
 /// Timers and keys go by their hashes.
 #[derive(Default)]
 pub struct Firings {
     hasher: RandomState,
-    /// For each `timer.set`, in order: whether that timer went on to fire.
+    /// For each `timer.set`, in order: whether that timer went on to fire, or still may.
     fates: VecDeque<bool>,
     /// The timers whose end has yet to be foreseen, with their places in `fates`.
     open: HashMap<u64, usize>,
-    /// The timers that are pending at the present line, and fire in a later one.
+    /// The timers that are pending at the present line, and fire in a later one or after the last.
     pending: HashMap<u64, Pending>,
     /// The keys that those write.
     keys: HashMap<u64, ByManner>,
@@ -79,12 +80,20 @@ impl Firings {
             let Some((name, change)) = self.timer_of(op) else { continue };
             if let timer::Change::Set { .. } = change {
                 self.open.insert(name, self.fates.len());
-                self.fates.push_back(false);
+                self.fates.push_back(true);
             } else if let Some(number) = self.open.remove(&name) {
                 self.fates[number] = has_fired;
             } else if has_fired && !self.pending.contains_key(&name) {
                 self.watch(name, Timestamp::default(), ops);
             }
+        }
+    }
+
+    /// Takes a timer that is pending in the restored cluster, once every commit has been foreseen.
+    pub fn note_restored(&mut self, store: &str, Timer { partition, key, ops, .. }: &Timer) {
+        let name = self.name_of(store, partition, key);
+        if !self.pending.contains_key(&name) {
+            self.watch(name, Timestamp::default(), ops);
         }
     }
 
@@ -127,7 +136,11 @@ impl Firings {
 
     fn timer_of<'a>(&self, Op { store, action }: &'a Op) -> Option<(u64, &'a timer::Change)> {
         let Action::Timer(timer::Op { partition, key, change }) = action else { return None };
-        Some((self.hasher.hash_one((store, partition, key)), change))
+        Some((self.name_of(store, partition, key), change))
+    }
+
+    fn name_of(&self, store: &str, partition: &str, key: &str) -> u64 {
+        self.hasher.hash_one((store, partition, key))
     }
 
     fn watch(&mut self, name: u64, since: Timestamp, ops: &[Op]) {

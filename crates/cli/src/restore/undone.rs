@@ -4,7 +4,8 @@
 //! So a line begins with a check for each key that it read and that an earlier line had written. Where no check can
 //! say what it found, the line names the place as `unchecked`, and cannot be sent until somebody removes that field.
 //! That goes for every read after a gap or a loss, and for those whose checks would not fit in a request.
-//! A condition on an undone commit's version is a read of that kind. The field `races_a_timer` stops a line likewise.
+//! It goes for a condition on an undone commit's version too, unless that commit was the only one to give the key a
+//! value: somebody else's may be equal. The field `races_a_timer` stops a line likewise.
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
@@ -66,10 +67,18 @@ struct Line {
 /// What the lines so far have left, by the hash of a store, a partition and perhaps a key.
 #[derive(Default)]
 struct Written {
-    places: HashMap<u64, Left>,
+    places: HashMap<u64, Place>,
     hasher: RandomState,
     bytes: usize,
 }
+
+struct Place {
+    left: Left,
+    /// The key was absent at the instant, and has been written once.
+    is_first: bool,
+}
+
+const UNKNOWN: &Place = &Place { left: Left::Unknown, is_first: false };
 
 enum Left {
     Nothing,
@@ -100,8 +109,7 @@ impl<W: Write> Undone<W> {
         whole.ops.iter().for_each(|op| self.written.take_in(op));
         let races_a_timer = self.firings.races(&whole);
         let (change, unchecked) = guarded.filter(fits).unwrap_or_else(|| {
-            let (bare, unchecked) =
-                guard(whole, reads, self.instant, |_, _, _| Some(&Left::Unknown));
+            let (bare, unchecked) = guard(whole, reads, self.instant, |_, _, _| Some(UNKNOWN));
             (bare.into(), unchecked)
         });
         let line = Line { change, unchecked, races_a_timer };
@@ -131,11 +139,13 @@ fn guard<'a>(
     mut transaction: Committed,
     reads: &[(&str, Query)],
     instant: Timestamp,
-    left_at: impl Fn(&str, &str, Option<&str>) -> Option<&'a Left>,
+    left_at: impl Fn(&str, &str, Option<&str>) -> Option<&'a Place>,
 ) -> (Committed, Vec<String>) {
     let (mut checks, mut unchecked) = (Vec::new(), Vec::new());
     for &(store, ref query) in reads {
-        let Some(left) = left_at(store, query.partition(), key_of(query)) else { continue };
+        let Some(Place { left, .. }) = left_at(store, query.partition(), key_of(query)) else {
+            continue;
+        };
         match left.check_for(query) {
             Some(action) => checks.push(Op { store: store.into(), action }),
             None => unchecked.push(place_of(store, query)),
@@ -146,8 +156,9 @@ fn guard<'a>(
         let later = op.action.later().iter().filter_map(|it| undone_version_in(it, instant));
         unchecked.extend(later.map(|place| place.join("/")));
         if let Some(place @ [store, partition, key]) = undone_version_in(op, instant) {
-            let left = left_at(store, partition, Some(key)).unwrap_or(&Left::Unknown);
-            unchecked.extend(matches!(left, Left::Unknown).then(|| place.join("/")));
+            let Place { left, is_first } = left_at(store, partition, Some(key)).unwrap_or(UNKNOWN);
+            let is_in_doubt = !is_first || matches!(left, Left::Unknown);
+            unchecked.extend(is_in_doubt.then(|| place.join("/")));
             left.replace_version(&mut op.action);
         }
     }
@@ -191,26 +202,40 @@ impl Written {
         };
         // The empty partition stands for the whole store.
         for partition in action.partitions().chain([""]) {
-            self.note(store, partition, None, Left::Unknown);
+            self.note(store, partition, None, Left::Unknown, false);
         }
         if let Some((partition, (key, left))) = action.partitions().next().zip(row) {
-            self.note(store, partition, Some(key), left);
+            let was_absent = matches!(
+                action,
+                Action::Kv(kv::Op { condition: Some(Condition::Absent), .. })
+                    | Action::Doc(doc::Op { condition: Some(Condition::Absent), .. })
+            );
+            self.note(store, partition, Some(key), left, was_absent);
         }
     }
 
-    fn note(&mut self, store: &str, partition: &str, key: Option<&str>, left: Left) {
+    fn note(
+        &mut self,
+        store: &str,
+        partition: &str,
+        key: Option<&str>,
+        left: Left,
+        was_absent: bool,
+    ) {
         if self.bytes < MOST_BYTES {
             self.bytes += left.bytes();
-            let earlier = self.places.insert(self.hasher.hash_one((store, partition, key)), left);
-            self.bytes -= earlier.map_or(0, |it| it.bytes());
+            let hash = self.hasher.hash_one((store, partition, key));
+            let is_first = was_absent && !self.places.contains_key(&hash);
+            let earlier = self.places.insert(hash, Place { left, is_first });
+            self.bytes -= earlier.map_or(0, |it| it.left.bytes());
         }
     }
 
     /// `None` if no line has written there. Once its memory is full, any may have.
-    fn left_at(&self, store: &str, partition: &str, key: Option<&str>) -> Option<&Left> {
+    fn left_at(&self, store: &str, partition: &str, key: Option<&str>) -> Option<&Place> {
         match self.bytes < MOST_BYTES {
             true => self.places.get(&self.hasher.hash_one((store, partition, key))),
-            false => Some(&Left::Unknown),
+            false => Some(UNKNOWN),
         }
     }
 }

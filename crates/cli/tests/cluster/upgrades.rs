@@ -108,3 +108,23 @@ async fn finishing_needs_every_node_and_then_shuts_out_the_old_build_whatever_it
     );
     assert!(!refusal.status.success());
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn finishing_is_not_rejected_once_it_has_shut_out_the_old_build() {
+    let cluster = Cluster::small().await;
+    cluster.kill_all();
+    cluster.topology().nodes().for_each(|it| start(&cluster, it, NEW));
+    cluster.wait_ready().unwrap();
+    // This node stops when it fails to note the version.
+    let node = cluster.group("seats-0").members[2];
+    fs::create_dir(cluster.data_dir(node).join("version-18")).unwrap();
+    let is_shut_out =
+        || cluster.data_dir(cluster.topology().coordinators()[0]).join("version-18").exists();
+    let all_answer = async || run(&cluster, &["status"]).is_ok_and(|it| it.contains("12 of 12"));
+    until("every node to answer", all_answer).await;
+    let failure = run(&cluster, &["upgrade", "finish"]).unwrap_err();
+    until("the old build to be shut out", async || is_shut_out()).await;
+    assert!(failure.contains("a repeat was refused") && failure.contains("seats-0c"), "{failure}");
+    let refusal = run(&cluster, &["upgrade", "finish"]).unwrap_err();
+    assert!(refusal.contains("has ruled out going back"), "{refusal}");
+}

@@ -88,14 +88,18 @@ impl Pins {
     ) -> Result<Timestamp, Rejection> {
         let (PinOrder { app, name, ttl_s, snapshot }, Present { unix_s, fresh, .. }) =
             (order, present);
-        let key = (app, name);
-        let held = self.0.get(&key).map(|it| it.0);
-        let snapshot = snapshot.or(held).unwrap_or(fresh);
+        // Nobody knows whose a pin from before the cluster was secured is.
+        let (ownerless, key) = ((AppId::default(), name.clone()), (app, name));
+        let [held, inherited] = [&key, &ownerless].map(|key| self.0.get(key).map(|it| it.0));
+        let snapshot = snapshot.or(held).or(inherited).unwrap_or(fresh);
         let of_the_app = self.0.keys().filter(|it| it.0 == app).count();
         if ttl_s == 0 {
             // A pin of a later snapshot was made after this release, of which this is a late copy.
             if held <= Some(snapshot) {
                 self.0.remove(&key);
+            }
+            if inherited <= Some(snapshot) {
+                self.0.remove(&ownerless);
             }
         } else if topology.is_of_another_restore(snapshot, fresh) {
             return Err(Rejection::SnapshotExpired);
@@ -108,7 +112,10 @@ impl Pins {
                 format!("an application may have {PINS_OF_AN_APP} pins, and a cluster {PINS}");
             return Err(Invalid::new("name", problem).into());
         } else {
-            self.0.insert(key, (snapshot, present.start_s + u64::from(ttl_s)));
+            let until_s = present.start_s + u64::from(ttl_s);
+            self.0.insert(key, (snapshot, until_s));
+            // If it outlasted this one, the next pin of that name would get its stale snapshot.
+            self.0.entry(ownerless).and_modify(|it| it.1 = it.1.min(until_s));
         }
         Ok(snapshot)
     }
