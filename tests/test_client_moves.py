@@ -3,12 +3,14 @@
 import asyncio
 import json
 import time
+from contextlib import suppress
 
 import httpx
 import pytest
 
 from harness import seats
-from ledgerline import AsyncClient, Client
+from known_issues import StillBroken, known_issue
+from ledgerline import AsyncClient, Client, OutcomeUnknown
 
 HOSTS = GIVEN, *LEARNT = ["given.invalid", "second.invalid", "third.invalid"]
 # The learnt ones get calls only if a given coordinator has been removed.
@@ -85,3 +87,13 @@ def test_idle_connections_name_the_new_cluster(network, sell):
             network.starting = set(HOSTS) - {host}
             sell()
     assert network.sales == 3 * ["old"] + 3 * ["new"]
+
+
+@known_issue("successors-sell-in-the-old-cluster")
+def test_nothing_is_sold_in_the_old_cluster_while_the_given_address_moves(network, sell):
+    sell()
+    network.clusters[GIVEN] = None
+    with suppress(OutcomeUnknown):
+        sell()
+    if "old" in network.sales[1:]:
+        raise StillBroken("it sold through an address that it was never given")

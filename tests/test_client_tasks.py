@@ -2,11 +2,13 @@
 
 import asyncio
 from contextlib import suppress
+from types import SimpleNamespace
 
 import pytest
 
 from harness import PATIENCE, seats
-from ledgerline import AsyncClient
+from known_issues import StillBroken, known_issue
+from ledgerline import AsyncClient, _tasks
 
 SALE = seats.put("p", "k", "v")
 
@@ -77,3 +79,27 @@ def test_an_inner_task_that_the_body_has_not_cancelled_stops_it(cluster, client,
     with pytest.raises(RuntimeError, match="returned before"):
         asyncio.run(transact(cluster, body))
     assert client.read(seats.get("p", "k")) is None
+
+
+@known_issue("python-3-10-refuses-a-finished-body")
+def test_a_cancelled_task_may_end_slowly_under_python_3_10(cluster, monkeypatch):
+    async def body(txn):
+        txn.write(SALE)
+        task = asyncio.create_task(clear_up_very_slowly(txn))
+        await asyncio.sleep(0)
+        task.cancel()
+
+    async def clear_up_very_slowly(txn):
+        try:
+            await asyncio.Event().wait()
+        finally:
+            for _ in range(2 * _tasks.TURNS):
+                await asyncio.sleep(0)
+
+    monkeypatch.setattr(_tasks, "sys", SimpleNamespace(version_info=(3, 10)))
+    try:
+        asyncio.run(transact(cluster, body))
+    except RuntimeError as refusal:
+        if "returned before" in str(refusal):
+            raise StillBroken("a body that had cancelled its task was refused") from refusal
+        raise

@@ -6,6 +6,7 @@ import time
 import pytest
 
 from harness import BINARY, PATIENCE, eventually, orders, seats
+from known_issues import StillBroken, known_issue
 from ledgerline import Client, new_id
 
 WRITES = ("write:seats", "write:orders")
@@ -55,3 +56,9 @@ def test_a_timer_outlasts_the_replacement_of_its_token(secure_cluster, id_age_s)
 
 def test_a_token_that_is_named_root_does_not_pass_for_the_root_token(secure_cluster):
     assert not outlasts_its_token(secure_cluster, WRITES[:1], app="root")
+
+
+@known_issue("stolen-tokens-timers-fire")
+def test_a_stolen_tokens_timer_fails_though_its_application_has_another_token(secure_cluster):
+    if outlasts_its_token(secure_cluster, WRITES):
+        raise StillBroken("the revoked token's timer wrote an order")

@@ -21,7 +21,7 @@ A shard needs nothing of the kind: its new leader holds its log against the feed
 | The contradiction ends once every member follows the leader | Built too, so that a lying store could not stop a whole group. The same check started A on an empty disk, and the sale was denied. |
 
 **Cost.** A store that names a false term 1,500 or more ahead, or any false term after a vouch, now holds a new leader up. Before, that cost an election, though it [could halt the leader with another lie](lying-store-halts-decisions.md).
-`a_store_that_keeps_naming_later_terms_deposes_each_coordinator_only_once` lies by 1,000, so it still passes and does not show this.
+That is [false-term-holds-up-decisions](false-term-holds-up-decisions.md).
 
 ## What remains
 

@@ -217,16 +217,28 @@ fn a_restore_tells_which_undone_commits_follow_a_shards_loss() -> Result<()> {
 
 #[test]
 fn an_instant_before_the_catalogs_loss_has_its_own_dates_and_the_latest_tokens() -> Result<()> {
-    keeps_its_dates_after_the_catalogs_loss(Script::new())
+    keeps_its_dates_after_the_catalogs_loss(Script::new(), |_| ())
 }
 
 #[test]
 fn so_it_has_though_the_bases_record_no_losses() -> Result<()> {
     let setup = Setup::steady(Shape::default()).with_first_version(ClusterVersion::BACKFILL);
-    keeps_its_dates_after_the_catalogs_loss(Script::with(setup))
+    keeps_its_dates_after_the_catalogs_loss(Script::with(setup), |_| ())
 }
 
-fn keeps_its_dates_after_the_catalogs_loss(mut script: Script) -> Result<()> {
+// Known issue: old-base-loses-its-dates
+#[test]
+#[should_panic(expected = "became Dates")]
+fn and_though_the_emptied_catalogs_log_has_outgrown_the_old_one() {
+    let setup = Setup::steady(Shape::default()).with_first_version(ClusterVersion::BACKFILL);
+    keeps_its_dates_after_the_catalogs_loss(Script::with(setup), |it| it.run_for(ms(120_000)))
+        .unwrap();
+}
+
+fn keeps_its_dates_after_the_catalogs_loss(
+    mut script: Script,
+    before_the_next_base: fn(&mut Script),
+) -> Result<()> {
     let shelf = Shelf::new(script.tasks().world.clone());
     script.archive_to(&shelf)?;
     script.run_for(ms(3_000));
@@ -238,6 +250,7 @@ fn keeps_its_dates_after_the_catalogs_loss(mut script: Script) -> Result<()> {
     script.go_on_from(Topology::CATALOG, Default::default());
     let (name, value) = ("token".to_owned(), Some("grant".into()));
     script.answer_to(Request::Register { name, value, removals: 0, by: None })?;
+    before_the_next_base(&mut script);
     script.add_a_base(&shelf)?;
     let mut new = script.restored_from(&shelf, Instant::At(sale), 1)?;
     let is = new.answer_to(question)?;

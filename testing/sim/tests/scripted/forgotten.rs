@@ -224,6 +224,17 @@ pub fn a_late_answer_that_also_shows_a_loss_halts_the_group_before_it_moves_on()
 
 #[test]
 fn a_store_that_keeps_naming_later_terms_deposes_each_coordinator_only_once() -> Result<()> {
+    sells_though_a_store_names_terms_later_by(1_000)
+}
+
+// Known issue: false-term-holds-up-decisions
+#[test]
+#[should_panic(expected = "expected a commit")]
+fn so_does_one_that_names_terms_which_only_a_vouch_could_reach() {
+    sells_though_a_store_names_terms_later_by(3_000).unwrap();
+}
+
+fn sells_though_a_store_names_terms_later_by(lie: u64) -> Result<()> {
     let mut script = Script::new();
     script.hold(|(from, _), message| ORDERS.contains(&from) && message.is_surveyed_by_leader());
     let leader = script.await_leader(GROUP)?;
@@ -235,7 +246,7 @@ fn a_store_that_keeps_naming_later_terms_deposes_each_coordinator_only_once() ->
             else {
                 bail!(LOST_TRACK)
             };
-            memory.group_term = Term(memory.group_term.0 + 1_000);
+            memory.group_term = Term(memory.group_term.0 + lie);
             script.cluster.release(link, codec::encode(&answer));
         }
         script.run_for(ms(10));
@@ -243,7 +254,7 @@ fn a_store_that_keeps_naming_later_terms_deposes_each_coordinator_only_once() ->
     script.sell_seat("1")?;
     let leader = script.await_leader(GROUP)?;
     let term = script.term_of(leader)?;
-    ensure!((1..=COORDINATORS.len() as u64).contains(&(term.0 / 1_000)), "it is in {term:?}");
+    ensure!((1..=COORDINATORS.len() as u64).contains(&(term.0 / lie)), "it is in {term:?}");
     script.cluster.hold = None;
     script.finish()
 }
