@@ -117,9 +117,9 @@ async fn finishing_is_not_rejected_once_it_has_shut_out_the_old_build() {
     cluster.wait_ready().unwrap();
     // This node stops when it fails to note the version.
     let node = cluster.group("seats-0").members[2];
-    fs::create_dir(cluster.data_dir(node).join("version-18")).unwrap();
+    fs::create_dir(cluster.data_dir(node).join("version-19")).unwrap();
     let is_shut_out =
-        || cluster.data_dir(cluster.topology().coordinators()[0]).join("version-18").exists();
+        || cluster.data_dir(cluster.topology().coordinators()[0]).join("version-19").exists();
     let all_answer = async || run(&cluster, &["status"]).is_ok_and(|it| it.contains("12 of 12"));
     until("every node to answer", all_answer).await;
     let failure = run(&cluster, &["upgrade", "finish"]).unwrap_err();
