@@ -11,17 +11,8 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 
 - [bootstrap-forms-a-twin](bootstrap-forms-a-twin.md): `bootstrap` took silence for a new cluster
 - [a-copy-of-an-overruled-history](a-copy-of-an-overruled-history.md): A replica installed a copy of an overruled history
-- [equal-value-passes-for-a-version](equal-value-passes-for-a-version.md): In a replay, another buyer's equal value passed for a version
-- [false-term-holds-up-decisions](false-term-holds-up-decisions.md): A store holds up a decision leader with a false term
 - [missed-log-of-an-overruled-history](missed-log-of-an-overruled-history.md): A replica applied missed entries that a founder had overruled
-- [old-base-loses-its-dates](old-base-loses-its-dates.md): A restore from an old base loses its dates after the catalog was emptied
 - [overruled-replica-forgets-a-twin](overruled-replica-forgets-a-twin.md): An overruled replica forgot that a machine had been replaced
-- [python-3-10-refuses-a-finished-body](python-3-10-refuses-a-finished-body.md): Under Python 3.10, `transact` refuses a body that has cancelled its task
-- [rejected-upgrade-rules-out-going-back](rejected-upgrade-rules-out-going-back.md): `upgrade finish` was rejected after it had ruled out going back
-- [rolled-back-witness-speaks-for-an-old-disk](rolled-back-witness-speaks-for-an-old-disk.md): A witness that is rolled back in place speaks for an old disk
-- [securing-changes-a-pin](securing-changes-a-pin.md): After a cluster was secured, renewing a pin gave a new snapshot
-- [stolen-tokens-timers-fire](stolen-tokens-timers-fire.md): A stolen token's timers fire while its application has another token
-- [successors-sell-in-the-old-cluster](successors-sell-in-the-old-cluster.md): A client sells in an old cluster through addresses that it has learnt
 - [two-old-disks-of-five](two-old-disks-of-five.md): Two old disks of five made a group forget commits
 - [old-disks-pass-for-current](old-disks-pass-for-current.md): An old disk that came back with its witness was trusted
 - [resumed-snapshot](resumed-snapshot.md): A machine that was resumed with its memory was trusted
@@ -49,6 +40,9 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 
 **Fixed: wrong answers**
 
+- [equal-value-passes-for-a-version](equal-value-passes-for-a-version.md): In a replay, another buyer's equal value passed for a version
+- [rejected-upgrade-rules-out-going-back](rejected-upgrade-rules-out-going-back.md): `upgrade finish` was rejected after it had ruled out going back
+- [securing-changes-a-pin](securing-changes-a-pin.md): After a cluster was secured, renewing a pin gave a new snapshot
 - [slow-start-skips-the-listening](slow-start-skips-the-listening.md): A slow start used up the time for which a coordinator listens
 - [unregistered-timer-never-ends](unregistered-timer-never-ends.md): A timer that was planned before an upgrade could never end
 - [forked-client-swaps-answers](forked-client-swaps-answers.md): Forked processes took each other's answers
