@@ -74,7 +74,13 @@ class Terms(NamedTuple):
     # The decision group logs each term before the catalog can go back.
     keeps_up: bool = False
     reads_wait: bool = False
-    terms: int = 5
+    # A catalog that may have gone back skips so many terms beyond the logged one.
+    skips: int = 0
+    # It has no more elections than this before a decision group logs a term.
+    unlogged: int = 9
+    # The group that has just answered it logs that term before it goes back again.
+    logs_a_skip: bool = False
+    terms: int = 9
 
     def steps(self, it: Catalog) -> Iterator[tuple[str, Catalog]]:
         is_logged = it.logged == it.term
@@ -83,9 +89,12 @@ class Terms(NamedTuple):
         if self.logs_terms:
             yield "the term is logged", it._replace(logged=it.term)
         if it.term < self.terms:
-            yield "an election", it._replace(term=it.term + 1)
+            if it.term < it.logged + self.unlogged:
+                yield "an election", it._replace(term=it.term + 1)
             if is_logged or not self.keeps_up:
-                yield "goes back", it._replace(term=it.logged + 1, repeats=it.logged < it.read)
+                term = it.logged + self.skips + 1
+                back = it._replace(term=term, repeats=term <= it.read)
+                yield "goes back", back._replace(logged=term) if self.logs_a_skip else back
 
     def check(self) -> str:
         return explore(Catalog(), self.steps, lambda it: it.repeats)
@@ -103,6 +112,9 @@ HOLDS: list[tuple[Outcomes | Terms, bool]] = [
     (Terms(logs_terms=True, keeps_up=True), True),
     (Terms(logs_terms=True), False),
     (Terms(logs_terms=True, reads_wait=True), True),
+    (Terms(logs_terms=True, skips=2, unlogged=2, logs_a_skip=True), True),
+    (Terms(logs_terms=True, skips=2, unlogged=3, logs_a_skip=True), False),
+    (Terms(logs_terms=True, skips=2, unlogged=2), False),
 ]
 
 if __name__ == "__main__":

@@ -128,6 +128,8 @@ impl Timestamp {
     pub const MAX: Self = Self(u64::MAX);
     /// How many timestamps one term of the catalog can issue.
     pub const PER_TERM: u64 = 1 << 40;
+    /// A catalog that may be on old disks allows for so many terms that only reads have seen.
+    pub const UNLOGGED_TERMS: u64 = 64;
 
     pub fn new(term: Term, counter: u64) -> Self {
         assert!(counter < Self::PER_TERM);

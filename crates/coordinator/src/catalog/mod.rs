@@ -304,6 +304,10 @@ impl Catalog {
             roll_call::raise(Arc::make_mut(&mut reign.fences), fences);
             reign.recalled = fences.clone();
         }
+        // A catalog that has just been formed has had no earlier term.
+        if reign.term > Term(1) {
+            self.replica.hear_of_term(Term(newest.term().0 + Timestamp::UNLOGGED_TERMS + 1));
+        }
         self.hear_of(newest);
         if is_logged && self.replica.is_serving() && !self.closings.is_any_in_force() {
             self.replica.note_in_use();

@@ -4,7 +4,7 @@
 
 use std::{cmp::Reverse, time::Duration};
 
-use ledgerline_model::{NodeId, Term};
+use ledgerline_model::{NodeId, Term, Timestamp, Topology};
 use ledgerline_protocol::probe;
 use raft::StateRole;
 use raft::eraftpb::{self, MessageType};
@@ -488,9 +488,18 @@ impl Replica {
             && !self.may_have_a_second_life()
         {
             self.leadership.stood = self.ticks;
+            self.skip_unlogged_terms();
             self.raft.campaign();
         } else if self.may_go_unasked() {
             self.ask_again_for_votes();
+        }
+    }
+
+    /// A rebooted catalog must serve from beyond them. To go there first saves it a second election.
+    fn skip_unlogged_terms(&mut self) {
+        let last = self.raft.log().last_term();
+        if self.group.id == Topology::CATALOG && last > 0 && !self.detector.has_been_in_use() {
+            self.hear_of_term(Term(last + Timestamp::UNLOGGED_TERMS));
         }
     }
 

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_history::Ask;
+use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::{GroupId, NodeId, Outcome, ReadRequest, Term, Topology, kv};
 use ledgerline_node::Message;
 use ledgerline_protocol::{
@@ -10,7 +11,7 @@ use ledgerline_protocol::{
 use ledgerline_sim::cluster::{Cluster, network::both_ways};
 use ledgerline_sim::{Setup, Shape, clients::ops, ms};
 
-use crate::{C0, C1, C2, LOST_TRACK, ORDERS, SEATS, Script};
+use crate::{C0, C1, C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script};
 
 const GROUP: GroupId = GroupId(1);
 const COORDINATORS: [NodeId; 3] = [C0, C1, C2];
@@ -100,6 +101,30 @@ fn a_catalog_that_is_restored_to_before_a_read_commits_again_and_above_it() -> R
     script.finish()
 }
 
+/// The decision group goes back too, and each power cut has taken the catalog further than it allows for.
+/// Before version 18 the catalog asks no shard itself.
+#[test]
+fn coordinators_that_are_restored_to_long_before_a_read_commit_again_and_above_it() -> Result<()> {
+    for version in [ClusterVersion::TALLIES, ClusterVersion::NEWEST] {
+        let mut script = Script::with(Setup::steady(Shape::default()).with_first_version(version));
+        script.sell_seat("1")?;
+        let backups = [Topology::CATALOG, GROUP].map(|group| (group, script.back_up(group)));
+        for _ in 0..3 {
+            COORDINATORS.into_iter().for_each(|node| script.cluster.cut_power(node));
+            script.start_all_for(2_000);
+        }
+        let read = Ask::Read(ReadRequest { snapshot: None, reads: vec![ops::get("block", "2")] });
+        let Some(Response::Read(_)) = script.call(C0, read, ms(1_000)) else { bail!("no read") };
+        for (group, backup) in backups {
+            script.swap(group, backup, Cluster::cut_power);
+        }
+        script.run_for(ms(2_000));
+        script.sell_seat("2")?;
+        script.finish()?;
+    }
+    Ok(())
+}
+
 /// The replica that was vouched for has run ever since, and has missed the sale that is then lost.
 #[test]
 fn a_vouch_does_not_excuse_a_later_loss() -> Result<()> {
@@ -156,10 +181,24 @@ fn a_snapshot_outlasts_a_restored_catalog_though_nobody_remembers_it() {
     assert!(first.results == second.results, "the snapshot has changed");
 }
 
+#[test]
+fn so_does_one_that_was_read_while_no_decision_group_could_log() {
+    outlasts_unlogged_terms(4, &SEATS);
+}
+
+#[test]
+fn and_one_that_was_read_sixty_terms_later_though_every_store_restarts() {
+    outlasts_unlogged_terms(60, &[SEATS, PAYMENTS, ORDERS].concat());
+}
+
 // Known issue: restored-catalog-changes-snapshots
 #[test]
 #[should_panic(expected = "the snapshot has changed")]
-fn so_does_one_that_was_read_while_no_decision_group_could_log() {
+fn and_one_that_was_read_after_more_terms_than_the_catalog_allows_for() {
+    outlasts_unlogged_terms(140, &[SEATS, PAYMENTS, ORDERS].concat());
+}
+
+fn outlasts_unlogged_terms(terms: usize, restarted: &[NodeId]) {
     let mut script = Script::new();
     let read = |script: &mut Script, snapshot| {
         let ask = Ask::Read(ReadRequest { snapshot, reads: vec![ops::get("block", "2")] });
@@ -168,14 +207,14 @@ fn so_does_one_that_was_read_while_no_decision_group_could_log() {
     };
     let backup = script.back_up(Topology::CATALOG);
     script.hold(|_, message| message.is_within(GROUP));
-    script.restart_leaders(Topology::CATALOG, 4).unwrap();
+    script.restart_leaders(Topology::CATALOG, terms).unwrap();
     let first = read(&mut script, None);
-    script.restart(&SEATS);
+    script.restart(restarted);
     script.swap(Topology::CATALOG, backup, Cluster::cut_power);
     script.lose_held();
     script.run_for(ms(2_000));
     script.sell_seat("2").unwrap();
-    script.restart_leaders(Topology::CATALOG, 5).unwrap();
+    script.restart_leaders(Topology::CATALOG, terms + 1).unwrap();
     let second = read(&mut script, Some(first.snapshot));
     assert!(first.results == second.results, "the snapshot has changed");
 }
