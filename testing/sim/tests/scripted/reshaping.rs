@@ -2,9 +2,9 @@
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_history::Ask;
-use ledgerline_model::layout::{Change, NewHost, NewStore};
+use ledgerline_model::layout::{Change, Layout, NewHost, NewStore};
 use ledgerline_model::status::{Halt, Standing};
-use ledgerline_model::{GroupId, NodeId, StoreKind, Timestamp, Topology, TxnId};
+use ledgerline_model::{GroupId, NodeId, StoreKind, Term, Timestamp, Topology, TxnId};
 use ledgerline_node::Message;
 use ledgerline_protocol::{
     self as protocol, AboutLayout, Admin, Request, RequestId, Response, codec,
@@ -314,6 +314,23 @@ fn lost_disks_are_not_taken_for_new_on_the_word_of_an_old_layout() -> Result<()>
     let standing = script.standing(SPARES[1]);
     ensure!(matches!(standing, Some(Standing::Suspect { lost: true, .. })), "it is {standing:?}");
     Ok(())
+}
+
+/// Its layout gives the shard's other two members to empty spares, so their holders would give up their replicas.
+#[test]
+fn a_store_node_stops_no_sale_by_sending_a_layout_of_its_own() -> Result<()> {
+    let mut script = Script::with_spares(Shape::default());
+    script.sell_seat("1")?;
+    let version = Timestamp::new(Term(1), 1 << 20);
+    let mut layout = Layout { version, ..script.cluster.topology.layout().clone() };
+    for (member, spare) in [1, 2].into_iter().zip(SPARES) {
+        layout.reseat(FIRST_SHARD, member, spare, version);
+    }
+    ensure!(script.cluster.topology.with_layout(layout.clone()).is_ok(), LOST_TRACK);
+    script.say(SEATS[0], C1, protocol::Message::Layout(AboutLayout::Here((&layout).into())));
+    script.sell_seat("2")?;
+    script.finds_sold(&["1", "2"])?;
+    script.finish()
 }
 
 #[test]
