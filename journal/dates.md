@@ -27,6 +27,8 @@ the entry under way, and the newest) is an end, or is under 3 s old by the lates
 | Date by the leader's own clocks while they agree with each other | If both leap, the calendar is ahead for good. |
 | Date a spell afterwards, from elapsed time | Its entries have been read as null meanwhile. |
 
+**Late readings.** That latest date allows for [the time that each reading may have taken](bugs/dead-coordinators-reading-misdates-a-sale.md).
+
 **What failed.** Counting half of the clocks for everything failed `lasting::coordinators_that_restart_while_half_are_away_can_date_an_id`, so ids still go by a majority.
 Dropping each reading that fell behind its sender's last delayed the horizon's return, and failed a test in `clocks`. Now only the upper bound for dates is held up, for 0.3 s.
 The first version also stopped commits for 0.75 s when every clock was put back, which made outcomes expire late. The end is now logged before the last mark runs out.

@@ -215,6 +215,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [damaged-layout-blocks-every-restore](damaged-layout-blocks-every-restore.md): One damaged layout blocked every restore
 - [damaged-log-revives-a-token](damaged-log-revives-a-token.md): A damaged log revived a token
 - [date-runs-a-millisecond-ahead](date-runs-a-millisecond-ahead.md): A commit was dated in a second that had not begun
+- [dead-coordinators-reading-misdates-a-sale](dead-coordinators-reading-misdates-a-sale.md): A dead coordinator's reading misdated sales and carts
 - [dead-shard-holds-up-other-carts](dead-shard-holds-up-other-carts.md): Timers for a dead shard held up all others
 - [deposed-leader-marks-a-later-era](deposed-leader-marks-a-later-era.md): A deposed leader's marks left a refounded shard without a leader
 - [drained-node-leads-again](drained-node-leads-again.md): A drained node led again

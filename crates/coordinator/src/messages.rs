@@ -116,10 +116,11 @@ impl Coordinator {
             }
             (ToCoordinator::Pledges(message), _) => self.handle_pledges(from, shard, *message),
             (ToCoordinator::Reminder { issued, unix_ms, believed_ms, logged_ms, links }, None) => {
+                let echo = self.shared.dates.echo_in(from, &links);
                 self.shared.detours.hear(from, links, self.shared.clock.now);
                 self.catalog.iter_mut().for_each(|catalog| catalog.hear_of(issued));
                 if self.shared.topology.is_coordinator(from) {
-                    self.shared.dates.hear(from, unix_ms, believed_ms);
+                    self.shared.dates.hear(from, echo, unix_ms, believed_ms);
                     self.shared.dates.hear_of_log(logged_ms);
                     self.shared.watch_the_date();
                 } else {
@@ -128,7 +129,7 @@ impl Coordinator {
                 }
             }
             (ToCoordinator::Stopwatch(it), None) if self.shared.topology.is_coordinator(from) => {
-                self.shared.stopwatch.hear(from, *it);
+                self.shared.hear_a_stopwatch(from, *it);
             }
             (ToCoordinator::Answered(asked), Some(shard)) => {
                 self.shared.directory.note_answer(shard, from, asked, self.shared.clock.now);

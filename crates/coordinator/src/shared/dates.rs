@@ -3,7 +3,8 @@
 //! Each tells the others what its clock says, several times a second. If a majority have reached
 //! some date, a right clock has, and likewise if a majority have not passed it. So whatever a
 //! minority say, the true date lies between those two. The age of ids, timers and the
-//! dates of commits depend on this, and the order of commits does not.
+//! dates of commits depend on this, and the order of commits does not. A reading counts only if its
+//! [age is known](super::freshness), and the later bound allows for that age.
 //!
 //! Exactly half of the clocks are no minority either. While no more can be heard, they will do for timers and
 //! the dates of commits, which cannot wait for a zone to come back. The expiry of ids can.
@@ -12,7 +13,9 @@ use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
 use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::{Invalid, NodeId, Topology, TxnId, limits};
-use ledgerline_protocol::{Clock, Moment, Response, timing::TIMER_GRACE};
+use ledgerline_protocol::{Clock, Links, Moment, Response, timing::TIMER_GRACE};
+
+use super::freshness::{Echo, Freshness};
 
 /// A clock that was wrong when its node fell silent must not go on counting.
 pub const FORGET_AFTER: Duration = Duration::from_secs(2);
@@ -21,7 +24,7 @@ pub const JUMP_MS: i64 = 1_000;
 /// Readings of one clock differ by their time on the way.
 const JITTER_MS: i64 = 250;
 
-/// Within this time, reminders that were held up have all arrived, and a clock that was put right has said so.
+/// Within this time, a clock that was put right has said so.
 const BACKLOG: Duration = Duration::from_millis(300);
 
 /// Even a majority's jump ahead is doubted for this many periods of retention, and at least this long.
@@ -34,11 +37,28 @@ type Offset = i64;
 /// How many milliseconds each wrong clock is ahead.
 pub type ClockErrors = BTreeMap<NodeId, i64>;
 
+/// What one clock has said, and when that was heard.
+#[derive(Clone, Copy)]
+struct Reading {
+    /// As if it had taken no time to come.
+    offset: Offset,
+    /// With the time that it may have taken.
+    at_most: Offset,
+    at: Moment,
+}
+
+impl Reading {
+    /// Otherwise its delay could pass for a slow clock.
+    fn is_prompt(&self) -> bool {
+        self.at_most - self.offset <= JUMP_MS / 2
+    }
+}
+
 /// This node's two clocks have moved apart. If the others' offsets stay as they were, the monotonic one has missed
 /// nothing, and what is believed still holds.
 struct Step {
     others: BTreeMap<NodeId, Offset>,
-    /// Since when they have all been as they were. At first, so are readings that have waited out a suspension.
+    /// Since when they have all been as they were.
     steady_since: Option<Moment>,
 }
 
@@ -54,25 +74,26 @@ pub struct Dates {
     narrow_ms: u64,
     now: Moment,
     own: Offset,
-    last_jump: Option<Moment>,
-    /// What each coordinator last said, this one included, and when that was heard.
-    heard: BTreeMap<NodeId, (Offset, Moment)>,
+    freshness: Freshness,
+    /// What each coordinator last said, this one included.
+    heard: BTreeMap<NodeId, Reading>,
     /// The clocks that have just jumped ahead of this one: where to, and when. They count as they were, until
     /// every reading from before the jump is forgotten. Or clocks that are wrong in turn would make a majority.
     leaps: BTreeMap<NodeId, (Offset, Moment)>,
     /// The offsets of the voters that are heard, in order.
     sorted: Vec<Offset>,
+    /// The same of the most that each may be.
+    sorted_at_most: Vec<Offset>,
     /// The latest date that a [quorum](Self::quorum) have said, word for word.
     reached_ms: Option<u64>,
-    /// The date that a quorum have not passed, and since when they have been well behind it. Readings that have
-    /// waited out a pause look like clocks that were put back, but only at first.
+    /// The date that a quorum have not passed, and since when they have been well behind it.
     ceiling: Option<(Offset, Option<Moment>)>,
     /// `None` until the bounds have been narrow, here or at a coordinator that has been heard. It is
     /// then kept within them and moves no further, so it stays right while they are wide.
     believed: Option<Offset>,
     /// The belief is only the latest of clocks that have never agreed. Nobody else is told it.
     is_belief_a_guess: bool,
-    /// Since the clocks last agreed, readings that may have waited out a pause have lowered what is believed.
+    /// Since the clocks last agreed, a pause or clocks that were put back may have lowered what is believed.
     is_belief_shaken: bool,
     /// The first since the clocks last agreed.
     step: Option<Step>,
@@ -89,7 +110,7 @@ pub struct Dates {
 
 impl Dates {
     pub fn new(me: NodeId, topology: &Topology) -> Self {
-        let (now, own, last_jump, heard, sorted, believed, logged, settled) = Default::default();
+        let (now, own, freshness, heard, sorted, believed, logged, settled) = Default::default();
         let retention = Duration::from_secs(topology.file().retention.outcomes_s);
         let quarter_retention_ms = retention.as_millis() as u64 / 4;
         let narrow_ms = quarter_retention_ms.min(limits::ID_AHEAD.as_millis() as u64);
@@ -102,9 +123,10 @@ impl Dates {
             narrow_ms,
             now,
             own,
-            last_jump,
+            freshness,
             heard,
             sorted,
+            sorted_at_most: Vec::new(),
             reached_ms: None,
             ceiling: None,
             believed,
@@ -131,7 +153,7 @@ impl Dates {
         let jump_ms = own - std::mem::replace(&mut self.own, own);
         if jump_ms.abs() > JUMP_MS && self.believed.is_some() {
             let heard = self.heard.iter().filter(|(node, _)| **node != self.me);
-            let offsets = || heard.map(|(node, (offset, _))| (*node, *offset)).collect();
+            let offsets = || heard.map(|(node, it)| (*node, it.offset)).collect();
             let others = self.step.take().map_or_else(offsets, |it| it.others);
             self.step = Some(Step { others, steady_since: Some(self.now) });
         }
@@ -139,31 +161,64 @@ impl Dates {
             // If it is the monotonic clock that has leapt, the readings must not run on by that.
             self.sort();
         } else if jump_ms > JUMP_MS {
-            // If the machine was suspended, all that it has heard is older than it seems. But a
-            // clock that keeps jumping is simply wrong, and must not keep this node from hearing.
-            if self.last_jump.replace(self.now).is_none_or(|last| self.now - last > FORGET_AFTER) {
-                self.heard.clear();
-                self.ceiling = self.ceiling.map(|(it, _)| (it + jump_ms, None));
+            // If the machine was suspended, all that it has heard is older than it seems.
+            if self.freshness.note_jump(jump_ms, self.now) {
+                self.wake();
+            } else {
+                self.heard.values_mut().for_each(|it| it.at_most += jump_ms);
                 self.sort();
             }
         }
     }
 
-    pub fn hear(&mut self, coordinator: NodeId, unix_ms: u64, believed_ms: Option<u64>) {
-        let mut offset = self.offset_of(unix_ms);
+    /// The monotonic clock may have stood still, so only the answers to questions from now on say what the date is.
+    pub fn wake(&mut self) {
+        self.freshness.note_waking(self.now);
+        self.heard.clear();
+        self.sort();
+    }
+
+    /// This node's own reminder is its own question.
+    pub fn echo_in(&self, from: NodeId, links: &Links) -> Option<Echo> {
+        if from == self.me { Some((links.sent, Duration::ZERO)) } else { links.echo }
+    }
+
+    pub fn hear(
+        &mut self,
+        coordinator: NodeId,
+        echo: Option<Echo>,
+        unix_ms: u64,
+        believed_ms: Option<u64>,
+    ) {
+        let (offset, at) = (self.offset_of(unix_ms), self.now);
+        // A start would otherwise take one more round to have the date.
+        let confirms_own =
+            self.freshness.has_just_started(at) && (offset - self.own).abs() <= JITTER_MS;
+        let lateness_ms = echo.and_then(|it| self.freshness.lateness_ms(it, at));
+        let Some(lateness_ms) = lateness_ms.or(confirms_own.then_some(0)) else { return };
         if self.has_just_leapt_to_join(coordinator, offset) {
             return;
         }
+        let mut reading = Reading { offset, at_most: self.at_most(offset, lateness_ms), at };
         let since = self.leaps.remove(&coordinator).map_or(self.now, |(_, since)| since);
-        if let Some(&(before, _)) = self.heard.get(&coordinator)
-            && offset > before.max(self.own) + JUMP_MS
+        if let Some(&before) = self.heard.get(&coordinator)
+            && offset > before.at_most.max(self.own) + JUMP_MS
             && self.now - since <= FORGET_AFTER
         {
-            self.leaps.insert(coordinator, (std::mem::replace(&mut offset, before), since));
+            self.leaps.insert(coordinator, (reading.at_most, since));
+            reading = Reading { at, ..before };
         }
-        self.heard.insert(coordinator, (offset, self.now));
-        self.learn(believed_ms.map(|it| self.offset_of(it)));
+        self.heard.insert(coordinator, reading);
+        self.learn(believed_ms.filter(|_| lateness_ms <= JUMP_MS).map(|it| self.offset_of(it)));
         self.sort();
+    }
+
+    /// Some of a round trip is the question's way. So a reading that fits the date as this node has it is taken to be no
+    /// later than that, or every deadline would be late by a link's delay.
+    fn at_most(&self, offset: Offset, lateness_ms: i64) -> Offset {
+        let (expected, most) =
+            (self.own.max(self.believed.unwrap_or(self.own)), offset + lateness_ms);
+        if expected >= offset - JITTER_MS { expected.clamp(offset, most) } else { most }
     }
 
     fn learn(&mut self, known: Option<Offset>) {
@@ -175,7 +230,7 @@ impl Dates {
     /// That reading may have been on its way while the one clock was put right, and the other went wrong.
     fn has_just_leapt_to_join(&self, coordinator: NodeId, offset: Offset) -> bool {
         let before = self.step.as_ref().and_then(|it| it.others.get(&coordinator));
-        self.last_jump.is_some_and(|at| self.now - at <= BACKLOG)
+        self.freshness.last_jump().is_some_and(|at| self.now - at <= BACKLOG)
             && before.is_some_and(|&it| it.min(offset) >= self.own - JUMP_MS)
     }
 
@@ -286,7 +341,8 @@ impl Dates {
         let is_sure = !self.is_belief_a_guess && self.bounds().is_some();
         let believed = self.steady_belief()?.filter(|_| is_sure)?;
         let mut errors = self.logged_errors.clone();
-        errors.extend(self.heard.iter().map(|(node, (offset, _))| (*node, offset - believed)));
+        let prompt = self.heard.iter().filter(|(_, it)| it.is_prompt());
+        errors.extend(prompt.map(|(node, it)| (*node, it.offset - believed)));
         errors.retain(|node, it| it.abs() > JUMP_MS && self.coordinators.contains(node));
         Some(errors)
     }
@@ -294,18 +350,18 @@ impl Dates {
     /// The date, if the clocks all agree on it once their logged errors are taken off.
     fn corrected(&self) -> Option<Offset> {
         let error = |node| self.logged_errors.get(node).unwrap_or(&0);
-        let offsets = self.heard.iter().map(|(node, (offset, _))| offset - error(node));
+        let offsets = self.heard.iter().map(|(node, it)| it.at_most - error(node));
         let (earliest, latest) = offsets.clone().min().zip(offsets.max())?;
         (latest - earliest <= JUMP_MS).then_some(latest)
     }
 
     fn sort(&mut self) {
         let Self { heard, coordinators, holders, now, .. } = self;
-        heard.retain(|node, (_, at)| *now - *at <= FORGET_AFTER && coordinators.contains(node));
+        heard.retain(|node, it| *now - it.at <= FORGET_AFTER && coordinators.contains(node));
         self.leaps.retain(|node, _| heard.contains_key(node));
         if let Some(Step { others, steady_since }) = &mut self.step {
             let moves =
-                others.iter().filter_map(|(node, it)| Some((heard.get(node)?.0 - it).abs()));
+                others.iter().filter_map(|(node, it)| Some((heard.get(node)?.offset - it).abs()));
             let is_steady = moves.max().is_some_and(|it| it <= JUMP_MS);
             *steady_since = is_steady.then(|| steady_since.unwrap_or(*now));
         }
@@ -313,12 +369,16 @@ impl Dates {
         let votes = heard.iter().filter(|(node, _)| voters.contains(node));
         self.voters = voters.len();
         self.sorted.clear();
-        self.sorted.extend(votes.clone().map(|(_, (offset, _))| offset));
+        self.sorted.extend(votes.clone().map(|(_, it)| it.offset));
         self.sorted.sort_unstable();
-        let said = |(offset, at): &(Offset, Moment)| (at.0 / 1_000).saturating_add_signed(*offset);
+        self.sorted_at_most.clear();
+        self.sorted_at_most.extend(votes.clone().map(|(_, it)| it.at_most));
+        self.sorted_at_most.sort_unstable();
+        let said = |it: &Reading| (it.at.0 / 1_000).saturating_add_signed(it.offset);
         let mut readings = Vec::from_iter(votes.clone().map(|(_, it)| said(it)));
-        let mut with_leaps =
-            Vec::from_iter(votes.map(|(node, it)| self.leaps.get(node).unwrap_or(it).0));
+        let mut with_leaps = Vec::from_iter(
+            votes.map(|(node, it)| self.leaps.get(node).map_or(it.at_most, |it| it.0)),
+        );
         with_leaps.sort_unstable();
         readings.sort_unstable();
         self.reached_ms = readings.into_iter().nth_back(self.deadline_quorum() - 1);
@@ -380,7 +440,7 @@ impl Dates {
     }
 
     fn bounds_by(&self, clocks: usize) -> Option<(Offset, Offset)> {
-        let latest = *self.sorted.get(clocks - 1)?;
+        let latest = *self.sorted_at_most.get(clocks - 1)?;
         Some((self.sorted[self.sorted.len() - clocks], latest))
     }
 
@@ -427,6 +487,12 @@ mod tests {
     const RIGHT_MS: u64 = 1_800_000_000_000;
     const WRONG_MS: u64 = RIGHT_MS - 2 * 24 * 3_600_000;
 
+    impl Dates {
+        fn hear_at_once(&mut self, from: NodeId, unix_ms: u64, believed_ms: Option<u64>) {
+            self.hear(from, Some((self.now, Duration::ZERO)), unix_ms, believed_ms);
+        }
+    }
+
     /// The first of three coordinators, which has just started under a slow clock.
     fn started() -> Dates {
         let members = |group: &str| Vec::from([0, 1, 2].map(|member| format!("{group}{member}")));
@@ -435,23 +501,23 @@ mod tests {
         let file = ClusterFile::of_groups(members("c"), vec![members("c")], vec![store]);
         let mut dates = Dates::new(NodeId(0), &Topology::new(file).unwrap());
         dates.set_clock(Clock { unix_ms: WRONG_MS, ..Clock::default() });
-        dates.hear(NodeId(0), WRONG_MS, None);
+        dates.hear_at_once(NodeId(0), WRONG_MS, None);
         dates
     }
 
     #[test]
     fn of_two_clocks_that_disagree_neither_is_believed() {
         let mut dates = started();
-        dates.hear(NodeId(1), RIGHT_MS, None);
+        dates.hear_at_once(NodeId(1), RIGHT_MS, None);
         assert_eq!(dates.believed_ms(), None);
-        dates.hear(NodeId(2), RIGHT_MS, None);
+        dates.hear_at_once(NodeId(2), RIGHT_MS, None);
         assert_eq!(dates.believed_ms(), Some(RIGHT_MS));
     }
 
     #[test]
     fn unless_the_other_has_had_the_date_from_a_majority() {
         let mut dates = started();
-        dates.hear(NodeId(1), RIGHT_MS, Some(RIGHT_MS));
+        dates.hear_at_once(NodeId(1), RIGHT_MS, Some(RIGHT_MS));
         assert_eq!(dates.believed_ms(), Some(RIGHT_MS));
     }
 
@@ -462,8 +528,8 @@ mod tests {
             let (at_ms, error_ms) = (tick * 250, [0, 2, -4][tick as usize / 20] * 3_600_000);
             let unix_ms = (WRONG_MS + at_ms).saturating_add_signed(error_ms);
             dates.set_clock(Clock { now: Moment(at_ms * 1_000), unix_ms, ..Clock::default() });
-            dates.hear(NodeId(0), unix_ms, None);
-            dates.hear(NodeId(1), WRONG_MS + at_ms - tick % 2, None);
+            dates.hear_at_once(NodeId(0), unix_ms, None);
+            dates.hear_at_once(NodeId(1), WRONG_MS + at_ms - tick % 2, None);
         }
         assert_eq!(dates.for_a_deadline_ms(), Some(WRONG_MS + 59 * 250 - 1));
     }
@@ -473,21 +539,21 @@ mod tests {
         let (mut dates, fast_ms) = (started(), WRONG_MS + 3_600_000);
         let (now, unix_ms) = (Moment(3_000_000), WRONG_MS + 3_000);
         dates.set_clock(Clock { now, unix_ms, ..Clock::default() });
-        [0, 2].into_iter().for_each(|node| dates.hear(NodeId(node), unix_ms, None));
-        dates.hear(NodeId(1), fast_ms, None);
+        [0, 2].into_iter().for_each(|node| dates.hear_at_once(NodeId(node), unix_ms, None));
+        dates.hear_at_once(NodeId(1), fast_ms, None);
         dates.set_clock(Clock { now, unix_ms: fast_ms, ..Clock::default() });
-        (0..2).for_each(|node| dates.hear(NodeId(node), fast_ms, None));
+        (0..2).for_each(|node| dates.hear_at_once(NodeId(node), fast_ms, None));
         assert!(dates.reached_ms() <= Some(unix_ms));
     }
 
     #[test]
     fn a_jump_ahead_by_a_majority_counts_once_it_has_lasted() {
         let (mut dates, jump_ms) = (started(), RIGHT_MS - WRONG_MS);
-        dates.hear(NodeId(1), WRONG_MS, None);
+        dates.hear_at_once(NodeId(1), WRONG_MS, None);
         let behind_after = [0, 1, 74].map(|hours: u64| {
             let (now, unix_ms) = (Moment(hours * 3_600_000_000), RIGHT_MS + hours * 3_600_000);
             dates.set_clock(Clock { now, unix_ms, ..Clock::default() });
-            (0..3).for_each(|node| dates.hear(NodeId(node), unix_ms, None));
+            (0..3).for_each(|node| dates.hear_at_once(NodeId(node), unix_ms, None));
             unix_ms - dates.settled_bounds_ms().unwrap().start()
         });
         assert_eq!(behind_after, [jump_ms, jump_ms, 0]);

@@ -2,12 +2,23 @@
 
 use std::time::Duration;
 
-use ledgerline_model::{Date, TxnId};
+use ledgerline_model::{Date, NodeId, TxnId};
+use ledgerline_protocol::StopwatchReading;
 
 use super::Shared;
 use super::dates::{self, JUMP_MS};
 
 impl Shared {
+    /// Nothing else shows a suspension in which both of this node's clocks stood still.
+    pub fn hear_a_stopwatch(&mut self, from: NodeId, reading: StopwatchReading) {
+        let before = self.stopwatch.just_missed();
+        self.stopwatch.hear(from, reading);
+        let missed = self.stopwatch.just_missed();
+        if missed > before && missed > Some(Duration::from_millis(JUMP_MS as u64)) {
+            self.dates.wake();
+        }
+    }
+
     /// Earlier lives of the coordinators have set timers too, so the date is noted even if none is set now.
     pub fn watch_the_date(&mut self) {
         if let Some(missed) = self.stopwatch.just_missed() {

@@ -8,6 +8,7 @@ pub mod deposits;
 pub mod detours;
 pub mod directory;
 pub mod distance;
+pub mod freshness;
 pub mod listening;
 pub mod numbered;
 pub mod open_groups;
