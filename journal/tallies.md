@@ -18,13 +18,30 @@ The rules are in `crates/protocol/src/tally.rs`. The leader keeps to the shard t
 
 ## What the model and the tests changed
 
-`testing/models/tallies.py` holds in 21,681 states, and breaks four near misses. A bare count is one of them: a leader that serves before its roll call ends counts past the evidence.
-So a tally names its leader, another leader's is compared with the count at the start of the term, and a shard keeps one that speaks against the asker. The model also found two limits, which the bug's page lists.
+The first `testing/models/tallies.py` held in 21,681 states, and broke four near misses. A bare count is one of them: a leader that serves before its roll call ends counts past the evidence.
+So a tally names its leader, another leader's is compared with the count at the start of the term, and a shard keeps one that speaks against the asker. The model also found two limits, which [the next section](#who-gave-each-outcome) ends.
 
 - The wait had no limit at first, which stopped all outcomes while every shard awaited an operator. Now it ends after a second, and no answer waits until a shard has logged one again.
 - A shard whose disk is filling logs none. One whose log [is due to go](bugs/tally-goes-with-its-shard.md) acknowledges none.
 - A halt for a tally hid the later finding that names the lost commits. That one now replaces it.
 - A shift of timing showed that a leader refused writes for up to a heartbeat after its followers had room again. They now say so at once.
+
+## Who gave each outcome
+
+Old disks could reach a shard's count by other outcomes, and the next leader then inherited it. One way was to serve for a while out of the shards' reach. The other was to have outcomes that nobody had been told.
+
+| option | verdict |
+|---|---|
+| A hash of the outcomes beside the count | A shard's tally is any number of outcomes behind, so the group would need the hash at every count, in every checkpoint. Every replica would hash every outcome, and the shards' logs would need a new format. Not built. |
+| The log says where each leader's outcomes begin | Chosen. A leader and a count name one outcome, as a term and an index do in Raft. Tallies named a leader already, so the shards store what they did. |
+
+A leader logs its nonce before its first outcome, and the last 1,024 are kept (`decision/authors.rs`). A tally names the leader of its last outcome, and the log has it only if the two agree. A vouch forgets them all.
+
+A shard cannot see that list. It used to replace any tally within the count that the asker had inherited, which the model breaks: it now holds in 2,826,721 states. Now it keeps another leader's until the asker has checked that count.
+The roll call does that, so as a rule it costs nothing. Otherwise a leader's first tally takes one more round trip, without a sync.
+That made an answer from a shard on suspect disks common, where it had only ever been evidence. So it has a form of its own, on which no outcome rests.
+
+Unlike a hash, this does not tell two lives of one resumed leader apart. `tallies::other_outcomes_do_not_make_up_for_a_forgotten_one` and `nor_does_one_that_was_never_told` were expected failures, and are otherwise unchanged.
 
 ## What it costs
 

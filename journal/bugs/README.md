@@ -203,6 +203,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [clients-refuse-an-authority-in-utf-16](clients-refuse-an-authority-in-utf-16.md): Clients refused a `ca.crt` in UTF-16
 - [clock-step-stops-carts](clock-step-stops-carts.md): One clock's step stopped or stretched carts
 - [cold-calendar-refuses-a-pin](cold-calendar-refuses-a-pin.md): A new snapshot could not be pinned while the calendar was cold
+- [commit-told-without-a-tally](commit-told-without-a-tally.md): A commit was told that no shard knew of
 - [container-limits-misread](container-limits-misread.md): Two limits of containers were misread
 - [copied-witness-speaks-for-an-old-disk](copied-witness-speaks-for-an-old-disk.md): A witness that was copied and moved back spoke for an old disk
 - [corrected-clock-still-votes](corrected-clock-still-votes.md): Clocks that were wrong in turn made a majority
@@ -232,6 +233,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [erased-last-frame](erased-last-frame.md): A last frame was erased without a trace, and then vouched for
 - [export-resumes-at-an-old-snapshot](export-resumes-at-an-old-snapshot.md): An export as of now resumed at an old snapshot
 - [export-without-a-zone-stops-all-sales](export-without-a-zone-stops-all-sales.md): Failed exports stopped all sales
+- [false-tally-disables-tallies](false-tally-disables-tallies.md): A vouch for a false tally ended tallies for good
 - [false-two-histories](false-two-histories.md): A term that served nobody passed for a second history
 - [farewell-lacks-a-forgotten-vote](farewell-lacks-a-forgotten-vote.md): A resumed leader's farewell lacked a vote
 - [fast-clock-spoils-a-right-one](fast-clock-spoils-a-right-one.md): A fast clock delays the carts of a right one

@@ -23,11 +23,8 @@ Then only the group has heard of that outcome, and this is the first case. To wa
 and a cluster of one shard would no longer have said `unavailable` while that was down.
 Expected to fail: `tallies::nor_one_that_was_aborted_while_every_store_was_down`.
 
-**The count is made up again.** [The model](../../testing/models/tallies.py) has two ways, and the nodes show both. No fix was tried.
-Expected to fail: `tallies::other_outcomes_do_not_make_up_for_a_forgotten_one` and `nor_does_one_that_was_never_told`.
-
-- The group goes back with no sign of a reboot, hears from no shard that knows within its roll call's second, gives as many other outcomes, and changes leader. To wait longer would let one dead shard stop every outcome after a plain restart.
-- Old disks lack only outcomes that nobody was told, so they rightly serve. They give no more outcomes than those, and the first disks are then put back. Commits that a shard has logged still show.
+**The count is made up again** by the very leader that gave the first outcomes, once it is resumed from a snapshot of its memory with a majority of its group. Receipts expose it unless the stores have restarted. This is from reading, and has no test.
+Other leaders [no longer can](../tallies.md#who-gave-each-outcome), from cluster version 18.
 
 **The only shard with the count is [split or merged](tally-goes-with-its-shard.md).** Expected to fail: `tallies::a_parent_is_kept_while_no_other_shard_has_its_tally`.
 

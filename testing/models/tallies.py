@@ -1,9 +1,10 @@
 """A model of tallies (`crates/protocol/src/tally.rs`). Change it first.
 
-A decision group is one log, which counts its outcomes, and two shards log that count. The group
-changes leader, and may go back to an empty log. A request may arrive late, or again, or never.
-No outcome that was told may be missing while the group serves, unless an operator has accepted
-that. And no leader may halt unless its group has gone back.
+A decision group is one log, which counts its outcomes and knows which leader gave each. Two shards
+log the last of those. The group changes leader, and may go back to an empty log, and then to its
+first disks again. A request may arrive late, or again, or never. One shard may put a false tally in
+its log, once. No outcome that was told may be missing once every shard has answered, unless an
+operator has accepted that. And no leader may halt unless its group has gone back, or was lied to.
 
     python3 testing/models/tallies.py
 """
@@ -17,6 +18,9 @@ from explore import explore
 LEADERS = 3
 OUTCOMES = 3
 LEAP = 100
+BELIEVED = 1_000
+MOST = 1_000_000
+LIAR = 99
 
 
 class Tally(NamedTuple):
@@ -26,68 +30,106 @@ class Tally(NamedTuple):
 
 class Log(NamedTuple):
     ids: frozenset[int] = frozenset()
-    outcomes: int = 0
+    # The count at the last vouch, and the leader that gave each outcome since.
+    start: int = 0
+    authors: tuple[int, ...] = ()
+
+    def last(self) -> Tally:
+        return Tally(
+            self.authors[-1] if self.authors else 0, min(self.start + len(self.authors), MOST)
+        )
+
+
+class Request(NamedTuple):
+    shard: int
+    tally: Tally
+    # The shard may replace another leader's tally that counts no further.
+    checked: int
 
 
 class World(NamedTuple):
     log: Log = Log()
     other_disks: Log = Log()
+    backup: Log = Log()
     leader: int = 1
     inherited: int = 0
     shards: tuple[Tally, ...] = (Tally(), Tally())
-    requests: frozenset[tuple[Tally, int]] = frozenset()
+    checked: tuple[int, ...] = (0, 0)
+    requests: frozenset[Request] = frozenset()
     unheard: frozenset[int] = frozenset()
-    waits: bool = False
     halted_by: int = 0
+    is_vouched: bool = False
     decided: int = 0
     told: frozenset[int] = frozenset()
     has_gone_back: bool = False
+    was_lied_to: bool = False
 
 
 def check(way: str) -> str:
-    def is_ahead(it: World, tally: Tally) -> bool:
-        is_own = tally.leader == it.leader and way != "own-tally-is-a-strangers"
-        return tally.outcomes > (
-            it.log.outcomes if is_own or way == "only-counts-compared" else it.inherited
-        )
+    def lacks(it: World, tally: Tally) -> bool:
+        if tally.outcomes <= it.log.start:
+            return False
+        if tally.outcomes > it.log.last().outcomes:
+            return True
+        if way == "only-counts-compared":
+            return False
+        if way == "only-the-leaders-own-are-told-apart":
+            return tally.outcomes > it.inherited and tally.leader != it.leader
+        return it.log.authors[tally.outcomes - it.log.start - 1] != tally.leader
+
+    def holding(it: World, shard: int, tally: Tally) -> World:
+        shards = (*it.shards[:shard], tally, *it.shards[shard + 1 :])
+        live = (late for late in it.requests if late.tally.outcomes > shards[late.shard].outcomes)
+        return it._replace(shards=shards, requests=frozenset(live))
+
+    def shard_steps(it: World, shard: int, held: Tally) -> Iterator[tuple[str, World]]:
+        own = it.log.last()
+        for _, tally, checked in filter(lambda request: request.shard == shard, it.requests):
+            follows = held.leader == tally.leader or held.outcomes <= checked
+            if tally.outcomes > held.outcomes and (follows or way == "any-higher-is-logged"):
+                yield f"{shard} logs {tally}", holding(it, shard, tally)
+        if not it.halted_by:
+            bound = it.inherited if way == "inherited-counts-are-replaced" else it.checked[shard]
+            request = Request(shard, own, max(bound, it.log.start))
+            if own.outcomes > held.outcomes:
+                yield f"ask {shard}", it._replace(requests=it.requests | {request})
+            if held.outcomes >= own.outcomes and not lacks(it, held) or way == "told-at-once":
+                yield "tell", it._replace(told=it.told | it.log.ids)
+        if not lacks(it, held):
+            known = (*it.checked[:shard], held.outcomes, *it.checked[shard + 1 :])
+            yield f"{shard} answers", it._replace(unheard=it.unheard - {shard}, checked=known)
+        elif it.is_vouched and held.outcomes > BELIEVED:
+            yield f"{shard} is overruled", holding(it, shard, own)
+        else:
+            yield f"{shard} halts it", it._replace(halted_by=held.outcomes)
 
     def steps(it: World) -> Iterator[tuple[str, World]]:
-        serves = not it.halted_by and not (it.waits and it.unheard)
-        if serves and it.decided < OUTCOMES:
-            log = Log(it.log.ids | {it.decided}, it.log.outcomes + 1)
-            requests = it.requests | {(Tally(it.leader, log.outcomes), it.inherited)}
-            yield "decide", it._replace(log=log, decided=it.decided + 1, requests=requests)
+        if not it.halted_by and it.decided < OUTCOMES:
+            log = Log(it.log.ids | {it.decided}, it.log.start, (*it.log.authors, it.leader))
+            yield "decide", it._replace(log=log, decided=it.decided + 1)
         for shard, held in enumerate(it.shards):
-            for tally, inherited in it.requests:
-                follows = held.leader == tally.leader or held.outcomes <= inherited
-                if tally.outcomes > held.outcomes and (follows or way == "any-higher-is-logged"):
-                    shards = (*it.shards[:shard], tally, *it.shards[shard + 1 :])
-                    yield f"{shard} logs {tally}", it._replace(shards=shards)
-            covers = held.outcomes >= it.log.outcomes and not is_ahead(it, held)
-            if serves and (covers or way == "told-at-once"):
-                yield "tell", it._replace(told=it.told | it.log.ids)
-            if is_ahead(it, held):
-                yield f"{shard} halts it", it._replace(halted_by=held.outcomes)
-            else:
-                yield f"{shard} answers", it._replace(unheard=it.unheard - {shard})
-        if it.halted_by:
-            count = it.halted_by + LEAP
+            yield from shard_steps(it, shard, held)
+        if not it.was_lied_to and not it.decided and it.leader == 1:
+            yield "0 lies", holding(it, 0, Tally(LIAR, MOST))._replace(was_lied_to=True)
+        if it.halted_by and it.log.start == 0:
+            believed = (
+                it.halted_by if way == "any-count-is-believed" else min(it.halted_by, BELIEVED)
+            )
+            count = min(max(believed, it.log.last().outcomes) + LEAP, MOST)
             after = it._replace(log=Log(it.log.ids, count), inherited=count, halted_by=0)
-            yield "vouch", after._replace(told=frozenset())
+            yield "vouch", after._replace(told=frozenset(), is_vouched=True, backup=after.log)
         if it.leader < LEADERS:
-            new = it._replace(leader=it.leader + 1, unheard=frozenset({0, 1}), halted_by=0)
-            yield "elect", new._replace(inherited=it.log.outcomes)
-            old = new._replace(log=it.other_disks, other_disks=it.log, has_gone_back=True)
-            may_serve_early = old.leader == LEADERS or way == "early-service-and-then-an-election"
-            is_unvouched_return = it.other_disks.ids and it.log.outcomes < LEAP
-            if is_unvouched_return and way != "both-sets-of-disks-serve-without-a-vouch":
-                return
-            for waits in {True, not may_serve_early}:
-                yield "swap disks", old._replace(inherited=old.log.outcomes, waits=waits)
+            new = it._replace(leader=it.leader + 1, unheard=frozenset({0, 1}), checked=(0, 0))
+            new = new._replace(halted_by=0, is_vouched=False, inherited=it.log.last().outcomes)
+            yield "elect", new
+            may_return = not it.was_lied_to or way == "disks-from-before-a-lie-return"
+            for disks in {it.backup, it.other_disks if may_return else it.backup}:
+                old = new._replace(log=disks, other_disks=it.log, has_gone_back=True)
+                yield "swap disks", old._replace(inherited=disks.last().outcomes)
 
     def is_broken(it: World) -> bool:
         if it.halted_by:
-            return not it.has_gone_back
+            return not it.has_gone_back and not it.was_lied_to
         return not it.unheard and not it.told <= it.log.ids
 
     return explore(World(), steps, is_broken)
@@ -96,12 +138,12 @@ def check(way: str) -> str:
 MISTAKES = [
     "told-at-once",
     "only-counts-compared",
+    "only-the-leaders-own-are-told-apart",
     "any-higher-is-logged",
-    "own-tally-is-a-strangers",
-    # Two limits. The first disks have untold outcomes, so the counts can be equal when they return.
-    "both-sets-of-disks-serve-without-a-vouch",
-    # And a group that has not rebooted waits for a shard only a second.
-    "early-service-and-then-an-election",
+    "inherited-counts-are-replaced",
+    "any-count-is-believed",
+    # A limit. A second vouch may then end below the first, whose disks would excuse its outcomes.
+    "disks-from-before-a-lie-return",
 ]
 
 if __name__ == "__main__":

@@ -109,6 +109,7 @@ pub fn facts_in(entry: &AppliedEntry) -> Result<Vec<Fact>, Malformed> {
             | Record::Expire(_)
             | Record::Probe(_)
             | Record::CountFrom(_)
+            | Record::Author(_)
             | Record::Watermark(_)
             | Record::Hold(_) => continue,
         });

@@ -78,6 +78,8 @@ impl ClusterVersion {
     pub const SHORTER_FEEDS: Self = Self(17);
     /// A lengthened timer keeps the delay that was [asked for](crate::timer::Change::Asked).
     pub const ASKED_DELAYS: Self = Self(17);
+    /// A decision log says which leader gave each outcome, and a vouch has a shard replace a tally that is beyond belief.
+    pub const TALLY_AUTHORS: Self = Self(18);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
     pub const NEWEST: Self = Self(18);

@@ -204,6 +204,7 @@ fn may_tell_shard(topology: &Topology, from: NodeId, shard: GroupId, message: &T
         | ToShard::DateReached(_) => topology.is_coordinator(from),
         ToShard::Survey(group)
         | ToShard::Tally(group, _)
+        | ToShard::Retally(group, _)
         | ToShard::RollCall(group, _)
         | ToShard::ShorterFeed(group, _) => is_decision_group(*group),
         ToShard::Closed(closed) => closed.shard == shard && topology.is_coordinator(from),

@@ -88,6 +88,8 @@ pub enum ToShard {
     Tally(GroupId, Counted),
     /// An operator has let the group go on with a feed that ends here, before the shard's log. It needs cluster version 17.
     ShorterFeed(GroupId, FeedOffset),
+    /// An operator has accepted that the first tally is false or lost, so the second replaces it. It needs cluster version 18.
+    Retally(GroupId, Box<[Tally; 2]>),
 }
 
 impl ToShard {

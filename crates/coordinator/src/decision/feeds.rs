@@ -200,6 +200,11 @@ impl Feeds {
         }
     }
 
+    /// Whether some shard has yet to log the commit with this timestamp.
+    pub fn keep(&self, at: Timestamp) -> bool {
+        self.0.values().any(|feed| feed.commits.binary_search_by_key(&at, |it| it.at).is_ok())
+    }
+
     pub fn commits(&self) -> usize {
         self.0.values().map(|feed| feed.commits.len()).sum()
     }

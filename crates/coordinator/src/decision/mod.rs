@@ -3,6 +3,7 @@
 
 mod answering;
 mod applying;
+mod authors;
 pub mod breaks;
 mod checkpoints;
 pub mod feeds;
@@ -54,7 +55,7 @@ pub struct DecisionReplica {
     decision_leader: Option<DecisionLeader>,
     /// Likewise, unless an operator has vouched.
     roll_call: Option<RollCall>,
-    shortfall: Option<tallies::Shortfall>,
+    discrepancies: tallies::Discrepancies,
     trust: Trust,
     /// As of when a leader was last heard to serve.
     lives: Vec<Life>,
@@ -63,7 +64,7 @@ pub struct DecisionReplica {
     asking: Every,
     /// The highest timestamp that shards have named. Only a read may have had it.
     issued: Timestamp,
-    /// The commits up to here stand, whatever a roll call finds.
+    /// The group has served with the commits up to here.
     settled: Timestamp,
     /// The shards that have named a later term of this group while it was in use. Each is believed
     /// only once, or one that lies could depose every leader.
@@ -103,7 +104,7 @@ impl DecisionReplica {
             ignored: None,
             reuses_places: false,
             roll_call: None,
-            shortfall: None,
+            discrepancies: Default::default(),
             replica,
             state: State::new(topology),
             outline: None,
@@ -157,6 +158,7 @@ impl DecisionReplica {
         self.heed_an_ignoring_shard();
         self.believe_accepted_leap();
         self.heed_a_shortfall(shared.clock.now);
+        self.overrule_false_tallies(shared);
         if self.roll_call.as_ref().is_none_or(RollCall::may_step_down)
             && !self.is_behind_a_tally()
             && let Some(term) = self.later_term.take()
@@ -188,7 +190,10 @@ impl DecisionReplica {
         self.complete_checkpoint();
         if let Some(roll_call) = &mut self.roll_call {
             roll_call.turn(&self.state.feeds, &self.replica, shared);
-            if roll_call.has_outlived_its_vouch() && !self.is_behind_a_tally() {
+            if roll_call.has_outlived_its_vouch()
+                && !self.is_behind_a_tally()
+                && !self.discrepancies.need_the_vouch()
+            {
                 self.end_vouch();
             }
         }
@@ -217,7 +222,8 @@ impl DecisionReplica {
     }
 
     fn stop_leading(&mut self) {
-        (self.decision_leader, self.callers, self.ignored, self.shortfall) = Default::default();
+        (self.decision_leader, self.callers, self.ignored) = Default::default();
+        self.discrepancies.stop_leading();
         self.roll_call.take_if(|_| !matches!(self.trust, Trust::Vouched));
     }
 

@@ -24,11 +24,12 @@ impl DecisionReplica {
     /// Whether it leads, but must answer nobody.
     pub fn is_held_up(&self, now: Moment) -> bool {
         self.roll_call.as_ref().is_some_and(|it| it.holds_up_service(now))
-            || self.shortfall.is_some()
+            || self.discrepancies.hold_up_service()
             || self.state.restored_ms == State::UNDATED
     }
 
-    /// The answer, if the id has committed and no roll call could undo that.
+    /// The answer, if the id has committed and no roll call could undo that. It waits for no tally, so the commit's own
+    /// shards must have logged it: they would then expose disks that lack it.
     pub fn settled_commit(&self, request: &Request) -> Option<Response> {
         let is_fit = self.replica.leader().is_some()
             && self.replica.has_whole_table()
@@ -37,7 +38,8 @@ impl DecisionReplica {
         let txn = request.txn().filter(|_| is_fit)?;
         // After a miss or a fault the request takes its usual way, to the leader.
         let response = leader::known(txn, request, &self.state, self.replica.table()).ok()??;
-        matches!(response, Response::Decided(Outcome::Committed(at)) if at <= self.settled)
+        let is_settled = |at| at <= self.settled && !self.state.feeds.keep(at);
+        matches!(response, Response::Decided(Outcome::Committed(at)) if is_settled(at))
             .then_some(response)
     }
 
@@ -56,6 +58,7 @@ impl DecisionReplica {
             }
             self.reuses_places |= roll_call.is_behind_a_shard();
             roll_call.accept_loss();
+            self.discrepancies.note_vouch(self.state.count);
             self.trust = Trust::Vouched;
         }
     }

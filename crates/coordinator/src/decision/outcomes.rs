@@ -10,7 +10,7 @@ use bytes::Bytes;
 use ledgerline_model::{AppId, GroupId, Outcome, Term, Timestamp, Topology, TxnId, limits};
 use ledgerline_protocol::lending::Hold;
 use ledgerline_protocol::{
-    AttemptId, ContentDigest, FeedOffset, Fence, TxnKey, WritesHash, codec, probe, work,
+    AttemptId, ContentDigest, FeedOffset, Fence, Nonce, TxnKey, WritesHash, codec, probe, work,
 };
 use ledgerline_storage::table::{Retention, Verdict, family_of};
 use ledgerline_storage::{Fault, Job, Miss, Table};
@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::decision::authors::Authors;
 use crate::decision::breaks::{Break, Breaks};
 use crate::decision::feeds::Feeds;
 use crate::decision::holds::Holds;
@@ -66,6 +67,8 @@ pub enum Record<'a> {
     Break(Break),
     /// Outcomes are counted for the [tallies](ledgerline_protocol::tally), from at least this number.
     CountFrom(u64),
+    /// The outcomes that follow are this leader's.
+    Author(Nonce),
 }
 
 impl Record<'_> {
@@ -137,6 +140,8 @@ pub struct State {
     /// It rises with each outcome, unless it is zero.
     #[serde(skip)]
     pub count: u64,
+    #[serde(skip)]
+    pub authors: Authors,
 }
 
 /// Any number of these follow a [`State`]. Format 11 has none.
@@ -147,6 +152,7 @@ enum Tail {
     Restored(u64),
     Breaks(Breaks),
     Count(u64),
+    Authors(Authors),
 }
 
 impl State {
@@ -154,9 +160,9 @@ impl State {
     pub const UNDATED: u64 = u64::MAX;
 
     pub fn new(topology: &Topology) -> Self {
-        let (newest, holds, breaks, restored_ms, built_ms) = Default::default();
+        let (newest, holds, breaks, restored_ms, built_ms, count, authors) = Default::default();
         let (horizon, feeds) = (Horizon::new(), Feeds::new(topology));
-        Self { horizon, feeds, newest, holds, breaks, restored_ms, built_ms, count: 0 }
+        Self { horizon, feeds, newest, holds, breaks, restored_ms, built_ms, count, authors }
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -168,6 +174,9 @@ impl State {
         if self.count > 0 {
             codec::encode_into(&Tail::Count(self.count), &mut bytes);
         }
+        if self.authors.start().is_some() {
+            codec::encode_into(&Tail::Authors(self.authors.clone()), &mut bytes);
+        }
         bytes
     }
 
@@ -177,6 +186,7 @@ impl State {
             match part? {
                 Tail::Holds(holds) => state.holds = holds,
                 Tail::Count(count) => state.count = count,
+                Tail::Authors(authors) => state.authors = authors,
                 Tail::Breaks(breaks) => state.breaks = breaks,
                 Tail::Restored(it) => (state.built_ms, state.restored_ms) = (state.restored_ms, it),
             }
@@ -191,6 +201,7 @@ impl State {
             feeds: self.feeds.outline(),
             holds: self.holds.clone(),
             breaks: self.breaks.clone(),
+            authors: self.authors.clone(),
             ..*self
         }
     }
@@ -278,7 +289,12 @@ impl State {
                 return Applied::Followed;
             }
             Record::CountFrom(count) => {
-                self.count = self.count.max(count);
+                // Whoever gave them, the outcomes up to there are given up.
+                (self.count, self.authors) = (self.count.max(count), Authors::default());
+                return Applied::Followed;
+            }
+            Record::Author(leader) => {
+                self.authors.push(self.count, leader);
                 return Applied::Followed;
             }
             Record::Probe(id) => return Applied::Probed(id),

@@ -1,10 +1,14 @@
 //! Holds the leader's log against the shards' [tallies](ledgerline_protocol::tally).
+//!
+//! After a vouch the group counts on from beyond them. But a shard may lie, and counts can run out. So each vouch
+//! believes only so much, and a shard that has more is told to log the group's own tally in its place.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
+use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::{GroupId, status::Halt};
 use ledgerline_protocol::tally::{AboutTallies, Tally};
-use ledgerline_protocol::{Moment, probe};
+use ledgerline_protocol::{Moment, ToShard, probe};
 use ledgerline_replica::Round;
 
 use super::DecisionReplica;
@@ -13,14 +17,46 @@ use crate::decision::roll_call::{RollCall, Trust};
 
 /// The rest of the roll call may show which commits are lost, or why, and that tells an operator more.
 const HALT_AFTER: Duration = Duration::from_millis(200);
+/// How far beyond the log's count one vouch believes a shard. That covers the leaps of 256 vouches which the log
+/// lacks, and a liar would need 65,000 vouches to use the numbers up.
+const BELIEVED: u64 = 1 << 48;
 
-/// The highest tally that the leader's log lacks. A successor's is no sign of a loss, so it waits for that round.
+/// The tallies that the leader's log lacks.
+#[derive(Default)]
+pub struct Discrepancies {
+    shortfall: Option<Shortfall>,
+    /// The highest count that the last vouch believes.
+    ceiling: u64,
+    /// The shards with a higher one, each until it has named one that the log has.
+    disbelieved: BTreeMap<GroupId, Option<(Tally, Round)>>,
+}
+
+/// The highest of them. A successor's is no sign of a loss, so it waits for that round.
 #[derive(Clone, Copy)]
-pub struct Shortfall {
+struct Shortfall {
     shard: GroupId,
     tally: Tally,
     round: Round,
     since: Moment,
+}
+
+impl Discrepancies {
+    pub fn hold_up_service(&self) -> bool {
+        self.shortfall.is_some()
+    }
+
+    /// Whether some shard keeps a tally that would halt the group again, were its vouch to lapse.
+    pub fn need_the_vouch(&self) -> bool {
+        !self.disbelieved.is_empty()
+    }
+
+    pub fn note_vouch(&mut self, count: u64) {
+        self.ceiling = count.saturating_add(BELIEVED);
+    }
+
+    pub fn stop_leading(&mut self) {
+        *self = Self { ceiling: self.ceiling, ..Self::default() };
+    }
 }
 
 impl DecisionReplica {
@@ -35,52 +71,78 @@ impl DecisionReplica {
         else {
             return;
         };
-        let counted = leader.telling.counted(&self.state);
+        let Discrepancies { shortfall, ceiling, disbelieved } = &mut self.discrepancies;
+        if !leader.telling.lacks(tally, &self.state) {
+            disbelieved.remove(&shard);
+            return leader.telling.note_held(shard, tally, about, &self.state);
+        }
+        if matches!(self.trust, Trust::Vouched) && tally.count > *ceiling {
+            let due = disbelieved.entry(shard).or_default();
+            due.get_or_insert_with(|| (tally, self.replica.confirm()));
+            return;
+        }
         match about {
-            AboutTallies::Logged if !counted.lacks(tally) => {
-                leader.telling.note_logged(shard, tally.count)
-            }
             // A group that is resumed from snapshots of its memory would hold no roll call by itself.
-            AboutTallies::Logged => {
+            AboutTallies::Logged | AboutTallies::Kept => {
                 probe!("a shard has a tally that the leader lacks");
-                let term = counted.tally.leader.term;
+                let term = self.replica.applied_term();
                 let begin = || RollCall::begin(self.trust, term, &self.replica, shared);
                 self.roll_call.get_or_insert_with(begin).ask_again(shard);
             }
             AboutTallies::SurveyedByLeader { nonce, .. }
             | AboutTallies::SurveyedAlone { nonce, .. } => {
-                if counted.lacks(tally)
-                    && self
-                        .roll_call
-                        .as_ref()
-                        .is_some_and(|it| it.nonce == nonce && it.is_asking(shard))
-                    && self.shortfall.is_none_or(|it| it.tally.count < tally.count)
+                if self
+                    .roll_call
+                    .as_ref()
+                    .is_some_and(|it| it.nonce == nonce && it.is_asking(shard))
+                    && shortfall.is_none_or(|it| it.tally.count < tally.count)
                 {
-                    let since = self.shortfall.map_or(shared.clock.now, |it| it.since);
-                    self.shortfall =
-                        Some(Shortfall { shard, tally, round: self.replica.confirm(), since });
+                    let since = shortfall.map_or(shared.clock.now, |it| it.since);
+                    let round = self.replica.confirm();
+                    *shortfall = Some(Shortfall { shard, tally, round, since });
                 }
             }
         }
     }
 
     pub(super) fn heed_a_shortfall(&mut self, now: Moment) {
-        let (Some(shortfall), Some(leader)) = (self.shortfall, &mut self.decision_leader) else {
+        let Discrepancies { shortfall, ceiling, disbelieved } = &mut self.discrepancies;
+        let (Some(Shortfall { shard, tally, round, since }), Some(leader)) =
+            (*shortfall, &mut self.decision_leader)
+        else {
             return;
         };
-        let Shortfall { shard, tally, round, since } = shortfall;
         if round > self.replica.confirmed() {
         } else if matches!(self.trust, Trust::Vouched) {
-            leader.count_past(tally);
-            self.shortfall = None;
+            leader.count_past(tally.count.min(*ceiling).max(self.state.count));
+            disbelieved.extend((tally.count > *ceiling).then_some((shard, None)));
+            *shortfall = None;
         } else if now - since >= HALT_AFTER {
             self.roll_call.iter_mut().for_each(|it| it.halt_for(Halt::FewerOutcomes { shard }));
         }
     }
 
+    /// The leader goes on asking such a shard in its turn, and each answer brings another try.
+    pub(super) fn overrule_false_tallies(&mut self, shared: &mut Shared) {
+        let Some(leader) = &self.decision_leader else { return };
+        let disbelieved = &mut self.discrepancies.disbelieved;
+        disbelieved.retain(|&shard, _| shared.topology.shards().iter().any(|it| it.id == shard));
+        for (&shard, due) in disbelieved {
+            if let Some((held, _)) = due.take_if(|it| it.1 <= self.replica.confirmed())
+                && shared.topology.layout().versions.active >= ClusterVersion::TALLY_AUTHORS
+            {
+                let tallies = Box::new([held, leader.telling.tally(&self.state)]);
+                let order = ToShard::Retally(self.replica.group(), tallies);
+                for member in shared.topology.group(shard).members {
+                    shared.send(member, order.clone());
+                }
+            }
+        }
+    }
+
     /// Whether a successor would lack a tally that this leader has heard of.
     pub(super) fn is_behind_a_tally(&self) -> bool {
-        let counted = self.decision_leader.as_ref().map(|it| it.telling.counted(&self.state));
-        self.shortfall.is_some() || counted.is_some_and(|it| it.tally.count < it.inherited)
+        self.discrepancies.shortfall.is_some()
+            || self.decision_leader.as_ref().is_some_and(|it| it.telling.is_leaping(&self.state))
     }
 }

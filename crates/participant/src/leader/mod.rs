@@ -197,6 +197,7 @@ impl Leader {
             ToShard::Closed(closed) => self.handle_closed(closed, cx),
             ToShard::DateReached(date) => self.batches.offers.handle_date(from, date),
             ToShard::Tally(group, counted) => self.handle_tally(from, group, counted, cx),
+            ToShard::Retally(group, tallies) => self.handle_retally(from, group, *tallies, cx),
             ToShard::Probe(attempt) => reply(cx.out, from, attempt, Reply::Probed),
             ToShard::ShorterFeed(group, end) => self.handle_shorter_feed(group, end, cx),
             _ => unreachable!("no phase admits it"),

@@ -35,7 +35,7 @@ impl Leader {
                 false
             }
             ToShard::Finish(_) | ToShard::Read(_) | ToShard::DateReached(_) => true,
-            ToShard::Tally(..) => true,
+            ToShard::Tally(..) | ToShard::Retally(..) => true,
             ToShard::Page(_) => matches!(self.phase, Phase::TakingOver(_)),
             // To park a group, or to take one back, it must hold all of that group's intents.
             ToShard::Closed(_) => !matches!(self.phase, Phase::Adopting(_)),

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_model::{GroupId, NodeId};
+use ledgerline_model::{GroupId, NodeId, layout::ClusterVersion};
 use ledgerline_protocol::tally::{AboutTallies, Counted, Tally};
 
 use super::{Context, Leader, Phase};
@@ -32,15 +32,35 @@ impl Leader {
         counted: Counted,
         cx: &mut Context,
     ) {
-        let (tally, logged) = (counted.tally, cx.state.tallies[group]);
-        // The last of the room is for commits, and for the merges that give some back.
-        let has_room = !cx.replica.is_disk_filling() && cx.replica.refusal().is_none();
-        if has_room && self.tally_of(group, cx.state).is_none_or(|held| counted.replaces(held)) {
-            self.tallies.0.insert(group, Taken { tally, asker, logged });
-            self.batches.tallies.insert(group, tally);
-        } else if self.has_a_lasting_log(cx) || logged.is_some_and(|it| counted.lacks(it)) {
-            cx.out.extend(AboutTallies::Logged.with(group, logged).map(|it| (asker, it)));
+        let logged = cx.state.tallies[group];
+        let is_news = self.tally_of(group, cx.state).is_none_or(|held| counted.replaces(held));
+        let is_lasting = self.has_a_lasting_log(cx);
+        if is_news && has_room(cx) {
+            self.take_tally(asker, group, counted.tally, cx);
+        } else if is_lasting || logged.is_some_and(|it| counted.lacks(it)) {
+            let version = cx.setup.topology.layout().versions.active;
+            let is_kept = !is_lasting && version >= ClusterVersion::TALLY_AUTHORS;
+            let answer = if is_kept { AboutTallies::Kept } else { AboutTallies::Logged };
+            cx.out.extend(answer.with(group, logged).map(|it| (asker, it)));
         }
+    }
+
+    pub(super) fn handle_retally(
+        &mut self,
+        asker: NodeId,
+        group: GroupId,
+        [held, tally]: [Tally; 2],
+        cx: &Context,
+    ) {
+        if self.tally_of(group, cx.state) == Some(held) && has_room(cx) {
+            tracing::warn!(?group, ?held, "a tally is replaced on an operator's word");
+            self.take_tally(asker, group, tally, cx);
+        }
+    }
+
+    fn take_tally(&mut self, asker: NodeId, group: GroupId, tally: Tally, cx: &Context) {
+        self.tallies.0.insert(group, Taken { tally, asker, logged: cx.state.tallies[group] });
+        self.batches.tallies.insert(group, tally);
     }
 
     /// No outcome may rest on a log that is due to go: a replaced parent's, or one that may be from old disks, which
@@ -64,4 +84,9 @@ impl Leader {
             logged != Some(taken.tally)
         });
     }
+}
+
+/// The last of the room is for commits, and for the merges that give some back.
+fn has_room(cx: &Context) -> bool {
+    !cx.replica.is_disk_filling() && cx.replica.refusal().is_none()
 }

@@ -209,3 +209,19 @@ fn a_revocation_that_a_link_has_delayed_does_not_outlive_its_makers_token() -> R
     ensure!(matches!(&copy, Some(Response::Registry(it)) if it.contains_key("shop")), "{copy:?}");
     Ok(())
 }
+
+/// The refusal shows the commit, so it waits for a tally as the commit's own answer does.
+#[test]
+fn an_administrator_hears_of_anothers_commit_no_sooner_than_a_shard_does() -> Result<()> {
+    let mut script = Script::new();
+    let sale = script.sale_by_the_shop()?;
+    let mistaken = Request::ResolveAsAdmin(TxnKey { app: RIVAL, ..sale.key }, None);
+    script.hold(|_, message| message.is_tally());
+    ensure!(script.submit(C0, Request::Commit(sale), 50).is_none(), LOST_TRACK);
+    let early = script.submit(C1, mistaken, 100);
+    ensure!(early.is_none(), "it was told {early:?}");
+    script.release();
+    let told = [script.next_response(1_000), script.next_response(1_000)];
+    ensure!(told.iter().any(is_committed) && told.iter().any(is_refused), "{told:?}");
+    Ok(())
+}

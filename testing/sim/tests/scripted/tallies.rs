@@ -1,9 +1,12 @@
 //! A decision group tells an outcome once some shard has logged its count, and is held to that.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use ledgerline_history::Ask;
-use ledgerline_model::{GroupId, NodeId, Outcome, TxnId, loss::Cause, status::Halt};
-use ledgerline_protocol::Response;
+use ledgerline_model::{GroupId, NodeId, Outcome, Term, TxnId, loss::Cause, status::Halt};
+use ledgerline_node::Message;
+use ledgerline_protocol::Message::Shard;
+use ledgerline_protocol::tally::{Counted, Tally};
+use ledgerline_protocol::{Nonce, Response, ToShard, codec};
 use ledgerline_sim::cluster::{Cluster, resumption::WallClock::Behind};
 use ledgerline_sim::{Setup, Shape, clients::ops, ms};
 
@@ -193,9 +196,7 @@ fn no_outcome_rests_on_a_shard_that_is_on_old_disks() -> Result<()> {
 }
 
 /// Nothing shows a reboot, so the group serves after a second without the shards. Its next leader inherits the count.
-// Known issue: unnoticed-old-majority
 #[test]
-#[should_panic(expected = "it has committed")]
 fn other_outcomes_do_not_make_up_for_a_forgotten_one() {
     let mut script = Script::new();
     let backup = script.back_up(GROUP);
@@ -223,9 +224,7 @@ fn other_outcomes_do_not_make_up_for_a_forgotten_one() {
 }
 
 /// The first disks have an outcome that nobody was told, so the copies rightly serve. Then the first are put back.
-// Known issue: unnoticed-old-majority
 #[test]
-#[should_panic(expected = "it has committed")]
 fn nor_does_one_that_was_never_told() {
     let mut script = Script::new();
     let backup = script.back_up(GROUP);
@@ -332,4 +331,118 @@ fn a_vouch_for_a_disk_that_has_lost_two_writes_denies_no_sale() -> Result<()> {
     script.does_not_deny(C0, sale)?;
     ensure!(script.halt_of(GROUP).is_some(), "nobody says why it waits");
     Ok(())
+}
+
+/// The orders' store has been taken over, and has put this count in its log.
+fn vouches_for_a_false_tally(count: u64) -> Result<Script> {
+    let mut script = Script::new();
+    script.sell_seat("0")?;
+    script.cluster.has_lost_data = true;
+    let tally = Tally { leader: Nonce { life: 7, term: Term(1), unix_ms: 0 }, count };
+    let lie = ToShard::Tally(GROUP, Counted { tally, checked: count });
+    script.cluster.release((C2, ORDERS[0]), codec::encode(&Message::Protocol(Shard(lie))));
+    script.run_for(ms(100));
+    script.restart(&[C0, C1, C2]);
+    script.vouch_once_halted(GROUP)?;
+    script.run_for(ms(2_000));
+    Ok(script)
+}
+
+#[test]
+fn tallies_still_expose_old_disks_after_a_vouch_for_a_false_one() -> Result<()> {
+    for count in [1 << 20, u64::MAX - (1 << 40) - 1, u64::MAX] {
+        let mut script = vouches_for_a_false_tally(count)?;
+        script.cancel_a_sale()?;
+        script.cancel_a_sale()?;
+        let backup = script.back_up(GROUP);
+        let sale = script.cancel_a_sale()?;
+        script.reboot_the_stores();
+        script.swap(GROUP, backup, Cluster::cut_power);
+        script.never_commits(sale).context(count)?;
+    }
+    Ok(())
+}
+
+/// The store is in honest hands again, and still has that log.
+#[test]
+fn one_vouch_is_enough_for_any_false_tally_and_its_shard_logs_true_ones_again() -> Result<()> {
+    let mut script = vouches_for_a_false_tally(u64::MAX)?;
+    script.restart(&[C0, C1, C2]);
+    script.run_for(ms(2_000));
+    script.sell_seat("2")?;
+    let backup = script.back_up(GROUP);
+    script.hold(|(_, to), sent| sent.is_tally() && !ORDERS.contains(&to));
+    let sale = script.cancel_a_sale()?;
+    script.cluster.hold = None;
+    script.swap(GROUP, backup, Cluster::cut_power);
+    script.never_commits(sale)
+}
+
+/// The power goes before any shard has heard of the commit, and the group's disks are put back later.
+#[test]
+fn a_rebooted_group_tells_no_commit_that_no_shard_knows_of() -> Result<()> {
+    let mut script = Script::new();
+    script.sell_seat("0")?;
+    let backup = script.back_up(GROUP);
+    script.hold(|(_, to), sent| {
+        stores().contains(&to) && (sent.is_tally() || sent.carries_a_finish())
+    });
+    let sale = script.transaction(vec![ops::take("block", "1", "ann")]);
+    let id = sale.id().context(LOST_TRACK)?;
+    script.send(C2, sale, ms(400));
+    script.run_for(ms(400));
+    script.lose_held();
+    [stores(), vec![C0, C1, C2]].concat().into_iter().for_each(|it| script.cluster.cut_power(it));
+    // Two stores are back, and could log a tally. The group waits for the third.
+    [[C0, C1, C2], PAYMENTS, ORDERS].concat().into_iter().for_each(|it| script.cluster.start(it));
+    script.run_for(ms(3_000));
+    let told = script.call(C0, Ask::Resolve(id), ms(500));
+    script.swap(GROUP, backup, Cluster::cut_power);
+    SEATS.into_iter().for_each(|node| script.cluster.start(node));
+    match told {
+        Some(Response::Decided(Outcome::Committed(_))) => script.does_not_deny(C0, id),
+        Some(Response::Decided(other)) => bail!("{LOST_TRACK}: {other:?}"),
+        _ => Ok(()),
+    }
+}
+
+/// Returns a request that was cancelled since the backup. The witnesses go back too, so nothing shows a reboot.
+fn go_back_unnoticed(script: &mut Script) -> Result<Ask> {
+    let backup = script.back_up(GROUP);
+    let members = script.setup.topology.group(GROUP).members.three();
+    let witnesses =
+        members.map(|it| script.cluster.host(it).drive.state().witnesses[&GROUP].clone());
+    let sale = script.cancel_a_sale()?;
+    script.run_for(ms(500));
+    script.cluster.has_lost_data = true;
+    members.into_iter().for_each(|node| script.cluster.crash(node));
+    // Or their receipts would expose it.
+    script.restart(&stores());
+    for (node, (files, witness)) in members.into_iter().zip(backup.into_iter().zip(witnesses)) {
+        script.cluster.swap_files(node, GROUP, files);
+        script.cluster.host(node).drive.state().witnesses.insert(GROUP, witness);
+        script.cluster.start(node);
+    }
+    Ok(sale)
+}
+
+/// The old disks serve out of the stores' reach, and count further. Their next leader's tallies overtake its roll call.
+#[test]
+fn a_shard_keeps_the_tally_of_a_forgotten_outcome_until_the_leader_has_checked_it() -> Result<()> {
+    let (mut script, members) = (Script::new(), [C0, C1, C2]);
+    let sale = go_back_unnoticed(&mut script)?;
+    script.cut(&members, &stores());
+    script.run_for(ms(3_000));
+    for _ in 0..3 {
+        let other = Ask::Resolve(script.new_id(0));
+        let told = script.call(C2, other, ms(5_000));
+        ensure!(matches!(told, Some(Response::Decided(_))), "{LOST_TRACK}: {told:?}");
+    }
+    script.restart(&members);
+    script.hold(|_, sent| sent.is_roll_call());
+    script.cluster.network.heal();
+    script.run_for(ms(3_000));
+    script.lose_held();
+    script.run_for(ms(1_000));
+    script.never_commits(sale)
 }

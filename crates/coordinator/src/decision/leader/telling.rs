@@ -6,11 +6,12 @@
 //! Outcomes are promised though every store is away. So once no shard has logged one for a second, none waits until
 //! a shard does.
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use ledgerline_model::layout::ClusterVersion;
-use ledgerline_model::{ByGroup, GroupId, Rejection};
-use ledgerline_protocol::tally::{Counted, Tally};
+use ledgerline_model::{ByGroup, GroupId};
+use ledgerline_protocol::tally::{AboutTallies, Counted, Tally};
 use ledgerline_protocol::{Every, Moment, Nonce, Response, ToShard, probe};
 
 use super::{Context, DecisionLeader};
@@ -31,8 +32,14 @@ const LEAP: u64 = 1 << 40;
 
 pub struct Telling {
     nonce: Nonce,
-    /// As in [`Counted`]. It may be on its way to the log.
+    /// The count before this leader's first outcome. It may be on its way to the log.
     inherited: u64,
+    /// It has proposed a [`Record::Author`] since.
+    has_signed: bool,
+    /// The highest count of a tally that each shard has named, and that this log has.
+    checked: ByGroup<u64>,
+    /// The shards that kept another leader's tally when they were asked, since this one had yet to check it.
+    to_ask_again: BTreeSet<GroupId>,
     /// The highest count that each shard is known to have logged, and that any is.
     logged_by: ByGroup<u64>,
     logged: u64,
@@ -53,6 +60,9 @@ impl Telling {
         Self {
             nonce,
             inherited: state.count,
+            has_signed: false,
+            checked: ByGroup::default(),
+            to_ask_again: BTreeSet::new(),
             logged_by: ByGroup::default(),
             logged: 0,
             waiting: VecDeque::new(),
@@ -65,20 +75,35 @@ impl Telling {
         }
     }
 
-    pub fn counted(&self, state: &State) -> Counted {
-        Counted {
-            tally: Tally { leader: self.nonce, count: state.count },
-            inherited: self.inherited,
+    pub fn tally(&self, state: &State) -> Tally {
+        Tally { leader: state.authors.of(state.count).unwrap_or(self.nonce), count: state.count }
+    }
+
+    /// Whether a new start of the count is on its way to the log.
+    pub fn is_leaping(&self, state: &State) -> bool {
+        state.count < self.inherited
+    }
+
+    /// Whether the tally counts outcomes that this log lacks. That is also so for a successor's.
+    pub fn lacks(&self, other: Tally, state: &State) -> bool {
+        match state.authors.of(other.count).filter(|_| !self.is_leaping(state)) {
+            Some(author) => other.leader != author || other.count > state.count,
+            None => {
+                let tally = Tally { leader: self.nonce, count: state.count };
+                Counted { tally, checked: self.inherited }.lacks(other)
+            }
         }
+    }
+
+    fn counted_for(&self, shard: GroupId, state: &State) -> Counted {
+        let anonymous = self.inherited.min(state.authors.start().unwrap_or(u64::MAX));
+        Counted { tally: self.tally(state), checked: self.checked[shard].max(anonymous) }
     }
 
     /// For any response that may rest on the applied log.
     pub fn tell(&mut self, caller: Caller, response: Response, cx: &mut Context) {
-        let shows_an_outcome = matches!(
-            response,
-            Response::Decided(_)
-                | Response::Rejected(Rejection::IdReused | Rejection::SnapshotExpired)
-        );
+        // Several rejections show one too.
+        let shows_an_outcome = !matches!(response, Response::Undecided | Response::Unavailable(_));
         let count = cx.state.count.max(self.inherited);
         if !shows_an_outcome || count <= self.logged {
             cx.shared.respond(caller, response);
@@ -88,7 +113,18 @@ impl Telling {
     }
 
     /// This leader's log must have all that it counts.
-    pub fn note_logged(&mut self, shard: GroupId, count: u64) {
+    pub fn note_held(&mut self, shard: GroupId, tally: Tally, about: AboutTallies, state: &State) {
+        let is_an_answer = matches!(about, AboutTallies::Logged | AboutTallies::Kept);
+        if is_an_answer && self.counted_for(shard, state).lacks(tally) {
+            self.to_ask_again.insert(shard);
+        }
+        self.checked[shard] = tally.count.max(self.checked[shard]);
+        if matches!(about, AboutTallies::Logged) {
+            self.note_logged(shard, tally.count);
+        }
+    }
+
+    fn note_logged(&mut self, shard: GroupId, count: u64) {
         self.logged_by[shard] = count.max(self.logged_by[shard]);
         if count > self.logged {
             if shard != self.quickest {
@@ -99,6 +135,9 @@ impl Telling {
     }
 
     pub fn turn(&mut self, cx: &mut Context) {
+        while let Some(shard) = self.to_ask_again.pop_first() {
+            self.ask(shard, cx);
+        }
         if self.waiting.back().is_some_and(|it| it.0 > self.logged) {
             self.ask_for_those_who_wait(cx);
         }
@@ -145,8 +184,10 @@ impl Telling {
 
     /// Not with the next wave, since clients wait.
     fn ask(&self, shard: GroupId, cx: &mut Context) {
-        let (question, shared) =
-            (ToShard::Tally(cx.replica.group(), self.counted(cx.state)), &mut *cx.shared);
+        let (question, shared) = (
+            ToShard::Tally(cx.replica.group(), self.counted_for(shard, cx.state)),
+            &mut *cx.shared,
+        );
         if self.times_late >= MOST_LATE {
             shared.directory.doubt(shard);
         }
@@ -159,20 +200,27 @@ impl Telling {
 impl DecisionLeader {
     /// To be called before an outcome is proposed.
     pub(super) fn begin_to_count(&mut self, cx: &Context) {
-        if self.telling.inherited == 0
-            && cx.shared.topology.layout().versions.active >= ClusterVersion::TALLIES
-        {
+        if self.telling.has_signed {
+            return;
+        }
+        let version = cx.shared.topology.layout().versions.active;
+        if self.telling.inherited == 0 && version >= ClusterVersion::TALLIES {
             self.count_from(1);
+        }
+        // The log may know of a later version than this node's layout does.
+        if version >= ClusterVersion::TALLY_AUTHORS || cx.state.authors.start().is_some() {
+            self.telling.has_signed = true;
+            self.proposals.push(&Record::Author(self.telling.nonce), cost::VISIT);
         }
     }
 
-    /// An operator has accepted that the outcomes which this counts are lost.
-    pub fn count_past(&mut self, tally: Tally) {
-        self.count_from(tally.count.saturating_add(LEAP));
+    /// An operator has accepted that any outcome up to this count may be lost.
+    pub fn count_past(&mut self, count: u64) {
+        self.count_from(count.max(self.telling.inherited).saturating_add(LEAP));
     }
 
     fn count_from(&mut self, count: u64) {
-        self.telling.inherited = count;
+        (self.telling.inherited, self.telling.has_signed) = (count, false);
         self.proposals.push(&Record::CountFrom(count), cost::VISIT);
     }
 }
