@@ -149,6 +149,20 @@ def test_the_mirror_takes_any_text_or_refuses_the_database(cluster, client, post
         eventually("the patch", lambda: report() == [("Łucja", "aisle\u2400")])
 
 
+@pytest.mark.parametrize("harm", ["DELETE FROM mirrored", "DROP TABLE seats"])
+def test_the_mirror_refuses_tables_that_do_not_go_with_its_cursor(cluster, client, postgres, harm):
+    address, db = postgres
+    client.commit(seats.put("gala", "1", "ann"))
+    db.execute(mirror_to_postgres.TABLES)
+    mirror_to_postgres.copy(db, client)
+    db.execute(harm)
+    command = [sys.executable, ROOT / "sdk/python/examples/mirror_to_postgres.py", address]
+    options = {"env": cluster.env, "capture_output": True, "text": True, "timeout": PATIENCE}
+    # The first refusal must leave nothing that lets the second run.
+    for _ in range(2):
+        assert "Drop seats, payments, orders" in subprocess.run(command, **options).stderr
+
+
 def test_the_mirrors_of_two_databases_have_different_pins(client, postgres, monkeypatch):
     names, pin = [], client.pin
     monkeypatch.setattr(client, "pin", lambda it, **terms: names.append(it) or pin(it, **terms))

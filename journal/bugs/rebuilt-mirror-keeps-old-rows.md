@@ -1,11 +1,11 @@
-# A rebuilt mirror keeps old rows
+# A rebuilt mirror kept old rows
 
-**Open.** **Found** by an independent check of the clients and commands, on `8d7ad85c`, in two runs of two with a passing control.
+**Found** by an independent check of the clients and commands, on `8d7ad85c`, in two runs of two with a passing control.
 
-**How it shows.** If only its cursor is deleted after a restore, the PostgreSQL mirror keeps old balances and seats.
+**How it showed.** If only its cursor was deleted after a restore, the PostgreSQL mirror kept old balances and seats.
 
-**Cause.** `copy` assumes that the tables are empty.
+**Cause.** `copy` assumed that the tables were empty. The opposite mistake was there too: a table that had been dropped was made anew, and followed the feed from the old cursor without its rows.
 
-**A fix that has not been tried.** Refuse tables that have rows.
+**Fix.** The mirror refuses both, and says which tables to drop. It does not empty them itself, since tables of those names may be somebody else's.
 
-**Test.** [`rebuilt-mirror-keeps-old-rows.py`](../../testing/defects/rebuilt-mirror-keeps-old-rows.py), which is expected to fail.
+**Tests.** `test_the_mirror_refuses_tables_that_do_not_go_with_its_cursor`. The script is [`rebuilt-mirror-keeps-old-rows.py`](../../testing/defects/rebuilt-mirror-keeps-old-rows.py).

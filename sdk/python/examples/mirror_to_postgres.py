@@ -99,6 +99,9 @@ def rows(
 
 def copy(db: Connection, client: Client) -> str:
     """Fills the empty tables, and returns the instant that they are of."""
+    # Old rows would stay among the copy's, and an account's old balance would be kept.
+    if any(db.execute(f"SELECT 1 FROM {name} LIMIT 1").fetchone() for name in NAMES):
+        sys.exit(f"The tables have rows, but no cursor. Drop {', '.join(NAMES)} and mirrored.")
     # Reading the feed has the cluster keep it from now on.
     next(client.changes("now", stores=NAMES))
     # Each database has a pin of its own, which the next try releases if this one is killed.
@@ -123,7 +126,15 @@ def mirror(db: Connection, client: Client) -> None:
         sys.exit(f"The database is in {encoding}, which cannot hold all text. Use one in UTF8.")
     # A second mirror waits here until the first has gone.
     db.execute("SELECT pg_advisory_lock(hashtext('ledgerline mirror'))")
-    db.execute(TABLES)
+    with db.transaction():
+        tables = [*NAMES, "mirrored"]
+        lacks = [
+            it for it in tables if db.execute("SELECT to_regclass(%s)", [it]).fetchone() == (None,)
+        ]
+        # A table that is made anew would lack every row from before the cursor.
+        if lacks and "mirrored" not in lacks and db.execute("SELECT FROM mirrored").rowcount:
+            sys.exit(f"There is a cursor, but no table {lacks[0]}. Drop {', '.join(tables)}.")
+        db.execute(TABLES)
     with db.pipeline(), db.transaction():
         saved = db.execute("SELECT through FROM mirrored").fetchone()
         through = saved[0] if saved else copy(db, client)
