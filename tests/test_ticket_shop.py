@@ -58,6 +58,27 @@ def test_a_cart_keeps_others_out_until_it_lapses_and_then_leaves_nothing(shop, c
     assert client.read(payments.balance("gala")) == 0
 
 
+@pytest.mark.parametrize("seconds", [1, 600])
+def test_a_cart_that_has_lost_a_seat_cannot_be_paid_for_and_can_be_emptied(shop, client, seconds):
+    ada, bob = BUYERS[:2]
+    hers = shop.fill_cart(ada, "A", ["1", "2"], seconds=seconds)
+    client.commit(seats.delete(hers.block, "2"))
+
+    def is_pending():
+        timer = client.read(seats.timer(ada, hers.order))
+        return timer and not timer.failure
+
+    eventually("the timer's end", lambda: seconds == 600 or not is_pending())
+    shop.pay(his := shop.fill_cart(bob, "A", ["2"], seconds=600))
+    with pytest.raises(Refused, match="has lapsed"):
+        shop.pay(hers)
+    for cart in (hers, hers, his):
+        shop.empty_cart(cart)
+    assert [(it.key, it.value) for it in client.scan(seats.scan(hers.block))] == [("2", his.order)]
+    balances = client.read_all(*map(payments.balance, [ada, bob, "gala", shop.reserve]))
+    assert balances == [100, 90, 10, 0]
+
+
 def test_racing_buyers_and_racing_refunds_each_have_one_winner(shop, client):
     def buy(buyer):
         cart = shop.fill_cart(buyer, "A", ["1", "2"], seconds=600)

@@ -63,7 +63,7 @@ impl Cart {
     fn opening(&self, lasts: Duration) -> Vec<Op> {
         let ((seats, payments, orders), Self { key, buyer, block, reserve, .. }) = (stores(), self);
         let undoing = vec![
-            seats.delete(block, key).if_present().into(),
+            seats.delete(block, key).if_equals(buyer.as_str()).into(),
             seats.add(buyer, "tickets", -1).into(),
             payments.transfer(reserve, buyer, PRICE).into(),
             orders.put(buyer, key, json!("lapsed")).into(),
@@ -77,9 +77,15 @@ impl Cart {
     }
 
     fn payment(&self) -> Vec<Op> {
-        let ((seats, payments, orders), Self { key, buyer, event, reserve, .. }) = (stores(), self);
-        let order = orders.put(buyer, key, json!("paid")).into();
-        vec![seats.cancel_timer(buyer, key), payments.transfer(reserve, event, PRICE).into(), order]
+        let ((seats, payments, orders), Self { key, buyer, block, event, reserve }) =
+            (stores(), self);
+        vec![
+            seats.cancel_timer(buyer, key),
+            // A timer that has failed can be cancelled too, so that says nothing of the seat.
+            seats.check(block, key).if_equals(buyer.as_str()).into(),
+            payments.transfer(reserve, event, PRICE).into(),
+            orders.put(buyer, key, json!("paid")).into(),
+        ]
     }
 }
 

@@ -5,6 +5,7 @@
 
 A cart takes its seats, its share of the buyer's limit and its money in one transaction, which also
 sets a timer to give them all back. Paying cancels that timer, so a cart is either bought or undone.
+Paying checks the seats too: if staff release one, the timer fails, and can still be cancelled.
 """
 
 import secrets
@@ -92,18 +93,38 @@ class Shop:
         try:
             self.client.commit(
                 seats.cancel_timer(cart.buyer, cart.order),
+                *(seats.check(cart.block, it, if_=Equals(cart.order)) for it in cart.numbers),
                 payments.transfer(self.reserve, self.event, cart.total, memo=cart.order),
                 orders.put(cart.buyer, cart.order, order | {"state": "paid"}),
             )
         except Aborted as abort:
             if abort.transient:
                 raise
-            # The cart has ended for good, so the order says how.
+            # The cart has ended or lost a seat, for good, so the order says how.
             earlier = self.client.read(orders.get(cart.buyer, cart.order))
             if earlier is None:
                 raise Refused("the cart has lapsed") from abort
             if earlier.value["state"] != "paid":
                 raise Refused("this order was paid and has been refunded") from abort
+
+    def empty_cart(self, cart: Cart) -> None:
+        """Gives back the money and the seats of an unpaid cart, even one whose timer has failed."""
+
+        def undo(txn: Transaction) -> None:
+            if txn.read(seats.timer(cart.buyer, cart.order)) is None:
+                return
+            found = txn.read_all(*(seats.get(cart.block, number) for number in cart.numbers))
+            held = [seat for seat in found if seat and seat.value == cart.order]
+            txn.write(
+                seats.cancel_timer(cart.buyer, cart.order),
+                *(seats.delete(cart.block, seat.key) for seat in held),
+                seats.add(self.tickets, cart.buyer, -len(cart.numbers)),
+                payments.transfer(self.reserve, cart.buyer, cart.total, memo=f"left {cart.order}"),
+            )
+
+        if cart.event != self.event:
+            raise Refused("the seats are for another event")
+        self.client.transact(undo)
 
     def refund(self, buyer: str, order_id: str) -> int:
         """Frees the seats and pays back. Of two refunds at once, one finds the order changed."""
