@@ -18,8 +18,8 @@ type Timer struct {
 	Failure *AbortedError
 }
 
-// SetTimer commits ops later, all or nothing, unless it is cancelled. The wait counts from the date in
-// the transaction's id. It fails if the key has a timer.
+// SetTimer commits ops later, all or nothing, unless it is cancelled. The wait counts from the
+// transaction's arrival, or from its id's date if that is later. It fails if the key has a timer.
 func (s KV) SetTimer(partition, key string, after time.Duration, ops ...Op) Op {
 	if after < 0 {
 		return Op{err: errors.New("a timer's wait must not be negative")}

@@ -153,8 +153,8 @@ export class Kv {
   }
 
   /**
-   * Commits `ops` later, all or nothing, unless it is cancelled. The wait counts from the date in the
-   * transaction's id. Fails if the key has a timer.
+   * Commits `ops` later, all or nothing, unless it is cancelled. The wait counts from the
+   * transaction's arrival, or from its id's date if that is later. Fails if the key has a timer.
    */
   setTimer(partition: string, key: string, afterMs: number, ops: readonly Op[]): Op {
     if (afterMs < 0) throw new RangeError("afterMs must not be negative");

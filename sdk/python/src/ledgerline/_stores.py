@@ -206,7 +206,8 @@ class Kv(_Store):
     def set_timer(self, partition: str, key: str, *ops: Op, seconds: float) -> Op:
         """Commits `ops` later, all or nothing, unless it is cancelled.
 
-        `seconds` count from when the transaction is sent. Fails if the key has a timer.
+        `seconds` count from the transaction's arrival, or from its id's date if that is later.
+        Fails if the key has a timer.
         """
         later, after_ms = [op.json for op in ops], math.ceil(round(1000 * seconds, 3))
         return self._change("timer.set", partition, key, None, after_ms=after_ms, ops=later)

@@ -65,7 +65,7 @@ public record Kv(String name) {
 
   /**
    * Commits the operations later, all or nothing, unless it is cancelled. The wait counts from the
-   * transaction's arrival. It fails if the key has a timer.
+   * transaction's arrival, or from its id's date if that is later. It fails if the key has a timer.
    */
   public Op setTimer(String partition, String key, Duration after, List<Op> ops) {
     if (after.isNegative()) {
