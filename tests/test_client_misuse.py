@@ -1,11 +1,14 @@
 """What the Python client cannot honour, it refuses."""
 
 import asyncio
-from concurrent.futures import Future
+import threading
+import time
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+from functools import partial
 
 import pytest
 
-from harness import seats
+from harness import PATIENCE, seats
 from ledgerline import Aborted, AsyncClient, Client, Equals
 
 
@@ -98,3 +101,79 @@ def test_a_body_that_returns_a_future_of_its_work_commits_nothing(client):
     with pytest.raises(RuntimeError, match="returned before"):
         client.transact(body)
     assert client.read(seats.scan("p")).items == []
+
+
+def test_a_blocking_body_commits_only_if_the_jobs_that_it_returns_have_succeeded(client):
+    def buy(seat, has_price, wrap):
+        def pay(txn):
+            if not has_price:
+                raise LookupError("no price")
+            txn.write(seats.put(seat, "paid", "v"))
+
+        def body(txn):
+            txn.write(seats.put(seat, "taken", "v"))
+            wait([paying := pool.submit(pay, txn)])
+            return wrap(paying)
+
+        client.transact(body)
+
+    with ThreadPoolExecutor() as pool:
+        for number, wrap in enumerate([lambda it: it, lambda it: {"payments": [(1, it)]}]):
+            with pytest.raises(RuntimeError, match="work failed") as refusal:
+                buy(f"{number}", False, wrap)
+            assert isinstance(refusal.value.__cause__, LookupError)
+            assert client.read(seats.scan(f"{number}")).items == []
+            buy(f"{number}", True, wrap)
+            assert len(client.read(seats.scan(f"{number}")).items) == 2
+
+
+@pytest.mark.parametrize("is_queued", [False, True])
+def test_a_job_that_was_given_the_transaction_stops_the_commit_until_it_ends(client, is_queued):
+    def pay(txn):
+        has_returned.wait(PATIENCE)
+        txn.write(seats.put("p", "late", "v"))
+
+    def body(txn):
+        txn.write(seats.put("p", "early", "v"))
+        if is_queued:
+            pool.submit(has_returned.wait, PATIENCE)
+        pool.submit(partial(pay, txn=txn))
+
+    has_returned = threading.Event()
+    with ThreadPoolExecutor(1) as pool:
+        try:
+            with pytest.raises(RuntimeError, match="returned before"):
+                client.transact(body)
+        finally:
+            has_returned.set()
+    assert client.read(seats.scan("p")).items == []
+
+
+def test_a_thread_that_has_done_its_part_may_take_a_moment_to_end(client):
+    def body(txn):
+        def pay():
+            txn.write(seats.put("p", "k", "v"))
+            has_paid.set()
+            time.sleep(0.05)
+
+        threading.Thread(target=pay).start()
+        has_paid.wait(PATIENCE)
+
+    has_paid = threading.Event()
+    client.transact(body)
+    assert client.read(seats.get("p", "k"))
+
+
+def test_a_conflict_that_fails_a_returned_job_runs_the_body_again(client):
+    def body(txn):
+        txn.read(seats.get("p", "k"))
+        if not runs:
+            client.commit(seats.put("p", "k", "first"))
+        runs.append(pool.submit(txn.read, seats.get("p", "k")))
+        wait(runs)
+        txn.write(seats.put("p", "k", "second"))
+        return runs[-1]
+
+    runs = []
+    with ThreadPoolExecutor() as pool:
+        assert client.transact(body).result().value == "first"

@@ -90,7 +90,6 @@ def test_a_body_that_leaves_an_older_task_at_work_commits_all_or_nothing(cluster
     assert bool(seat) == bool(order)
 
 
-@known_issue("late-thread-misses-its-commit")
 def test_a_body_that_leaves_a_thread_waiting_commits_all_of_its_writes_or_none(client):
     def write_the_order(txn):
         has_returned.wait(PATIENCE)

@@ -43,6 +43,10 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [equal-value-passes-for-a-version](equal-value-passes-for-a-version.md): In a replay, another buyer's equal value passed for a version
 - [rejected-upgrade-rules-out-going-back](rejected-upgrade-rules-out-going-back.md): `upgrade finish` was rejected after it had ruled out going back
 - [securing-changes-a-pin](securing-changes-a-pin.md): After a cluster was secured, renewing a pin gave a new snapshot
+- [python-commits-a-failed-future](python-commits-a-failed-future.md): A body whose work had failed committed the rest
+- [java-commits-a-failed-future](java-commits-a-failed-future.md): Java committed a body whose future had failed
+- [rebuilt-mirror-keeps-old-rows](rebuilt-mirror-keeps-old-rows.md): A rebuilt mirror kept old rows
+- [shop-sells-a-released-seat-twice](shop-sells-a-released-seat-twice.md): The example shop sold a released seat twice
 - [slow-start-skips-the-listening](slow-start-skips-the-listening.md): A slow start used up the time for which a coordinator listens
 - [unregistered-timer-never-ends](unregistered-timer-never-ends.md): A timer that was planned before an upgrade could never end
 - [forked-client-swaps-answers](forked-client-swaps-answers.md): Forked processes took each other's answers

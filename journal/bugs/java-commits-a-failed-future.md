@@ -1,11 +1,11 @@
-# Java commits a body whose future has failed
+# Java committed a body whose future had failed
 
-**Open.** **Found** by an independent check of the clients and commands, on `8d7ad85c`, in two runs of two with a passing control.
+**Found** by an independent check of the clients and commands, on `8d7ad85c`, in two runs of two with a passing control.
 
-**How it shows.** If a Java `transact` body returns a future that has already failed, its earlier writes commit: a seat without its payment.
+**How it showed.** If a Java `transact` body returned a future that had already failed, its earlier writes committed: a seat without its payment.
 
-**Cause.** `Transaction.run` refuses only a future that is not done, and a failed one is done.
+**Cause.** `Transaction.run` refused only a future that was not done, and a failed one is done.
 
-**A fix that has not been tried.** Take the future's result, and commit nothing if that throws.
+**Fix.** `ReturnedWork` takes the result of each future and stage in the value, and nothing is committed if one throws. [Python's page](python-commits-a-failed-future.md) has the whole kind, in all five clients.
 
-**Test.** [`java-commits-a-failed-future.py`](../../testing/defects/java-commits-a-failed-future.py), which is expected to fail.
+**Tests.** `sdk/conformance/test_bodies.py`. The script is [`java-commits-a-failed-future.py`](../../testing/defects/java-commits-a-failed-future.py).

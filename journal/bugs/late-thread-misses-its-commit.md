@@ -2,8 +2,16 @@
 
 **Open.** It is what remains of [stray-task-commits-part-of-a-body](stray-task-commits-part-of-a-body.md).
 
-**How it shows.** A body starts a thread, a goroutine or a JavaScript promise, and returns while that waits for something other than a read. The earlier writes commit. The late one throws, or in Go panics.
-The same goes for an asyncio task that the body did not start, such as a queue's worker that is handed the transaction.
+**How it shows.** A body hands its transaction to other work, and returns while that waits for something other than a read. The earlier writes commit. The late one throws, or in Go panics.
+[Most work that the body itself starts is now seen.](#work-that-the-body-starts) What is left:
+
+| client | not seen |
+|---|---|
+| All but Rust | A worker that was there before the body, such as a queue's |
+| Go | Any goroutine |
+| Java | A pool's job whose future is not returned, a virtual thread, a daemon, and a thread that a library starts |
+| TypeScript | A plain callback, such as `setTimeout`'s, and one that a library calls later |
+| Python | A thread or job that reaches the transaction only through an object or a list |
 
 **Cause.** When the body returns, the client has seen the same calls as from a body that is done. These runtimes do not say who else holds the transaction.
 
@@ -15,6 +23,28 @@ The two runs are the same in every byte until the call has ended.
 
 **Towards a fix.** Refusing the transaction to other threads comes too late, since the first use is the late write. Only a new interface would do, in which a body declares its end or starts its tasks through the client.
 
-**Expected to fail:** `test_a_body_that_leaves_a_thread_waiting_commits_all_of_its_writes_or_none` and `test_a_body_that_leaves_an_older_task_at_work_commits_all_or_nothing` in `tests/test_open_bugs.py`.
+**Expected to fail:** `test_a_body_that_leaves_an_older_task_at_work_commits_all_or_nothing` in `tests/test_open_bugs.py`, and `test_a_body_that_leaves_a_goroutine_waiting_commits_nothing` in `sdk/conformance/test_bodies.py`.
 
-**An independent review**, by argument alone, found that the argument stands for a worker that was there before the body. A thread or promise that the body itself starts can be seen, through an inheritable thread-local in Java or `async_hooks` in Node. Refusing such a body is left to try, though it would also refuse a right one that happens to start a pool's thread.
+## Work that the body starts
+
+A review found that the argument stands only for a worker that was there before the body. But to refuse every body that leaves something running would refuse right ones: a pool's first thread, a connection that is kept alive, the loser of a race.
+So the clients *wait*. Work that ends without another use of the transaction had done its part, and the body commits. A late use refuses the run, and so does work that outlasts the wait.
+
+| client | what it waits for | how long | cost to a right body |
+|---|---|---|---|
+| Python | Threads and pool jobs whose function, arguments or closure have the transaction. | 1 s | A list of the threads. They are searched only if the transaction's reference count has grown. |
+| Java | Threads that the body's own code has made. An inheritable thread-local tells of each, and the next thread id says which it is. | The timeout | A walk of the stack for each new thread. |
+| TypeScript | Each `await` and `then` of the application's own code, which V8's promise hooks report. After 0.25 s, only while the transaction is not garbage. | The timeout | About 0.1 ms for a body with two reads, on one busy core. While any body runs, the process's other promises pass the hooks too. |
+
+**Why TypeScript collects garbage.** A hand-written queue starts the next caller's job from the last one's continuation, so the jobs of others pass for the body's, without end. And a `then` on a timer that has been cleared never runs.
+Only a full collection can show that such work cannot write. It is needed only once work has outlasted its body by 0.25 s, and gets at most 2% of the time.
+
+**Wrong guesses.** `await` of a plain value makes a promise that V8 calls a child of the async function's own, which hid that function's failure. To undo that, a first version kept each promise's parent.
+A parent holds its callbacks, so the transaction was then never garbage, and the body with the cleared timer was refused.
+
+**Go: tried, and not kept.** Only a dump of all stacks says who started a goroutine. [The attempt](go-searches-its-goroutines.patch) found the late one.
+But a dump stops the world, and one search took 0.15 ms with 100 goroutines, 3 ms with 1,000 and 62 ms with 10,000. A transaction needs two, and a busy client has a goroutine for each caller.
+
+**Java's pools: not built.** A job that is given to a running thread leaves no trace. A pool's new thread could be watched until it is idle, but a pool grows just when it is never idle.
+
+**Tests.** `sdk/conformance/test_bodies.py`, and `tests/test_client_misuse.py`.

@@ -14,6 +14,7 @@ from typing import Any
 import ledgerline
 from ledgerline import AsyncClient, AsyncTransaction, Documents, Entry, Item, Kv, Ledger, Op, Read
 from ledgerline._json import encode
+from python_bodies import run_body
 
 Message = dict[str, Any]
 
@@ -111,6 +112,8 @@ async def perform(request: Message) -> Message:
     match request["call"]:
         case "new_id":
             return {"id": client.new_id()}
+        case "body":
+            return await run_body(client, request["key"], *ops)
         case "commit":
             committed = await client.commit(*ops, id=id)
         case "lookup":

@@ -3,6 +3,7 @@
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import * as ledgerline from "../src/index.js";
+import { runBody } from "./bodies.js";
 
 type Text =
   | "op"
@@ -183,6 +184,8 @@ async function perform(request: Request): Promise<object> {
         transaction.readAll([]).catch(() => {});
         return sleep(request.for_ms, { outcome: "committed" });
       }, options);
+    case "body":
+      return runBody(client, request.key, ops, options);
     case "count": {
       const value = await client.transact((it) => count(it, request, ops), { ...options, id });
       return { outcome: "committed", value: value ?? null };

@@ -3,7 +3,7 @@
 mod steps;
 
 use std::time::{Duration, Instant};
-use std::{env, fs, io, sync::Arc};
+use std::{env, fs, future::pending, io, sync::Arc};
 
 use anyhow::{Result, anyhow};
 use ledgerline_client::model::{Answer, Date, Rejection, Topology, TxnId, cluster::ClusterFile};
@@ -83,6 +83,7 @@ async fn perform(client: &Client, request: &Value) -> Result<Value> {
         "unpin" => return Ok(client.unpin(text(request, "key")).await.map(|()| json!({}))?),
         "rows" => return rows(client, request).await,
         "scan" => return scan(client, request).await,
+        "body" => return body(client, request).await,
         "count" => return count(client, request, saved).await,
         _ => return Ok(sell(client, request).await),
     };
@@ -157,6 +158,28 @@ async fn count(client: &Client, request: &Value, saved: Option<TxnId>) -> Result
     let mut said = outcome(saved.unwrap_or_else(TxnId::generate), verdict);
     said["value"] = json!(value);
     Ok(said)
+}
+
+/// Takes a seat, and leaves the payment to other work. Only what the body awaits can borrow its transaction.
+async fn body(client: &Client, request: &Value) -> Result<Value> {
+    let (client, way, ops) = (client.clone(), text(request, "key").to_owned(), ops(request));
+    let body = async move |transaction: &mut ledgerline_client::Interactive| {
+        transaction.push(ops[0].clone());
+        match way.as_str() {
+            "throws" => panic!("no price"),
+            "failed" => return Err(anyhow!("no price")),
+            "cancelled" => pending().await,
+            "finished" => tokio::task::yield_now().await,
+            "leaves-other-work" | "starts-a-worker" => drop(tokio::spawn(pending::<()>())),
+            _ => return Err(anyhow!("no such way")),
+        }
+        transaction.push(ops[1].clone());
+        Ok(())
+    };
+    let patience = milliseconds(&request["timeout_ms"]);
+    let call = async move { tokio::time::timeout(patience, client.transact(body)).await };
+    let (verdict, ()) = tokio::spawn(call).await???;
+    Ok(outcome(TxnId::generate(), verdict))
 }
 
 async fn sell(client: &Client, request: &Value) -> Value {

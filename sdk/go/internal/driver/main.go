@@ -180,6 +180,8 @@ func perform(ctx context.Context, client *ledgerline.Client, r request) (answer,
 		return changes(ctx, client, r)
 	case "stray":
 		return stray(ctx, client, r)
+	case "body":
+		return body(ctx, client, r)
 	case "count":
 		return count(ctx, client, r)
 	default:
@@ -374,6 +376,53 @@ func stray(ctx context.Context, client *ledgerline.Client, r request) (answer, e
 		tx.Write(ops(r)...)
 		go func() { _, _ = tx.Read(ctx) }()
 		time.Sleep(milliseconds(r.ForMs))
+		return nil
+	}))
+}
+
+// body takes a seat, and leaves the payment to other work.
+func body(ctx context.Context, client *ledgerline.Client, r request) (said answer, err error) {
+	hasReturned := make(chan struct{})
+	defer close(hasReturned)
+	defer func() {
+		if failure := recover(); failure != nil {
+			err = fmt.Errorf("%v", failure)
+		}
+	}()
+	return outcome(client.Transact(ctx, func(tx *ledgerline.Tx) error {
+		tx.Write(ops(r)[0])
+		pay := func() { tx.Write(ops(r)[1]) }
+		payAfter := func(wait func()) {
+			defer func() { _ = recover() }()
+			wait()
+			pay()
+		}
+		switch r.Key {
+		case "throws":
+			panic("no price")
+		case "failed":
+			return errors.New("no price")
+		case "cancelled":
+			cancelled, cancel := context.WithCancel(ctx)
+			cancel()
+			if _, err := tx.Read(cancelled); err != nil {
+				return err
+			}
+			pay()
+		case "late":
+			go payAfter(func() { time.Sleep(100 * time.Millisecond) })
+		case "later-than-the-call":
+			go payAfter(func() { <-hasReturned })
+		case "finished":
+			var work sync.WaitGroup
+			work.Go(pay)
+			work.Wait()
+		case "leaves-other-work", "starts-a-worker":
+			pay()
+			go func() { <-hasReturned }()
+		default:
+			return errors.New("no such way")
+		}
 		return nil
 	}))
 }

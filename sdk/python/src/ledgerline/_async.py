@@ -4,6 +4,8 @@ import asyncio
 import inspect
 import os
 import sys
+import threading
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from datetime import datetime
 from typing import Any, TypeVar, cast, overload
@@ -14,7 +16,16 @@ from ._connections import AsyncConnections, Local, Sort, import_early, this_proc
 from ._interactive import Interactive
 from ._outcomes import Aborted, Committed, Rejected
 from ._stores import Op, Page, Read
-from ._tasks import end_by_cancellation, is_cancelling, is_marked, mark_new_tasks
+from ._tasks import (
+    Started,
+    end_by_cancellation,
+    is_cancelling,
+    is_marked,
+    mark_new_tasks,
+    unseen_failure,
+)
+from ._threads import GRACE_S, POLL_S, has_busy_thread
+from ._values import parts_of
 
 T = TypeVar("T")
 
@@ -172,13 +183,28 @@ class AsyncTransaction(Interactive):
 
     async def _run(self, body: Callable[["AsyncTransaction"], Awaitable[T]]) -> T:
         mark_new_tasks(self)
-        references = sys.getrefcount(self)
-        value = await body(self)
-        # There may be thousands of tasks, so they are searched only if something still has this.
-        while sys.getrefcount(self) > references and (strays := self._strays()):
-            if not await end_by_cancellation(strays, self._cluster.timeout):
-                return self._end(value, has_stray_task=True)
-        return self._end(value)
+        references, threads, started = sys.getrefcount(self), threading.enumerate(), Started()
+        try:
+            value = await body(self)
+            returned = [it for it in parts_of(value) if isinstance(it, asyncio.Task)]
+            excused = [it for it in returned if not it.done() and it is not value]
+            if excused and not await end_by_cancellation(excused, self._cluster.timeout):
+                return self._end(value, has_stray_work=True)
+            # There may be thousands of tasks, so they are searched only if something has this.
+            while sys.getrefcount(self) > references and (strays := self._strays()):
+                if not await end_by_cancellation(strays, self._cluster.timeout):
+                    return self._end(value, has_stray_work=True)
+        finally:
+            self._close()
+        for task in started.tasks:
+            if (failure := unseen_failure(task, self)) is not None:
+                self._fail(failure)
+        is_reading, deadline = self._unanswered_reads > 0, time.monotonic() + GRACE_S
+        while sys.getrefcount(self) > references and has_busy_thread(self, threads):
+            if time.monotonic() > deadline:
+                return self._end(value, has_stray_work=True)
+            await asyncio.sleep(POLL_S)
+        return self._end(value, is_reading, excused)
 
     def _strays(self) -> list["asyncio.Task[Any]"]:
         """An older task, such as a queue's worker, may name this long after its work is done."""
@@ -189,7 +215,7 @@ class AsyncTransaction(Interactive):
     def _is_used_by(self, task: "asyncio.Task[Any]") -> bool:
         awaited: object = task.get_coro()
         while inspect.iscoroutine(awaited):
-            if self._is_in(awaited.cr_frame):
+            if awaited.cr_frame and any(it is self for it in awaited.cr_frame.f_locals.values()):
                 return True
             awaited = awaited.cr_await
         return False

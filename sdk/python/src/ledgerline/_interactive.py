@@ -1,7 +1,5 @@
 """One run of the body of `transact`, for both clients."""
 
-import asyncio
-import concurrent.futures
 import inspect
 import threading
 from collections.abc import Iterator, Sequence
@@ -12,6 +10,7 @@ from ._calls import EXPIRED, Call, Cluster, Results
 from ._json import Json
 from ._outcomes import Aborted, Rejected
 from ._stores import Op, Read
+from ._values import failure_of, has_not_run, is_unfinished, parts_of
 
 T = TypeVar("T")
 
@@ -25,13 +24,14 @@ class Interactive:
         self._reads: list[Read[Any]] = []
         self._ops: list[Op] = []
         self._options: dict[str, Json] = {}
-        self._doomed = self._has_ended = False
+        self._doomed = self._has_ended = self._has_late_write = False
         self._lock, self._unanswered_reads = threading.Lock(), 0
 
     def write(self, *ops: Op) -> None:
         """Nothing is sent until the commit, so this transaction's own reads do not see them."""
         with self._lock:
             if self._has_ended:
+                self._has_late_write = True
                 raise RuntimeError("the transaction has ended, so this write would never be sent")
             self._ops += ops
 
@@ -64,27 +64,42 @@ class Interactive:
         self._reads += reads
         return results
 
-    def _is_in(self, frame: object) -> bool:
-        return inspect.isframe(frame) and any(it is self for it in frame.f_locals.values())
-
-    def _end(self, value: T, has_stray_task: bool = False) -> T:
-        """Takes the body's value. Refuses a body that has more to do, since that may write."""
-        futures = asyncio.Future, concurrent.futures.Future
-        is_pending = isinstance(value, futures) and not value.done()
+    def _close(self) -> None:
+        """Any write from now on is refused, and so is the run."""
         with self._lock:
             self._has_ended = True
-            if has_stray_task or self._unanswered_reads or is_pending:
-                raise RuntimeError(
-                    "the body returned before its work had ended, so nothing was written"
-                )
-        frame = getattr(value, "gi_frame", None) or getattr(value, "ag_frame", None)
-        if not self._is_in(frame) and not inspect.iscoroutine(value):
-            return value
-        if inspect.iscoroutine(value):
-            value.close()
-        raise TypeError(
-            "the body returned a coroutine or generator that has not run, so nothing was written"
-        )
+
+    def _end(self, value: T, has_stray_work: bool = False, excused: Sequence[object] = ()) -> T:
+        """Takes the body's value. Refuses a body whose work has failed, or has more to do.
+
+        `excused` are tasks that the body has cancelled, since it no longer needs them.
+        """
+        with self._lock:
+            self._has_ended = True
+            has_stray_work = has_stray_work or self._unanswered_reads > 0
+        parts = [it for it in parts_of(value) if not any(it is task for task in excused)]
+        if unrun := [it for it in parts if has_not_run(it, self)]:
+            for it in filter(inspect.iscoroutine, unrun):
+                if inspect.getcoroutinestate(it) == inspect.CORO_CREATED:
+                    it.close()
+            raise TypeError(
+                "the body returned a coroutine or generator that has not run, "
+                "so nothing was written"
+            )
+        if has_stray_work or self._has_late_write or any(map(is_unfinished, parts)):
+            raise RuntimeError(
+                "the body returned before its work had ended, so nothing was written"
+            )
+        for part in parts:
+            if (failure := failure_of(part)) is not None:
+                self._fail(failure)
+        return value
+
+    def _fail(self, failure: BaseException) -> NoReturn:
+        # A read that found a conflict has failed its task, and the body should run again.
+        if self._doomed:
+            self._stop()
+        raise RuntimeError("the body's work failed, so nothing was written") from failure
 
     def _commit(self, id: str | None) -> Call[bool]:
         """Returns whether there was anything to commit."""

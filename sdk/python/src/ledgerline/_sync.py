@@ -2,6 +2,7 @@
 
 import inspect
 import os
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -16,6 +17,7 @@ from ._connections import Connections, Local, import_early, this_process
 from ._interactive import Interactive
 from ._outcomes import Aborted, Committed, Rejected
 from ._stores import Op, Page, Read
+from ._threads import GRACE_S, POLL_S, has_busy_thread
 
 T = TypeVar("T")
 
@@ -147,7 +149,7 @@ class Client:
         while True:
             transaction = Transaction(self)
             try:
-                value = transaction._end(body(transaction))
+                value = transaction._run(body)
                 return value, self._run_in_turn(transaction._commit(id))
             except Aborted as abort:
                 time.sleep(retries.pause_after(abort))
@@ -196,3 +198,17 @@ class Transaction(Interactive):
     def read_all(self, *reads: Read[Any]) -> Results:
         with self._reading(), self._turn:
             return self._client._run(self._read(reads))
+
+    def _run(self, body: Callable[["Transaction"], T]) -> T:
+        references, threads = sys.getrefcount(self), threading.enumerate()
+        try:
+            value = body(self)
+        finally:
+            self._close()
+        is_reading, deadline = self._unanswered_reads > 0, time.monotonic() + GRACE_S
+        # Threads are searched only if something still has this.
+        while sys.getrefcount(self) > references and has_busy_thread(self, threads):
+            if time.monotonic() > deadline:
+                return self._end(value, has_stray_work=True)
+            time.sleep(POLL_S)
+        return self._end(value, has_stray_work=is_reading)

@@ -1,18 +1,50 @@
-"""Which asyncio tasks a body has started, and whether it has cancelled them."""
+"""Which asyncio tasks a body has started, and how they have ended."""
 
 import asyncio
 import gc
 import sys
+import traceback
 import weakref
 from collections.abc import Sequence
 from contextvars import Context, ContextVar
 from typing import Any
+
+from ._values import reaches
 
 # A cancellation takes a turn of the loop to pass from a task to one that it waits for. Turns are
 # counted, and not seconds, in which a task's own timeout could cancel it with its work undone.
 TURNS = 50
 
 _marks: ContextVar[tuple["weakref.ref[Any]", ...]] = ContextVar("ledgerline_marks", default=())
+_started: ContextVar["weakref.ref[Started] | None"] = ContextVar("ledgerline_started", default=None)
+_watched: "weakref.WeakSet[asyncio.AbstractEventLoop]" = weakref.WeakSet()
+
+
+class Started:
+    """The tasks that this one starts from now on, and theirs. The loop forgets those that end."""
+
+    def __init__(self) -> None:
+        self.tasks: list[asyncio.Task[Any]] = []
+        _started.set(weakref.ref(self))
+        if (loop := asyncio.get_running_loop()) not in _watched:
+            _watched.add(loop)
+            _watch(loop)
+
+
+def _watch(loop: asyncio.AbstractEventLoop) -> None:
+    earlier: Any = loop.get_task_factory()
+
+    def create(loop: asyncio.AbstractEventLoop, work: Any, **options: Any) -> Any:
+        task = (
+            earlier(loop, work, **options) if earlier else asyncio.Task(work, loop=loop, **options)
+        )
+        if (reference := _started.get()) and (started := reference()):
+            started.tasks.append(task)
+        return task
+
+    # anyio knows an eager factory by its code, so it would be misled by a wrapper.
+    if "eager" not in getattr(earlier, "__qualname__", ""):
+        loop.set_task_factory(create)
 
 
 def mark_new_tasks(owner: object) -> None:
@@ -42,3 +74,11 @@ async def end_by_cancellation(tasks: Sequence["asyncio.Task[Any]"], timeout: flo
                 it.cancelled() or (is_cancelling(it) and not it.exception()) for it in tasks
             )
     return False
+
+
+def unseen_failure(task: "asyncio.Task[Any]", owner: object) -> BaseException | None:
+    """The error that has ended a task which had the owner, if nobody has taken that error."""
+    if not (task.done() and getattr(task, "_log_traceback", False)):
+        return None
+    frames = traceback.walk_tb(getattr(task._exception, "__traceback__", None))
+    return task.exception() if any(reaches(frame, owner) for frame, _ in frames) else None

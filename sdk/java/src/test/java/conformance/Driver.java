@@ -169,6 +169,7 @@ public final class Driver {
       case "rows" -> rows(client.at(Timestamp.parse(request.snapshot())), request);
       case "changes" -> changes(client, request);
       case "stray" -> stray(client, request, ops);
+      case "body" -> Bodies.run(client, request.key(), ops.get(0), ops.get(1));
       case "count" -> count(client, request, ops);
       default -> new Sale(client, request).run();
     };

@@ -154,7 +154,7 @@ public final class LedgerlineClient extends Reader implements AutoCloseable {
     while (true) {
       try {
         Transaction transaction = new Transaction(this);
-        T value = transaction.run(body);
+        T value = transaction.run(body, timeout);
         transaction.commit(Optional.empty());
         return value;
       } catch (AbortedException abort) {
@@ -174,7 +174,7 @@ public final class LedgerlineClient extends Reader implements AutoCloseable {
     Transaction transaction = new Transaction(this);
     T value;
     try {
-      value = transaction.run(body);
+      value = transaction.run(body, timeout);
       transaction.commit(Optional.of(id));
     } catch (Exception failure) {
       boolean isOutcome =

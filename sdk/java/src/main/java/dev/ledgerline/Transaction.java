@@ -4,11 +4,13 @@ import dev.ledgerline.v1.Aborted;
 import dev.ledgerline.v1.CommitRequest;
 import dev.ledgerline.v1.Reason;
 import dev.ledgerline.v1.Rejection;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 
 /**
  * One run of an interactive transaction. Its reads share a snapshot, and its commit is aborted if
@@ -21,6 +23,8 @@ public final class Transaction extends Reader {
     T run(Transaction transaction) throws E;
   }
 
+  private static final Duration POLL = Duration.ofMillis(2);
+
   private final LedgerlineClient client;
   private final CommitRequest.Builder request = CommitRequest.newBuilder();
   private Optional<Timestamp> snapshot = Optional.empty();
@@ -29,6 +33,7 @@ public final class Transaction extends Reader {
   private boolean isDoomed;
 
   private volatile boolean hasEnded;
+  private volatile boolean wasUsedLate;
 
   /** It counts those that wait for their turn too, so it is not under this object's lock. */
   private final AtomicInteger unansweredReads = new AtomicInteger();
@@ -68,9 +73,7 @@ public final class Transaction extends Reader {
   /** Adds operations. Nothing is sent until the body has returned. */
   public synchronized void write(Op... ops) {
     ensureNotEnded();
-    for (Op op : ops) {
-      request.addOps(op.message());
-    }
+    request.addAllOps(Stream.of(ops).map(Op::message).toList());
   }
 
   /**
@@ -81,15 +84,43 @@ public final class Transaction extends Reader {
     request.setConditionsFirst(true);
   }
 
-  /** Refuses a body that has more to do, since that may write. */
-  <T, E extends Exception> T run(Body<T, E> body) throws E {
-    T value = body.run(this);
-    hasEnded = true;
-    if (unansweredReads.get() > 0 || (value instanceof Future<?> rest && !rest.isDone())) {
-      throw new IllegalStateException(
-          "the body returned before its work had ended, so nothing was written");
+  /** Refuses a body whose work has failed, or has more to do, since that may write. */
+  <T, E extends Exception> T run(Body<T, E> body, Duration timeout) throws E {
+    try (BodysThreads threads = new BodysThreads(body.getClass())) {
+      T value;
+      try {
+        value = body.run(this);
+      } finally {
+        hasEnded = true;
+      }
+      if (unansweredReads.get() > 0) {
+        throw ReturnedWork.unfinished();
+      }
+      // A read that found a conflict may have failed a future, and the body should run again.
+      stopIfDoomed();
+      ReturnedWork.check(value);
+      await(threads, System.nanoTime() + timeout.toNanos());
+      return value;
     }
-    return value;
+  }
+
+  /** A thread that ends without another use of this transaction had done its part. */
+  private void await(BodysThreads threads, long deadline) {
+    while (!wasUsedLate && !threads.running().isEmpty()) {
+      if (System.nanoTime() - deadline > 0 || Thread.currentThread().isInterrupted()) {
+        throw ReturnedWork.unfinished();
+      }
+      LockSupport.parkNanos(POLL.toNanos());
+    }
+    if (wasUsedLate) {
+      throw ReturnedWork.unfinished();
+    }
+  }
+
+  private synchronized void stopIfDoomed() {
+    if (isDoomed) {
+      throw doom();
+    }
   }
 
   synchronized boolean writes() {
@@ -102,9 +133,7 @@ public final class Transaction extends Reader {
     if (writes() && savedId.isPresent() && snapshot.isEmpty()) {
       readInTurn(List.of());
     }
-    if (isDoomed) {
-      throw doom();
-    }
+    stopIfDoomed();
     if (writes()) {
       try {
         client.blocking().awaitOutcome(requests -> requests.commit(request.build(), savedId));
@@ -126,6 +155,7 @@ public final class Transaction extends Reader {
 
   private void ensureNotEnded() {
     if (hasEnded) {
+      wasUsedLate = true;
       throw new IllegalStateException("the transaction has ended");
     }
   }
