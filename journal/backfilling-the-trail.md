@@ -11,6 +11,7 @@ A sound replica looks for the latest entry that is wanted and missing, and asks 
 - **A file keeps its age**, so it expires everywhere together. Nothing is fetched that is unwanted, or beyond the trail's share of the disk, or into a disk that is within a reserve of giving its trail up.
 - **The pace** is one piece of up to 256 KiB in a tick, which is at most 10 MB/s for each replica. Pieces shrink on a slow link, and files are written in the merges' lane.
 - **A planned move waits** until no other member is backfilling. Each then has all that the leaving one has. A silent member is replaced regardless, and neither votes nor `status`'s "sound" depend on the trail.
+- **The newest entries cannot wait** for that pace: [a member that lacks them secures nothing](bugs/copied-table-costs-the-feed.md).
 
 ## Options
 
@@ -43,4 +44,4 @@ An independent review of the first version found four more ways to lose the feed
 
 ## Left
 
-- Members that die faster than their successors can fetch still take the oldest changes with them. At 10 MB/s, a trail of 50 GB takes an hour and a half (calculated).
+- If more than a minority of the members die before their successors have fetched the trail, they take changes with them. At 10 MB/s, a trail of 50 GB takes an hour and a half (calculated).

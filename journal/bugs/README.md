@@ -258,6 +258,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [full-catalog-misdates-a-restore](full-catalog-misdates-a-restore.md): Full disks misdated a restore
 - [full-list-hides-a-loss-from-the-archiver](full-list-hides-a-loss-from-the-archiver.md): A full list of losses hid the next one
 - [full-majority-takes-no-deletes](full-majority-takes-no-deletes.md): A full shard refused the deletes that would free it
+- [copied-table-costs-the-feed](copied-table-costs-the-feed.md): One lost disk took commits out of the change feed and the archive's log
 - [full-moment-deletes-the-trail](full-moment-deletes-the-trail.md): A disk that was full for a moment cost the whole trail
 - [gateway-panics-on-a-later-plan](gateway-panics-on-a-later-plan.md): A gateway panicked at a cart that was planned for a later layout
 - [go-alters-or-refuses-documents](go-alters-or-refuses-documents.md): The Go client altered documents, or could not write them back

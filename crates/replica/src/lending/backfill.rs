@@ -4,7 +4,7 @@
 //! there. So nothing of another history gets in, and the recent changes are the first to have another copy. No reader
 //! can get past a gap that nobody can fill, so older ones are left as they are.
 //!
-//! Nothing waits for this but a planned move of another member.
+//! A planned move of another member waits for this, and so may the cutting of the log: see `custody`.
 
 use bytes::Bytes;
 use ledgerline_model::Membership;
@@ -63,7 +63,7 @@ impl Backfill {
         self.gap != Some(gap) || peers.any(|it| self.refusals[it.0].is_none())
     }
 
-    /// Returns whether it is time to [`ask`](Self::ask). That is at most once in a tick, which sets the pace.
+    /// Returns whether it is time to [`ask`](Self::ask). One call in each tick sets the usual pace.
     pub fn tick(&mut self) -> bool {
         let is_due = !self.is_storing && self.waited_ticks.is_multiple_of(REPEAT_TICKS);
         self.waited_ticks = self.waited_ticks.wrapping_add(1);

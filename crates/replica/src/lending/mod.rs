@@ -2,12 +2,14 @@
 //!
 //! - `trail`: the entries that it has applied, kept for as long as its owner says, and their `files`;
 //! - `backfill`: fetching those that it lacks from the other members;
+//! - `custody`: what keeps them on a majority of the disks meanwhile;
 //! - `loans`: checkpoints, held open while they are copied;
 //! - `image`: a checkpoint apart from any replica, and a directory that begins with one.
 //!
 //! The group never waits for a reader. What is kept for one is given up when memory or the disk runs short.
 
 pub(crate) mod backfill;
+mod custody;
 pub(crate) mod files;
 pub mod image;
 mod loans;
@@ -20,6 +22,7 @@ use ledgerline_protocol::lending::{AppliedEntry, Borrow, ChangePage, Lent, LogCu
 use ledgerline_protocol::{Moment, RequestId, Tuning, codec};
 use ledgerline_storage::{Fault, Job, Lane};
 
+use self::custody::Custody;
 use self::image::Image;
 use self::loans::Loans;
 use self::trail::{Saved, Trail};
@@ -41,6 +44,7 @@ pub type Extract = fn(&[AppliedEntry], Range<Timestamp>, usize) -> ChangePage;
 
 pub struct Lender {
     pub trail: Trail,
+    pub(crate) custody: Custody,
     /// The log has every commit above this. `None` while its owner cannot tell, after a loss.
     pub whole_after: Option<Timestamp>,
     /// Otherwise the log does not say where it went on from a loss, so an archiver must not read across that either.
@@ -71,6 +75,8 @@ pub(crate) struct Context<'a> {
     /// Otherwise its table ends before its log begins, or is gone. What its trail has is still true.
     pub is_whole: bool,
     pub is_flushing: bool,
+    /// Another member may yet fill a gap in its trail. An archiver that most members refuse would leave one of its own.
+    pub expects_trail: bool,
     pub latest: &'a Checkpoint,
     /// A checkpoint is due until there is one at or after this index.
     pub wanted_index: &'a mut u64,
@@ -100,6 +106,7 @@ impl Lender {
         let whole_after = Some(Timestamp::default());
         Self {
             trail,
+            custody: Custody::default(),
             whole_after,
             shows_breaks: true,
             may_be_old: false,
@@ -114,6 +121,10 @@ impl Lender {
     /// The answer is ready after this turn's flush, or a later one up to the deadline.
     pub fn ask(&mut self, reader: Reader, deadline: Moment, borrow: Borrow, extract: Extract) {
         self.asked.push((reader, deadline, borrow, extract));
+    }
+
+    pub(crate) fn is_asked_for_log(&self) -> bool {
+        self.asked.iter().any(|it| matches!(it.2, Borrow::Log { .. }))
     }
 
     pub fn answers(&mut self) -> impl Iterator<Item = (Reader, Lent)> {
@@ -187,7 +198,9 @@ impl Lender {
             Borrow::Log { after } => {
                 let read = self.trail.read_beyond(after.index, |it| it.index);
                 let last_mark = if self.may_be_old { end.mark } else { Timestamp::MAX };
-                Ok(read.ok_or(Lent::NotKept)?.map(move |stretch| {
+                let is_coming = cx.expects_trail && self.trail.is_held_after(after.index);
+                let lack = if is_coming { Lent::NotYet } else { Lent::NotKept };
+                Ok(read.ok_or(lack)?.map(move |stretch| {
                     Ok(stretch
                         .and_then(|it| rest_of(&it, after, last_mark))
                         .unwrap_or(Lent::NotKept))

@@ -29,7 +29,7 @@ use crate::space::disk_space::DiskSpace;
 const ENTRY_BYTES: usize = 128;
 /// A file has about this many of [`Tuning::chunk_bytes`], which makes 4 MiB by default.
 const CHUNKS_PER_FILE: usize = 8;
-/// Beyond this, entries that the disk has not kept up with are given up.
+/// Beyond this, entries that the disk has no room for are given up. A disk that is only slow holds its replica back.
 const MOST_MEMORY_BYTES: usize = 128 << 20;
 /// One replica's files take at most this share of the disk.
 const DISK_DIVISOR: u64 = 20;
@@ -61,6 +61,8 @@ pub struct Trail {
     hurried_index: u64,
     /// Files up to here were removed for their age. Other members' last a moment longer, and are not fetched.
     expired_index: u64,
+    /// Entries up to here were once wanted by nobody. A later hold gets what is left of them, but nothing waits for that.
+    released_index: u64,
     upkeep: Upkeep,
 }
 
@@ -118,6 +120,7 @@ impl Trail {
             saving_bytes: 0,
             hurried_index: 0,
             expired_index: 0,
+            released_index: 0,
             upkeep: Upkeep::default(),
         })
     }
@@ -144,6 +147,13 @@ impl Trail {
 
     pub fn keep(&mut self, wanted: Wanted) {
         self.wanted = wanted;
+        let end_index = self.open.after.index + self.open.entries.len() as u64;
+        self.released_index = self.released_index.max(wanted.after_index.min(end_index));
+    }
+
+    /// Whether what follows this index has been wanted all along.
+    pub(super) fn is_held_after(&self, index: u64) -> bool {
+        index >= self.released_index
     }
 
     /// Whether it has the group's first entries, and is still so small that it costs nothing to keep.
@@ -162,6 +172,16 @@ impl Trail {
 
     pub fn disk_bytes(&self) -> u64 {
         self.disk_bytes
+    }
+
+    /// Whether so much waits behind a write that more entries could cost it some.
+    pub(crate) fn is_overfull(&self) -> bool {
+        let most_bytes = MOST_MEMORY_BYTES as u64 / 4 * 3;
+        let waits =
+            |it: &&Closed| it.file == File::None && it.span.through.index > self.wanted.after_index;
+        self.saving_bytes > 0
+            && self.closed_bytes as u64 > most_bytes
+            && self.closed.iter().filter(waits).map(|it| it.span.bytes).sum::<u64>() > most_bytes
     }
 
     pub(crate) fn end(&self) -> LogCursor {
@@ -231,9 +251,10 @@ impl Trail {
         // If all is wanted, to wait would only make the writes come in bursts.
         let is_time = self.wanted.after_index == 0 || self.closed_bytes > self.catch_up_bytes;
         let through = match () {
-            _ if !has_room(room, 0) || self.saving_bytes > MOST_MEMORY_BYTES as u64 => return None,
+            _ if !has_room(room, 0) => return None,
             _ if is_time && self.saving_bytes == 0 => u64::MAX,
             _ if is_flushing => self.checkpoint_index,
+            _ if self.saving_bytes > MOST_MEMORY_BYTES as u64 => return None,
             _ if self.hurried_index > self.wanted.after_index => self.hurried_index,
             _ => return None,
         };
@@ -347,23 +368,44 @@ impl Trail {
     /// The index of the latest entry that is wanted and missing, if there is room for more.
     pub(crate) fn gap(&self, room: &DiskSpace) -> Option<u64> {
         // With less room, it would fetch again each file that it has just had to remove.
-        if !room.is_roomy() || self.disk_bytes + 2 * self.file_bytes as u64 > self.most_bytes(room)
-        {
-            return None;
-        }
+        self.latest_gap(0, room).filter(|_| room.is_roomy())
+    }
+
+    /// The same, of the entries after those that a majority has filed. They may have any room in which files last.
+    pub(crate) fn gap_beyond(&self, filed_index: u64, room: &DiskSpace) -> Option<u64> {
+        // No replica of a restored group has its first entry.
+        self.latest_gap(filed_index.max(self.released_index).max(Image::FIRST_INDEX), room)
+            .filter(|_| room.fits(room.reserve_bytes() + 2 * self.file_bytes as u64))
+    }
+
+    /// If there is none, it looks only at the stretches after that index.
+    fn latest_gap(&self, after_index: u64, room: &DiskSpace) -> Option<u64> {
+        let floor = after_index.max(self.wanted.after_index).max(self.expired_index);
         let spans = self.files.iter().chain(self.closed.iter().map(|it| &it.span)).rev();
-        let back = |index, span: &Span| if span.has(index) { span.after.index } else { index };
+        let back = |index, span: &Span| {
+            Some(if span.has(index) { span.after.index } else { index }).filter(|&it| it > floor)
+        };
+        let mut index =
+            Some(self.open.after.index).filter(|&it| it > floor && self.most_disk_bytes > 0)?;
         // It takes a further pass where a fetched file lies between two stretches that are only in memory.
-        let pass = |&index: &u64| Some(spans.clone().fold(index, back)).filter(|&it| it < index);
-        let index = std::iter::successors(Some(self.open.after.index), pass).last()?;
-        (index > self.wanted.after_index.max(self.expired_index)).then_some(index)
+        while let Some(earlier) =
+            Some(spans.clone().try_fold(index, back)?).filter(|&it| it < index)
+        {
+            index = earlier;
+        }
+        self.has_share_for(index, 2 * self.file_bytes as u64, room).then_some(index)
     }
 
     pub(crate) fn would_keep(&self, span: Span, room: &DiskSpace) -> bool {
         (span.closed_ms >= self.wanted.since_ms
             || self.disk_bytes + span.bytes <= self.ageless_bytes)
-            && room.is_ample()
-            && self.disk_bytes + span.bytes <= self.most_bytes(room)
+            && self.has_share_for(span.after.index, span.bytes, room)
+    }
+
+    /// Whether so much at that index fits in the trail's share of the disk. Older files would make way.
+    fn has_share_for(&self, index: u64, bytes: u64, room: &DiskSpace) -> bool {
+        let newer = self.files.iter().rev().take_while(|it| it.after.index >= index);
+        newer.map(|it| it.bytes).sum::<u64>() + bytes <= self.most_bytes(room)
     }
 
     /// A job that checks another member's file, and writes its entries up to the end of the gap.
@@ -372,14 +414,14 @@ impl Trail {
         gap: u64,
         theirs: Span,
         pieces: Vec<Bytes>,
+        lane: Lane,
     ) -> Job<io::Result<Filled>> {
         let mut in_memory = self.closed.iter().map(|it| &*it.stretch).chain([&self.open]);
         let known = in_memory.find(|it| it.after.index == gap).map(beginning);
         let next = self.files.get(self.files.partition_point(|it| it.after.index < gap));
         let (next, files) =
             (next.copied().filter(|it| it.after.index == gap), self.on_disk.clone());
-        // That lane stands back the most.
-        Job::new(Lane::Merge, move || {
+        Job::new(lane, move || {
             let end = known.or_else(|| files.read(next?).as_ref().map(beginning));
             let Some(end) = end else { return Ok(Filled::Unjudged) };
             let stretch = theirs.decode(&pieces.concat()).and_then(|it| ending_at(end, it));
@@ -406,11 +448,9 @@ impl Trail {
     pub(crate) fn hurry(&mut self, index: u64, room: &DiskSpace) -> bool {
         let is_unsaved = index > self.open.after.index
             || self.closed.iter().any(|it| it.span.has(index) && it.file != File::Written);
-        if !is_unsaved
-            || index <= self.wanted.after_index
-            || self.most_disk_bytes == 0
-            || !has_room(room, 0)
-        {
+        // A replica that is behind may have yet to apply the hold too.
+        let is_wanted = index > self.wanted.after_index.min(self.end().index);
+        if !is_unsaved || !is_wanted || self.most_disk_bytes == 0 || !has_room(room, 0) {
             return false;
         }
         if (self.open.after.index + 1..=self.end().index).contains(&index) {

@@ -1,7 +1,8 @@
-//! Both ends of a [`Backfill`](crate::lending::backfill::Backfill).
+//! Both ends of a [`Backfill`](crate::lending::backfill::Backfill), and what is held back until it has got far enough.
 
 use ledgerline_model::layout::ClusterVersion;
-use ledgerline_storage::Fault;
+use ledgerline_protocol::probe;
+use ledgerline_storage::{Fault, Lane};
 
 use super::Replica;
 use crate::basics::Member;
@@ -23,10 +24,42 @@ impl Replica {
         self.gap_in_trail().is_some_and(|gap| self.backfill.has_hope(gap, self.peers()))
     }
 
+    pub(super) fn expects_trail(&self) -> bool {
+        let is_near = |gap| self.lender.custody.is_worth_an_archivers_wait(gap);
+        self.is_backfilling() && self.gap_in_trail().is_some_and(is_near)
+    }
+
+    /// See `lending::custody`. Every message asks this.
+    pub(super) fn is_indebted(&self) -> bool {
+        self.unfiled_gap().is_some_and(|gap| {
+            self.backfill.has_hope(gap, self.peers())
+                && !(self.lender.custody.has_stalled(gap) && self.needs_log_cut())
+        })
+    }
+
+    /// This comes well before a leader would refuse work.
+    fn needs_log_cut(&self) -> bool {
+        self.raft.store().bytes() > self.tuning.log_bytes / 2
+            || !self.room.is_ample()
+            || self.peers().any(|peer| self.room.is_peer_short(peer))
+    }
+
     pub(super) fn tick_backfill(&mut self) {
-        if self.group.store().is_some()
-            || !(self.is_trusted_to_lend() && self.is_whole() && self.backfill.tick())
-        {
+        if self.group.store().is_some() {
+            return;
+        }
+        self.lender.custody.tick(self.gap_in_trail());
+        let checkpointed = self.archiving.checkpointed();
+        if !self.is_indebted() {
+            self.lender.custody.note_announced(checkpointed[self.me.0]);
+        }
+        let others = self.peers().map(|peer| checkpointed[peer.0]);
+        self.lender.custody.count_checkpoints(self.group.members.majority(), others);
+        self.ask_for_trail();
+    }
+
+    fn ask_for_trail(&mut self) {
+        if !(self.is_trusted_to_lend() && self.is_whole() && self.backfill.tick()) {
             return;
         }
         let mut peers = Vec::from_iter(self.peers());
@@ -75,13 +108,19 @@ impl Replica {
         if !self.backfill.awaits(from, wish) {
             return;
         }
-        let Some(piece) = piece.filter(|it| self.lender.trail.would_keep(it.span, &self.room))
-        else {
-            return self.backfill.note_refusal(from, self.ticks);
-        };
+        let is_owed = self.unfiled_gap().is_some();
+        let has_room = is_owed || self.room.is_ample();
+        let piece =
+            piece.filter(|it| has_room && self.lender.trail.would_keep(it.span, &self.room));
+        let Some(piece) = piece else { return self.backfill.note_refusal(from, self.ticks) };
+        self.lender.custody.note_piece();
         self.stats.snapshot_bytes_received += piece.bytes.len() as u64;
         if let Some((span, file)) = self.backfill.add(from, piece, self.ticks) {
-            self.spawn(self.lender.trail.store(wish.index, span, file), Finished::Backfilled);
+            // The merges' lane stands back the most.
+            let lane = if is_owed { Lane::Copy } else { Lane::Merge };
+            self.spawn(self.lender.trail.store(wish.index, span, file, lane), Finished::Backfilled);
+        } else if is_owed {
+            self.ask_for_trail();
         }
     }
 
@@ -90,9 +129,17 @@ impl Replica {
             self.lender.trail.add_file(span);
         }
         self.backfill.handle_stored(filled, self.ticks);
+        if matches!(filled, Filled::Kept(_)) && self.unfiled_gap().is_some() {
+            probe!("a replica fetches entries that no majority has filed");
+            self.ask_for_trail();
+        }
     }
 
     fn gap_in_trail(&self) -> Option<u64> {
-        self.lender.trail.gap(&self.room)
+        self.lender.trail.gap(&self.room).or_else(|| self.unfiled_gap())
+    }
+
+    fn unfiled_gap(&self) -> Option<u64> {
+        self.lender.trail.gap_beyond(self.lender.custody.filed_index(), &self.room)
     }
 }

@@ -289,6 +289,7 @@ impl Replica {
     /// The disk is not keeping up with checkpoints, so the leader must stop taking work.
     pub(super) fn is_table_overfull(&self) -> bool {
         self.table.unflushed_bytes() > 4 * self.tuning.checkpoint_table_bytes
+            || self.lender.trail.is_overfull()
     }
 
     pub(super) fn handle_flushed(&mut self, written: Written) {

@@ -10,6 +10,7 @@
 //! - A follower skips to the secured position, so a majority has all that it skips.
 //! - No log is cut beyond that position. The log therefore always reaches that majority, none of
 //!   which needs to skip. Only a minority can be hollow at a time.
+//! - A member that owes readers some entries secures nothing more: see `lending::custody`.
 //!
 //! So a majority of the disks can each always rebuild whatever has been replicated. A hollow replica
 //! may have entries that only a dead leader shared with it. That is why it votes and stands as
@@ -67,11 +68,17 @@ impl Replica {
     }
 
     pub(super) fn holding(&self) -> Holding {
-        let applied_index = if self.is_whole() { self.applied.index } else { 0 };
+        let mut applied_index = if self.is_whole() { self.applied.index } else { 0 };
+        let secured_index = self.raft.store().secured_index;
+        let mut checkpointed = self.archiving.checkpointed();
+        if self.is_indebted() {
+            applied_index = applied_index.min(secured_index);
+            checkpointed[self.me.0] = self.lender.custody.announced_index();
+        }
         Holding {
             applied_index,
-            secured_index: self.raft.store().secured_index,
-            checkpointed: self.archiving.checkpointed(),
+            secured_index,
+            checkpointed,
             last_loss: self.set_aside.last_loss(),
             has_table: self.table.runs().next().is_some(),
             is_short_of_disk: self.room.is_short(),
@@ -88,6 +95,7 @@ impl Replica {
         for peer in self.peers() {
             self.archiving.note_checkpoint(peer, theirs.checkpointed[peer.0]);
         }
+        self.lender.custody.note_announced(theirs.checkpointed[self.me.0]);
         self.room.note_peer(from, theirs.is_short_of_disk, theirs.is_refusing);
         self.links[from.0].applied_index = Some(theirs.applied_index);
         let peers = self.peers().map(|peer| self.links[peer.0].applied_index.unwrap_or(0));

@@ -115,6 +115,7 @@ impl Replica {
 
     fn is_memtable_full(&self) -> bool {
         self.table.unflushed_bytes() > self.tuning.memtable_bytes()
+            || self.lender.trail.is_overfull()
     }
 
     /// Whether a leader should hand over. To do so for a wait of a moment would cost more than it saves.

@@ -189,9 +189,18 @@ impl Replica {
     fn lend(&mut self) {
         let (is_trusted, is_whole) = (self.is_trusted_to_lend(), self.has_whole_table());
         let (now, is_flushing) = (self.now, self.is_flushing());
+        let expects_trail = self.lender.is_asked_for_log() && self.expects_trail();
         let (Checkpoints { latest, wanted_index, .. }, room) = (&mut self.checkpoints, &self.room);
-        let cx =
-            lending::Context { now, is_trusted, is_whole, is_flushing, latest, wanted_index, room };
+        let cx = lending::Context {
+            now,
+            is_trusted,
+            is_whole,
+            is_flushing,
+            expects_trail,
+            latest,
+            wanted_index,
+            room,
+        };
         for job in self.lender.turn(cx, &self.losses) {
             self.spawn(job, Finished::Lending);
         }

@@ -49,7 +49,7 @@ impl Script {
         self.limit_disks(&[C0, C1, C2], 1 << 40);
     }
 
-    fn keep_archiving(&mut self, shelf: &Shelf) {
+    pub fn keep_archiving(&mut self, shelf: &Shelf) {
         let shelf = shelf.clone();
         self.tasks().spawn(async move {
             _ = shelf.archive_during(async |_| std::future::pending::<()>().await).await;

@@ -34,7 +34,7 @@ fn fetch(own: &Trail, other: &Trail, harm: fn(&mut Vec<u8>)) -> Option<Span> {
     let piece = other.read_piece(Wish { index, offset: 0 }, usize::MAX).unwrap().run().unwrap();
     let mut bytes = piece.bytes.to_vec();
     harm(&mut bytes);
-    let filled = own.store(index, piece.span, vec![bytes.into()]).run().unwrap();
+    let filled = own.store(index, piece.span, vec![bytes.into()], Lane::Merge).run().unwrap();
     if let Filled::Kept(span) = filled { Some(span) } else { None }
 }
 
@@ -138,4 +138,44 @@ fn the_catalog_keeps_all_of_its_last_day_and_some_of_what_is_older() {
         own.files.len()
     });
     assert_eq!(kept, [3, 1]);
+}
+
+#[test]
+fn entries_that_no_majority_has_filed_are_fetched_until_files_would_not_last() {
+    let (_, own) = trail(6..=9, "ann");
+    assert_eq!([200, 210].map(|it| own.gap_beyond(4, &room(it))), [None, Some(5)]);
+    assert_eq!(own.gap_beyond(5, &room(1_000)), None);
+}
+
+#[test]
+fn a_trail_that_fills_its_share_fetches_what_is_newer_than_its_oldest_files() {
+    let mut own = with_files(|it| it <= 10 || it > 20, &[10, 30]);
+    (own.file_bytes, own.most_disk_bytes) = (1, own.disk_bytes() + 1);
+    let span = fetch(&own, &with_files(|_| true, &[10, 20, 30]), |_| ()).unwrap();
+    assert!(own.would_keep(span, &room(1_000)));
+    own.add_file(span);
+    own.trim(&room(1_000)).unwrap().run().unwrap();
+    own.closed.clear();
+    assert_eq!((own.files[0].after.index, own.gap(&room(1_000))), (10, None));
+}
+
+#[test]
+fn a_replica_that_has_yet_to_apply_an_entry_does_not_refuse_it() {
+    let (_, mut own) = trail(6..=9, "ann");
+    own.keep(Wanted { after_index: u64::MAX, ..Wanted::default() });
+    assert_eq!([5, 10].map(|it| own.hurry(it, &room(1_000))), [false, true]);
+}
+
+#[test]
+fn a_slow_disk_holds_the_replica_back_before_any_entry_is_given_up() {
+    let (mut own, data) = (open(&Arc::default(), 0), Bytes::from(vec![0; 4 << 20]));
+    let mut writes = Vec::new();
+    for index in 1..100 {
+        if !own.is_overfull() {
+            own.push(Position { term: 1, index }, &data);
+        }
+        writes.extend(own.save(false, &room(1_000)));
+        own.trim(&room(1_000));
+    }
+    assert_eq!((writes.len(), own.is_overfull(), own.closed[0].span.after.index), (1, true, 0));
 }
