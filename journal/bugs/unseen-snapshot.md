@@ -59,6 +59,9 @@ For every node but A is then in the state that it would have if the record had n
 The requirements demand 3, and not 2. But to wait for the sale's own stores is not enough. A `resolve` names no stores, so B and C must answer it while any given store is away, and would deny the sale. To wait for fixed witnesses would stop outcomes while those are away, against 3.
 And three hosts that run everything have nobody else. Waiting for the stores would still keep the seat from being sold again on more hosts. That was not built.
 
+**A former holder can complete such a majority.** C may be a node that has been replaced, and has not heard of that. If B goes back to before the move, with its witness, neither knows of it, whatever the present members have seen.
+In `heal` 16022020180 two such nodes formed a second catalog, which issued a timestamp, and the true members then stopped. [The simulator's faults now avoid that](../corrected-checks/a-witness-beside-a-former-holder.md).
+
 **An independent review**, by argument alone, found that this stands for three hosts that run everything. On more hosts the second assumption fails from version 17: as a rule, some shard has logged a [tally](../tallies.md) before the commit is told. Left to try: every new leader, rebooted or not, waits a second for all shards' tallies before its first outcome. That has been neither modelled nor built. The script that loses the sale runs at version 16, and would not show the gain.
 
 If A returns, B and C [stop](unnoticed-old-majority.md), so that its disk is not overwritten.

@@ -23,7 +23,7 @@ Ten survivors are caught again, by [retold stories](../corrected-checks/ten-more
 
 ## Seeds that fail
 
-**None of these is traced.** Each may be a bug of the nodes or of the check. Replay one on `8d7ad85c` with `cargo xtask sim --seed N --story S --trace`.
+These have since been traced. The first row and [one run of the last](../bugs/copied-table-costs-the-feed.md) were bugs of the nodes. The rest came from [the faults](../corrected-checks/a-witness-beside-a-former-holder.md), and from the checks of [leaders](../corrected-checks/one-look-during-a-handover.md) and of [trails](../corrected-checks/trails-that-nothing-promised.md). Replay one on `8d7ad85c` with `cargo xtask sim --seed N --story S --trace`.
 
 | story and seed | failure |
 |---|---|

@@ -120,6 +120,7 @@ impl Cluster {
     /// Puts other files in the place of a replica's own, and returns those. The node must be down.
     pub fn swap_files(&mut self, node: NodeId, group: GroupId, files: Directory) -> Directory {
         trace!(self.now, "{node} gets other files for group {group}");
+        self.note_harm(node, group, false);
         self.perhaps_lose_layouts(node);
         self.harmed_groups.insert(group);
         let host = self.host(node);
@@ -135,6 +136,7 @@ impl Cluster {
 
     pub fn flip_bit(&mut self, node: NodeId, group: GroupId) {
         trace!(self.now, "{node} has a bit of group {group} flipped");
+        self.note_harm(node, group, true);
         self.harmed_groups.insert(group);
         let host = &mut self.hosts[usize::from(node.0)];
         host.doubt(group, Doubt::Harmed);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ledgerline_model::cluster::ClusterFile;
 use ledgerline_model::layout::NodeRecord;
 use ledgerline_model::status::ReplicaStatus;
-use ledgerline_model::{GroupId, NodeId, Timestamp, Topology};
+use ledgerline_model::{Group, GroupId, NodeId, Timestamp, Topology};
 use ledgerline_node::Chore;
 use ledgerline_storage::tenure;
 
@@ -139,6 +139,7 @@ impl Cluster {
         for group in self.topology.clone().groups() {
             for (node, tenure) in group.members.into_iter().zip(&group.tenures) {
                 if tenure.since > earlier.version() {
+                    self.note_replacement(earlier, group, node);
                     trace!(self.now, "{node} is given a member of group {}: {tenure:?}", group.id);
                     self.harmed_groups.insert(group.id);
                     let host = self.host(node);
@@ -148,6 +149,18 @@ impl Cluster {
                     host.marks.remove(&group.id);
                 }
             }
+        }
+    }
+
+    /// The member of a running node that is leaving moves only once the others have its trail, and so is no loss.
+    fn note_replacement(&mut self, earlier: &Topology, group: &Group, newcomer: NodeId) {
+        let Some((before, seat)) = earlier.find_group(group.id).zip(group.member_of(newcomer))
+        else {
+            return;
+        };
+        let former = before.members[seat];
+        if !(earlier.is_leaving(former) && self.host(former).is_up() && !self.host(former).paused) {
+            self.note_harm_in(before, former, false);
         }
     }
 

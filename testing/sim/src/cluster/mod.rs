@@ -9,6 +9,7 @@ pub mod drive;
 mod eras;
 pub mod fingerprint;
 mod followings;
+pub(crate) mod harms;
 mod host;
 mod hypervisor;
 mod idleness;
@@ -37,6 +38,7 @@ use ledgerline_storage::Lane;
 use self::host::Process;
 pub use self::host::{Doubt, Host};
 use self::inbox::Input;
+pub(crate) use self::inspect::INSPECT_EVERY;
 use self::network::{Link, Network};
 use crate::{Agenda, Dice, Pace, Setup, Story, Time, growth, trace, us};
 
@@ -57,6 +59,9 @@ pub struct Cluster {
     pub has_lost_data: bool,
     /// For a group whose disks were all full or harmed at once: the last entry with a file of the trail by then.
     pub without_room_after: BTreeMap<GroupId, u64>,
+    pub(crate) harms: harms::Harms,
+    /// Who was last seen to serve each group, and when.
+    pub(crate) last_served: BTreeMap<GroupId, (NodeId, Time)>,
     pub clock_errors: ledgerline_history::Clocks,
     pub urgent_checkpoints: u64,
     /// Whether every turn must keep to [`growth::most_work`]. With tiny files it cannot, because
@@ -132,6 +137,8 @@ impl Cluster {
             eras: eras::Eras::default(),
             has_lost_data: false,
             without_room_after: BTreeMap::new(),
+            harms: harms::Harms::default(),
+            last_served: BTreeMap::new(),
             clock_errors: Default::default(),
             urgent_checkpoints: 0,
             checks_turns: false,

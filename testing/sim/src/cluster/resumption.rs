@@ -122,6 +122,7 @@ impl Cluster {
         trace!(self.now, "FAULT: {node} goes back to {at:?}, with its wall clock {clock:?}");
         let replicas = self.status(node).into_iter().flat_map(|it| it.replicas);
         let generations = Vec::from_iter(replicas.map(|it| (it.group, it.storage.generation)));
+        generations.iter().for_each(|&(group, _)| self.note_harm(node, group, false));
         let later = self.exchange(node, host);
         let owed = later.process.into_iter().flat_map(|it| it.owed.into_keys());
         self.replies.extend(owed.map(|id| (id, None)));

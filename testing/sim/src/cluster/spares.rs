@@ -111,6 +111,9 @@ impl Cluster {
         trace!(self.now, "FAULT: the machine that {node} has replaced comes back");
         self.crash(node);
         let gained = self.gained_since(&original);
+        for &group in gained.iter().chain(original.generations.keys()) {
+            self.note_harm(node, group, false);
+        }
         self.exchange(node, Host { came_back_at: Some(self.now), ..original.host });
         for group in gained {
             self.harmed_groups.insert(group);
@@ -132,15 +135,25 @@ impl Cluster {
     }
 
     /// Whether every other member with a good disk has logged that the node went beyond this index.
+    /// So must each former holder that still has files. It may not know that it was replaced, and would make a
+    /// majority with the node.
     fn is_seen_beyond(&mut self, node: NodeId, group: GroupId, index: u64) -> bool {
         let members = self.topology.group(group).members;
         let seat = members.iter().position(|&it| it == node).expect("a member");
-        members.into_iter().filter(|&it| it != node).all(|other| {
+        let has_seen =
+            |host: &Host| host.marks.get(&group).is_some_and(|marks| marks[seat] > index);
+        let is_seen = members.into_iter().filter(|&it| it != node).all(|other| {
             self.status(other);
             let host = self.host(other);
-            host.doubts.get(&group) == Some(&Doubt::Harmed)
-                || host.marks.get(&group).is_some_and(|marks| marks[seat] > index)
-        })
+            host.doubts.get(&group) == Some(&Doubt::Harmed) || has_seen(host)
+        });
+        let has_log = |host: &Host| {
+            let drive = host.drive.state();
+            let directory = drive.directories.get(&group);
+            directory.is_some_and(|it| it.files.keys().any(|name| name.starts_with("log-")))
+        };
+        let mut outsiders = (0..).zip(&self.hosts).filter(|it| !members.contains(&NodeId(it.0)));
+        is_seen && outsiders.all(|(_, host)| !has_log(host) || has_seen(host))
     }
 
     /// The new machine inherits the faults that are still to be repaired.

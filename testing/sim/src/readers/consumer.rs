@@ -24,6 +24,8 @@ struct Consumed {
     /// How often it has been told that its cursor is too old, and has gone on from the present.
     expiries: u32,
     keeps_its_backlog: bool,
+    /// Its first answer reached this far, so the groups had its hold by then.
+    held_from: Option<Timestamp>,
 }
 
 struct Via<'a>(&'a World, NodeId);
@@ -65,6 +67,10 @@ impl Consumer {
 
     pub fn expiries(&self) -> u32 {
         self.0.borrow().expiries
+    }
+
+    pub fn held_from(&self) -> Timestamp {
+        self.0.borrow().held_from.unwrap_or_default()
     }
 
     /// Waits until it has every commit, and checks that each page has exactly those of its range.
@@ -113,6 +119,7 @@ impl Consumer {
         loop {
             let filled = reader.fill(&via, &topology, &mut backlog, most).await?;
             let (mut consumed, after) = (self.0.borrow_mut(), backlog.after());
+            consumed.held_from.get_or_insert(latest);
             if let Err(NotKept) = filled {
                 (consumed.cursor, consumed.expiries) = (latest, consumed.expiries + 1);
                 break;

@@ -28,7 +28,7 @@ pub use self::restoring::{at_once, restore, restore_and_check, undone, undone_af
 pub use self::shelf::Shelf;
 pub use self::tasks::{Tasks, World};
 pub(crate) use self::trails::note_full_disk;
-pub use self::trails::{check_trails, check_trails_with};
+pub use self::trails::{check_trails, check_trails_held_from, check_trails_with};
 use crate::{Dice, Sim, ms};
 
 pub struct Readers {
@@ -105,7 +105,7 @@ impl Readers {
         check_trails(sim, Topology::CATALOG)?;
         if self.has_consumer {
             for group in sim.cluster.topology.clone().decision_groups() {
-                check_trails(sim, group.id)?;
+                check_trails_held_from(sim, group.id, self.consumer.held_from())?;
             }
             let (consumer, world) =
                 (self.consumer.set_back(&mut self.dice), sim.tasks().world.clone());

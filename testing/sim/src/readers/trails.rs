@@ -5,14 +5,14 @@ use std::{ops::Range, rc::Rc};
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use ledgerline_follow::Replicas;
-use ledgerline_model::{Group, GroupId, NodeId};
+use ledgerline_model::{Group, GroupId, NodeId, Timestamp};
 use ledgerline_protocol::codec;
 use ledgerline_protocol::lending::{Borrow, Lent, LogCursor, Stretch};
 use ledgerline_replica::lending::cursor_after;
 use ledgerline_storage::{directory::TRAIL, unseal};
 
 use super::World;
-use crate::cluster::{Cluster, Doubt};
+use crate::cluster::{Cluster, Doubt, harms::cursors_of};
 use crate::{Sim, ms, recovery};
 
 /// Picks the reads that count as refused, whatever the member says.
@@ -20,15 +20,24 @@ type Refuses = Rc<dyn Fn(NodeId, LogCursor) -> bool>;
 
 /// Readers must want all of that group's log.
 pub fn check_trails(sim: &mut Sim, group: GroupId) -> Result<()> {
-    check_trails_with(sim, group, Rc::new(|_, _| false))
+    check_trails_held_from(sim, group, Timestamp::default())
+}
+
+/// Readers must have wanted all of it since its mark reached that timestamp.
+pub fn check_trails_held_from(sim: &mut Sim, group: GroupId, held_from: Timestamp) -> Result<()> {
+    check(sim, group, held_from, &(Rc::new(|_, _| false) as Refuses))
 }
 
 /// The same with planted refusals, which test the check itself.
 pub fn check_trails_with(sim: &mut Sim, group: GroupId, refuses: Refuses) -> Result<()> {
+    check(sim, group, Timestamp::default(), &refuses)
+}
+
+fn check(sim: &mut Sim, group: GroupId, held_from: Timestamp, refuses: &Refuses) -> Result<()> {
     // A member that has refused is asked again after a minute.
     sim.wait(2 * recovery::PATIENCE, |sim| {
         let group = sim.cluster.topology.group(group).clone();
-        compare(sim, &group, &refuses).inspect_err(|_| sim.run_for(ms(1_000)))
+        compare(sim, &group, held_from, refuses).inspect_err(|_| sim.run_for(ms(1_000)))
     })?
 }
 
@@ -67,14 +76,37 @@ fn owed_after(sim: &mut Sim, group: &Group, starts: &[LogCursor]) -> u64 {
     starts.iter().map(|it| it.index).rfind(is_excused).unwrap_or(0)
 }
 
+/// Whether nothing promises the first entries after that index of which no member has a file. They came before
+/// any hold, or more than a minority of the disks lost them.
+fn is_next_gap_allowed(
+    cluster: &mut Cluster,
+    group: &Group,
+    (index, starts): (u64, &[LogCursor]),
+    held_from: Timestamp,
+) -> bool {
+    let files = group.members.into_iter().flat_map(|node| cluster.intact_trail(node, group.id));
+    let files = Vec::from_iter(files);
+    let further = |at: &u64| files.iter().find(|it| it.contains(at)).map(|it| it.end);
+    let gap_after = std::iter::successors(Some(index), further).last().unwrap_or(index);
+    let next = starts.iter().find(|it| it.index > gap_after);
+    // Where a gap beyond the last file ends, only the members' memories can tell.
+    let mut gap = gap_after..next.map_or(gap_after + 1, |it| it.index);
+    next.is_some_and(|it| it.mark < held_from) || gap.all(|it| cluster.harms.excuses(group, it))
+}
+
 /// The outer error may pass, and the inner will not.
-fn compare(sim: &mut Sim, group: &Group, refuses: &Refuses) -> Result<Result<()>> {
+fn compare(
+    sim: &mut Sim,
+    group: &Group,
+    held_from: Timestamp,
+    refuses: &Refuses,
+) -> Result<Result<()>> {
     let starts = group.members.into_iter().flat_map(|node| starts_of_files(sim, node, group.id));
     let mut starts = Vec::from_iter(starts);
     starts.sort_by_key(|it| it.index);
     starts.dedup();
     let owed_after = owed_after(sim, group, &starts);
-    for start in starts {
+    for &start in &starts {
         // The logs grow meanwhile, so in turns each read would be longer than the last.
         let mut reads = Vec::new();
         for node in group.members {
@@ -85,7 +117,10 @@ fn compare(sim: &mut Sim, group: &Group, refuses: &Refuses) -> Result<Result<()>
             reads.push(read_log(world, member, start, end, damaged, refuses.clone()));
         }
         let logs = sim.complete(try_join_all(reads))??;
-        if start.index < owed_after && logs.iter().all(Option::is_none) {
+        if logs.iter().all(Option::is_none)
+            && (start.index < owed_after
+                || is_next_gap_allowed(&mut sim.cluster, group, (start.index, &starts), held_from))
+        {
             continue;
         }
         let logs = Vec::from_iter(group.members.into_iter().zip(logs));
@@ -125,12 +160,6 @@ fn damaged_files(sim: &mut Sim, node: NodeId, group: GroupId) -> Vec<Range<u64>>
     let mut drive = sim.cluster.host(node).drive.state();
     let damaged = drive.directory(group).files.iter().filter(|(_, it)| it.content().is_damaged());
     damaged.filter_map(|(name, _)| cursors_of(name)).collect()
-}
-
-/// The name of a file of the trail begins with their bounds.
-fn cursors_of(name: &str) -> Option<Range<u64>> {
-    let mut numbers = name.strip_prefix(TRAIL)?.split('-').map_while(|it| it.parse().ok());
-    Some(numbers.next()?..numbers.next()?)
 }
 
 /// Each entry from there to its end, encoded. `None` if it lends nothing, or has a gap.

@@ -16,9 +16,9 @@ use ledgerline_model::{
 use ledgerline_protocol::{Admin, CommitPlan, RequestId, Response};
 use ledgerline_storage::Lane;
 
-use super::awaiting_a_vouch;
 use super::refusals::may_be_refused;
 use super::tries::Tries;
+use super::{await_hand_back, awaiting_a_vouch};
 use crate::clients::{self, ops};
 use crate::cluster::Doubt;
 use crate::{Sim, Time, ms};
@@ -119,7 +119,13 @@ impl Demand {
         self.judge(sim).with_context(|| format!("at {deadline:?}"))?;
         self.try_leftovers(sim).with_context(|| format!("after {deadline:?}"))?;
         self.note_late_takeovers(sim, deadline);
+        let mut may_outlast_a_handover = sim.now() + HANDOVER > deadline + BOUND;
         while let Err(error) = self.all_keys_are_free(sim) {
+            if sim.now() >= deadline + BOUND && std::mem::take(&mut may_outlast_a_handover) {
+                self.await_hand_backs(sim)
+                    .with_context(|| format!("at {:?}: {error}", sim.now()))?;
+                continue;
+            }
             ensure!(sim.now() < deadline + BOUND, "at {:?}: {error}", sim.now());
             self.run_until(sim, (deadline + BOUND).min(sim.now() + POLL))?;
             self.note_late_takeovers(sim, deadline);
@@ -129,6 +135,17 @@ impl Demand {
         }
         self.await_proof_of_waits(sim)?;
         Ok(Verdict::MetElsewhere { rest_by: self.next_deadline(sim) })
+    }
+
+    /// The leftovers have used up the time, so the keys get one look. A planned handover must not spoil that.
+    fn await_hand_backs(&mut self, sim: &mut Sim) -> Result<()> {
+        let shards = self.holdings.keys().filter(|it| !self.stuck.contains(it));
+        for &shard in shards {
+            if sim.cluster.leader(shard).is_none() && !has_heirs(&sim.cluster.topology, shard) {
+                await_hand_back(sim, shard)?;
+            }
+        }
+        Ok(())
     }
 
     /// Keeps asking until the demand is met in full, or else until the deadline.

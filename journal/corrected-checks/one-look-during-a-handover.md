@@ -1,0 +1,12 @@
+# The check's one look fell within a handover
+
+`limits` 5016022001489 failed on `8d7ad85c`, because `payments-0` had no leader 11.6 s after the five seconds. But it had been serving. The run's queues were tiny, so the check resolved its leftover ids one by one until 36.19 s.
+That used up the time in which it looks for held keys. Its one look then fell within a planned handover.
+
+**The change.** If the leftovers have left less than 300 ms, and the last look fails, each shard without a leader must prove to be on its way back: `recovery/handover.rs`.
+A stand-in must have been seen serving within 700 ms, which is one inspection and one handover, and the preferred leader must serve within 300 ms. The keys then get one more look.
+
+**Is it as strict?** A run that passed takes the same course. A key of another shard can gain those 300 ms, but only during such a handover. The seed passes on the nodes of `8d7ad85c`.
+In `allowances.rs` the proof fails if the stand-in has died, or if the shard has been without a leader for a second. Those scripts call the proof directly. None has leftovers that take five seconds.
+
+**Review.** This awaits review.
