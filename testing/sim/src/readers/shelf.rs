@@ -19,6 +19,8 @@ pub struct Shelf {
     pub failure_percent: Rc<Cell<u32>>,
     /// With so many files it refuses each `put`.
     pub capacity: Rc<Cell<Option<usize>>>,
+    /// It refuses each `create`, and does all else.
+    pub takes_no_new_files: Rc<Cell<bool>>,
     /// How long this handle's writer is paused just before it writes a base.
     pause: Duration,
 }
@@ -30,6 +32,7 @@ impl Shelf {
             files: Rc::default(),
             failure_percent: Rc::default(),
             capacity: Rc::default(),
+            takes_no_new_files: Rc::default(),
             pause: ms(0),
         }
     }
@@ -86,6 +89,7 @@ impl Place for Shelf {
     }
 
     async fn create(&self, name: &str, content: Bytes) -> Result<bool> {
+        ensure!(!self.takes_no_new_files.get(), "the shelf takes no new files");
         if name.starts_with("bases/") {
             self.world.sleep(self.pause).await;
         }

@@ -104,6 +104,22 @@ fn an_archive_that_could_not_be_written_raises_an_alert_and_then_goes_on_without
     Ok(())
 }
 
+/// Reads succeed, so each round gets as far as writing its segment.
+#[test]
+fn log_that_was_read_but_could_not_be_written_is_still_held() -> Result<()> {
+    let (mut script, shelf) = Script::with_short_logs()?;
+    script.archive_to(&shelf)?;
+    script.keep_archiving(&shelf);
+    shelf.takes_no_new_files.set(true);
+    script.sell_tickets(60)?;
+    script.run_for(ms(3_000));
+    shelf.takes_no_new_files.set(false);
+    script.run_for(ms(3_000));
+    script.tasks().kill_all();
+    ensure!(script.finish_archive(&shelf)? == 1, "the archive has a gap");
+    Ok(())
+}
+
 #[test]
 fn a_disk_that_fills_gives_up_the_log_of_an_absent_archiver_which_then_takes_a_new_base()
 -> Result<()> {
