@@ -32,7 +32,7 @@ pub async fn ask_shards(
         };
         let (coming, majority) = (
             FuturesUnordered::from_iter(shard.members.into_iter().map(ask)),
-            shard.members.majority(),
+            shard.members.quorums().majority(),
         );
         let answers = coming.filter_map(ready).take(majority).take_until(source.sleep(patience));
         let answers: Vec<_> = answers.collect().await;
@@ -68,7 +68,10 @@ impl Survey {
         });
         for (group, answer) in join_all(asks).await {
             let Ok(Lent::Losses(known)) = answer else { continue };
-            let own = survey.answers.entry(group.id).or_insert((group.members.majority(), vec![]));
+            let own = survey
+                .answers
+                .entry(group.id)
+                .or_insert((group.members.quorums().majority(), vec![]));
             own.1.push(known.iter().map(|it| it.loss.id).collect());
             known.into_iter().for_each(|it| survey.known.add(group.id, it));
         }

@@ -100,7 +100,7 @@ impl View<'_> {
     fn every_group_serves(&self) -> bool {
         self.groups().all(|(group, status)| {
             let silent = group.members.into_iter().filter(|&it| self.replica(group, it).is_none());
-            status.leader.is_some() && silent.count() <= group.members.minority()
+            status.leader.is_some() && group.members.quorums().goes_on_without(silent.count())
         })
     }
 

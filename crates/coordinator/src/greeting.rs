@@ -34,7 +34,8 @@ impl Coordinator {
                 && groups.any(|members| {
                     let present =
                         members.iter().filter(|&&it| detours.is_in_touch_with(it)).count();
-                    members.len() % 2 == 1 && present <= members.majority()
+                    let quorums = members.quorums();
+                    !quorums.survives_a_resumption() && present <= quorums.majority()
                 });
         }
         if !greeting.is_bare {

@@ -35,8 +35,9 @@ pub async fn end_of_log(replicas: &impl Replicas, group: &Group) -> Result<(Node
     let ask = async |node| Some((node, replicas.borrow(node, group.id, Borrow::End).await.ok()?));
     let mut coming =
         FuturesUnordered::from_iter(group.members.into_iter().map(ask)).filter_map(ready);
-    let mut answers: Vec<_> = coming.by_ref().take(group.members.majority()).collect().await;
-    let is_majority = answers.len() == group.members.majority();
+    let mut answers: Vec<_> =
+        coming.by_ref().take(group.members.quorums().majority()).collect().await;
+    let is_majority = answers.len() == group.members.quorums().majority();
     answers.extend(coming.take_until(replicas.sleep(LONGEST_PAUSE)).collect::<Vec<_>>().await);
     let end = |(node, lent)| if let Lent::End(end) = lent { Some((node, end)) } else { None };
     let furthest =
@@ -90,8 +91,11 @@ impl Lenders {
                 break self.passed_over.store(passed_over + 1, Relaxed);
             }
         }
-        let enough =
-            if self.waits_for_the_silent { group.members.len() } else { group.members.majority() };
+        let enough = if self.waits_for_the_silent {
+            group.members.len()
+        } else {
+            group.members.quorums().majority()
+        };
         if refusals >= enough {
             return Ok(Err(NotKept));
         }

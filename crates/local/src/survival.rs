@@ -41,7 +41,8 @@ impl Survival {
         let clocks = topology.coordinators().iter().filter(|&&it| !topology.is_idle(it));
         let by_zone = clocks.clone().filter_map(|&it| topology.node(it).zone.clone()).counts();
         let most_clocks = by_zone.into_iter().find(|it| 2 * it.1 > clocks.clone().count());
-        let spare = topology.coordinator_groups().iter().map(|it| it.members.minority()).min();
+        let spare =
+            topology.coordinator_groups().iter().map(|it| it.members.quorums().spare()).min();
         Self {
             spare: (clocks.count(), spare.expect("there is a catalog")),
             most_clocks: most_clocks.map(|(zone, _)| zone),
@@ -87,7 +88,7 @@ fn nodes<'a>(topology: &'a Topology, group: &Group) -> impl Iterator<Item = &'a 
 }
 
 fn stops(group: &Group, lost_replicas: usize) -> bool {
-    2 * lost_replicas >= group.members.len()
+    !group.members.quorums().goes_on_without(lost_replicas)
 }
 
 impl fmt::Display for Outage {

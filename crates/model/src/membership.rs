@@ -1,11 +1,11 @@
-//! The nodes that hold a group's replicas, and how many of them make a majority.
+//! The nodes that hold a group's replicas.
 
 use std::ops::{Deref, DerefMut};
 use std::{array, fmt, iter};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
-use crate::NodeId;
+use crate::{NodeId, Quorums};
 
 /// Three nodes, or five to twelve, in the order of the layout. It is used as a slice, and is `Copy`
 /// so that a caller can send to each member without holding on to the topology.
@@ -30,14 +30,8 @@ impl Membership {
         Self::is_size(members.len()).then_some(Self { nodes, len: members.len() })
     }
 
-    /// Any two sets of this many members have one in common.
-    pub fn majority(&self) -> usize {
-        self.len / 2 + 1
-    }
-
-    /// How many members the group can do without. Any more have one in common with every majority.
-    pub fn minority(&self) -> usize {
-        self.len - self.majority()
+    pub fn quorums(&self) -> Quorums {
+        Quorums::of(self.len)
     }
 
     /// One value for each member, in order.
@@ -102,7 +96,8 @@ mod tests {
         let nodes = Vec::from_iter((0..14).rev().map(NodeId));
         let groups = Vec::from_iter((0..=14).filter_map(|len| Membership::new(&nodes[..len])));
         assert!(groups.iter().all(|it| nodes.starts_with(it)));
-        let found = Vec::from_iter(groups.iter().map(|it| (it.majority(), it.minority())));
+        let found =
+            Vec::from_iter(groups.iter().map(|it| (it.quorums().majority(), it.quorums().spare())));
         assert_eq!(found, [(2, 1), (3, 2), (4, 2), (4, 3), (5, 3), (5, 4), (6, 4), (6, 5), (7, 5)]);
     }
 }

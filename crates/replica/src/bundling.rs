@@ -38,7 +38,7 @@ impl Bundling {
         let before = mem::replace(&mut self.last_index, raft.log().last_index());
         let followers = || (0..members.len()).map(Member).filter(|&it| it != me);
         let is_behind = |it: Member| self.slowest != Some(it) && raft.matched(it) < before;
-        let goes_on = members.len() >= members.majority() + 2
+        let goes_on = members.quorums().goes_on_without(2)
             && self.last_index >= before + BUSY_ENTRIES
             && !followers().any(is_behind);
         self.has_ticked = true;

@@ -132,7 +132,7 @@ impl Nemesis {
             let counts = |it| !minority.contains(&it) && !machines.machine(it).is_in_question();
             let can_spare_it = |group: &Group| {
                 let others = group.members.into_iter().filter(|&it| it != node && counts(it));
-                others.count() >= group.members.majority()
+                others.count() >= group.members.quorums().majority()
             };
             if machines.topology().groups_of(node).all(can_spare_it) {
                 minority.push(node);

@@ -169,7 +169,7 @@ fn lacks_good_disks(cluster: &mut Cluster, group: &Group) -> bool {
     bad.retain(|&node| cluster.doubt(node, group.id) >= Some(Doubt::New));
     let mut replicas = group.members.into_iter().filter_map(|node| cluster.replica(node, group.id));
     replicas.any(|it| matches!(it.standing, Standing::Suspect { .. }))
-        && bad.len() > group.members.minority()
+        && bad.len() > group.members.quorums().spare()
 }
 
 /// With nobody acting, every group must be whole again after each. The lost then come back, and must clear up.

@@ -10,7 +10,7 @@ use ledgerline_client::{Client, Error};
 use ledgerline_local::LocalCluster;
 use ledgerline_model::overview::ClusterStatus;
 use ledgerline_model::status::{NodeStatus, Standing};
-use ledgerline_model::{ByGroup, ByNode, Group, NodeId, Term, Timestamp};
+use ledgerline_model::{ByGroup, ByNode, Group, NodeId, Quorums, Term, Timestamp};
 
 use crate::Look;
 
@@ -139,7 +139,7 @@ fn has_majority<'a>(members: impl Iterator<Item = (bool, Option<&'a Standing>)>)
     let (counting, others): (Vec<_>, Vec<_>) = members.partition(|(is_up, standing)| {
         *is_up && matches!(standing, None | Some(Standing::Sound | Standing::Copying))
     });
-    counting.len() > others.len()
+    Quorums::of(counting.len() + others.len()).replicates(counting.len())
 }
 
 fn is_paused(pid: u32) -> bool {

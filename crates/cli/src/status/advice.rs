@@ -118,7 +118,7 @@ impl View<'_> {
             (_, [_, ..], _) if is_new => {
                 "it has not been formed. Start every node, then run `ledgerline bootstrap`.".into()
             }
-            _ if down.len() > group.members.minority() => {
+            _ if !group.members.quorums().goes_on_without(down.len()) => {
                 format!("it has no majority. Start or reconnect {}.", down.join(" or "))
             }
             _ if self.members(group).any(|it| it.storage.is_forked).is_some() => {
@@ -155,7 +155,7 @@ impl View<'_> {
                     _ => "every replica has lost its disk. Restore one of them.".into(),
                 }
             }
-            _ if lost.len() > group.members.minority() => format!(
+            _ if group.members.quorums().meets_every_quorum(lost.len()) => format!(
                 "{} have {} lost data, perhaps the only copies of some commits. Restore a disk, or \
                  accept that risk with `{}`.",
                 lost.join(" and "),
@@ -186,7 +186,8 @@ impl View<'_> {
                  current. If this lasts and you know that they only rebooted, run `{cure}`."
             ),
             (_, [], [])
-                if !behind.is_empty() && behind.len() + down.len() > group.members.minority() =>
+                if !behind.is_empty()
+                    && !group.members.quorums().goes_on_without(behind.len() + down.len()) =>
             {
                 format!(
                     "{} have heard of a log entry that nobody has. If this lasts, go on without it \

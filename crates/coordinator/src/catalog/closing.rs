@@ -101,7 +101,7 @@ impl Closer {
                 census.silence(node) <= CENSUS_SILENCE && last_term.is_some() && term > last_term
             };
             let is_electing =
-                group.members.iter().filter(votes).count() >= group.members.majority();
+                group.members.quorums().elects(group.members.iter().filter(votes).count());
             shared.directory.silence_of(group.id)
                 >= if is_electing { ELECTION_SILENCE } else { SILENCE }
                 && !self.latest[group.id].is_in_force

@@ -129,7 +129,10 @@ impl Horizons {
                 self.0.get(node).is_some_and(|it| it.0 == shard.id && it.1 > snapshot)
             };
             census.leader(shard).and_then(|it| it.leader).as_ref().is_some_and(lacks_it)
-                || shard.members.into_iter().filter(lacks_it).count() >= shard.members.majority()
+                || shard
+                    .members
+                    .quorums()
+                    .is_majority(shard.members.into_iter().filter(lacks_it).count())
         })
     }
 }

@@ -133,7 +133,7 @@ fn has_no_loss(parent: &Group, since: Timestamp, view: View) -> bool {
     let recent = parent.members.into_iter().filter(is_recent);
     let reports = Vec::from_iter(recent.filter_map(|node| view.census.replica(parent, node)));
     let sound = reports.iter().filter(|it| it.condition >= Condition::Sound).count();
-    (sound >= parent.members.majority() || reports.len() == parent.members.len())
+    (parent.members.quorums().is_majority(sound) || reports.len() == parent.members.len())
         && reports.iter().all(|it| !it.has_loss)
 }
 
@@ -143,5 +143,6 @@ fn has_taken_over(heir: &Group, since: Timestamp, view: View) -> bool {
         view.census.report(node).is_some_and(|it| it.layout >= since)
             && view.census.replica(heir, node).is_some_and(|it| it.serves && !it.has_loss)
     };
-    heir.members.iter().any(has_served) && sound_members(heir, view) >= heir.members.majority()
+    heir.members.iter().any(has_served)
+        && heir.members.quorums().replicates(sound_members(heir, view))
 }

@@ -25,7 +25,7 @@ impl Withheld {
         replica: &mut Replica,
         shared: &mut Shared,
     ) {
-        if shared.topology.group(Topology::CATALOG).members.len() % 2 == 1 {
+        if !shared.topology.group(Topology::CATALOG).members.quorums().survives_a_resumption() {
             shared.send(to, answer);
         } else if self.0.len() < MOST {
             self.0.push_back((replica.term(), replica.confirm(), to, answer));

@@ -11,7 +11,7 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_model::GroupId;
+use ledgerline_model::{GroupId, Quorums};
 use ledgerline_protocol::{FeedOffset, Nonce};
 
 /// The least size of a group that itself comes back from a power cut without a machine.
@@ -79,6 +79,7 @@ impl Restarts {
     }
 
     fn has_a_majority_since(&self, question: u64) -> bool {
-        self.lives.iter().filter(|(_, since)| *since > question).count() > self.lives.len() / 2
+        let later = self.lives.iter().filter(|(_, since)| *since > question);
+        Quorums::of(self.lives.len()).is_majority(later.count())
     }
 }

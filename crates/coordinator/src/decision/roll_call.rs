@@ -353,7 +353,7 @@ impl RollCall {
             *tally =
                 if answers.clone().any(|&logged| logged > feeds.end_of(shard, &shared.topology)) {
                     Tally::OneIsAhead
-                } else if answers.count() >= members.majority() {
+                } else if members.quorums().is_majority(answers.count()) {
                     Tally::MajorityAgrees
                 } else {
                     Tally::TooFew

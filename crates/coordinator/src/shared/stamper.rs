@@ -282,13 +282,13 @@ impl TimestampClient {
         let credible = || (0..members.len()).filter_map(|member| batch.credible(member));
         let agreeing = || credible().filter(|answer| answer.term == term);
         let stamps = agreeing().find_map(|answer| answer.stamps.clone());
-        let is_confirmed = agreeing().count() >= members.majority();
+        let is_confirmed = members.quorums().is_majority(agreeing().count());
         let Some(Stamps { first, fences, layout, closings }) = stamps.filter(|_| is_confirmed)
         else {
             return Vec::new();
         };
         let below = || agreeing().map(|answer| &answer.notary).filter(|it| it.newest < first);
-        if below().count() < members.majority() {
+        if !members.quorums().is_majority(below().count()) {
             // As a rule a later batch's commit has only been quicker than one of these answers.
             probe!("a log has a commit above a batch's timestamps");
             let newest = agreeing().map(|it| it.notary.newest).max().unwrap_or_default();

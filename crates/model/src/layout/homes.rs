@@ -25,7 +25,8 @@ impl Zones {
     pub fn allow(self, topology: &Topology, group: &Group, member: usize, to: NodeId) -> bool {
         let (from, zone) = (group.members[member], &topology.node(to).zone);
         let others = group.members.into_iter().filter(|&it| it != from);
-        others.filter(|&it| topology.node(it).zone == *zone).count() < group.members.minority()
+        others.filter(|&it| topology.node(it).zone == *zone).count()
+            < group.members.quorums().spare()
             || self == Self::NoWorse && topology.node(from).zone == *zone
             || self == Self::Any
     }

@@ -48,7 +48,7 @@ impl<'a> Health<'a> {
             let others = group.members.into_iter().filter(|member| !nodes.contains(member));
             let fit = others.filter(|&node| self.replica(group, node).is_some_and(is_fit)).count();
             let serves = |node| self.replica(group, node).is_some_and(|it| it.serving);
-            let (name, majority) = (&group.name, group.members.majority());
+            let (name, majority) = (&group.name, group.members.quorums().majority());
             if fit < majority {
                 Some(format!(
                     "{name} would be left with {fit} of the {majority} sound replicas that it needs"

@@ -261,14 +261,14 @@ impl Prober {
     pub fn has_majority(&self, group: &Group, fresh_rounds: u64) -> bool {
         let members = self.of(group).members.iter();
         let fresh = members.filter(|echo| self.round - echo.round < fresh_rounds);
-        fresh.count() >= group.members.majority()
+        group.members.quorums().replicates(fresh.count())
     }
 
     pub fn has_majority_without(&self, group: &Group, node: NodeId, fresh_rounds: u64) -> bool {
         let members = group.members.into_iter().zip(self.of(group).members);
         let fresh =
             members.filter(|(it, echo)| *it != node && self.round - echo.round < fresh_rounds);
-        fresh.count() >= group.members.majority()
+        group.members.quorums().replicates(fresh.count())
     }
 
     /// The two round trips of a commit: one to a majority of the node's own group, and the mean one
@@ -303,7 +303,7 @@ impl Prober {
         let recent = self.of(own).members.iter().filter(|echo| self.is_recent(echo));
         let mut figures = Vec::from_iter(recent.map(figure));
         figures.sort_unstable();
-        figures.into_iter().take(own.members.majority()).next_back().unwrap_or_default()
+        figures.into_iter().take(own.members.quorums().majority()).next_back().unwrap_or_default()
     }
 
     /// On a lossy link a round may pass without an answer, and is no better than the one before.

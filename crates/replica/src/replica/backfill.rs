@@ -54,7 +54,7 @@ impl Replica {
             self.lender.custody.note_announced(checkpointed[self.me.0]);
         }
         let others = self.peers().map(|peer| checkpointed[peer.0]);
-        self.lender.custody.count_checkpoints(self.group.members.majority(), others);
+        self.lender.custody.count_checkpoints(self.group.members.quorums().majority(), others);
         self.ask_for_trail();
     }
 

@@ -99,7 +99,7 @@ impl Replica {
         self.room.note_peer(from, theirs.is_short_of_disk, theirs.is_refusing);
         self.links[from.0].applied_index = Some(theirs.applied_index);
         let peers = self.peers().map(|peer| self.links[peer.0].applied_index.unwrap_or(0));
-        let by_peers = reached_by(self.group.members.majority() - 1, peers);
+        let by_peers = reached_by(self.group.members.quorums().followers_needed(), peers);
         let by_majority = by_peers.min(theirs.applied_index).min(self.holding().applied_index);
         let known = by_majority.max(theirs.secured_index).min(self.replicated_index());
         let entries = self.raft.mut_store();

@@ -586,7 +586,8 @@ impl Replica {
         if self.is_leader() && term == self.raft.term() {
             self.links[from.0].confirmed = self.links[from.0].confirmed.max(round);
             let followers = self.peers().map(|peer| self.links[peer.0].confirmed);
-            let by_majority = reached_by(self.group.members.majority() - 1, followers);
+            let by_majority =
+                reached_by(self.group.members.quorums().followers_needed(), followers);
             self.leadership.confirmed = self.leadership.confirmed.max(by_majority);
         }
     }

@@ -37,7 +37,7 @@ impl Replica {
         while let Some(&(index, round)) = self.own_syncs.0.front() {
             let seconds =
                 self.holders_of(index).filter(|peer| self.links[peer.0].confirmed >= round);
-            if seconds.count() + 1 < self.group.members.majority()
+            if !self.group.members.quorums().replicates(seconds.count() + 1)
                 && self.raft.log().committed() < index
             {
                 return;
@@ -59,7 +59,7 @@ impl Replica {
     fn may_put_off(&self, index: u64) -> bool {
         self.is_streaming()
             && self.since_last_write() < TICK
-            && self.holders_of(index - 1).count() >= self.group.members.majority()
+            && self.group.members.quorums().replicates(self.holders_of(index - 1).count())
     }
 
     /// The question or its answer may have been lost. Only those that it would help are asked, so that

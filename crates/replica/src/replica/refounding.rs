@@ -31,7 +31,7 @@
 //!
 //! `testing/models/refounding.rs` models these rules. Change it first.
 
-use ledgerline_model::Term;
+use ledgerline_model::{Quorums, Term};
 use ledgerline_protocol::probe;
 
 use super::Replica;
@@ -109,7 +109,7 @@ impl Refounder<'_> {
         let reports = self.0.refounding.muster.reports();
         let size = self.0.links.len();
         reports.clone().count() == size - 1
-            || reports.filter(|(.., it)| !it.is_lost).count() >= size / 2
+            || Quorums::of(size).is_majority(reports.filter(|(.., it)| !it.is_lost).count() + 1)
     }
 
     /// The log seems to meet the feeds. Returns the era that they are to log, which is later than `fence`.

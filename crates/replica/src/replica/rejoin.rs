@@ -112,7 +112,7 @@ impl Replica {
     pub(super) fn counts_as_lost(&self) -> bool {
         let is_first_life = || {
             self.group.tenure(self.me.0).is_new
-                && self.standing.has_heard_all(self.peers(), self.group.members.minority())
+                && self.standing.has_heard_all(self.peers(), self.group.members.quorums().spare())
         };
         self.standing.is_lost() || self.standing.has_only_inherited && !is_first_life()
     }
@@ -312,7 +312,7 @@ impl Replica {
 
     /// Whether a replica of this group can rejoin without an answer from every other.
     pub(super) fn may_go_unasked(&self) -> bool {
-        self.group.members.majority() < self.group.members.len() - 1
+        self.group.members.quorums().goes_on_without(2)
     }
 
     /// A founder's invitation takes the place of the answers that a suspect waits for.

@@ -109,7 +109,11 @@ impl Replica {
             set_aside_bytes,
             table_bytes: self.replaceable_bytes(),
             deletable_bytes: self.deletable_bytes(),
-            lacks_keepers: self.peers().filter(keeps).count() < self.group.members.majority(),
+            lacks_keepers: !self
+                .group
+                .members
+                .quorums()
+                .replicates(self.peers().filter(keeps).count()),
         })
     }
 

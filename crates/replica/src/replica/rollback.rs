@@ -210,7 +210,8 @@ impl Replica {
         // One that is silent may have rebooted since it spoke.
         let words = self.peers().filter_map(|peer| self.links[peer.0].in_use?.1);
         let peers = words.filter(|&at| self.now - at <= TICK * LEASE_TICKS as u32);
-        peers.count() + usize::from(self.detector.has_been_in_use()) > self.group.members.minority()
+        let in_use = peers.count() + usize::from(self.detector.has_been_in_use());
+        self.group.members.quorums().meets_every_quorum(in_use)
     }
 
     /// An operator's word that the group may come into use without hearing from every other group. Each

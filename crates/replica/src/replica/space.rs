@@ -39,7 +39,7 @@ impl Replica {
 
     pub(super) fn lacks_majority_with_room(&self) -> bool {
         let live = self.peers().filter(|peer| self.links[peer.0].silent_ticks < SILENT_TICKS);
-        self.room.lacks_majority(live, self.group.members.majority())
+        self.room.lacks_majority(live, self.group.members.quorums())
     }
 
     pub(super) fn are_all_short(&self) -> bool {

@@ -5,7 +5,7 @@
 
 use std::{cmp::Ordering, mem, ops::RangeInclusive};
 
-use ledgerline_model::Term;
+use ledgerline_model::{Quorums, Term};
 use ledgerline_protocol::probe;
 use raft::StateRole;
 
@@ -329,7 +329,9 @@ impl Detector {
         let (term, is_about_votes) = (message.term(), message.is_about_votes());
         // In an even group only one of a leader's two lives can have had a majority.
         let is_refuted = |it: EntryId| {
-            self.size.is_multiple_of(2) && message.is_from_a_voter() && log.contradicts(it)
+            Quorums::of(self.size).survives_a_resumption()
+                && message.is_from_a_voter()
+                && log.contradicts(it)
         };
         // Each would take the other's log for as good as its own, and one of them is false.
         if self.history.is_forked

@@ -76,7 +76,7 @@ impl OwnLog<'_> {
                 let has_none = |end: EntryId| end.position.index <= replicated || end == other;
                 let without = peers.clone().filter(|&(end, _)| has_none(end)).count();
                 self.has_written(other.position.index)
-                    && members.len() - without < members.majority()
+                    && members.quorums().meets_every_quorum(without)
             },
         )
     }

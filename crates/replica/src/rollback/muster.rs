@@ -5,7 +5,7 @@
 
 use std::cmp::Reverse;
 
-use ledgerline_model::{Membership, Term};
+use ledgerline_model::{Membership, Quorums, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::basics::{Member, Position};
@@ -107,7 +107,7 @@ impl Muster {
         let is_furthest = all.clone().all(|it| it.is_within(own.end));
         let followers =
             all.filter(|it| it.is_within(own.end) && (is_furthest || it.would_vote_for(own.end)));
-        own.can_found() && followers.count() > size / 2
+        own.can_found() && Quorums::of(size).elects(followers.count())
     }
 
     /// Just enough of those for a majority, each with its life. The likeliest to be quick are preferred.
@@ -116,7 +116,8 @@ impl Muster {
         followers.sort_by_key(|(.., it)| {
             (it.is_stalled, !it.is_sound, !it.would_vote_for(own.end), it.is_lost)
         });
-        followers.into_iter().take(size / 2).map(|(member, life, _)| (member, life)).collect()
+        let guests = followers.into_iter().take(Quorums::of(size).followers_needed());
+        guests.map(|(member, life, _)| (member, life)).collect()
     }
 
     /// Whether a founder should begin again, since a guest's disk has stalled and a majority's have not.
@@ -158,12 +159,14 @@ impl Muster {
         if !is_needed || !self.has_a_following(own, size) || count(|it| it.is_founding) > 0 {
             return None;
         }
-        let can_elect = count(|it| it.is_sound) > size / 2;
+        let quorums = Quorums::of(size);
+        let can_elect = quorums.elects(count(|it| it.is_sound));
         // One that is new, or has lost its disk, confirms nobody until it has a leader.
-        let is_deadlocked =
-            count(|it| it.is_lost) > 0 && count(|it| it.is_suspect && !it.is_lost) > size / 2;
-        let can_rejoin =
-            count(|_| true) == size && count(|it| it.is_lost) <= size / 2 && !is_deadlocked;
+        let is_deadlocked = count(|it| it.is_lost) > 0
+            && quorums.is_majority(count(|it| it.is_suspect && !it.is_lost));
+        let can_rejoin = count(|_| true) == size
+            && !quorums.is_majority(count(|it| it.is_lost))
+            && !is_deadlocked;
         let should_manage = (can_elect || can_rejoin) && count(|it| !it.is_outdated) > 0;
         let is_better = |(member, _, it): &(Member, u64, Report)| {
             it.can_found() && (it.end, Reverse(member.0)) > (own.end, Reverse(me.0))

@@ -29,7 +29,7 @@
 
 use std::mem;
 
-use ledgerline_model::Membership;
+use ledgerline_model::{Membership, Quorums};
 use ledgerline_protocol::probe;
 use ledgerline_storage::Provenance;
 use raft::eraftpb::{self, MessageType};
@@ -197,13 +197,16 @@ impl RejoinRound {
         let worths = self.worths(twice);
         let bad = worths.clone().filter(|&it| it <= Worth::Exposed).count() + usize::from(is_lost);
         let at_least = |worth| worths.clone().filter(|&it| it >= worth).count();
-        let minority = (members - 1) / 2;
-        let spared = usize::from(members.is_multiple_of(2) && self.age_ticks >= PATIENCE_TICKS);
-        at_least(verified) > minority
+        let quorums = Quorums::of(members);
+        let spared =
+            usize::from(quorums.survives_a_resumption() && self.age_ticks >= PATIENCE_TICKS);
+        quorums.meets_every_quorum(at_least(verified))
             || !self.takes_only_verified
                 && at_least(Worth::Lost) + spared >= members - 1
-                && bad <= minority
-                && at_least(Worth::Exposed) + usize::from(self.counts_its_own_disk) > minority
+                && !quorums.meets_every_quorum(bad)
+                && quorums.meets_every_quorum(
+                    at_least(Worth::Exposed) + usize::from(self.counts_its_own_disk),
+                )
     }
 
     /// For a round that has enough answers: a floor that a majority has on whole disks, if there is one yet.
@@ -214,7 +217,7 @@ impl RejoinRound {
         let floor = *self.least_floor.insert(self.least_floor.map_or(reach, |it| it.min(reach)));
         let holders =
             answers.filter(|it| it.worth >= Worth::Floor && it.is_whole && it.end >= floor);
-        (holders.count() > members / 2).then_some(floor)
+        Quorums::of(members).replicates(holders.count()).then_some(floor)
     }
 }
 
@@ -446,8 +449,8 @@ impl Standing {
             rejoin_round.floor = rejoin_round.floor_that_a_majority_has(members)?;
             rejoin_round.least_floor = None;
         }
-        let is_informed = is_newcomer
-            || rejoin_round.worths(true).filter(|&it| it >= verified).count() > members / 2;
+        let informants = rejoin_round.worths(true).filter(|&it| it >= verified).count();
+        let is_informed = is_newcomer || Quorums::of(members).is_majority(informants);
         rejoin_round.next_round(rng);
         Some(if let Some(floor) = floor {
             let reach = mem::take(&mut rejoin_round.floor);

@@ -1,6 +1,6 @@
 //! What the readings of the free space add up to: whether a replica is low, short, tight or stuck.
 
-use ledgerline_model::Membership;
+use ledgerline_model::{Membership, Quorums};
 use ledgerline_storage::{PAGE_BYTES, Space};
 
 use crate::basics::Member;
@@ -237,11 +237,11 @@ impl DiskSpace {
     }
 
     /// Whether full disks are what leaves this replica and the `live` peers without a majority.
-    pub fn lacks_majority(&self, live: impl Iterator<Item = Member>, majority: usize) -> bool {
+    pub fn lacks_majority(&self, live: impl Iterator<Item = Member>, quorums: Quorums) -> bool {
         let all = live.map(|peer| self.is_peer_short[peer.0]).chain([self.is_short()]);
         let (short, count) =
             all.fold((0, 0), |(short, count), is| (short + usize::from(is), count + 1));
-        short > 0 && count - short < majority
+        short > 0 && !quorums.replicates(count - short)
     }
 
     pub fn reserve_bytes(&self) -> u64 {
@@ -306,7 +306,7 @@ mod tests {
     fn one_full_disk_stops_a_group_only_if_another_replica_is_away() {
         let mut room = DiskSpace::default();
         let lacks = |room: &DiskSpace, live: &[usize]| {
-            room.lacks_majority(live.iter().map(|&n| Member(n)), 2)
+            room.lacks_majority(live.iter().map(|&n| Member(n)), Quorums::of(3))
         };
         assert!(!lacks(&room, &[]), "a leader that is cut off does not blame the disks");
         room.note_peer(Member(1), true, false);

@@ -28,7 +28,9 @@ impl Followings {
         for (&(_, (_, leader)), &sent) in self.0.iter().filter(|it| it.0.0 == group.id) {
             by_leader.entry(leader).or_default().push(sent);
         }
-        let Some(rank) = group.members.majority().checked_sub(2) else { return Time::MAX };
+        let Some(rank) = group.members.quorums().majority().checked_sub(2) else {
+            return Time::MAX;
+        };
         let majorities = by_leader.into_values().filter_map(|mut times| {
             times.sort_unstable();
             times.into_iter().nth_back(rank)

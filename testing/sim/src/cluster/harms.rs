@@ -42,7 +42,7 @@ impl Harms {
             let others = (0..group.members.len()).filter(|&seat| seat != harm.seat);
             (has_file(harm.seat) || may_be_in_its_log && reaches(harm))
                 && others.filter(|&it| was_lost(it) && !has_file(it)).count()
-                    >= group.members.minority()
+                    >= group.members.quorums().spare()
         })
     }
 }

@@ -33,7 +33,7 @@ impl Cluster {
         let members = self.topology.group(group).members;
         let others = members.into_iter().filter(|&member| member != node);
         others.filter(|&it| self.doubt(it, group) == Some(Doubt::Harmed)).count()
-            < members.minority()
+            < members.quorums().spare()
     }
 
     /// The same, of a disk that is beyond doubt so far.

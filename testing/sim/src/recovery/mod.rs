@@ -91,7 +91,7 @@ pub fn waits_with_two_disks_lost(
     let mut group = dice.pick(sim.setup.topology.groups());
     dice.shuffle(&mut group.members);
     let (mut taken, era) = (Vec::new(), sim.cluster.era(group.id));
-    for &node in &group.members[..group.members.majority()] {
+    for &node in &group.members[..group.members.quorums().majority()] {
         dice.pick(&[Cluster::crash, Cluster::cut_power])(&mut sim.cluster, node);
         let doubt = sim.cluster.doubt(node, group.id);
         taken.push((node, doubt, sim.cluster.swap_files(node, group.id, Directory::default())));
@@ -149,7 +149,7 @@ fn choose_minority(cluster: &mut Cluster, dice: &mut Dice) -> Vec<NodeId> {
         let can_be_spared = topology.groups_of(node).all(|group| {
             let others = group.members.into_iter().filter(|&other| other != node);
             let counts = |it: &_| !minority.contains(it) && cluster.doubt(*it, group.id).is_none();
-            others.filter(counts).count() >= group.members.majority()
+            others.filter(counts).count() >= group.members.quorums().majority()
         });
         if can_be_spared && !minority.contains(&node) && dice.percent(75) {
             minority.push(node);
@@ -160,7 +160,7 @@ fn choose_minority(cluster: &mut Cluster, dice: &mut Dice) -> Vec<NodeId> {
         let is_needed = topology.groups_of(node).any(|group| {
             let others = group.members.into_iter().filter(|it| !minority.contains(it));
             let counted = others.filter(|&it| !cluster.host(it).doubts.contains_key(&group.id));
-            counted.count() < group.members.majority()
+            counted.count() < group.members.quorums().majority()
         });
         minority.retain(|&it| it != node || !is_needed);
     }

@@ -28,7 +28,7 @@ pub fn may_be_refused(sim: &mut Sim, shard: GroupId, healed: &[NodeId]) -> bool 
                 host.started_at.max(host.warned_at.max(host.came_back_at).unwrap_or_default());
             !healed.contains(node) || !host.is_up() || began + MARGIN >= heard
         });
-        disturbed.count() >= group.members.majority()
+        disturbed.count() >= group.members.quorums().majority()
     })
 }
 

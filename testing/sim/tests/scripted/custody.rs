@@ -44,8 +44,8 @@ impl Story {
         script.archive_to(&shelf)?;
         let group = script.setup.topology.decision_groups()[0].clone();
         let mut holders = Vec::from_iter(group.members);
-        let others = holders.split_off(group.members.majority());
-        let copiers = holders.split_off(group.members.minority());
+        let others = holders.split_off(group.members.quorums().majority());
+        let copiers = holders.split_off(group.members.quorums().spare());
         Ok(Self { script, shelf, group: group.id, holders, copiers, others })
     }
 

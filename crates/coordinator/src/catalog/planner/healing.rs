@@ -195,7 +195,8 @@ fn reason(view: View, group: &Group, member: usize) -> Option<Reason> {
     let sound = sound.filter(|&other| census.is_in_step(group, group.members[other])).count();
     let is_ready = match reason {
         Reason::Silent => {
-            sound >= group.members.majority() && !{ others }.any(|it| group.tenure(it).is_new)
+            group.members.quorums().replicates(sound)
+                && !{ others }.any(|it| group.tenure(it).is_new)
         }
         // A leaving node hands over first, which is quicker than an election.
         Reason::Leaving
