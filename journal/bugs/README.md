@@ -345,6 +345,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [restore-forgets-an-unasked-shard](restore-forgets-an-unasked-shard.md): A restore forgot a vouch for an unasked shard
 - [restore-from-s3-times-out](restore-from-s3-times-out.md): A restore from S3 timed out
 - [restore-redates-the-last-entries](restore-redates-the-last-entries.md): A restore redated the last entries
+- [old-base-loses-its-dates](old-base-loses-its-dates.md): A restore from an old base lost its dates after the catalog was emptied
 - [restore-takes-the-emptied-catalog](restore-takes-the-emptied-catalog.md): A restore took the emptied catalog
 - [restored-cancellation-is-called-expired](restored-cancellation-is-called-expired.md): A restored cancellation was called expired
 - [restored-group-calls-a-sale-aborted](restored-group-calls-a-sale-aborted.md): One member that never rebooted spoke for a restored group

@@ -8,8 +8,7 @@
 
 **Fix.** Tokens still come from the newest base. The calendar comes from the newest whose catalog has had no loss since the restored base. Always taking the restored base's own would be simpler, but a later base may have the dates of a chain's last commits, which that chain lacks.
 
-**Older bases.** A base records losses only [from cluster version 15](feed-hides-a-loss-before-the-upgrade.md). With earlier ones, the loss shows in a catalog whose log is shorter than the archive already had, which `so_it_has_though_the_bases_record_no_losses` tests.
-That misses it only if no base was taken until the emptied catalog had run for longer than the first one. Then restore `--without` the bases that follow the loss, and check the tokens.
+**Older bases.** A base records losses only [from cluster version 15](feed-hides-a-loss-before-the-upgrade.md). With an earlier one, the calendar [comes from its own chain](old-base-loses-its-dates.md).
 
 **Test.** `archived_losses::an_instant_before_the_catalogs_loss_has_its_own_dates_and_the_latest_tokens`. The script is `testing/defects/restore-takes-the-emptied-catalog.py`.
 

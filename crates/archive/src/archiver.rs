@@ -15,6 +15,7 @@ use ledgerline_protocol::lending::{Borrow, Hold, Lent, LogCursor, Stretch};
 use ledgerline_replica::lending::cursor_after;
 
 use crate::base::BaseTaker;
+use crate::dates::ReadIn;
 use crate::files::{Archive, Base, Head, Segment, Summary, segment_name};
 use crate::losses::{Survey, ask_shards};
 use crate::{Place, Progress, Report, Source, dates};
@@ -508,6 +509,8 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
         let is_stale = self.source.now().abs_diff(draft.began) >= IDLE_PERIOD;
         if draft.is_urgent || is_owed || has_more || is_stale && !draft.segment.logs.is_empty() {
             if draft.is_urgent {
+                let is_dated = layout.versions.active >= ClusterVersion::DATED_SEGMENTS;
+                draft.segment.read_in = is_dated.then_some(ReadIn::Unknown);
                 // The last commits of a cluster that is failing are worth more than that.
                 _ = self.add_what_commits_rest_on(&mut draft).await;
             }
@@ -542,7 +545,11 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
 
     /// A commit that has just been read may be of a newer shard than the draft has, and of a newer second.
     async fn add_what_commits_rest_on(&self, draft: &mut Draft) -> Result<()> {
-        let (_, layout) = self.hold(std::iter::empty()).await?;
+        let (second, layout) = self.source.present_second().await?;
+        if let Some((read_in, second)) = draft.segment.read_in.as_mut().zip(second) {
+            *read_in = ReadIn::Second(second);
+        }
+        let layout = self.store(layout).await?;
         draft.segment.summary.layout = layout.version.max(draft.segment.summary.layout);
         let (node, end) = end_of_log(self.source, &layout.groups[0]).await?;
         if catalog_index(&draft.segment.summary) < end.index {
@@ -648,13 +655,18 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
         let holds = indexes.filter(|(group, _)| *group != Topology::CATALOG);
         let holds = holds.map(|(group, after)| (group, Hold::Log { reader, after, is_continuous }));
         let (fresh, layout) = self.follow(holds.collect()).await?;
+        Ok((fresh, self.store(layout).await?))
+    }
+
+    /// Returns this layout or a later one, once the archive has it.
+    async fn store(&self, layout: Arc<Layout>) -> Result<Arc<Layout>> {
         let stored = self.stored_layout.borrow().clone();
         if let Some(stored) = stored.filter(|it| it.version >= layout.version) {
-            return Ok((fresh, stored));
+            return Ok(stored);
         }
         self.archive.put_layout(&layout).await?;
         self.stored_layout.replace(Some(layout.clone()));
-        Ok((fresh, layout))
+        Ok(layout)
     }
 
     /// Returns false if the number was taken, by another archiver or by a write that had seemed to fail.

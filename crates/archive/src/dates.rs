@@ -3,12 +3,27 @@
 //! One that is logged twice has *ended*: the catalog went on without knowing the date.
 
 use ledgerline_model::Timestamp;
+use serde::{Deserialize, Serialize};
 
 /// In place of the timestamp of a second from an earlier chain. The seconds that followed it may be missing.
 const GAP: Timestamp = Timestamp(0);
 
 /// A commit may be dated so many seconds early in any case.
 const CURRENT_S: u64 = 3;
+
+/// The cluster's date just after a segment's commits were read. A calendar that has not reached it may lack their seconds.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum ReadIn {
+    Second(u64),
+    /// The catalog did not say.
+    Unknown,
+}
+
+impl ReadIn {
+    pub fn is_within(self, latest_s: u64) -> bool {
+        matches!(self, Self::Second(second) if second <= latest_s)
+    }
+}
 
 /// What a chain begins with, if the one before ended with these.
 pub fn after_a_gap(dates: &[(u64, Timestamp)]) -> Vec<(u64, Timestamp)> {

@@ -32,6 +32,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
 use crate::Place;
+use crate::dates::ReadIn;
 use crate::losses::{Losses, ShardLosses};
 
 const FORMAT: u32 = 1;
@@ -77,12 +78,16 @@ pub struct Segment {
     /// Asked for after these logs were read, of the shards that have had a new leader since they last answered.
     #[serde(skip)]
     pub losses: ShardLosses,
+    /// `None` if it decides nothing, or is from before cluster version 18.
+    #[serde(skip)]
+    pub read_in: Option<ReadIn>,
 }
 
 /// Any number of these follow a [`Segment`].
 #[derive(Serialize, Deserialize)]
 enum SegmentTail {
     Losses(ShardLosses),
+    ReadIn(ReadIn),
 }
 
 /// Where the archive stands after a segment.
@@ -215,14 +220,16 @@ impl Identity {
 
 impl Segment {
     pub fn empty(summary: Summary) -> Self {
-        Self { summary, logs: Vec::new(), losses: ShardLosses::new() }
+        Self { summary, logs: Vec::new(), losses: ShardLosses::new(), read_in: None }
     }
 
     fn decode(content: &[u8]) -> Result<Self, codec::Malformed> {
         let (mut segment, tail) = codec::decode_first::<Self>(content)?;
         for part in codec::decode_each(tail) {
-            let SegmentTail::Losses(losses) = part?;
-            segment.losses = losses;
+            match part? {
+                SegmentTail::Losses(losses) => segment.losses = losses,
+                SegmentTail::ReadIn(it) => segment.read_in = Some(it),
+            }
         }
         Ok(segment)
     }
@@ -495,7 +502,11 @@ impl<P: Place> Archive<P> {
 
     pub(crate) async fn create_segment(&self, segment: &Segment) -> Result<bool> {
         let tail = SegmentTail::Losses(segment.losses.clone());
-        self.create(&segment_name(segment.summary.number), &(segment, tail)).await
+        let name = segment_name(segment.summary.number);
+        match segment.read_in.map(SegmentTail::ReadIn) {
+            Some(read_in) => self.create(&name, &(segment, tail, read_in)).await,
+            None => self.create(&name, &(segment, tail)).await,
+        }
     }
 
     pub(crate) fn segments(

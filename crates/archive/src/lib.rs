@@ -58,6 +58,10 @@ pub trait Source: Replicas {
     /// Passes each decision group its hold. Returns a fresh timestamp, which their marks are asked to reach,
     /// and the layout. Without holds, it waits a moment for the catalog to log that timestamp's date.
     async fn follow(&self, holds: Vec<(GroupId, Hold)>) -> Result<(Timestamp, Arc<Layout>)>;
+    /// As [`follow`](Self::follow) without holds. Returns that timestamp's date, if it knows that, and the layout.
+    async fn present_second(&self) -> Result<(Option<u64>, Arc<Layout>)> {
+        Ok((None, self.follow(Vec::new()).await?.1))
+    }
     /// Since 1970.
     fn now(&self) -> Duration;
 }

@@ -80,6 +80,8 @@ impl ClusterVersion {
     pub const ASKED_DELAYS: Self = Self(17);
     /// A decision log says which leader gave each outcome, and a vouch has a shard replace a tally that is beyond belief.
     pub const TALLY_AUTHORS: Self = Self(18);
+    /// An archive's segment says in which second it was read.
+    pub const DATED_SEGMENTS: Self = Self(18);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
     pub const NEWEST: Self = Self(18);

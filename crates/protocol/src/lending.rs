@@ -149,4 +149,7 @@ pub struct Followed {
     pub through: Timestamp,
     /// The version that the coordinator has.
     pub layout: Timestamp,
+    /// The date of `through`, if no hold was passed and the catalog has told it in time.
+    #[serde(default)]
+    pub second: Option<u64>,
 }

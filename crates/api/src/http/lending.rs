@@ -23,11 +23,15 @@ pub async fn hold(api: Api, body: Body) -> Result<Json<Followed>, Problem> {
     let hold_of = |group| holds.iter().find(|it| it.0 == group).copied();
     let holds = Vec::from_iter(topology.decision_groups().iter().filter_map(|it| hold_of(it.id)));
     let through = api.fresh_timestamp(limits::TIMEOUT_DEFAULT).await?;
-    if holds.is_empty() {
-        api.node.call(Request::Date(DateQuestion::DatesOf(vec![through])), FOLLOW_TIMEOUT).await;
+    let question = Request::Date(DateQuestion::DatesOf(vec![through]));
+    let mut second = None;
+    if holds.is_empty()
+        && let Response::Dates(dates) = api.node.call(question, FOLLOW_TIMEOUT).await
+    {
+        second = dates.first().copied().flatten();
     }
     api.follow(holds, through).await?;
-    Ok(Json(Followed { through, layout: api.topology().version() }))
+    Ok(Json(Followed { through, layout: api.topology().version(), second }))
 }
 
 pub async fn borrow(api: Api, group: Segment, body: Body) -> Result<Vec<u8>, Problem> {

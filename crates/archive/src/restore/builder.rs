@@ -13,6 +13,7 @@ use ledgerline_replica::lending::inherit_loss;
 use ledgerline_storage::{Disk, Table};
 
 use super::workshop::{Site, Stock, Workshop};
+use crate::dates::ReadIn;
 
 /// Items go to a thread in batches of about this size, and so many batches may wait.
 const BATCH_BYTES: usize = 512 << 10;
@@ -29,6 +30,8 @@ pub enum Item {
     UnresolvedOutcome(Decision),
     /// An entry of the catalog's log, for its dates alone.
     Dates(AppliedEntry),
+    /// Of the last segment that has commits up to the instant. It follows all the dates.
+    ReadIn(ReadIn),
     /// One for its changes to the registry.
     CatalogEntry(AppliedEntry),
     /// One from beyond a gap. Only its revocations count.
@@ -46,7 +49,9 @@ impl Item {
             Self::Dates(entry) | Self::CatalogEntry(entry) | Self::StrayCatalogEntry(entry) => {
                 &mut entry.data
             }
-            Self::Outcome(_) | Self::UnresolvedOutcome(_) | Self::End => return size_of::<Self>(),
+            Self::Outcome(_) | Self::UnresolvedOutcome(_) | Self::ReadIn(_) | Self::End => {
+                return size_of::<Self>();
+            }
         };
         *content = Bytes::copy_from_slice(content);
         size_of::<Self>() + content.len()
@@ -136,6 +141,11 @@ impl Owner {
     fn apply(&mut self, item: Item, through: Timestamp, table: &mut Table) -> Result<()> {
         match (self, item) {
             (Self::Catalog(it), Item::Dates(entry)) => it.apply_dates(&entry, table)?,
+            (Self::Catalog(it), Item::ReadIn(read_in)) => {
+                if !read_in.is_within(it.latest_second()) {
+                    it.end_dates_unless_they_reach(through);
+                }
+            }
             (Self::Catalog(it), Item::CatalogEntry(entry)) => it.apply_changes(&entry)?,
             (Self::Catalog(it), Item::StrayCatalogEntry(entry)) => it.apply_removals(&entry)?,
             (Self::Decisions, Item::Outcome(it) | Item::UnresolvedOutcome(it)) => {

@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
-use ledgerline_model::{Timestamp, Topology, layout::Layout};
+use ledgerline_model::layout::{ClusterVersion, Layout};
+use ledgerline_model::{Timestamp, Topology};
 
 use crate::audit::{Layouts, merged};
 use crate::files::{
@@ -35,6 +36,8 @@ pub struct Point {
     pub(super) newest_base: Base,
     /// The dates are this one's: the newest whose catalog has gone on from no loss since `base`.
     pub(super) dating_base: Base,
+    /// A later base may have the dates of the chain's last commits, and had to be passed over.
+    pub(super) may_lack_dates: bool,
     /// Those beyond `through` are read for their outcomes.
     pub(super) segments: Range<u64>,
     pub(super) is_cut_short: bool,
@@ -72,12 +75,11 @@ impl Point {
         // From the newest back, so that no damage to older files can stand in the way.
         let (mut reaches, mut chain_end) = (Vec::new(), None);
         let newest_base = numbers.last().copied().unwrap_or_default();
-        let (mut catalog_losses, mut catalog_indexes) = (Vec::new(), Vec::new());
+        let mut catalog_losses = Vec::new();
         while let Some(number) = numbers.pop() {
             let base = archive.base(number).await?;
             let own_losses = base.losses.ids_of(Topology::CATALOG);
-            catalog_indexes.push((number, base.chain, base.catalog()?.index));
-            catalog_losses.push((number, own_losses.clone()));
+            catalog_losses.push((number, base.chain, own_losses.clone()));
             let Base { chain, segment, earliest, .. } = base;
             if segment >= end {
                 continue;
@@ -86,14 +88,7 @@ impl Point {
                 Some((known, latest)) if known == chain => latest,
                 _ => {
                     let next = archive.search(segment + 1..end, |it| it.chain != chain).await?;
-                    let Summary { resolved, cursors, .. } = archive.summary(next - 1).await?;
-                    // Before cluster version 15 a base records no loss, but shows that the catalog's log has gone back.
-                    let reached =
-                        cursors.iter().find(|it| it.0 == Topology::CATALOG).map(|it| it.1.index);
-                    let gone_back =
-                        catalog_indexes.iter().rfind(|it| it.1 > chain && Some(it.2) < reached);
-                    catalog_losses.retain(|it| gone_back.is_none_or(|first| it.0 < first.0));
-                    resolved
+                    archive.summary(next - 1).await?.resolved
                 }
             };
             chain_end = Some((chain, latest));
@@ -107,9 +102,16 @@ impl Point {
                 Instant::Second(second) => timestamp_at(archive, second, segment..end).await?,
             };
             if let Some(through) = through.filter(|it| (earliest..=latest).contains(it)) {
-                let dating = catalog_losses.iter().find(|it| it.1.is_subset(&own_losses));
+                // While no losses were recorded, only an unbroken log shows that the catalog has had none.
+                let version = archive.layout(base.layout).await?.versions.active;
+                let is_unproven =
+                    |its_chain| version < ClusterVersion::BREAKS && its_chain != chain;
+                let mut dating = catalog_losses.iter().filter(|it| it.2.is_subset(&own_losses));
+                let may_lack_dates = dating.clone().any(|it| is_unproven(it.1));
+                let dating = dating.find(|it| !is_unproven(it.1));
                 let later = [newest_base, dating.map_or(number, |it| it.0)];
                 let mut point = Self::at(archive, through, base, later, end).await?;
+                point.may_lack_dates = may_lack_dates;
                 point.is_cut_short = end < head.segments;
                 point.strays.extend(end.max(point.newest_base.segment)..head.segments);
                 point.strays.retain(|&it| !without.contains(&segment_name(it)));
@@ -159,6 +161,7 @@ impl Point {
             base,
             newest_base,
             dating_base: archive.base(dating_base).await?,
+            may_lack_dates: false,
             is_cut_short: false,
             strays: Vec::new(),
             segments: segment..end,

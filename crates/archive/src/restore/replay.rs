@@ -13,6 +13,7 @@ use ledgerline_protocol::{Commit, changes::LoggedCommit};
 use super::entries::{Entries, Origin};
 use super::{Builders, Destination, Point, Restore, builder::Item};
 use crate::audit::{Audit, Layouts, Logged, merged};
+use crate::dates::ReadIn;
 use crate::files::{Base, READ_AHEAD, Segment, Summary, segment_name};
 use crate::{Place, Progress};
 
@@ -75,8 +76,12 @@ impl<'a, P: Place, D: Destination> Replay<'a, P, D> {
             numbers.end - numbers.start + strays.len() as u64,
         ));
         let (mut segments, mut last) = (pin!(archive.segments(numbers.clone())), None);
+        let mut read_in = self.restore.point.may_lack_dates.then_some(ReadIn::Unknown);
         while let Some(segment) = segments.try_next().await? {
             let is_of_the_chain = self.audit.enter(&segment);
+            if last.is_none() || self.resolved < self.restore.point.through {
+                read_in = segment.read_in.or(read_in);
+            }
             if last.is_some_and(|it| !segment.follows_on_from(&it)) {
                 let through = segment.starts().map(|it| it.1.mark).max();
                 self.destination.note_gap(self.resolved, through.filter(|&it| it > self.resolved));
@@ -99,6 +104,9 @@ impl<'a, P: Place, D: Destination> Replay<'a, P, D> {
         }
         self.short_end = Some(self.resolved);
         self.advance_to(Timestamp::MAX, &segment_name(numbers.end - 1)).await?;
+        if let Some(read_in) = read_in {
+            give(self.builders, Topology::CATALOG, Item::ReadIn(read_in))?;
+        }
         let strays = stream::iter(strays).map(|&it| archive.segment_if_intact(it));
         let mut strays = pin!(strays.buffered(READ_AHEAD));
         while let Some(segment) = strays.try_next().await? {

@@ -63,12 +63,13 @@ impl Nodes {
     }
 }
 
-impl Source for Nodes {
-    async fn follow(&self, holds: Vec<(GroupId, Hold)>) -> Result<(Timestamp, Arc<Layout>)> {
+impl Nodes {
+    /// Brings its layout up to the answer's, too.
+    async fn pass_holds(&self, holds: Vec<(GroupId, Hold)>) -> Result<Followed> {
         let client = self.client.borrow().clone();
         let coordinators = client.topology().coordinators();
         let mut tries = self.passed_over.get()..self.passed_over.get() + coordinators.len();
-        let Followed { through, layout } = loop {
+        let followed: Followed = loop {
             self.passed_over.set(tries.next().expect("the last try returns"));
             let node = coordinators[self.passed_over.get() % coordinators.len()];
             match self.post(node, "/v1/archive/holds", &holds, SHORT).await {
@@ -76,12 +77,22 @@ impl Source for Nodes {
                 answer => break serde_json::from_slice(&answer?)?,
             }
         };
-        if layout > client.topology().version() {
+        if followed.layout > client.topology().version() {
             let client = client.refreshed().await;
             self.layout.replace(Arc::new(client.topology().layout().clone()));
             self.client.replace(client);
         }
-        Ok((through, self.layout.borrow().clone()))
+        Ok(followed)
+    }
+}
+
+impl Source for Nodes {
+    async fn follow(&self, holds: Vec<(GroupId, Hold)>) -> Result<(Timestamp, Arc<Layout>)> {
+        Ok((self.pass_holds(holds).await?.through, self.layout.borrow().clone()))
+    }
+
+    async fn present_second(&self) -> Result<(Option<u64>, Arc<Layout>)> {
+        Ok((self.pass_holds(Vec::new()).await?.second, self.layout.borrow().clone()))
     }
 
     fn now(&self) -> Duration {

@@ -73,6 +73,14 @@ impl Calendar {
         self.recent.push(mark);
     }
 
+    /// Leaves the timestamps after the latest mark without a date, by turning that into an end.
+    pub fn end_at_the_latest(&mut self) {
+        match &mut self.recent[..] {
+            [.., before, last] => last.unix_s = before.unix_s,
+            _ => self.recent.clear(),
+        }
+    }
+
     /// `None` until the log has reached that second.
     pub fn beginning_of(&self, unix_s: u64, table: &Table) -> Result<Option<Beginning>, Fault> {
         let sheet = self.sheet_reaching(BY_SECOND, unix_s, |it| it.unix_s, table)?;

@@ -64,6 +64,13 @@ impl RestoredCatalog {
         self.calendar.latest().unwrap_or_default().unix_s
     }
 
+    /// For a calendar that may lack later marks. Its last would otherwise date all the commits up to `through`.
+    pub fn end_dates_unless_they_reach(&mut self, through: Timestamp) {
+        if self.calendar.latest().is_some_and(|it| it.after < through) {
+            self.calendar.end_at_the_latest();
+        }
+    }
+
     pub fn first_state(self, topology: &Topology) -> Vec<u8> {
         let state = State { fences: topology.by_first_groups(), ..self.state };
         with_tail(&state, [Tail::Calendar(self.calendar)])

@@ -174,21 +174,38 @@ impl Replicas for World {
     }
 }
 
-impl Source for World {
-    async fn follow(&self, holds: Vec<(GroupId, Hold)>) -> Result<(Timestamp, Arc<Layout>)> {
+impl World {
+    /// As the API does. Returns a fresh timestamp, its date if there are no holds, and the layout.
+    async fn pass_holds(
+        &self,
+        holds: Vec<(GroupId, Hold)>,
+    ) -> Result<(Timestamp, Option<u64>, Arc<Layout>)> {
         let node = self.any_coordinator();
         let nothing = Request::Read(ReadPlan::default());
         let through = match self.call(node, nothing).await {
             Some(Response::Read(response)) => response.snapshot,
             other => bail!("{other:?}"),
         };
-        if holds.is_empty() {
-            self.call(node, Request::Date(DateQuestion::DatesOf(vec![through]))).await;
+        let (question, mut second) = (Request::Date(DateQuestion::DatesOf(vec![through])), None);
+        if holds.is_empty()
+            && let Some(Response::Dates(dates)) = self.call(node, question).await
+        {
+            second = dates[0];
         }
         let follow =
             |(group, hold)| self.call(node, Request::Follow(Follow { group, through, hold }));
         join_all(holds.into_iter().map(follow)).await;
-        Ok((through, Arc::new(self.topology_of(node).layout().clone())))
+        Ok((through, second, Arc::new(self.topology_of(node).layout().clone())))
+    }
+}
+
+impl Source for World {
+    async fn follow(&self, holds: Vec<(GroupId, Hold)>) -> Result<(Timestamp, Arc<Layout>)> {
+        self.pass_holds(holds).await.map(|(through, _, layout)| (through, layout))
+    }
+
+    async fn present_second(&self) -> Result<(Option<u64>, Arc<Layout>)> {
+        self.pass_holds(Vec::new()).await.map(|(_, second, layout)| (second, layout))
     }
 
     fn now(&self) -> Duration {

@@ -519,6 +519,10 @@ impl Source for HeldUp {
         self.0.follow(holds).await
     }
 
+    async fn present_second(&self) -> Result<(Option<u64>, Arc<Layout>)> {
+        self.0.present_second().await
+    }
+
     fn now(&self) -> Duration {
         self.0.now()
     }

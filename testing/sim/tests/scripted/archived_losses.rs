@@ -226,13 +226,10 @@ fn so_it_has_though_the_bases_record_no_losses() -> Result<()> {
     keeps_its_dates_after_the_catalogs_loss(Script::with(setup), |_| ())
 }
 
-// Known issue: old-base-loses-its-dates
 #[test]
-#[should_panic(expected = "became Dates")]
-fn and_though_the_emptied_catalogs_log_has_outgrown_the_old_one() {
+fn and_though_the_emptied_catalogs_log_has_outgrown_the_old_one() -> Result<()> {
     let setup = Setup::steady(Shape::default()).with_first_version(ClusterVersion::BACKFILL);
     keeps_its_dates_after_the_catalogs_loss(Script::with(setup), |it| it.run_for(ms(120_000)))
-        .unwrap();
 }
 
 fn keeps_its_dates_after_the_catalogs_loss(
