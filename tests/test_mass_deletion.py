@@ -5,8 +5,10 @@ import random
 import re
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from datetime import datetime, timedelta, timezone
 
 import pytest
 
@@ -113,7 +115,11 @@ def timers_set_in(lines, client):
 
 
 def await_the_carts(lines, client):
-    eventually("the carts", lambda: all(it.failure for _, it in timers_set_in(lines, client)))
+    def have_stopped():
+        far = datetime.now(timezone.utc) + timedelta(days=1_000)
+        return all(it.failure or it.due > far for _, it in timers_set_in(lines, client))
+
+    eventually("the carts", have_stopped)
 
 
 def put_the_keys_back(sale, restored, undone):
@@ -142,18 +148,15 @@ def put_the_keys_back(sale, restored, undone):
     return told
 
 
-def replay(sale, restored, client, undone):
-    setters, told = {}, set()
+def replay(sale, restored, undone):
+    told = set()
     for line in undone:
-        sets, paid = ops_of(line, "timer.set"), ops_of(line, "doc.put")
-        setters |= {op["key"]: line for op in sets}
+        paid = ops_of(line, "doc.put")
         if json.loads(line)["id"] not in sale.bad and not send(restored, line) and paid:
-            setter = setters.get(paid[0]["key"])
-            if not (setter and send(restored, setter) and send(restored, line)):
-                told.add(paid[0]["key"])
+            told.add(paid[0]["key"])
         # In a real sale, the lines between a cart and its payment take longer than it lasts.
-        if sets and '"slow"' in line:
-            await_the_carts([line], client)
+        if ops_of(line, "timer.set") and '"slow"' in line:
+            time.sleep(CART_S + 1)
     return told
 
 
@@ -186,13 +189,11 @@ def test_afterwards_each_seat_has_one_buyer_and_each_buyer_a_seat_or_the_money(w
         listed = (tmp_path / "first/undone.jsonl").read_text().splitlines()
         commits = list(map(json.loads, listed))
         good = commits[[it["id"] in sale.bad for it in commits].index(True) - 1]["timestamp"]
-        with (
-            dev(tmp_path / "new", "--restore-from", place, "--at", good) as new,
-            Client(new.urls, timeout=PATIENCE) as restored,
-        ):
+        ledgerline("restore", "--from", place, "--at", good, "--dir", tmp_path / "new", "--for-replay")
+        with dev(tmp_path / "new") as new, Client(new.urls, timeout=PATIENCE) as restored:
             undone = (tmp_path / "new/undone.jsonl").read_text().splitlines()
             if way == "move":
-                cluster, client, told = new, restored, replay(sale, new, restored, undone)
+                cluster, client, told = new, restored, replay(sale, new, undone)
             else:
                 cluster, client, told = old, it, put_the_keys_back(sale, new, undone)
             end_the_failed_carts(cluster, client, listed)

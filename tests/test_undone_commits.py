@@ -3,12 +3,13 @@
 import json
 import re
 import subprocess
+import time
 from contextlib import contextmanager
 
 import pytest
 
 from harness import BINARY, PATIENCE, dev, eventually, orders, payments, seats
-from ledgerline import ABSENT, Client, Version
+from ledgerline import ABSENT, Client, Equals, Version
 
 
 def buy(client, buyer, seat):
@@ -59,11 +60,12 @@ def test_a_replay_without_the_bad_commit_sells_no_seat_twice(cluster, client, tm
 
 
 @contextmanager
-def restored_to(instant, cluster, tmp_path):
+def restored_to(instant, cluster, tmp_path, *options):
     """A client of the restored cluster, the undone commits, and a function that sends one."""
     back_up(cluster, tmp_path)
-    restoring = ["--restore-from", tmp_path / "archive", "--at", instant]
-    with dev(tmp_path / "new", *restoring) as new, Client(new.urls, timeout=PATIENCE) as client:
+    origin = ["--from", tmp_path / "archive", "--at", instant, *options]
+    subprocess.run([BINARY, "restore", *origin, "--dir", tmp_path / "new"], check=True)
+    with dev(tmp_path / "new") as new, Client(new.urls, timeout=PATIENCE) as client:
 
         def send(line, *without):
             body = {
@@ -100,8 +102,7 @@ def test_no_line_keeps_an_undone_version_unmarked(cluster, client, tmp_path):
         assert [send(it, "unchecked", "races_a_timer") for it in lines] == [0] * 7
 
 
-@pytest.mark.parametrize("is_restored", [True, False], ids=["restored timer", "replayed timer"])
-def test_a_line_that_a_timer_overtakes_is_held_back_and_the_lapse_stands(is_restored, tmp_path):
+def test_a_line_that_a_timer_overtakes_is_held_back_and_the_lapse_stands(tmp_path):
     old = dev(tmp_path / "old", "--archive", tmp_path / "archive")
     with old as cluster, Client(cluster.urls, timeout=PATIENCE) as client:
 
@@ -110,7 +111,7 @@ def test_a_line_that_a_timer_overtakes_is_held_back_and_the_lapse_stands(is_rest
 
         lapse = seats.delete("dee", "seat"), seats.add("dee", "held", -1)
         cart = seats.put("dee", "seat", "Dee"), seats.add("dee", "held", 1)
-        before = client.commit(seats.put("dee", "other", "free")).timestamp
+        client.commit(seats.put("dee", "other", "free"))
         timers = [seats.set_timer("dee", "t", *lapse, seconds=8)]
         timers += [seats.set_timer("dee", "paid", seats.delete("dee", "other"), seconds=900)]
         opened = client.commit(*cart, *timers).timestamp
@@ -120,9 +121,7 @@ def test_a_line_that_a_timer_overtakes_is_held_back_and_the_lapse_stands(is_rest
         await_the_lapse(client)
         client.commit(seats.put("dee", "seat", "Eve", if_=ABSENT))
 
-        instant = opened if is_restored else before
-        with restored_to(instant, cluster, tmp_path) as (restored, lines, send):
-            assert is_restored or send(lines.pop(0)) == 0
+        with restored_to(opened, cluster, tmp_path) as (restored, lines, send):
             await_the_lapse(restored)
             assert send(lines[0]) == 1
             renaming, firing = marked = [it for it in lines if "races_a_timer" in it]
@@ -169,3 +168,78 @@ def test_a_line_is_held_back_by_a_timer_that_outlasts_the_archive(cluster, clien
         marks = [mark for it in lines for mark in it.get("races_a_timer", [])]
         assert marks == [f"seats/p/{it}" for it in [*early, "late"]]
         assert [send(it) for it in lines] == [0, 1, 1, 1, 0]
+
+
+@pytest.mark.parametrize("is_restored", [True, False], ids=["restored timers", "replayed timers"])
+def test_in_a_slow_replay_each_cart_ends_in_its_turn(is_restored, tmp_path):
+    """One is paid for, one lapses, and one is paid for in a way that makes its timer fail."""
+    carts, seconds = ["paid", "lapsed", "guarded"], 4
+
+    def state(client):
+        timers = client.read_all(*(seats.timer(it, "t") for it in carts[:2]))
+        rows = sorted(json.dumps({**it, "version": None}) for it in client.scan(seats.rows()))
+        return timers, rows, client.read(payments.balance("gala"))
+
+    def cart(name):
+        guard = seats.check(name, "state", if_=ABSENT)
+        lapse = guard, seats.delete(name, "seat"), payments.transfer("gala", "ann", 45)
+        timer = seats.set_timer(name, "t", *lapse, seconds=seconds)
+        return seats.put(name, "seat", "Ann"), payments.transfer("ann", "gala", 45), timer
+
+    old = dev(tmp_path / "old", "--archive", tmp_path / "archive")
+    with old as cluster, Client(cluster.urls, timeout=PATIENCE) as client:
+        before = client.commit(*(payments.open(it, overdraft=True) for it in ["ann", "gala"]))
+        opened = client.commit(*(op for name in carts for op in cart(name)))
+        renamings = (seats.put(it, "seat", "Anne", if_=Equals("Ann")) for it in carts)
+        client.commit(*renamings, payments.transfer("ann", "gala", 9))
+        client.commit(seats.cancel_timer("paid", "t"), seats.put("guarded", "state", "paid"))
+        eventually("the lapse", lambda: not client.read(seats.timer("lapsed", "t")))
+        eventually("the failure", lambda: client.read(seats.timer("guarded", "t")).failure)
+        client.commit(seats.put("lapsed", "seat", "Eve", if_=ABSENT))
+
+        restoring = [opened, "--for-replay"] if is_restored else [before]
+        instant, *options = restoring
+        with restored_to(instant.timestamp, cluster, tmp_path, *options) as (restored, lines, send):
+            assert is_restored or send(lines.pop(0)) == 0
+            time.sleep(1 if is_restored else seconds + 1)
+            assert [send(it) for it in lines] == [0] * 4
+            assert state(restored) == state(client)
+
+
+def test_a_line_that_could_end_another_buyers_timer_is_held_back(cluster, client, tmp_path):
+    def cart():
+        lapse = seats.set_timer("gala", "1", seats.delete("gala", "1"), seconds=900)
+        return seats.put("gala", "1", "held", if_=ABSENT), lapse
+
+    client.commit(*cart())
+    instant = back_up(cluster, tmp_path)
+    client.commit(seats.delete("gala", "1"), seats.cancel_timer("gala", "1"))
+    client.commit(*cart())
+    client.commit(seats.cancel_timer("gala", "1"), seats.put("gala", "1", "bob"))
+
+    with restored_to(instant, cluster, tmp_path) as (restored, (bad, *good), send):
+        exits = [send(it) for it in good]
+        assert restored.read(seats.get("gala", "1")).value == "held"
+        assert (exits, good[1]["unchecked"], "unchecked" in bad) == ([3, 1], ["seats/gala/1"], False)
+
+
+def test_what_a_line_reads_and_what_a_timer_checks_can_race_too(cluster, client, tmp_path):
+    def note(read):
+        client.transact(lambda txn: (txn.read(read), txn.write(orders.put("notes", "n", {}))))
+
+    client.commit(*(payments.open(it, overdraft=True) for it in ["ann", "gala", "other"]))
+    lapse = seats.delete("gala", "1"), payments.transfer("gala", "ann", 45)
+    guard = orders.check("ann", "payment", if_=ABSENT)
+    client.commit(seats.set_timer("carts", "t", guard, *lapse, seconds=900))
+    instant = back_up(cluster, tmp_path)
+    for read in seats.get("gala", "1"), seats.scan("gala"), payments.balance("ann"):
+        note(read)
+    for read in seats.get("gala", "2"), orders.get("ann", "payment"), payments.balance("other"):
+        note(read)
+    client.commit(orders.put("ann", "payment", {}))
+    client.commit(payments.transfer("ann", "gala", 1), seats.put("gala", "2", "bob"))
+
+    with restored_to(instant, cluster, tmp_path) as (_, lines, _):
+        marks = [",".join(it.get("races_a_timer", [])) for it in lines]
+        assert marks[:3] == ["seats/gala/1", "seats/gala/", "payments/ann/"]
+        assert marks[3:] == ["", "", "", "orders/ann/payment", ""]

@@ -47,7 +47,7 @@ pub fn run(args: Args) -> Result<()> {
     let (is_shaped, replicas) = (args.shape.is_some(), args.replicas.coordinator_replicas);
     let shape = args.shape.unwrap_or_default().with_coordinator_replicas(replicas);
     if let Some(from) = args.restore_from {
-        let origin = Origin { from, at: args.at, without: Vec::new() };
+        let origin = Origin { from, at: args.at, without: Vec::new(), for_replay: false };
         let shape = (is_shaped || replicas.is_some()).then_some(&shape);
         restore::restore_locally(&origin, &args.dir, shape)?;
     }

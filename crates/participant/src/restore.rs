@@ -29,6 +29,8 @@ use crate::state::State;
 use crate::{Setup, Store, Value};
 
 pub struct RestoredShard {
+    /// A timer that fired after the instant is stopped too, since its commit will be sent again in its turn.
+    pub stops_fired_timers: bool,
     setup: Setup,
     slots: Range<u16>,
     locks: Locks,
@@ -111,7 +113,7 @@ impl RestoredShard {
         let (me, slots) = (group.members[0], group.slots.clone());
         let setup = Setup { topology, me, store, tuning: Tuning::default() };
         let (locks, totals, fired) = Default::default();
-        Self { setup, slots, locks, totals, fired }
+        Self { stops_fired_timers: false, setup, slots, locks, totals, fired }
     }
 
     /// Returns false if the branch fails, or writes something other than it did when it committed.
@@ -141,7 +143,7 @@ impl RestoredShard {
             *change = Change::Fail(Seal::ANY, failure);
             body.steps = [step].into_iter().collect();
             let Some(intent) = self.evaluate(undone.txn, &mut body, table)? else { continue };
-            if has_fired || self.fired.contains(&name) {
+            if has_fired && !self.stops_fired_timers || self.fired.contains(&name) {
                 intent.release(&mut self.locks);
                 self.fired.insert(name);
             } else {

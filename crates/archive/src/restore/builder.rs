@@ -74,6 +74,7 @@ pub struct Order {
     pub losses: Vec<Loss>,
     /// For each member, with a random salt.
     pub disks: Vec<(Arc<dyn Disk>, u64)>,
+    pub is_for_replay: bool,
 }
 
 pub struct Builder {
@@ -182,6 +183,7 @@ fn build(
         unix_ms,
         losses,
         disks,
+        is_for_replay,
     } = order;
     let mut workshop = Workshop::open(site, stock)?;
     let mut owner = match group.kind {
@@ -191,7 +193,9 @@ fn build(
         GroupKind::Decision => Owner::Decisions,
         GroupKind::Shard { store, .. } => {
             let store = ledgerline_stores::store_of(topology.stores()[store].kind);
-            Owner::Shard(RestoredShard::new(topology.clone(), group.id, store).into())
+            let mut shard = RestoredShard::new(topology.clone(), group.id, store);
+            shard.stops_fired_timers = is_for_replay;
+            Owner::Shard(shard.into())
         }
     };
     loop {

@@ -39,6 +39,10 @@ const TERMS_DIVISOR: u64 = 32;
 
 /// Where a restore writes.
 pub trait Destination {
+    /// Whether the later commits will be sent again, so that a timer which fired in one must not fire by itself.
+    fn is_for_replay(&self) -> bool {
+        false
+    }
     /// A directory to work in. If it is the same as last time, the work goes on from where it was.
     fn workshop(&mut self, group: &Group) -> io::Result<Arc<dyn Disk>>;
     /// An empty directory. It is of no use unless the whole restore succeeds.
@@ -100,10 +104,11 @@ impl<P: Place> Restore<'_, P> {
             self.shards_of(store)?;
         }
         let (mut builders, mut rng) = (Builders::new(), fastrand::Rng::with_seed(seed));
+        let is_for_replay = destination.is_for_replay();
         let floor = floor_above(point.newest, &mut rng);
         report(Progress::Step("Fetching each group's files", topology.groups().len() as u64));
         for group in topology.groups() {
-            let site = self.site(group, destination.workshop(group)?, seed);
+            let site = self.site(group, destination.workshop(group)?, seed, is_for_replay);
             let (parts, is_mixed) = self.parts_for(group, &layout);
             let stock = match site.leftover() {
                 Some(stock) => stock,
@@ -129,6 +134,7 @@ impl<P: Place> Restore<'_, P> {
                 unix_ms,
                 losses,
                 disks,
+                is_for_replay,
             };
             builders.insert(id, Builder::start(order));
             report(Progress::Done(1));
@@ -157,7 +163,7 @@ impl<P: Place> Restore<'_, P> {
         Ok(shards.filter(|&it| overlap(&self.topology.group(it).slots, slots)))
     }
 
-    fn site(&self, group: &Group, disk: Arc<dyn Disk>, seed: u64) -> Site {
+    fn site(&self, group: &Group, disk: Arc<dyn Disk>, seed: u64, is_for_replay: bool) -> Site {
         let (topology, Point { base, through, .. }) = (&self.topology, self.point);
         let retention = match group.kind {
             GroupKind::Catalog => Retention::everything(),
@@ -168,6 +174,7 @@ impl<P: Place> Restore<'_, P> {
         let unmarked = Topology::new(ClusterFile { restore: None, ..topology.file().clone() });
         let shape = unmarked.expect("the mark is optional").fingerprint();
         let which = (self.archive.identity.id, base.number, through, shape, replay::ORDER);
+        let which = (which, is_for_replay);
         // The catalog's state is not all in its table, so it always begins again.
         let key =
             if group.id == Topology::CATALOG { seed } else { xxh3_64(&codec::encode(&which)) };

@@ -53,14 +53,14 @@ pub fn is_unfinished_mark(dir: &Path, mark: &str) -> bool {
 }
 
 impl Directories {
-    pub fn begin(dir: &Path, topology: Arc<Topology>, instant: Timestamp) -> Result<Self> {
+    pub fn begin(dir: &Path, topology: Arc<Topology>, instant: Timestamp, is_for_replay: bool) -> Result<Self> {
         let unfinished = create_private(dir.join(UNFINISHED))?;
         let lock = fs::File::open(&unfinished)?;
         lock.try_lock().context("another restore is writing there")?;
         fs::remove_dir_all(create_private(unfinished.join(DATA))?)?;
         let lines = BufWriter::new(private_file(true).open(unfinished.join(UNDONE))?);
         let mut spool = Spool::new(tempfile::tempfile_in(&unfinished)?, Undone::new(lines));
-        spool.undone.instant = instant;
+        (spool.undone.instant, spool.is_for_replay) = (instant, is_for_replay);
         Ok(Self { dir: dir.into(), topology, spool, _lock: lock })
     }
 
@@ -86,6 +86,10 @@ impl Directories {
 }
 
 impl Destination for Directories {
+    fn is_for_replay(&self) -> bool {
+        self.spool.is_for_replay
+    }
+
     fn workshop(&mut self, group: &Group) -> io::Result<Arc<dyn Disk>> {
         let path = self.dir.join(UNFINISHED).join("groups").join(&group.name);
         Ok(Arc::new(PlainDisk(create_private(path)?)))

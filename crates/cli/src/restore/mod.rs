@@ -17,6 +17,7 @@ use ledgerline_model::{Date, Topology, cluster::ClusterFile};
 use ledgerline_protocol::Tuning;
 
 use self::directories::{DATA, Directories, UNDONE, UNFINISHED};
+use self::firings::POSTPONED_MS;
 use crate::archive::narrator::Narrator;
 use crate::archive::place::{Address, Objects};
 use crate::cluster;
@@ -50,6 +51,9 @@ pub struct Args {
     /// log from a damaged file on
     #[arg(long, value_name = "FILE")]
     without: Vec<String>,
+    /// You will send the lines of undone.jsonl. A timer that fired after --at then waits for its line, as `failed`
+    #[arg(long)]
+    for_replay: bool,
 }
 
 /// What to restore.
@@ -57,6 +61,7 @@ pub struct Origin {
     pub from: Address,
     pub at: Option<Instant>,
     pub without: Vec<String>,
+    pub for_replay: bool,
 }
 
 pub fn instant(text: &str) -> Result<Instant> {
@@ -65,8 +70,8 @@ pub fn instant(text: &str) -> Result<Instant> {
     instant.map_err(|_| anyhow!("it must be a timestamp, or a date like 2027-01-31T18:00:00Z"))
 }
 
-pub fn run(Args { from, at, dir, into, without }: Args) -> Result<()> {
-    let origin = Origin { from, at, without };
+pub fn run(Args { from, at, dir, into, without, for_replay }: Args) -> Result<()> {
+    let origin = Origin { from, at, without, for_replay };
     let Some(file) = into else {
         restore_locally(&origin, &dir, None)?;
         say!("Start it with: ledgerline dev --dir {}", dir.display());
@@ -149,7 +154,7 @@ async fn build(
     file: &Path,
     dir: &Path,
 ) -> Result<()> {
-    while let Err(error) = build_at(archive, &point, file, dir).await {
+    while let Err(error) = build_at(archive, &point, file, dir, origin.for_replay).await {
         let limit = error.downcast::<Limit>()?;
         ensure!(origin.at.is_none(), limit);
         note!("warning: {limit}");
@@ -174,11 +179,12 @@ async fn build_at(
     point: &Point,
     file: &Path,
     dir: &Path,
+    for_replay: bool,
 ) -> Result<()> {
     let (topology, began) = (marked(file, dir)?, SystemTime::now());
     note!("Restoring cluster {} --at {}", archive.identity.cluster, point.through);
     let (mut directories, narrator) =
-        (Directories::begin(dir, topology.clone(), point.through)?, Narrator::new());
+        (Directories::begin(dir, topology.clone(), point.through, for_replay)?, Narrator::new());
     let (tuning, report) =
         (Tuning::within(0), &|it: ledgerline_archive::Progress| narrator.tell(it));
     let unix_ms = Date::from(began).0;
@@ -187,7 +193,7 @@ async fn build_at(
     drop(narrator);
     directories.note_mark()?;
     cluster::save(topology.file(), file)?;
-    let (undone::Tally { count, unchecked, racing, gaps, loss, .. }, took) =
+    let (undone::Tally { count, unchecked, racing, postponed, gaps, loss, .. }, took) =
         (directories.finish()?, began.elapsed().unwrap_or_default());
     note!("Restored every commit up to {}, in {took:.1?}", point.through);
     note!("The log ends at {}. Any commit after that may be missing", point.resolved);
@@ -199,7 +205,16 @@ async fn build_at(
     }
     if racing > 0 {
         note!(
-            "{racing} of them are marked `races_a_timer`: a timer may now write there out of turn"
+            "{racing} of them are marked `races_a_timer`: a timer may now fire out of their turn"
+        );
+    }
+    if racing > 0 && !for_replay {
+        note!("With --for-replay, only timers that outlast the archive can do so");
+    }
+    if postponed > 0 {
+        note!(
+            "They set {postponed} timers that went on to end. Those have {POSTPONED_MS} ms added, to wait for their \
+             own lines. After a replay, see to any that is left"
         );
     }
     if let Some(after) = loss {

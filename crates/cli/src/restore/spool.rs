@@ -13,6 +13,8 @@ pub struct Spool<W> {
     /// Each commit with its reads, after its length.
     records: BufWriter<File>,
     pub undone: Undone<W>,
+    /// No restored timer fires by itself if a line does its work.
+    pub is_for_replay: bool,
 }
 
 fn is_a_firing(step: &Step) -> bool {
@@ -21,7 +23,7 @@ fn is_a_firing(step: &Step) -> bool {
 
 impl<W: Write> Spool<W> {
     pub fn new(scratch: File, undone: Undone<W>) -> Self {
-        Self { records: BufWriter::new(scratch), undone }
+        Self { records: BufWriter::new(scratch), undone, is_for_replay: false }
     }
 
     pub fn add(&mut self, commit: &LoggedCommit, layout: &Layout) -> io::Result<()> {
@@ -29,18 +31,23 @@ impl<W: Write> Spool<W> {
             self.undone.tally.note_gap(Timestamp(commit.at.0 - 1), None);
             return Ok(());
         };
-        // It only cleared up after a timer, so the feed does not have it either.
-        if ops.is_empty() {
-            return Ok(());
-        }
         let (mut reads, mut has_fired) = (Vec::new(), false);
         for &(shard, body) in &commit.branches {
             let body: BranchBody = codec::decode(body).map_err(io::Error::other)?;
             let (store, _) = layout.slots_of(shard).expect("it has been assembled");
             has_fired |= body.steps.iter().any(is_a_firing);
+            for step in &body.steps {
+                if let Action::Timer(timer::Op { partition, key, change: timer::Change::Fail(..) }) = &step.action {
+                    self.undone.firings.foresee_end([&store.name, partition, key]);
+                }
+            }
             reads.extend(body.reads.into_iter().map(|it| (&*store.name, it)));
         }
-        self.undone.firings.foresee(&ops, has_fired);
+        // It only cleared up after a timer, or noted its failure, so the feed does not have it either.
+        if ops.is_empty() {
+            return Ok(());
+        }
+        self.undone.firings.foresee(&ops, has_fired && !self.is_for_replay);
         let record = codec::encode(&(id, timestamp, ops, reads));
         self.records.write_all(&record.len().to_ne_bytes())?;
         self.records.write_all(&record)

@@ -5,7 +5,8 @@
 //! say what it found, the line names the place as `unchecked`, and cannot be sent until somebody removes that field.
 //! That goes for every read after a gap or a loss, and for those whose checks would not fit in a request.
 //! It goes for a condition on an undone commit's version too, unless that commit was the only one to give the key a
-//! value: somebody else's may be equal. The field `races_a_timer` stops a line likewise.
+//! value: somebody else's may be equal. So it does for the end of a timer whose name was used before. The field
+//! `races_a_timer` stops a line likewise.
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
@@ -16,7 +17,7 @@ use ledgerline_model::{
     Action, Committed, Condition, Json, Op, Query, Text, Timestamp, doc, kv, limits,
 };
 
-use super::firings::Firings;
+use super::firings::{Firings, Hazards, key_of, place_of};
 
 const MOST_BYTES: usize = 64 << 20;
 const ENTRY_BYTES: usize = 128;
@@ -37,6 +38,8 @@ pub struct Tally {
     pub count: u64,
     pub unchecked: u64,
     pub racing: u64,
+    /// Timers, not lines.
+    pub postponed: usize,
     /// The list is whole only up to here.
     pub gap: Option<Timestamp>,
     /// It is of one history only up to here.
@@ -93,7 +96,8 @@ impl<W: Write> Undone<W> {
         Self { lines, tally, firings, instant, written }
     }
 
-    pub fn write(&mut self, whole: Committed, reads: &[(&str, Query)]) -> io::Result<()> {
+    pub fn write(&mut self, mut whole: Committed, reads: &[(&str, Query)]) -> io::Result<()> {
+        let Hazards { races, namesakes, postponed } = self.firings.take(&mut whole, reads);
         let is_known =
             [self.tally.gap, self.tally.loss].iter().flatten().all(|&it| whole.timestamp <= it);
         let guarded = is_known.then(|| {
@@ -107,31 +111,19 @@ impl<W: Write> Undone<W> {
             serde_json::to_vec(it).is_ok_and(|it| it.len() <= limits::REQUEST_BYTES)
         };
         whole.ops.iter().for_each(|op| self.written.take_in(op));
-        let races_a_timer = self.firings.races(&whole);
-        let (change, unchecked) = guarded.filter(fits).unwrap_or_else(|| {
+        let (change, mut unchecked) = guarded.filter(fits).unwrap_or_else(|| {
             let (bare, unchecked) = guard(whole, reads, self.instant, |_, _, _| Some(UNKNOWN));
             (bare.into(), unchecked)
         });
-        let line = Line { change, unchecked, races_a_timer };
+        unchecked.extend(namesakes);
+        let line = Line { change, unchecked, races_a_timer: races };
+        self.tally.postponed += postponed;
         self.tally.count += 1;
         self.tally.unchecked += u64::from(!line.unchecked.is_empty());
         self.tally.racing += u64::from(!line.races_a_timer.is_empty());
         serde_json::to_writer(&mut self.lines, &line)?;
         writeln!(self.lines)
     }
-}
-
-fn key_of(query: &Query) -> Option<&str> {
-    match query {
-        Query::Kv(kv::Query::Get { key, .. }) | Query::Doc(doc::Query::Get { key, .. }) => {
-            Some(key.as_str())
-        }
-        _ => None,
-    }
-}
-
-fn place_of(store: &str, query: &Query) -> String {
-    [store, query.partition(), key_of(query).unwrap_or("")].join("/")
 }
 
 /// The transaction with its checks, and the places for which it has none.
@@ -148,7 +140,7 @@ fn guard<'a>(
         };
         match left.check_for(query) {
             Some(action) => checks.push(Op { store: store.into(), action }),
-            None => unchecked.push(place_of(store, query)),
+            None => unchecked.push(place_of(store, query).join("/")),
         }
     }
     for op in &mut transaction.ops {

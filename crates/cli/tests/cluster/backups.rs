@@ -242,7 +242,9 @@ async fn a_date_before_the_archive_is_refused_and_undone_commits_are_as_in_the_f
     let complaint = restore(date.to_string()).unwrap_err();
     assert!(complaint.contains("does not reach that date"), "{complaint}");
     restore(mark.to_string()).unwrap();
-    assert_eq!(fs::read_to_string(restored.join("undone.jsonl")).unwrap().trim(), feed.trim());
+    let postponed = feed.replace(r#""after_ms":600000,"#, r#""after_ms":100000600000,"#);
+    assert_eq!(fs::read_to_string(restored.join("undone.jsonl")).unwrap().trim(), postponed.trim());
+    assert_ne!(postponed, feed);
     assert_eq!(feed.lines().count(), 2);
 }
 
