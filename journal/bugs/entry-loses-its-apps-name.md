@@ -8,7 +8,7 @@ A coordinator that has just started gives such a name too, for a moment, to the 
 
 **Promise.** LEDGER-2 and LEDGER-5: entries have their `app`, and never change. CORE-10: the same read at the same snapshot answers the same. `docs/security.md`: "The names of 256 applications are kept beyond their last token".
 
-**Cause.** An entry stores an alias, and `complete_entries` in `crates/api/src/reads.rs` gives that as the name if the keyring's copy lacks it, even before there is a copy. `remember` in `http/tokens.rs` registers the name just before a revocation. The catalog refuses that if another token was removed since the registry was read, and `remember` drops the answer. By reading, `--as-app` then gets 403 for that application too, until it has a new token.
+**Cause.** An entry stores an alias, and `complete` in `crates/api/src/reads.rs` gives that as the name if the keyring's copy lacks it, even before there is a copy. `remember` in `http/tokens.rs` registers the name just before a revocation. The catalog refuses that if another token was removed since the registry was read, and `remember` drops the answer. By reading, `--as-app` then gets 403 for that application too, until it has a new token.
 
 **Fix.** A revocation registers the name again whenever another revocation came between. A read that meets an unknown alias waits for a copy of the registry that is under a second old, and every token that has been used is in such a copy.
 

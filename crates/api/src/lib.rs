@@ -16,6 +16,7 @@ mod auth;
 mod changes;
 mod channel;
 mod coordinators;
+mod doubts;
 mod grpc;
 mod http;
 mod ids;

@@ -12,6 +12,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::Api;
 use crate::auth::denial::Denial;
 use crate::channel::GRACE;
+use crate::doubts::Doubts;
 
 /// So many timestamps go into one question to the catalog.
 const STAMPS_AT_ONCE: usize = 4_096;
@@ -20,14 +21,15 @@ impl Api {
     /// A read's answer in the form that `encode` gives it, or else the response that says why not.
     pub(crate) async fn answer_read<T: Send + 'static>(
         &self,
-        planned: Result<Request, Denial>,
+        planned: Result<(Request, Doubts), Denial>,
         timeout: Duration,
         encode: fn(ReadResponse) -> T,
     ) -> Result<T, Response> {
         let deadline = Instant::now() + timeout;
-        let delivery = self.node.exchange(planned?, timeout).await;
+        let (request, doubts) = planned?;
+        let delivery = self.node.exchange(request, timeout).await;
         let bytes = delivery.bytes();
-        let response = self.complete_entries(delivery.response, deadline).await;
+        let response = self.complete(delivery.response, doubts, deadline).await;
         let encode = move || {
             let _charge = delivery.charge;
             match response.decoded() {
@@ -38,7 +40,7 @@ impl Api {
         self.encode_by(deadline, bytes, encode).await?
     }
 
-    async fn encode_by<T: Send + 'static>(
+    pub(crate) async fn encode_by<T: Send + 'static>(
         &self,
         deadline: Instant,
         bytes: usize,
@@ -48,16 +50,19 @@ impl Api {
         done.map_err(|_| Response::Unavailable(Unavailable::TimedOut))
     }
 
-    /// A response without entries is returned as it is.
-    pub(crate) async fn complete_entries(&self, response: Response, deadline: Instant) -> Response {
+    /// A response without entries or doubts is returned as it is.
+    pub(crate) async fn complete(&self, response: Response, doubts: Doubts, deadline: Instant) -> Response {
         let bytes = match &response {
-            Response::Gathered(gathered) if gathered.has_entries() => gathered.bytes(),
+            Response::Gathered(it) if it.has_entries() || !doubts.is_empty() => it.bytes(),
             _ => return response,
         };
         let (Ok(mut response) | Err(mut response)) =
             self.encode_by(deadline, bytes, move || response.decoded()).await;
-        let Response::Read(ReadResponse { results, .. }) = &mut response else { return response };
-        let pages = results
+        let Response::Read(read) = &mut response else { return response };
+        if let Err(refusal) = self.settle(doubts, read, deadline).await {
+            return refusal;
+        }
+        let pages = read.results
             .iter_mut()
             .filter_map(|it| if let Answer::Entries(page) = it { Some(page) } else { None });
         let mut entries = Vec::from_iter(pages.flat_map(|page| &mut page.items));

@@ -83,6 +83,12 @@ impl Cursor {
         (!self.stretches.is_empty()).then(|| self.to_string().into())
     }
 
+    /// A key begins with its partition's hash.
+    fn is_within(&self, hashes: &RangeInclusive<u64>) -> bool {
+        let mut starts = self.stretches.iter().filter_map(|(_, key)| key.first_chunk());
+        starts.all(|it| hashes.contains(&u64::from_be_bytes(*it)))
+    }
+
     fn parse(text: &str) -> Option<Self> {
         let mut words = text.split('.');
         let slot: u16 = words.next()?.parse().ok()?;
@@ -115,7 +121,8 @@ impl Question for StoreScan {
         require(self.part < self.parts, "part", "must be less than `parts`")?;
         if let Some(after) = &self.after {
             form::length("after", after.len(), CURSOR_BYTES)?;
-            require(Cursor::parse(after).is_some(), "after", "must be a page's `next`")?;
+            let is_own = Cursor::parse(after).is_some_and(|it| it.is_within(&self.hashes()));
+            require(is_own, "after", "must be the `next` of a page with this `part` and `parts`")?;
         }
         form::page(limits, &None, self.limit)
     }

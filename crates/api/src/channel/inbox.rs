@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::{Delivery, Letter, Mailbox, Shared, Shed, lock};
 use super::{queue::Waiting, warrant::Warrant, window::Counted};
-use crate::limits::answers;
+use crate::{doubts::Doubts, limits::answers};
 
 /// A review looks at every request, so callers that keep leaving cause one only this often.
 pub const DEPARTURES_EVERY: Duration = Duration::from_millis(250);
@@ -36,6 +36,7 @@ struct Begun {
     mailbox: Mailbox,
     tag: u64,
     about: Option<TxnId>,
+    doubts: Doubts,
     warrant: Warrant,
     counted: Counted,
 }
@@ -69,7 +70,7 @@ impl Inbox {
         let Self { shared, taken, unanswered, serial, first_lapse, to_wake, .. } = self;
         taken.drain(..).filter_map(move |Waiting { mailbox, letter, since }| {
             let about = letter.about();
-            let (Letter { tag, request, timeout, counted }, lease) = (letter, mailbox.lease());
+            let (Letter { tag, request, timeout, counted, doubts }, lease) = (letter, mailbox.lease());
             let (warrant, mut timeout) =
                 (Warrant::of(&request), timeout.saturating_sub(now - since));
             let refusal = match warrant.may_begin(&mailbox, phase, now) {
@@ -91,7 +92,7 @@ impl Inbox {
             assert!(place < 1 << PLACE_BITS, "the node bounds the requests that it keeps");
             *serial += 1;
             let id = RequestId(*serial << PLACE_BITS | place);
-            unanswered.insert(Some(Begun { id, mailbox, tag, about, warrant, counted }));
+            unanswered.insert(Some(Begun { id, mailbox, tag, about, doubts, warrant, counted }));
             Some((id, request, timeout))
         })
     }
@@ -141,9 +142,9 @@ impl Inbox {
     pub fn respond(&mut self, responses: impl IntoIterator<Item = (RequestId, Response)>) {
         for (id, response) in responses {
             let begun = self.unanswered.remove((id.0 % (1 << PLACE_BITS)) as usize);
-            let Some(Begun { mailbox, tag, about, counted, .. }) = begun else { continue };
+            let Some(Begun { mailbox, tag, about, doubts, counted, .. }) = begun else { continue };
             counted.end(&response);
-            let mut delivery = Delivery { about, ..Delivery::new(tag, response) };
+            let mut delivery = Delivery { about, doubts, ..Delivery::new(tag, response) };
             if let bytes @ 1.. = delivery.bytes() {
                 delivery.charge = answers::admit(&self.shared.answers, mailbox.answers(), bytes);
                 if delivery.charge.is_none() {

@@ -6,6 +6,7 @@ use ledgerline_model::TxnId;
 use ledgerline_protocol::{Request, Response};
 
 use super::window::Counted;
+use crate::doubts::Doubts;
 use crate::limits::answers::Charge;
 
 /// A request, and the tag under which its response comes back.
@@ -14,12 +15,14 @@ pub(crate) struct Letter {
     pub request: Request,
     pub timeout: Duration,
     pub counted: Counted,
+    /// They come back with the response.
+    pub doubts: Doubts,
 }
 
 impl Letter {
     /// One that counts against no window.
     pub fn new(tag: u64, request: Request, timeout: Duration) -> Self {
-        Self { tag, request, timeout, counted: Counted::default() }
+        Self { tag, request, timeout, counted: Counted::default(), doubts: Doubts::default() }
     }
 
     pub(super) fn about(&self) -> Option<TxnId> {
@@ -40,6 +43,7 @@ pub(crate) struct Delivery {
     pub tag: u64,
     /// The id that the node was asked to commit, look up or resolve.
     pub about: Option<TxnId>,
+    pub doubts: Doubts,
     pub response: Response,
     /// A read's answer counts as uncollected until this is dropped.
     pub charge: Option<[Charge; 2]>,
@@ -47,7 +51,7 @@ pub(crate) struct Delivery {
 
 impl Delivery {
     pub fn new(tag: u64, response: Response) -> Self {
-        Self { tag, about: None, response, charge: None }
+        Self { tag, about: None, doubts: Doubts::default(), response, charge: None }
     }
 
     /// The size of the answer that has yet to be decoded, if this is one.

@@ -25,6 +25,7 @@ use tonic_health::pb::{FILE_DESCRIPTOR_SET as HEALTH_DESCRIPTORS, health_server:
 use self::reflection::Library;
 use crate::auth::caller::{self, Caller, Need};
 use crate::auth::denial::Denial;
+use crate::doubts::Doubts;
 use crate::changes::Subscription;
 use crate::inputs::HeaderId;
 use crate::limits::uploads::Framing;
@@ -192,17 +193,22 @@ fn plan_read(
     topology: &Topology,
     caller: &Caller,
     read: pb::ReadRequest,
-) -> Result<Request, Denial> {
+) -> Result<(Request, Doubts), Denial> {
+    let undoubted = |request| (request, Doubts::default());
     if let Some(pb::Pin { name, ttl_s, began }) = read.pin {
         if !read.reads.is_empty() || read.timestamp_at_ms.is_some() {
             return Err(Invalid::new("pin", "goes with no reads and no date").into());
         }
-        return caller.pin(name.into(), ttl_s, read.snapshot.map(Timestamp), began.map(Timestamp));
+        let (snapshot, began) = (read.snapshot.map(Timestamp), began.map(Timestamp));
+        return caller.pin(name.into(), ttl_s, snapshot, began).map(undoubted);
     }
     match read.timestamp_at_ms {
-        None => caller.read(topology, &read.try_into()?),
+        None => {
+            let request = read.try_into()?;
+            Ok((caller.read(topology, &request)?, Doubts::about(request)))
+        }
         Some(unix_ms) if read.reads.is_empty() && read.snapshot.is_none() => {
-            caller.timestamp_at(Date(unix_ms))
+            caller.timestamp_at(Date(unix_ms)).map(undoubted)
         }
         Some(_) => {
             Err(Invalid::new("timestamp_at_ms", "goes with no snapshot and no reads").into())

@@ -34,6 +34,7 @@ use crate::auth::caller::Caller;
 use crate::auth::denial::Denial;
 use crate::channel::window::{Counted, Kind};
 use crate::channel::{Delivery, Intake, Letter, Mailbox};
+use crate::doubts::Doubts;
 use crate::limits::answers::Charge;
 use crate::limits::batched::Excess;
 use crate::limits::costly::is_costly;
@@ -137,7 +138,7 @@ impl Session {
                 Poll::Ready(Some(_)) => continue,
                 Poll::Ready(None) | Poll::Pending => match ready.pop_front() {
                     Some(delivery)
-                        if is_costly(delivery.bytes()) || has_entries(&delivery.response) =>
+                        if is_costly(delivery.bytes()) || is_incomplete(&delivery) =>
                     {
                         self.aside.spawn(encode_costly(self.api.clone(), delivery));
                         continue;
@@ -175,14 +176,15 @@ async fn submit_costly(
     }
 }
 
-fn has_entries(response: &Response) -> bool {
-    matches!(response, Response::Gathered(it) if it.has_entries())
+fn is_incomplete(Delivery { response, doubts, .. }: &Delivery) -> bool {
+    matches!(response, Response::Gathered(it) if it.has_entries() || !doubts.is_empty())
 }
 
 async fn encode_costly(api: Api, mut delivery: Delivery) -> SetAside {
     let (bytes, charge) = (delivery.bytes(), delivery.charge.take());
     let deadline = tokio::time::Instant::now() + limits::TIMEOUT_DEFAULT;
-    delivery.response = api.complete_entries(delivery.response, deadline).await;
+    let doubts = std::mem::take(&mut delivery.doubts);
+    delivery.response = api.complete(delivery.response, doubts, deadline).await;
     api.costly
         .encode(bytes, move || SetAside::Reply { reply: reply(delivery), _charge: charge })
         .await
@@ -225,6 +227,7 @@ pub(crate) fn plan(topology: &Topology, caller: &Caller, call: Call) -> Result<L
         let pb::IdRequest { id, timeout_ms } = decode_request(&bytes[..])?;
         Ok::<_, Denial>((timeout_ms, question(caller, TxnId::from_bytes(&id)?)?))
     };
+    let mut doubts = Doubts::default();
     let (own_ms, request) = match call.request {
         Some(Encoded::Commit(bytes)) => {
             let commit: pb::CommitRequest = decode_request(&bytes[..])?;
@@ -232,7 +235,9 @@ pub(crate) fn plan(topology: &Topology, caller: &Caller, call: Call) -> Result<L
         }
         Some(Encoded::Read(bytes)) => {
             let read: pb::ReadRequest = decode_request(&bytes[..])?;
-            (read.timeout_ms, super::plan_read(topology, caller, read)?)
+            let (own_ms, request);
+            (own_ms, (request, doubts)) = (read.timeout_ms, super::plan_read(topology, caller, read)?);
+            (own_ms, request)
         }
         Some(Encoded::Lookup(bytes)) => ask(bytes, Caller::lookup)?,
         Some(Encoded::Resolve(bytes)) => ask(bytes, Caller::resolve)?,
@@ -243,7 +248,7 @@ pub(crate) fn plan(topology: &Topology, caller: &Caller, call: Call) -> Result<L
         }
     };
     let timeout_ms = if call.timeout_ms > 0 { call.timeout_ms } else { own_ms };
-    Ok(Letter::new(call.tag, request, timeout(timeout_ms)?))
+    Ok(Letter { doubts, ..Letter::new(call.tag, request, timeout(timeout_ms)?) })
 }
 
 fn reply(Delivery { tag, about, response, .. }: Delivery) -> pb::Reply {

@@ -169,7 +169,7 @@ impl Underway {
             longest = longest.max(timeout);
             let transaction = draft.under(ids[index].ok_or(Denial::Overloaded)?);
             let request = caller.commit(&topology, &transaction)?;
-            Ok(Some(Letter { tag: index as u64, request, timeout, counted }))
+            Ok(Some(Letter { counted, ..Letter::new(index as u64, request, timeout) }))
         });
         for (id, text) in ids.iter_mut().zip(texts) {
             *id = id.or_else(|| id_in(text));

@@ -14,6 +14,7 @@ use super::responses::{Outcome, ReadResults};
 use super::schemas;
 use crate::auth::caller::Caller;
 use crate::inputs::HeaderId;
+use crate::doubts::Doubts;
 use crate::limits::answers;
 use crate::problem::{self, Problem};
 use crate::{Api, UNDECIDED, ids};
@@ -112,7 +113,9 @@ pub async fn read(
 ) -> Result<impl IntoResponse, Problem> {
     let (bytes, topology) = (body.0.len(), api.topology());
     let decode = move || {
-        requests::reads(&body.0).map(|(request, wait)| (caller.read(&topology, &request), wait))
+        requests::reads(&body.0).map(|(request, wait)| {
+            (caller.read(&topology, &request).map(|it| (it, Doubts::about(request))), wait)
+        })
     };
     let (plan, timeout) = api.costly.decode(bytes, decode).await??;
     let encode = |response| Json(ReadResults::from(response)).into_response();

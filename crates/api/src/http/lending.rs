@@ -47,7 +47,7 @@ impl Api {
     /// It is above every commit that has been acknowledged.
     pub(crate) async fn fresh_timestamp(&self, timeout: Duration) -> Result<Timestamp, Response> {
         let nothing = Request::Read(ReadPlan::default());
-        self.answer_read(Ok(nothing), timeout, |response| response.snapshot).await
+        self.answer_read(Ok((nothing, <_>::default())), timeout, |response| response.snapshot).await
     }
 
     /// Fails unless each hold is logged. An archiver repeats its [`Hold::Log`] all the time, and needs no such promise.

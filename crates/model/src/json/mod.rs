@@ -20,6 +20,7 @@
 
 mod cursor;
 mod filter;
+mod lookalike;
 mod merge;
 mod parse;
 
@@ -30,6 +31,7 @@ use serde::{Deserialize, Serialize};
 use crate::limits;
 
 pub use filter::Filter;
+pub use lookalike::Lookalike;
 pub use parse::Malformed;
 
 /// Text that is meant to be one JSON value. It is text so that no number loses a digit.
