@@ -189,7 +189,9 @@ def test_afterwards_each_seat_has_one_buyer_and_each_buyer_a_seat_or_the_money(w
         listed = (tmp_path / "first/undone.jsonl").read_text().splitlines()
         commits = list(map(json.loads, listed))
         good = commits[[it["id"] in sale.bad for it in commits].index(True) - 1]["timestamp"]
-        ledgerline("restore", "--from", place, "--at", good, "--dir", tmp_path / "new", "--for-replay")
+        ledgerline(
+            "restore", "--from", place, "--at", good, "--dir", tmp_path / "new", "--for-replay"
+        )
         with dev(tmp_path / "new") as new, Client(new.urls, timeout=PATIENCE) as restored:
             undone = (tmp_path / "new/undone.jsonl").read_text().splitlines()
             if way == "move":

@@ -220,7 +220,11 @@ def test_a_line_that_could_end_another_buyers_timer_is_held_back(cluster, client
     with restored_to(instant, cluster, tmp_path) as (restored, (bad, *good), send):
         exits = [send(it) for it in good]
         assert restored.read(seats.get("gala", "1")).value == "held"
-        assert (exits, good[1]["unchecked"], "unchecked" in bad) == ([3, 1], ["seats/gala/1"], False)
+        assert (exits, good[1]["unchecked"], "unchecked" in bad) == (
+            [3, 1],
+            ["seats/gala/1"],
+            False,
+        )
 
 
 def test_what_a_line_reads_and_what_a_timer_checks_can_race_too(cluster, client, tmp_path):

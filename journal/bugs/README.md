@@ -42,6 +42,8 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 
 - [equal-value-passes-for-a-version](equal-value-passes-for-a-version.md): In a replay, another buyer's equal value passed for a version
 - [rejected-upgrade-rules-out-going-back](rejected-upgrade-rules-out-going-back.md): `upgrade finish` was rejected after it had ruled out going back
+- [resent-cart-drops-its-changes](resent-cart-drops-its-changes.md): A cart lapsed during a replay, and sending it again dropped its changes
+- [wrong-question-finds-nothing](wrong-question-finds-nothing.md): A filter with a path, or a misspelt account, found nothing in silence
 - [securing-changes-a-pin](securing-changes-a-pin.md): After a cluster was secured, renewing a pin gave a new snapshot
 - [python-commits-a-failed-future](python-commits-a-failed-future.md): A body whose work had failed committed the rest
 - [java-commits-a-failed-future](java-commits-a-failed-future.md): Java committed a body whose future had failed

@@ -6,8 +6,8 @@
 
 use ledgerline_model::json::Lookalike;
 use ledgerline_model::{
-    Answer, Invalid, Page, Query, Read, ReadRequest, ReadResponse, Scan, StoreKind, Text, Timestamp,
-    ledger,
+    Answer, Invalid, Page, Query, Read, ReadRequest, ReadResponse, Scan, StoreKind, Text,
+    Timestamp, ledger,
 };
 use ledgerline_protocol::{ReadPlan, Request, Response, Unavailable};
 use tokio::time::Instant;
@@ -70,7 +70,9 @@ impl Api {
             match response.results.get(index) {
                 Some(Answer::Entries(page)) if is_all_empty(page) => histories.push((index, read)),
                 Some(Answer::Documents(page)) if is_all_empty(page) => {
-                    if let Some(problem) = self.filters_problem(read, response.snapshot, deadline).await? {
+                    if let Some(problem) =
+                        self.filters_problem(read, response.snapshot, deadline).await?
+                    {
                         return Err(rejection(index, "where", problem));
                     }
                 }
@@ -94,7 +96,8 @@ impl Api {
                 let problem = format!("{:?} has never been opened", read.query.partition());
                 return Err(rejection(*index, "account", problem));
             } else if after.is_some_and(|it: Timestamp| it > present.snapshot) {
-                let problem = "is a timestamp that has not been issued. For a date, ask /v1/timestamps";
+                let problem =
+                    "is a timestamp that has not been issued. For a date, ask /v1/timestamps";
                 return Err(rejection(*index, "after", problem));
             }
         }
@@ -108,10 +111,13 @@ impl Api {
         snapshot: Timestamp,
         deadline: Instant,
     ) -> Result<Option<String>, Response> {
-        let Some(filter) = query.as_scan().and_then(|it| it.filter.cloned()) else { return Ok(None) };
+        let Some(filter) = query.as_scan().and_then(|it| it.filter.cloned()) else {
+            return Ok(None);
+        };
         let parse = move || Lookalike::new(filter.as_str());
         let mut doubt = self.encode_by(deadline, usize::MAX, parse).await?;
-        let mut scan = Scan::new(StoreKind::Documents, Text::from(query.partition()), None, FIRST_ITEMS);
+        let mut scan =
+            Scan::new(StoreKind::Documents, Text::from(query.partition()), None, FIRST_ITEMS);
         for _ in 0..MOST_PAGES {
             let Some(filter) = doubt else { break };
             let reads = vec![Read { store: store.clone(), query: scan.clone().into() }];
@@ -131,7 +137,11 @@ impl Api {
         Ok(None)
     }
 
-    async fn read_on(&self, request: ReadRequest, deadline: Instant) -> Result<ReadResponse, Response> {
+    async fn read_on(
+        &self,
+        request: ReadRequest,
+        deadline: Instant,
+    ) -> Result<ReadResponse, Response> {
         let plan = ReadPlan::new(&self.topology(), &request);
         let plan = plan.map_err(|_| Response::Unavailable(Unavailable::Stalled))?;
         let delivery = self.node.exchange(Request::Read(plan), deadline - Instant::now()).await;

@@ -51,7 +51,12 @@ impl Api {
     }
 
     /// A response without entries or doubts is returned as it is.
-    pub(crate) async fn complete(&self, response: Response, doubts: Doubts, deadline: Instant) -> Response {
+    pub(crate) async fn complete(
+        &self,
+        response: Response,
+        doubts: Doubts,
+        deadline: Instant,
+    ) -> Response {
         let bytes = match &response {
             Response::Gathered(it) if it.has_entries() || !doubts.is_empty() => it.bytes(),
             _ => return response,
@@ -62,7 +67,8 @@ impl Api {
         if let Err(refusal) = self.settle(doubts, read, deadline).await {
             return refusal;
         }
-        let pages = read.results
+        let pages = read
+            .results
             .iter_mut()
             .filter_map(|it| if let Answer::Entries(page) = it { Some(page) } else { None });
         let mut entries = Vec::from_iter(pages.flat_map(|page| &mut page.items));

@@ -70,7 +70,8 @@ impl Inbox {
         let Self { shared, taken, unanswered, serial, first_lapse, to_wake, .. } = self;
         taken.drain(..).filter_map(move |Waiting { mailbox, letter, since }| {
             let about = letter.about();
-            let (Letter { tag, request, timeout, counted, doubts }, lease) = (letter, mailbox.lease());
+            let (Letter { tag, request, timeout, counted, doubts }, lease) =
+                (letter, mailbox.lease());
             let (warrant, mut timeout) =
                 (Warrant::of(&request), timeout.saturating_sub(now - since));
             let refusal = match warrant.may_begin(&mailbox, phase, now) {

@@ -25,8 +25,8 @@ use tonic_health::pb::{FILE_DESCRIPTOR_SET as HEALTH_DESCRIPTORS, health_server:
 use self::reflection::Library;
 use crate::auth::caller::{self, Caller, Need};
 use crate::auth::denial::Denial;
-use crate::doubts::Doubts;
 use crate::changes::Subscription;
+use crate::doubts::Doubts;
 use crate::inputs::HeaderId;
 use crate::limits::uploads::Framing;
 use crate::route::Route;

@@ -137,9 +137,7 @@ impl Session {
                 Poll::Ready(Some(Ok(SetAside::Reply { reply, .. }))) => reply,
                 Poll::Ready(Some(_)) => continue,
                 Poll::Ready(None) | Poll::Pending => match ready.pop_front() {
-                    Some(delivery)
-                        if is_costly(delivery.bytes()) || is_incomplete(&delivery) =>
-                    {
+                    Some(delivery) if is_costly(delivery.bytes()) || is_incomplete(&delivery) => {
                         self.aside.spawn(encode_costly(self.api.clone(), delivery));
                         continue;
                     }
@@ -236,7 +234,8 @@ pub(crate) fn plan(topology: &Topology, caller: &Caller, call: Call) -> Result<L
         Some(Encoded::Read(bytes)) => {
             let read: pb::ReadRequest = decode_request(&bytes[..])?;
             let (own_ms, request);
-            (own_ms, (request, doubts)) = (read.timeout_ms, super::plan_read(topology, caller, read)?);
+            (own_ms, (request, doubts)) =
+                (read.timeout_ms, super::plan_read(topology, caller, read)?);
             (own_ms, request)
         }
         Some(Encoded::Lookup(bytes)) => ask(bytes, Caller::lookup)?,

@@ -53,7 +53,12 @@ pub fn is_unfinished_mark(dir: &Path, mark: &str) -> bool {
 }
 
 impl Directories {
-    pub fn begin(dir: &Path, topology: Arc<Topology>, instant: Timestamp, is_for_replay: bool) -> Result<Self> {
+    pub fn begin(
+        dir: &Path,
+        topology: Arc<Topology>,
+        instant: Timestamp,
+        is_for_replay: bool,
+    ) -> Result<Self> {
         let unfinished = create_private(dir.join(UNFINISHED))?;
         let lock = fs::File::open(&unfinished)?;
         lock.try_lock().context("another restore is writing there")?;

@@ -37,7 +37,12 @@ impl<W: Write> Spool<W> {
             let (store, _) = layout.slots_of(shard).expect("it has been assembled");
             has_fired |= body.steps.iter().any(is_a_firing);
             for step in &body.steps {
-                if let Action::Timer(timer::Op { partition, key, change: timer::Change::Fail(..) }) = &step.action {
+                if let Action::Timer(timer::Op {
+                    partition,
+                    key,
+                    change: timer::Change::Fail(..),
+                }) = &step.action
+                {
                     self.undone.firings.foresee_end([&store.name, partition, key]);
                 }
             }

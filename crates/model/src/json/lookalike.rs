@@ -130,7 +130,8 @@ impl OtherReading {
     fn matches(&self, filter: &Members, document: &Value) -> bool {
         filter.iter().all(|(name, wanted)| {
             let clauses = wanted.as_array().into_iter().flatten().take_while(|_| self.step());
-            let mut clauses = clauses.map(|it| it.as_object().is_some_and(|it| self.matches(it, document)));
+            let mut clauses =
+                clauses.map(|it| it.as_object().is_some_and(|it| self.matches(it, document)));
             match name.as_str() {
                 "$and" => clauses.all(|it| it),
                 "$or" => clauses.any(|it| it),
@@ -161,7 +162,8 @@ impl OtherReading {
         members.iter().take_while(|_| self.step()).all(|(name, operand)| {
             let compares = |ways: &[Ordering]| {
                 let values = fields.iter().flat_map(|it| with_elements(it));
-                let pairs = values.flat_map(|it| with_elements(operand).map(move |other| (it, other)));
+                let pairs =
+                    values.flat_map(|it| with_elements(operand).map(move |other| (it, other)));
                 let mut found = pairs.take_while(|_| self.step()).map(|(a, b)| compare(a, b));
                 found.any(|it| it.is_some_and(|it| ways.contains(&it)))
             };
