@@ -199,3 +199,23 @@ def test_a_ledgers_entries_refuse_the_cursor_of_a_restore_with_later_terms(clust
         with pytest.raises(Rejected) as refusal:
             client.read(payments.entries("gala", after=theirs))
         assert refusal.value.status == 410
+
+
+def test_a_restored_replicas_runs_are_marked_as_its_own(cluster, client, tmp_path):
+    open_shop(client)
+    ledgerline(cluster, "backup", "--to", tmp_path / "archive")
+    ledgerline(cluster, "restore", "--from", tmp_path / "archive", "--dir", tmp_path / "new")
+
+    def marks():
+        runs = (tmp_path / "new/data").glob("payments-*/*/run-*")
+        return {(it.parent, int(it.name.removeprefix("run-")) // 10**12) for it in runs}
+
+    restored = marks()
+    assert len({mark for _, mark in restored} - {0}) == len(restored) >= 3
+    # A replica takes its own for its own: a copy that its log does not name is waste.
+    with dev(tmp_path / "new", keeps_data=True):
+        pass
+    for directory, mark in restored:
+        (directory / f"run-{mark * 10**12 + 9_999}").write_text("waste")
+    with dev(tmp_path / "new"):
+        assert not list((tmp_path / "new/data").glob("*/*/kept-*"))

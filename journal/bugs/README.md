@@ -13,6 +13,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [a-copy-of-an-overruled-history](a-copy-of-an-overruled-history.md): A replica installed a copy of an overruled history
 - [missed-log-of-an-overruled-history](missed-log-of-an-overruled-history.md): A replica applied missed entries that a founder had overruled
 - [overruled-replica-forgets-a-twin](overruled-replica-forgets-a-twin.md): An overruled replica forgot that a machine had been replaced
+- [unnamed-directory-is-deleted](unnamed-directory-is-deleted.md): A replica deleted files that might be another's
 - [two-old-disks-of-five](two-old-disks-of-five.md): Two old disks of five made a group forget commits
 - [old-disks-pass-for-current](old-disks-pass-for-current.md): An old disk that came back with its witness was trusted
 - [resumed-snapshot](resumed-snapshot.md): A machine that was resumed with its memory was trusted

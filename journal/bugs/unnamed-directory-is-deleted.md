@@ -30,8 +30,18 @@ Its number now begins with up to six digits of a hash of its cluster, group and 
 
 **Cost.** Each run takes 8 more bytes in a checkpoint. Two seats share a mark once in a million.
 
-**What remains.** A run that an earlier build or a restore wrote has no mark. Its name and its bytes could be those of the replica's own leftovers, so any rule treats the two alike, and to keep both would leave a full disk no room for a repair.
-The same goes for a `damaged-N-log-N` without a run or an identity beside it. Files that are brought in while a repair is under way are looked at only by the next start.
-`deletions::a_run_of_an_earlier_build_stays_too` is expected to fail.
+**Runs without a mark.** Those of earlier builds and of a restore had none, and a `damaged-N-log-N` may come without a run or an identity. Their names and bytes could be those of the replica's own leftovers, so any rule treats the two alike.
+We had concluded that they must go, since to keep both would leave a full disk no room for a repair. That holds only for a full disk.
 
-**Tests.** `directories::files_that_are_not_known_to_be_a_replicas_own_stay_when_it_has_caught_up`, two in the simulator's `deletions`, four unit tests in `crates/storage`, and `testing/defects/unnamed-directory-is-deleted.py`.
+| option | verdict |
+|---|---|
+| Keep them always | A replica with an old table could not repair itself on a disk that is over half full. |
+| Keep them until a repair needs the room | It needs a third kind of set-aside file, which an earlier build would not know after a rollback. Not built. |
+| Keep them if a start finds over twice their size free | Chosen. A new copy of the table then still fits twice. |
+| Mark a restore's runs | Done too, so that a restored replica's own waste goes as usual. Each member's copy gets its seat's mark. |
+
+A replica that still has unmarked runs now keeps its damaged table until an operator removes it. So does one with no run that has lost its identity.
+
+**Where it ends.** On a disk without that room, such files still go. So does a stranger's log that lies among the replica's own damaged files. Files that are brought in while a repair is under way are looked at only by the next start.
+
+**Tests.** `directories::files_that_are_not_known_to_be_a_replicas_own_stay_when_it_has_caught_up`, three in the simulator's `deletions`, five unit tests in `crates/storage`, `test_a_restored_replicas_runs_are_marked_as_its_own`, and `testing/defects/unnamed-directory-is-deleted.py`.

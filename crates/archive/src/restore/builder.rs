@@ -10,7 +10,7 @@ use ledgerline_model::{Group, GroupKind, Term, Timestamp, Topology, loss::Loss};
 use ledgerline_participant::restore::{self, RestoredShard, Schedule};
 use ledgerline_protocol::{Commit, Timer, lending::AppliedEntry};
 use ledgerline_replica::lending::inherit_loss;
-use ledgerline_storage::{Disk, Table};
+use ledgerline_storage::{Disk, Table, table::Mark};
 
 use super::workshop::{Site, Stock, Workshop};
 use crate::dates::ReadIn;
@@ -215,9 +215,12 @@ fn build(
         Owner::Shard(_) => (restore::first_state(&topology, floor), Term(1)),
     };
     let image = workshop.finish(state)?;
-    for (node, (disk, salt)) in group.members.into_iter().zip(disks) {
+    for (member, (node, (disk, salt))) in group.members.into_iter().zip(disks).enumerate() {
+        let mark = Mark::of_seat(topology.fingerprint(), &group.name, member);
+        let mut image = image.clone();
+        image.runs.iter_mut().for_each(|run| run.name = mark.put_on(run.name));
         let owner = topology.describe_replica(&group, node);
-        image.install(&disk, (&owner, salt), term, || workshop.copy_runs_to(&*disk))?;
+        image.install(&disk, (&owner, salt), term, || workshop.copy_runs_to(&*disk, mark))?;
         losses.iter().try_for_each(|&loss| inherit_loss(&*disk, loss))?;
     }
     let mut schedule = Schedule::default();

@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use ledgerline_protocol::work::{Allowance, Work};
 use ledgerline_protocol::{Tuning, codec};
 use ledgerline_replica::lending::image::Image;
-use ledgerline_storage::table::{LayerInfo, Retention, Run, RunInfo, Written};
+use ledgerline_storage::table::{LayerInfo, Mark, Retention, Run, RunInfo, Written};
 use ledgerline_storage::{Access, Disk, Fault, Job, Table, seal, unseal};
 use serde::{Deserialize, Serialize};
 
@@ -111,9 +111,9 @@ impl Workshop {
         Ok(Image { index: Image::FIRST_INDEX, runs, layers, state: state.into() })
     }
 
-    pub fn copy_runs_to(&self, disk: &dyn Disk) -> Result<(), Fault> {
+    pub fn copy_runs_to(&self, disk: &dyn Disk, mark: Mark) -> Result<(), Fault> {
         for run in self.table.runs() {
-            let copy = disk.create(&Run::file_name(run.info.name), Access::Bulk)?;
+            let copy = disk.create(&Run::file_name(mark.put_on(run.info.name)), Access::Bulk)?;
             for offset in (run.info.start..run.info.end()).step_by(COPY_BYTES) {
                 copy.write_if_room(offset, &run.read_raw(offset, COPY_BYTES)?)?;
             }

@@ -137,7 +137,11 @@ fn replay(
     strays.retain(|name| copied.iter().all(|run| *name != Run::file_name(run.info.name)));
     let superseded = Superseded::among(&mut strays, &sealed_runs, needed_from, &**disk);
     clear_strays(&**disk, &strays, mark, is_current && is_settled)?;
-    directory::keep_set_aside_if(&**disk, |name| mark.disowns(name))?;
+    if directory::keep_set_aside_unless_own(&**disk, mark)? {
+        tracing::warn!(
+            "keeping the `damaged-*` files for an operator: some may be another replica's"
+        );
+    }
     let has_broken_end = !is_current && (durable_state.has_broken_end || log.has_broken_end());
 
     let set_aside = Quarantine::find(&**disk, durable_state.last_loss)?;
@@ -172,7 +176,10 @@ fn replay(
 /// A run that the last checkpoint does not name is waste only if the log is known to be complete. After
 /// an accepted loss it may also be part of a table that was about to be set aside.
 fn clear_strays(disk: &dyn Disk, strays: &[String], mark: Mark, are_waste: bool) -> io::Result<()> {
-    let are_waste = are_waste && !strays.iter().any(|name| mark.disowns(name));
+    let may_be_foreign = strays.iter().any(|name| mark.disowns(name))
+        || strays.iter().any(|name| Mark::is_missing_from(name))
+            && directory::has_room_to_keep(disk, strays)?;
+    let are_waste = are_waste && !may_be_foreign;
     if are_waste || strays.is_empty() {
         return strays.iter().try_for_each(|name| disk.remove(name));
     }

@@ -9,7 +9,7 @@ const MARKS: u64 = 999_999;
 /// At a hundred runs a second they last for three centuries.
 const NAMES_EACH: u64 = 1_000_000_000_000;
 
-/// The leading digits of a replica's run numbers. The runs of earlier builds and of a restore have none.
+/// The leading digits of a replica's run numbers. The runs of earlier builds have none.
 #[derive(Clone, Copy)]
 pub struct Mark(u64);
 
@@ -22,6 +22,17 @@ impl Mark {
     /// Whether a file of this name is another replica's run.
     pub fn disowns(self, file: &str) -> bool {
         number_after("run-", file).is_some_and(|name| !self.may_own(name))
+    }
+
+    /// Whether a file of this name is a run that could be anybody's.
+    pub fn is_missing_from(file: &str) -> bool {
+        number_after("run-", file).is_some_and(|name| name < NAMES_EACH)
+    }
+
+    /// The number that a restore gives this replica's copy of an unmarked run.
+    pub fn put_on(self, name: u64) -> u64 {
+        assert!(name < NAMES_EACH, "a restore numbers its runs from 0");
+        self.0 * NAMES_EACH + name
     }
 
     fn may_own(self, name: u64) -> bool {

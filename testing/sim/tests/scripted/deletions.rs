@@ -27,9 +27,7 @@ fn a_run_that_was_put_into_another_replicas_directory_stays() {
     stays_in_another_replicas_directory(|name| name);
 }
 
-// Known issue: unnamed-directory-is-deleted
 #[test]
-#[should_panic(expected = "another replica's run is gone")]
 fn a_run_of_an_earlier_build_stays_too() {
     stays_in_another_replicas_directory(|_| "run-3".into());
 }
