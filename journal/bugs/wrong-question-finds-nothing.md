@@ -17,6 +17,7 @@
 | Further reads from the API | Chosen. Every front and client goes through it, and old shards answer them. |
 
 Only the last was built. It looks for the account in the present, so that a statement from before an opening is still empty.
+A request that reads the balance too is not rejected, since it is told. So the Python client no longer puts entries in a request that calls share.
 
 **The other reads.** We went through every read and option.
 

@@ -275,10 +275,12 @@ class Cluster:
         is_small = 0 < len(reads) <= MOST_READS_EACH and all(
             (read.json.get("limit") or 0) in range(SHARED_PAGE + 1) for read in reads
         )
+        # Another call's read of the balance would keep a misspelt account from being rejected.
+        can_share = is_small and all(read.json["op"] != "ledger.entries" for read in reads)
         has_time = wait < min(PATIENCE, self.timeout / 4)
         self._readers.add(reader := object())
         try:
-            if snapshot is None and is_small and has_time and len(self._readers) > CROWD:
+            if snapshot is None and can_share and has_time and len(self._readers) > CROWD:
                 if (exchange := (yield from self._share(reads, wait))).status == 200:
                     return self._results(reads, exchange)
             return (yield from self.read(reads, snapshot, time.monotonic() - began))
