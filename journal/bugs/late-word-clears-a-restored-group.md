@@ -10,4 +10,4 @@
 
 **Cost.** One question from each replica to each shard after a restart, and 13 a second to a shard that does not answer. A shard whose leader had already lost its followers when most of a decision group restarted [now waits](../corrected-checks/causes-to-refuse-a-founder.md) if it needs a founder.
 
-**Tests.** `old_majorities::a_late_word_from_a_shards_leader_lets_no_old_disk_refound_it`, and [the script](../../testing/defects/late-word-clears-a-restored-group.py), which [needs a vouch](../corrected-checks/old-majorities-wait.md) to set its scene.
+**Tests.** `old_majorities::a_late_word_from_a_shards_leader_lets_no_old_disk_refound_it`, and [the script](../../testing/defects/late-word-clears-a-restored-group.py), which [needs a vouch](../corrected-checks/old-majorities-wait.md) and [two stores without the tally](../corrected-checks/checks-of-the-roll-call.md) to set its scene.
