@@ -11,7 +11,7 @@ So were aborts: in 3 of 1,000 simulated restores, an id that had been aborted wa
 
 **Tests.** `tallies.rs`. `losses::a_sale_survives_though_every_disk_goes_back_to_before_it` was an expected failure, and is otherwise unchanged. Despite its name, the other two stores stay as they are in it.
 
-Two cases have their own pages: [a restored catalog](restored-catalog-changes-snapshots.md), and [a store that was added since](added-stores-commit-called-aborted.md).
+Three cases have their own pages: [a split or merge](tally-goes-with-its-shard.md), [a restored catalog](restored-catalog-changes-snapshots.md), and [a store that was added since](added-stores-commit-called-aborted.md).
 
 ## What remains
 
@@ -25,8 +25,6 @@ Expected to fail: `tallies::nor_one_that_was_aborted_while_every_store_was_down`
 
 **The count is made up again** by the very leader that gave the first outcomes, once it is resumed from a snapshot of its memory with a majority of its group. Receipts expose it unless the stores have restarted. This is from reading, and has no test.
 Other leaders [no longer can](../tallies.md#who-gave-each-outcome), from cluster version 18.
-
-**The only shard with the count is [split or merged](tally-goes-with-its-shard.md).** Expected to fail: `tallies::a_parent_is_kept_while_no_other_shard_has_its_tally`.
 
 **Half of an even group goes back, with the stores,** and the one member that knows better is off, or over half a second late. That is the price of [doing without a dead machine](twelve-wait-for-a-dead-machine.md).
 Expected to fail: `power_cuts::half_of_the_disks_and_the_stores_may_be_old_while_the_last_member_is_off`.

@@ -40,10 +40,33 @@ Reads first brought the links of the latest batch. An independent check saw, by 
 An attempt in doubt first waited for the next batch, and a slow coordinator repeated each batch five times to all twelve. Under overload a key was then held for 3 s, and `floods::overloaded_groups_of_twelve_hold_no_key_for_long` failed.
 Now the shard's answer ends the wait, and a batch is repeated no sooner than the last two took.
 
+## A successor waits for the tallies
+
+Every new decision leader asked the shards for their [tallies](../tallies.md), but served meanwhile unless some member had restarted. So it could free a sold seat, and sell it again, before the answer that would have halted it.
+In a group of odd size it now waits up to a second for every shard, as the first leader after a start does. If a tally shows the loss, the group halts. An even group needs no wait, and has none.
+
+`testing/models/successors.py` holds this for groups of three to six. It breaks a wait for just one shard, and shows two limits: the shard with the tally is away, or none could log one.
+`resumed::nor_if_a_store_that_has_its_tally_answers_within_a_second` sells the seat twice without the wait. No real process was resumed.
+
+The cost, in the simulator, from a leader's crash to its successor's first outcome:
+
+| members | all stores up | one dead | all dead |
+|--:|--:|--:|--:|
+| 6 | 305 ms | 303 ms | |
+| 5 | 296 ms | 1,317 ms | |
+| 3 | | 1,300 ms | 2,271 ms |
+
+With all stores dead, the answer also waits its own second for a tally. A planned handover waits as an election does.
+
+Two ways to wait less were considered, and not built. To skip the shards that the predecessor had no answer from needs its word, and it is the member that is away.
+To stop once one more member than a majority has joined proves nothing, since a follower gives up an entry that it does not know to be replicated.
+
+The wait does nothing for a resumed *leader* that goes on in its term, nor for the catalog, nor for notaries.
+
 ## What remains
 
 **Odd groups.** `init` now makes six coordinators, and not five. A group is still odd with under six hosts, with zones that six would depend on, or if an odd number of coordinators or of their hosts is given.
-Since [tallies](../tallies.md), the second condition below holds only once no shard has logged one for a second. But a successor does not wait for the shard that has the tally, so that only narrows the gap.
+Since [tallies](../tallies.md), the second condition below holds only once no shard has logged one for a second. But a successor waits only a second for the shard that has the tally, so the gap is open if that is away for longer, or is on the same machines.
 
 A and B are a bare majority, and commit a sale. A is cut off, B is resumed from just before the record reached it, and B and C go on without it. A decision leader's aborts have the same gap. So have the catalog's timestamps, and there it is wider: its leader waits for nobody, so it can repeat any that no log has yet.
 
@@ -62,7 +85,8 @@ And three hosts that run everything have nobody else. Waiting for the stores wou
 **A former holder can complete such a majority.** C may be a node that has been replaced, and has not heard of that. If B goes back to before the move, with its witness, neither knows of it, whatever the present members have seen.
 In `heal` 16022020180 two such nodes formed a second catalog, which issued a timestamp, and the true members then stopped. [The simulator's faults now avoid that](../corrected-checks/a-witness-beside-a-former-holder.md).
 
-**An independent review**, by argument alone, found that this stands for three hosts that run everything. On more hosts the second assumption fails from version 17: as a rule, some shard has logged a [tally](../tallies.md) before the commit is told. Left to try: every new leader, rebooted or not, waits a second for all shards' tallies before its first outcome. That has been neither modelled nor built. The script that loses the sale runs at version 16, and would not show the gain.
+**An independent review**, by argument alone, found that this stands for three hosts that run everything. On more hosts the second assumption fails from version 17: as a rule, some shard has logged a tally before the commit is told.
+So a successor [now waits for it](#a-successor-waits-for-the-tallies).
 
 If A returns, B and C [stop](unnoticed-old-majority.md), so that its disk is not overwritten.
 

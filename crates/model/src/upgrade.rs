@@ -82,6 +82,8 @@ impl ClusterVersion {
     pub const TALLY_AUTHORS: Self = Self(18);
     /// An archive's segment says in which second it was read.
     pub const DATED_SEGMENTS: Self = Self(18);
+    /// A shard that is split or merged passes its tallies on to its heirs.
+    pub const INHERITED_TALLIES: Self = Self(18);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
     pub const NEWEST: Self = Self(18);

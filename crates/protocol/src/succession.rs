@@ -4,8 +4,10 @@
 //! lost, repeated or late, and any replica of the parent may give it.
 
 use bytes::Bytes;
-use ledgerline_model::{NodeId, Term, Timestamp};
+use ledgerline_model::{GroupId, NodeId, Term, Timestamp};
 use serde::{Deserialize, Serialize};
+
+use crate::tally::Tally;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum AboutSuccession {
@@ -50,6 +52,8 @@ pub enum Supply {
     NothingYet,
     /// The replica no longer has the entries that follow.
     Gone,
+    /// A parcel with a seal, and the parent's tally of each decision group. It needs cluster version 18.
+    Last(Parcel, Vec<(GroupId, Tally)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

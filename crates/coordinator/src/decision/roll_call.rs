@@ -9,6 +9,9 @@
 //! a shard that is down must not hold up every outcome. So the first leader after a start serves after a
 //! moment, while it goes on asking. Later leaders do so at once, unless some member has restarted meanwhile.
 //!
+//! In a group of odd size, every leader waits that moment. Two of its majorities may share only one member, and if that
+//! was resumed from a snapshot, only a shard's tally shows what it forgot. `testing/models/successors.py` models this.
+//!
 //! An answer counts only if it bears this roll call's nonce, and a shard's leader gives one only once a
 //! majority has confirmed it. Otherwise it could be from before the commits that the group has forgotten.
 //!
@@ -126,8 +129,10 @@ pub fn is_too_soon_for(request: &Request, shared: &Shared) -> bool {
 
 impl RollCall {
     pub fn begin(trust: Trust, term: Term, replica: &Replica, shared: &Shared) -> Self {
+        let quorums = shared.topology.group(replica.group()).members.quorums();
         let (patience, finding) = match trust {
             Trust::Unknown => (PATIENCE, None),
+            Trust::InUse if !quorums.survives_a_resumption() => (PATIENCE, None),
             Trust::InUse | Trust::Vouched => (Duration::ZERO, None),
             Trust::Broken(halt) => (Duration::ZERO, Some(Finding::Loss(halt))),
         };
@@ -241,13 +246,14 @@ impl RollCall {
     }
 
     pub fn holds_up_service(&self, now: Moment) -> bool {
+        let lacks_an_answer = self.silent.values().any(|&tally| tally == Tally::TooFew)
+            || !self.later_layouts.is_empty()
+            || !self.unfenced.is_empty();
         self.finding.is_some()
             || !self.is_in_use && !self.is_vouched && self.is_listening
             || !self.is_in_use && now < self.waits_until && self.silent_spares().next().is_some()
             || self.is_contradicted()
-            || self.silent.values().any(|&tally| self.waits_on(tally, now))
-            || !self.later_layouts.is_empty() && self.waits_on(Tally::TooFew, now)
-            || !self.unfenced.is_empty() && self.waits_on(Tally::TooFew, now)
+            || lacks_an_answer && self.waits_on(Tally::TooFew, now)
     }
 
     pub fn accept_loss(&mut self) {

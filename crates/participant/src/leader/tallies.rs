@@ -63,12 +63,14 @@ impl Leader {
         self.batches.tallies.insert(group, tally);
     }
 
-    /// No outcome may rest on a log that is due to go: a replaced parent's, or one that may be from old disks, which
-    /// an operator will swap for the newer. It still takes tallies, in case no other does.
+    /// No outcome may rest on a log that is due to go: a parent's whose heirs may have had their last parcel, or one
+    /// that may be from old disks, which an operator will swap for the newer. It still takes tallies, in case no other does.
     fn has_a_lasting_log(&self, cx: &Context) -> bool {
-        (self.is_serving() || cx.replica.is_in_use())
+        // A parent's new leader may not have heard of its predecessor's seal. Only its fence cancels that.
+        let is_parent = cx.setup.topology.lineage().end_of(cx.replica.group()).is_some();
+        (self.is_serving() || cx.replica.is_in_use() && !is_parent)
             && !matches!(&self.phase, Phase::TakingOver(it) if it.halt().is_some())
-            && !cx.setup.topology.lineage().is_replaced(cx.replica.group())
+            && !cx.is_sealed()
     }
 
     /// To be called once entries have been applied.

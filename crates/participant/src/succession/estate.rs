@@ -5,7 +5,7 @@ use std::sync::mpsc::{self, Receiver};
 use std::{mem, ops::Range};
 
 use bytes::Bytes;
-use ledgerline_model::{GroupId, NodeId, Timestamp};
+use ledgerline_model::{GroupId, NodeId, Timestamp, layout::ClusterVersion};
 use ledgerline_protocol::{
     AboutSuccession, CopyCursor, Message, Outbox, Parcel, Scanned, Seal, Supply, codec, work,
 };
@@ -95,6 +95,7 @@ impl Estate {
                 (&state.progress, state.horizon, setup.tuning.chunk_bytes);
             let source = Source { trail: &self.trail, slots, seal, progress, horizon, chunk_bytes };
             let supply = source.supply(&want.cursor, stretch, replica);
+            let supply = supply.map(|it| with_tallies(it, state, setup));
             let is_final = !matches!(supply, None | Some(Supply::NothingYet));
             if let Some(supply) = supply.filter(|_| mem::take(&mut want.is_new) || is_final) {
                 let answer = AboutSuccession::Answer(want.cursor.clone(), leader, supply);
@@ -102,6 +103,20 @@ impl Estate {
             }
             kept.take_if(|_| is_final);
         }
+    }
+}
+
+/// A sealed shard acknowledges no more tallies, so its log has every one on which an outcome rests.
+fn with_tallies(supply: Supply, state: &State, setup: &Setup) -> Supply {
+    let version = setup.topology.layout().versions.active;
+    match supply {
+        Supply::Parcel(parcel)
+            if parcel.to.seal.is_some() && version >= ClusterVersion::INHERITED_TALLIES =>
+        {
+            let tallies = state.tallies.iter().filter_map(|(group, &it)| Some((group, it?)));
+            Supply::Last(parcel, tallies.collect())
+        }
+        other => other,
     }
 }
 

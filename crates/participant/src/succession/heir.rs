@@ -4,10 +4,11 @@
 //! completes a copy claims those places, and every other claims none. So the first takeover is an ordinary one, and
 //! halts unless the heir has exactly its parents' commits.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use ledgerline_model::layout::{Stage, Succession};
-use ledgerline_model::{GroupId, NodeId, Timestamp, Topology};
+use ledgerline_model::{ByGroup, GroupId, NodeId, Timestamp, Topology};
+use ledgerline_protocol::tally::Tally;
 use ledgerline_protocol::timing::{RESEND_AFTER, time_on_the_way};
 use ledgerline_protocol::{
     AboutSuccession, CopyCursor, Every, FeedOffset, HeirReport, Message, Moment, Outbox, Parcel,
@@ -33,9 +34,10 @@ const PER_SCANNED_BYTE: Duration = Duration::from_nanos(80);
 const SELLING: Duration = Duration::from_secs(10);
 
 pub struct Heir {
-    /// With the entries that are on their way to the log, like `progress`.
+    /// With the entries that are on their way to the log, like the next two.
     inheritance: Inheritance,
     progress: Progress,
+    tallies: ByGroup<Option<Tally>>,
     /// As in its [`Succession`].
     wraps: bool,
     /// By parent.
@@ -63,6 +65,8 @@ struct Pull {
     supplied: Moment,
     /// It waits for room in the log.
     parcel: Option<Parcel>,
+    /// They came with that parcel.
+    tallies: Vec<(GroupId, Tally)>,
     /// When the parent's leader last had nothing more to give.
     caught_up: Option<Moment>,
     gone_since: Option<Moment>,
@@ -80,7 +84,7 @@ impl Heir {
         // The first member usually leads, and has enough to do.
         let member = 1 + succession.heirs.iter().position(|&heir| heir == shard)?;
         let pull = |&parent| {
-            let (parcel, caught_up, gone_since) = Default::default();
+            let (parcel, tallies, caught_up, gone_since) = Default::default();
             Pull {
                 parent,
                 member,
@@ -88,6 +92,7 @@ impl Heir {
                 answered: now,
                 supplied: now,
                 parcel,
+                tallies,
                 caught_up,
                 gone_since,
             }
@@ -97,6 +102,7 @@ impl Heir {
         Some(Self {
             inheritance: state.inheritance.clone().unwrap_or(nothing),
             progress: state.progress.clone(),
+            tallies: state.tallies.clone(),
             wraps: succession.wraps,
             pulls: succession.parents.iter().map(pull).collect(),
             last_sale: now,
@@ -140,13 +146,16 @@ impl Heir {
         parent: GroupId,
         [from, leader]: [usize; 2],
         cursor: &CopyCursor,
-        supply: Supply,
+        mut supply: Supply,
         now: Moment,
     ) {
         let mut pulls = self.pulls.iter_mut().zip(&self.inheritance.cursors);
         let Some((pull, _)) = pulls.find(|(it, own)| it.parent == parent && *own == cursor) else {
             return;
         };
+        if let Supply::Last(_, tallies) = &mut supply {
+            pull.tallies = mem::take(tallies);
+        }
         let (is_scanned, is_latest) = match supply {
             Supply::Gone if from == pull.member => {
                 pull.gone_since.get_or_insert(now);
@@ -155,7 +164,7 @@ impl Heir {
             }
             Supply::Gone => return,
             Supply::NothingYet => (cursor.scanned == Scanned::All, cursor.scanned == Scanned::All),
-            Supply::Parcel(parcel) => {
+            Supply::Parcel(parcel) | Supply::Last(parcel, _) => {
                 let Parcel { to, is_latest, .. } = pull.parcel.insert(parcel);
                 (pull.supplied, pull.gone_since) = (now, None);
                 (to.scanned == Scanned::All, *is_latest)
@@ -253,7 +262,18 @@ impl Heir {
         // No two points of a log may be alike, since this shard may have heirs in its turn.
         self.progress.work += 1;
         let entry = Entry { progress: self.progress.clone(), rows: &parcel.rows };
-        codec::encode(&(entry, Tail::Inheritance(self.inheritance.clone())))
+        let mut entry = codec::encode(&(entry, Tail::Inheritance(self.inheritance.clone())));
+        let bequeathed = mem::take(&mut self.pulls[at].tallies);
+        for group in topology.decision_groups().iter().map(|it| it.id) {
+            // Of two parents' tallies, the higher covers the other.
+            if let Some(&(_, tally)) = bequeathed.iter().find(|it| it.0 == group)
+                && self.tallies[group].is_none_or(|it| it.count < tally.count)
+            {
+                self.tallies[group] = Some(tally);
+                codec::encode_into(&Tail::Tally(group, tally), &mut entry);
+            }
+        }
+        entry
     }
 }
 

@@ -281,11 +281,12 @@ fn sells_though_a_store_names_terms_later_by(lie: u64) -> Result<()> {
     for _ in 0..1_000 {
         for (link, bytes) in std::mem::take(&mut script.cluster.held) {
             let mut answer = codec::decode(&bytes)?;
-            let Message::Protocol(Coordinator(SurveyedByLeader { memory, .. })) = &mut answer
+            let Message::Protocol(Coordinator(SurveyedByLeader { nonce, memory, .. })) =
+                &mut answer
             else {
                 bail!(LOST_TRACK)
             };
-            memory.group_term = Term(memory.group_term.0 + lie);
+            memory.group_term = Term(memory.group_term.max(nonce.term).0 + lie);
             script.cluster.release(link, codec::encode(&answer));
         }
         script.run_for(ms(10));

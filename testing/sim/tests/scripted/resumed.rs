@@ -237,6 +237,38 @@ fn nor_if_it_reached_one_whose_hypervisor_then_told_of_a_resumption() -> Result<
     Ok(())
 }
 
+/// The same on more hosts: another store has logged the tally, and is slow to answer the next leader.
+#[test]
+fn nor_if_a_store_that_has_its_tally_answers_within_a_second() -> Result<()> {
+    let (mut script, sale) = about_to_decide();
+    let appends = script.lose_held();
+    let others = [&[C0], &SEATS[..], &PAYMENTS, &ORDERS].concat();
+    script.cut(&[C1], &others);
+    script.cut(&[C2], &others[..4]);
+    let to_c1 = appends.into_iter().filter(|(link, _)| link.1 == C1);
+    to_c1.for_each(|(link, bytes)| script.cluster.release(link, bytes));
+    script.until(script.now() + ms(100), "it is told", |it| it.response(sale).is_some())?;
+    let answer = script.response(sale);
+    ensure!(matches!(answer, Some(Response::Decided(Outcome::Committed(_)))), "{LOST_TRACK}");
+    script.cut(&[C2], &[&[C1], &others[..]].concat());
+    script.cluster.has_lost_data = true;
+    script.cluster.thaw(about_to_decide().0.cluster.freeze(C1), Behind);
+    script.cluster.network.mend(&both_ways(&[C1], &others));
+    script.hold(|(_, to), sent| !SEATS.contains(&to) && (sent.is_roll_call() || sent.is_tally()));
+    let second = script.transaction(vec![ops::take("block", "1", "eve")]);
+    let second = script.send(C0, second, ms(5_000));
+    script.until(script.now() + ms(3_000), "another leads", |it| {
+        it.cluster.held.iter().any(|((from, _), _)| *from != C2)
+    })?;
+    script.run_for(ms(800));
+    script.release();
+    script.run_for(ms(5_000));
+    let answer = script.response(second);
+    ensure!(!matches!(answer, Some(Response::Decided(Outcome::Committed(_)))), "it is sold again");
+    ensure!(script.halt_of(GroupId(1)).is_some(), "nobody says why it waits");
+    Ok(())
+}
+
 /// `C2` leads, and goes back to before a sale that `C0` has, but does not know to be replicated. `C1` lacks it.
 /// Before it finds out, `C2` logs other entries in the same term, and so has the longest log.
 /// With `one_in_flight`, both followers have an earlier entry that neither knows to be replicated.

@@ -8,7 +8,7 @@ use ledgerline_protocol::Message::Shard;
 use ledgerline_protocol::tally::{Counted, Tally};
 use ledgerline_protocol::{Nonce, Response, ToShard, codec};
 use ledgerline_sim::cluster::{Cluster, resumption::WallClock::Behind};
-use ledgerline_sim::{Setup, Shape, clients::ops, ms};
+use ledgerline_sim::{Setup, Shape, Time, clients::ops, ms};
 
 use crate::{C0, C1, C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script};
 
@@ -160,9 +160,7 @@ fn no_outcome_rests_on_a_parent_that_is_about_to_be_retired() -> Result<()> {
 }
 
 /// The group serves throughout, but no tally reaches any shard except the parent.
-// Known issue: unnoticed-old-majority
 #[test]
-#[should_panic(expected = "it has committed")]
 fn a_parent_is_kept_while_no_other_shard_has_its_tally() {
     let mut script = Script::with(Setup::steady(Shape::default()).with_room_to_grow(9));
     let backup = script.back_up(GROUP);
@@ -172,6 +170,44 @@ fn a_parent_is_kept_while_no_other_shard_has_its_tally() {
     script.lose_held();
     script.swap(GROUP, backup, Cluster::cut_power);
     script.never_commits(sale).unwrap();
+}
+
+/// The heirs have had their last parcel, and the catalog has yet to hear of that.
+#[test]
+fn no_outcome_rests_on_a_parent_that_is_sealed() -> Result<()> {
+    let mut script = about_to_split()?;
+    script.hold(|_, sent| sent.contains("Report(Sealed"));
+    let is_copied = |it: &mut Script| !it.cluster.held.is_empty();
+    script.until(script.now() + ms(15_000), "an heir has the seal", is_copied)?;
+    script.run_for(ms(20));
+    script.hold(|(_, to), sent| {
+        sent.is_tally() && !SEATS.contains(&to) || sent.contains("Report(Sealed")
+    });
+    let id = script.new_id(0);
+    let told = script.call(C2, Ask::Resolve(id), ms(60));
+    ensure!(!matches!(told, Some(Response::Decided(_))), "only the parent has its tally");
+    script.release();
+    script.await_retirement()?;
+    script.finish()
+}
+
+/// For all that it knows, its predecessor has sealed the shard, and the catalog will count on that.
+#[test]
+fn nor_on_a_parent_whose_new_leader_has_yet_to_take_over() -> Result<()> {
+    let mut script = about_to_split()?;
+    script.hold(|_, sent| sent.contains("Want("));
+    script.until(script.now() + ms(15_000), "an heir asks", |it| !it.cluster.held.is_empty())?;
+    script.run_for(ms(500));
+    script.hold(|(_, to), sent| {
+        sent.is_tally() && !SEATS.contains(&to) || sent.contains("Want(") || sent.is_fence()
+    });
+    script.cluster.crash(SEATS[0]);
+    script.run_for(ms(1_000));
+    let id = script.new_id(0);
+    let told = script.call(C2, Ask::Resolve(id), ms(500));
+    ensure!(!matches!(told, Some(Response::Decided(_))), "only the parent has its tally");
+    script.release();
+    script.finish()
 }
 
 /// Putting its newer disks back is the remedy for its halt, and takes away whatever it has logged meanwhile.
@@ -426,6 +462,20 @@ fn go_back_unnoticed(script: &mut Script) -> Result<Ask> {
     Ok(sale)
 }
 
+/// The request is waiting when a leader is elected, and the shards' answers take most of a second.
+#[test]
+fn old_disks_that_show_no_reboot_answer_nobody_before_the_shards_have() -> Result<()> {
+    let mut script = Script::new();
+    let sale = go_back_unnoticed(&mut script)?;
+    script.hold(|_, sent| sent.is_roll_call());
+    script.until(script.now() + ms(3_000), "it asks", |it| !it.cluster.held.is_empty())?;
+    script.run_for(ms(700));
+    let lookup = script.call(C0, Ask::Lookup(sale.id().context(LOST_TRACK)?), ms(100));
+    ensure!(!matches!(lookup, Some(Response::Undecided)), "it denies the outcome");
+    script.release();
+    script.never_commits(sale)
+}
+
 /// The old disks serve out of the stores' reach, and count further. Their next leader's tallies overtake its roll call.
 #[test]
 fn a_shard_keeps_the_tally_of_a_forgotten_outcome_until_the_leader_has_checked_it() -> Result<()> {
@@ -445,4 +495,33 @@ fn a_shard_keeps_the_tally_of_a_forgotten_outcome_until_the_leader_has_checked_i
     script.lose_held();
     script.run_for(ms(1_000));
     script.never_commits(sale)
+}
+
+/// From the death of a decision leader to its successor's first outcome.
+fn failover(size: usize, dead_stores: usize) -> Result<Time> {
+    let shape = Shape { coordinators: size, replicas: size, ..Shape::default() };
+    let mut script = Script::with(Setup::steady(shape));
+    script.sell_seat("0")?;
+    let topology = script.setup.topology.clone();
+    let dead = topology.shards().iter().take(dead_stores).flat_map(|it| it.members);
+    dead.for_each(|node| script.cluster.crash(node));
+    script.run_for(ms(2_000));
+    let (leader, since) = (script.await_leader(GROUP)?, script.now());
+    let via = topology.group(GROUP).members.into_iter().find(|&it| it != leader);
+    script.cluster.crash(leader);
+    let ask = Ask::Resolve(script.new_id(0));
+    let told = script.call(via.context(LOST_TRACK)?, ask, ms(5_000));
+    ensure!(matches!(told, Some(Response::Decided(_))), "it was told {told:?}");
+    Ok(script.now() - since)
+}
+
+#[test]
+fn a_dead_store_slows_a_failover_only_in_a_group_of_odd_size_and_by_a_second() -> Result<()> {
+    let limits =
+        [(6, 0, 400), (6, 1, 400), (5, 0, 400), (5, 1, 1_400), (3, 1, 1_400), (3, 3, 2_400)];
+    for (size, dead_stores, limit) in limits {
+        let took = failover(size, dead_stores)?;
+        ensure!(took < ms(limit), "{size} members took {took:?} with {dead_stores} stores dead");
+    }
+    Ok(())
 }

@@ -38,6 +38,7 @@ retell! {
     gone_back::a_shards_leader_that_is_resumed_just_after_a_sale_does_not_sell_it_again,
     losses::a_deposed_shard_leader_does_not_end_a_roll_call,
     losses::a_roll_call_after_a_reboot_waits_for_every_shard,
+    losses::a_shard_without_a_leader_answers_a_roll_call_through_its_replicas,
     overload::nor_do_many_payers_who_are_refused_once_each,
     refounding::nor_does_one_that_ran_on_while_most_of_its_group_rebooted,
     reshaping::nor_do_they_while_that_stores_nodes_are_down,
