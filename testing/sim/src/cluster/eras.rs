@@ -10,6 +10,8 @@ use ledgerline_model::{Group, GroupId, NodeId, Term};
 #[derive(Default)]
 pub(super) struct Eras {
     latest: BTreeMap<GroupId, Term>,
+    /// The latest in which any replica has been seen to have a leader.
+    founded: BTreeMap<GroupId, Term>,
     /// The replicas that may have more than the founder of that era had. Each with what it had applied when it was
     /// first seen to follow a leader in it.
     at_risk: BTreeMap<(NodeId, GroupId), (Term, Option<u64>)>,
@@ -27,6 +29,10 @@ impl Eras {
     pub fn review(&mut self, node: NodeId, replica: &ReplicaStatus) {
         let (group, era) = (replica.group, replica.term.era());
         self.latest.insert(group, era.max(self.latest(group)));
+        if replica.leader.is_some() {
+            let founded = self.founded.entry(group).or_default();
+            *founded = era.max(*founded);
+        }
         let follows = replica.standing == Standing::Sound && replica.leader.is_some();
         if let Some((risky, applied)) = self.at_risk.get_mut(&(node, group))
             && follows
@@ -39,6 +45,11 @@ impl Eras {
 
     pub fn latest(&self, group: GroupId) -> Term {
         self.latest.get(&group).copied().unwrap_or_default()
+    }
+
+    /// Whether a founder has set out for the latest era, and nobody has led in it yet.
+    pub fn is_being_founded(&self, group: GroupId) -> bool {
+        self.founded.get(&group).copied().unwrap_or_default() < self.latest(group)
     }
 
     /// Returns whether it has that reason.

@@ -91,6 +91,7 @@ pub fn waits_with_two_disks_lost(
     let mut group = dice.pick(sim.setup.topology.groups());
     dice.shuffle(&mut group.members);
     let (mut taken, era) = (Vec::new(), sim.cluster.era(group.id));
+    let was_being_founded = sim.cluster.is_being_founded(group.id);
     for &node in &group.members[..group.members.quorums().majority()] {
         dice.pick(&[Cluster::crash, Cluster::cut_power])(&mut sim.cluster, node);
         let doubt = sim.cluster.doubt(node, group.id);
@@ -109,7 +110,9 @@ pub fn waits_with_two_disks_lost(
     clients.run_until(sim, end);
     (sim.cluster.hold, sim.cluster.held) = Default::default();
     let has_joined = |(node, ..): &(NodeId, _, _)| {
-        sim.cluster.replica(*node, group.id).is_some_and(|it| it.term.era() > era)
+        sim.cluster.replica(*node, group.id).is_some_and(|it| {
+            it.term.era() > era || was_being_founded && it.term.era() == era && it.leader.is_some()
+        })
     };
     if taken.iter().any(has_joined) {
         return Ok(());

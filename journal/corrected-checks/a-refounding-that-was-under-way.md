@@ -1,0 +1,11 @@
+# A refounding that was under way
+
+**This awaits review.**
+
+**What changed.** `waits_with_two_disks_lost` empties a majority of a group's disks, and demands that those replicas wait, unless the shard is refounded. It took only a later era for a refounding.
+Now it also accepts the era that was the latest when the disks were taken, if nobody had led in it by then, and an emptied replica now has a leader in it.
+
+**Why.** Seed 477988389282 of the story `cold` failed with `node 14 of orders-0 is Some(Sound)`. The survivor had set out to found an era 2.5 s before the disks were taken, and another replica had entered its term.
+It invited an emptied replica to that same era 1.6 s after they were taken. That is the refounding which the check allows. With the change, that run passed.
+
+**Is it as strict?** It is unchanged unless a refounding is unfinished at that moment. Then it cannot tell that founder from a leader that was wrongly elected in its era. The check of the history still finds any commit that this loses.
