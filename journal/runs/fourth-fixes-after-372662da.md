@@ -9,7 +9,7 @@ None has had an independent check or a full run of CI.
 
 | patch | for | what has run |
 |---|---|---|
-| [`lost-checkpoint-costs-the-replica`](../bugs/lost-checkpoint-costs-the-replica.md), [`resumed-leader-leaves-no-leader`](../bugs/resumed-leader-leaves-no-leader.patch) | Those bugs. | Together on `8d7ad85c`: the simulator's scripts and 200 seeds. |
+| [`lost-checkpoint-costs-the-replica`](../bugs/lost-checkpoint-costs-the-replica.md), [`resumed-leader-leaves-no-leader`](../bugs/resumed-leader-leaves-no-leader.md) | Those bugs. | Together on `8d7ad85c`: the simulator's scripts and 200 seeds. |
 
 ## The scripts
 

@@ -14,12 +14,19 @@ from itertools import product
 History = tuple[Hashable, str, str]
 
 
-def refuted_voters(size: int, *, author_counts: bool = False) -> Iterator[History]:
-    """A candidate counts a vote from the other life if half of the group has its own entry."""
-    for *followers, author in product("ab-", repeat=size):
+def refuted_voters(
+    size: int, *, author_counts: bool = False, any_word_counts: bool = False
+) -> Iterator[History]:
+    """A candidate counts a vote from the other life if half of the group has its own entry.
+
+    A follower has "a" or "b" on its disk, or neither. Or it is "c": it said that it had "a", crashed
+    before the sync, and then took "b". Only its answer to the candidate waits for the disk.
+    """
+    for *followers, author in product("abc-", repeat=size):
         holders = followers.count("a") + (author_counts and author == "a")
+        holders += followers.count("c") * any_word_counts
         if size - holders <= size // 2:
-            is_told = followers.count("b") + 1 > size // 2
+            is_told = followers.count("b") + followers.count("c") + 1 > size // 2
             yield "half", "wait" if is_told else "elect", "".join([*followers, author])
 
 
@@ -53,6 +60,7 @@ def judge(histories: Iterator[History]) -> str:
 HOLDS = [
     *((f"voters of {size}", refuted_voters(size), True) for size in (3, 5, 6, 8)),
     ("voters, with the author", refuted_voters(6, author_counts=True), False),
+    ("voters, by any word", refuted_voters(6, any_word_counts=True), False),
     ("marks in messages", marks(in_the_log=False), False),
     ("marks in the log", marks(in_the_log=True), False),
     ("clients that remember", added_store(clients_restart=False), True),

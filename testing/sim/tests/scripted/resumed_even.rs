@@ -3,12 +3,14 @@
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_history::Ask;
+use ledgerline_model::status::Standing;
 use ledgerline_model::{GroupId, NodeId, Outcome, ReadRequest, Topology, TxnId};
 use ledgerline_protocol::{RequestId, Response};
 use ledgerline_sim::clients::{Clients, Everyday, ops};
 use ledgerline_sim::cluster::network::both_ways;
 use ledgerline_sim::cluster::resumption::WallClock::Behind;
 use ledgerline_sim::{Dice, Setup, Shape, ms};
+use ledgerline_storage::Lane;
 
 use crate::{LOST_TRACK, Script};
 
@@ -162,13 +164,49 @@ fn a_group_forgets_no_outcome_though_its_followers_have_entries_of_two_lives() -
 }
 
 /// Only the first life's followers can see that the two differ, and they are too few to elect one of themselves.
-// Known issue: resumed-leader-leaves-no-leader
 #[test]
-#[should_panic(expected = "nobody leads")]
 fn and_elects_a_leader() {
     crate::untallied::begin();
     assert!(outlasts_two_lives(6, [4, 1], [2, 1]).unwrap(), "{LOST_TRACK}");
     assert!(outlasts_two_lives(6, [3, 2], [2, 1]).unwrap(), "nobody leads");
+}
+
+/// One follower tells two others of the first life's entries, loses them in a crash, and helps the second to a majority.
+#[test]
+fn but_not_on_the_word_of_a_follower_that_had_yet_to_sync() -> Result<()> {
+    crate::untallied::begin();
+    let (mut script, members) = settled(6);
+    let (leader, first, fickle, second) = (members[0], &members[1..3], members[3], &members[4..]);
+    script.cluster.has_lost_data = true;
+    script.expect_exposure(&members, GROUP);
+    script.cluster.stall(fickle, &[Lane::Log]);
+    live(&mut script, leader, &members[1..4], 2);
+    script.restart(first);
+    script.run_for(ms(20));
+    script.cut(first, &[fickle]);
+    script.cluster.crash(fickle);
+    script.cluster.stall(fickle, &[]);
+    script.cluster.start(fickle);
+
+    script.cluster.thaw(settled(6).0.cluster.freeze(leader), Behind);
+    script.cluster.network.heal();
+    script.cut(&members[1..3], &[&[leader], &members[3..]].concat());
+    script.run_for(ms(120));
+    let told = live(&mut script, leader, &members[3..], 1);
+    ensure!(!told.is_empty(), "{LOST_TRACK}");
+    script.cluster.expose(leader);
+    script.cluster.network.heal();
+    let all = Vec::from_iter(script.setup.topology.nodes());
+    script.cut(&[leader, fickle], &all);
+    script.run_for(ms(5_000));
+    let holders = second.iter().filter_map(|&node| script.cluster.replica(node, GROUP));
+    let intact = holders.filter(|it| it.standing == Standing::Sound && it.leader.is_none());
+    ensure!(intact.count() == 2, "the entry that was acknowledged has given way");
+    script.cluster.network.heal();
+    script.run_for(ms(5_000));
+    let again = script.call(second[0], Ask::Lookup(told[0]), ms(500));
+    ensure!(!matches!(again, Some(Response::Undecided)), "an outcome is forgotten");
+    Ok(())
 }
 
 #[test]
