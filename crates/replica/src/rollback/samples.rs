@@ -6,17 +6,20 @@
 //! Samples are kept at every scale: at each index, at every 16th, at every 256th, and so on.
 //!
 //! - A replica keeps the last of each scale, which are its *trail*. Every message has that.
-//! - It also keeps the first 64 of each scale after each member's mark, in case that member is away. A mark may
+//! - It also keeps the first 2,048 of each scale after each member's mark, in case that member is away. A mark may
 //!   come from the other history, through a third member. So the last that is known to be of this one counts too.
 //!
-//! So however far a member has gone beyond its mark, the others have a sample on its trail, in the last quarter of
-//! that way. If it has gone less than 64 entries, they have the last.
+//! So however far a member has gone beyond its mark, the others have a sample on its trail, in the last 128th of
+//! that way. If it has gone less than 2,048 entries, they have the last.
+
+use std::cmp::Reverse;
 
 use ledgerline_model::Membership;
 use serde::{Deserialize, Serialize};
 
 const SCALE: u64 = 16;
-const PER_SCALE: u64 = 64;
+/// Each scale that is full adds about 18 KB to a checkpoint's record, and only while a member is away.
+const PER_SCALE: u64 = 2_048;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Samples {
@@ -51,11 +54,16 @@ impl Samples {
         for (it, &(mark, is_own)) in highest.iter_mut().zip(marks) {
             *it = if is_own { mark.max(*it) } else { *it }.min(end);
         }
+        let mut ahead = Vec::from_iter(highest.iter().copied().chain(marks.iter().map(|it| it.0)));
+        ahead.sort_unstable_by_key(|&mark| Reverse(mark));
+        let mut nearest = None;
         self.sums.retain(|&(index, _)| {
+            while let Some(mark) = ahead.pop_if(|mark| *mark <= index) {
+                nearest = Some(mark);
+            }
             let step = SCALE.pow(index.trailing_zeros() / SCALE.ilog2());
-            let follows = |&mark: &u64| index >= mark && (index - mark) / step < PER_SCALE;
             end.saturating_sub(index) < step
-                || highest.iter().chain(marks.iter().map(|it| &it.0)).any(follows)
+                || nearest.is_some_and(|mark| index - mark < step.saturating_mul(PER_SCALE))
                 || self.disputed == Some(index)
         });
     }
@@ -133,6 +141,29 @@ mod tests {
                 assert_eq!(rest.parting_from(&history(2, fork, end, end)), None);
             }
         }
+    }
+
+    #[test]
+    fn and_one_in_the_last_128th_or_at_the_last_of_two_thousand_entries() {
+        const END: u64 = 70_000;
+        for mark in [1, 4_096, 5_001] {
+            let rest = history(2, 0, END, mark);
+            for way in (1..END - mark).step_by(7) {
+                let end = mark + way;
+                let last = trail(end).find(|&index| rest.at(index).is_some()).unwrap();
+                assert!(end - last <= if way < 2_048 { 0 } else { way / 128 }, "{mark} {way}");
+            }
+            assert!(ledgerline_protocol::codec::encoded_len(&rest) < 40 << 10);
+        }
+    }
+
+    /// The absent member's later mark has come through a laggard, and lies where the samples are sparse.
+    #[test]
+    fn samples_outlast_a_later_mark_of_the_other_history() {
+        let (absent, mut rest) =
+            (history(1, 1_000, 9_001, 9_001), history(2, 1_000, 20_000, 1_000));
+        rest.thin(20_000, &[(20_000, true), (9_001, false)]);
+        assert!(rest.parting_from(&absent.excerpt(9_001, 0)).is_some());
     }
 
     #[test]

@@ -165,15 +165,22 @@ fn a_third_that_never_heard_that_its_sale_was_replicated_is_kept_if_the_hypervis
     Ok(())
 }
 
-/// The others keep every 16th sample that far beyond its mark, and it stops short of the next.
-// Known issue: resumed-majority-overwrites-a-replica
+/// It stops short of a 16th entry, so the others need the checksum of every one.
 #[test]
-#[should_panic(expected = "the seat is sold twice")]
 fn a_third_is_kept_though_it_was_far_behind_at_the_snapshot_and_went_little_beyond_it() {
+    keep_a_third_that_was_behind_by(80, &[]);
+}
+
+#[test]
+fn so_is_one_that_was_further_behind_though_the_others_have_restarted() {
+    keep_a_third_that_was_behind_by(300, &SEATS[..2]);
+}
+
+fn keep_a_third_that_was_behind_by(sales: usize, restarted: &[NodeId]) {
     let [mut first, mut resumed] = [(); 2].map(|()| {
         let mut script = Script::forgetful(3_600);
         script.cluster.crash(THIRD);
-        script.sell_in_turn("eve", 80).unwrap();
+        script.sell_in_turn("eve", sales).unwrap();
         script.sell_until_a_16th_entry(SEATS[0], SHARD).unwrap();
         script
     });
@@ -184,6 +191,10 @@ fn a_third_is_kept_though_it_was_far_behind_at_the_snapshot_and_went_little_beyo
 
     resumed.cluster.cut_power(THIRD);
     resumed.sell_in_turn("bob", 20).unwrap();
+    if !restarted.is_empty() {
+        resumed.restart(restarted);
+        resumed.run_for(ms(2_000));
+    }
     resumed.meet_the_third(files);
     let sale = resumed.commit_unlogged(C0, vec![ops::take("block", "ann0", "bob")]);
     assert!(sale.is_err(), "the seat is sold twice");
