@@ -35,7 +35,7 @@ or swapped under it passed: it now reads each by its name. `vouch --name` for a 
 the new history lacks, it now sets all its files aside. Other entries that it drops go to a file that is kept with those, as a list of term, index and data. No command imports it.
 The test is `forks::a_replica_that_returns_after_an_accepted_loss_keeps_its_log`.
 
-**What is left.** If the source and every other keeper lose their disks during the copy, the deleted table would have been the last. Only room for two tables prevents that: a disk that holds less than both must pass through a state in which it has neither whole.
+**What is left,** unless [the replica can be moved](#moving-it-instead). If the source and every other keeper lose their disks during the copy, the deleted table would have been the last. Only room for two tables prevents that: a disk that holds less than both must pass through a state in which it has neither whole.
 To replace it a range of keys at a time would keep some version of every key, but of no one instant, and nothing could serve from that. Never to delete would leave the group on two tables until somebody adds a disk.
 
 **A failed attempt.** With `replaceable_bytes` always `None`, the test below passed, and six others in `replacing` and `room` failed: the replica never got a table again.
@@ -48,5 +48,22 @@ It cannot know then that the other disks will fail a moment later. So it either 
 
 An independent check ran its script once more, unchanged, after the fix, and it passed.
 
-**An independent review**, by argument alone, found that the argument stands for one disk. But it assumes that the copy must go to that disk. Left to try: where a spare has room, move the replica there, and delete the old table only once the new one is whole.
-That has not been built. It would not help a cluster without such a spare.
+## Moving it instead
+
+An independent review found that the argument stands for one disk, but assumes that the copy must go to that disk.
+
+**Fix,** from cluster version 18. A replica that is about to delete its table, or what it has set aside, first waits for up to ten seconds if the layout has another node for it. With each answer to the census it says that it is *cramped*, and how much room it needs.
+The catalog then asks the spares and coordinators for their room (`crates/coordinator/src/catalog/rooms.rs`), and the planner moves the member to one that has enough. That is an ordinary move, so the old files stay until the successor is whole.
+
+| option | verdict |
+|---|---|
+| Move to any spare | It is the planted bug `cramped-replica-goes-anywhere`. A spare that is too small never gets a table, where a repair in place would have ended by itself. |
+| Wait for as long as a spare exists | Argued. With the catalog out of reach, or the spare dead, the group would stay on two tables. |
+| Every node reports its room in every round | Argued. It doubles the census's messages for a rare case. |
+| Demand room for two tables on the spare | Argued. A spare with the same disk as the cramped replica would never do. |
+
+**Cost.** Where the layout has a node that cannot take it, the repair begins ten seconds later. The move has the risk of any other: a power cut of the whole group [in its first moments](power-cut-in-a-move-stops-sales.md) needs a vouch.
+
+**It still deletes** if no node has room, if another member of its group is not sound, or if every fitting host is already making a copy, and that lasts until its source has checked the offer. The expected failure has no spare.
+
+**Tests.** `testing/sim/tests/scripted/moved_for_room.rs`, and the planted bug `cramped-replica-stays`. They move a shard's replica. A coordinator's takes the same path, and has no test. None ran on real processes.

@@ -196,6 +196,20 @@ impl Coordinator {
         }
     }
 
+    pub fn handle_cramped(&mut self, from: NodeId, round: CensusRound, group: GroupId, bytes: u64) {
+        if let Some(census) = self.catalog.as_mut().and_then(Catalog::census)
+            && self.shared.topology.find_group(group).is_some_and(|it| it.members.contains(&from))
+        {
+            census.rooms.note_need(from, round, group, bytes);
+        }
+    }
+
+    pub fn handle_room(&mut self, from: NodeId, round: CensusRound, bytes: u64) {
+        if let Some(census) = self.catalog.as_mut().and_then(Catalog::census) {
+            census.rooms.note_room(from, round, bytes);
+        }
+    }
+
     pub fn handle_horizon(&mut self, from: NodeId, shard: GroupId, horizon: Timestamp) {
         self.catalog.iter_mut().for_each(|it| it.note_horizon(from, shard, horizon));
     }

@@ -4,13 +4,13 @@
 //! running then, so its directory stays *busy* until they have ended. Opening one waits for the disk, so the
 //! driver does that: see [`Node::take_chores`](crate::Node::take_chores).
 
-use std::{collections::BTreeMap, mem, sync::Arc};
+use std::{collections::BTreeMap, io, mem, sync::Arc};
 
 use ledgerline_model::{ByGroup, Group, GroupId, NodeId, Timestamp, Topology};
 use ledgerline_protocol::{Moment, Tuning};
-use ledgerline_replica::Replica;
+use ledgerline_replica::{Replica, room_for_a_newcomer};
 use ledgerline_storage::bequest::{self, Inheritance};
-use ledgerline_storage::{Disk, Fault, tenure};
+use ledgerline_storage::{Disk, Fault, Space, tenure};
 
 use crate::Visit;
 
@@ -50,6 +50,9 @@ impl Vacancy {
     }
 }
 
+/// Reads the space on the node's disk, even if no replica is there. It must not wait for the device.
+pub type Gauge = Box<dyn Fn() -> io::Result<Space> + Send>;
+
 pub struct Holdings {
     me: NodeId,
     pub rng: fastrand::Rng,
@@ -60,6 +63,7 @@ pub struct Holdings {
     /// The jobs that the driver has yet to finish. To open the directory counts as one.
     jobs: ByGroup<usize>,
     may_have_chores: bool,
+    pub gauge: Option<Gauge>,
 }
 
 impl Holdings {
@@ -72,7 +76,13 @@ impl Holdings {
             inheritances,
             jobs,
             may_have_chores: true,
+            gauge: None,
         }
+    }
+
+    /// For one more replica, as far as is known.
+    pub fn room_bytes(&self) -> u64 {
+        self.gauge.as_ref().and_then(|gauge| gauge().ok()).map_or(0, room_for_a_newcomer)
     }
 
     pub fn note_jobs(&mut self, group: GroupId, count: usize) {

@@ -115,6 +115,7 @@ impl Node {
         for replica in self.role.replicas() {
             replica.set_group(self.topology.group(replica.group()));
             replica.set_active_version(self.topology.layout().versions.active);
+            replica.look_for_another_home(&self.topology);
             replica.set_leaving(self.topology.is_leaving(self.me));
             if self.is_drained {
                 replica.drain();

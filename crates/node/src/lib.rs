@@ -36,7 +36,7 @@ use self::bequests::Bequests;
 pub use self::bequests::{Visit, Visited};
 use self::digests::{Asker, Digests};
 use self::holdings::Holdings;
-pub use self::holdings::{Chore, Vacancy};
+pub use self::holdings::{Chore, Gauge, Vacancy};
 pub use self::hypervisor::{GenerationId, Hypervisor, HypervisorWatch};
 use self::layout_news::LayoutNews;
 pub use self::layout_news::NewTopology;
@@ -171,6 +171,12 @@ impl Node {
     /// What its status says of its build.
     pub fn with_newest_version(self, newest_version: ClusterVersion) -> Self {
         Self { newest_version, ..self }
+    }
+
+    /// Without one it claims no room, and gets no replica that is moved for lack of that.
+    pub fn with_gauge(mut self, gauge: Gauge) -> Self {
+        self.holdings.gauge = Some(gauge);
+        self
     }
 
     /// Begins a turn.

@@ -89,6 +89,12 @@ impl Node {
                         self.outbox.push((from, Census(horizon)));
                     }
                 }
+                for replica in role.replicas() {
+                    if let Some(bytes) = replica.cramped_bytes() {
+                        let cramped = AboutCensus::Cramped(round, replica.group(), bytes);
+                        self.outbox.push((from, Census(cramped)));
+                    }
+                }
                 let replicas = role.report();
                 let report = NodeReport { layout: self.topology.version(), replicas };
                 self.outbox.push((from, Census(AboutCensus::Answer(round, report))));
@@ -98,6 +104,16 @@ impl Node {
             }
             (Census(AboutCensus::Horizon(shard, horizon)), Role::Coordinator(it)) => {
                 it.handle_horizon(from, shard, horizon);
+            }
+            (Census(AboutCensus::AskRoom(round)), _) if self.topology.is_coordinator(from) => {
+                let room = AboutCensus::Room(round, self.holdings.room_bytes());
+                self.outbox.push((from, Census(room)));
+            }
+            (Census(AboutCensus::Cramped(round, group, bytes)), Role::Coordinator(it)) => {
+                it.handle_cramped(from, round, group, bytes);
+            }
+            (Census(AboutCensus::Room(round, bytes)), Role::Coordinator(it)) => {
+                it.handle_room(from, round, bytes);
             }
             // A spare only answers operators. From here on, a sender without a shard is trusted.
             (message, _)

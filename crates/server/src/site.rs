@@ -86,7 +86,7 @@ impl Site {
             Node::open_with(topology, me, tuning, seed, clock, hypervisor.clone(), open_all)?;
         // Logs are slow to read where many nodes share a disk, and those with longer ones are still at it.
         data.warm(os::monotonic() - clock.now)?;
-        Ok(node.with_newest_version(self.version_file.newest))
+        Ok(node.with_gauge(data.gauge()).with_newest_version(self.version_file.newest))
     }
 
     pub fn keep_tickets(&self, tickets: &Tickets) {

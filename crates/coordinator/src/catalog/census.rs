@@ -12,6 +12,8 @@ use ledgerline_protocol::{
     ReplicaReport,
 };
 
+use super::rooms::Rooms;
+
 const ROUND: Duration = Duration::from_millis(100);
 const ROUNDS_APART: u64 = 10;
 /// A report outlasts the loss of one answer.
@@ -30,6 +32,7 @@ pub struct Census {
     leaving_rounds: ByNode<u32>,
     /// What the last round said was pinned. All nodes hear of a change at once.
     pin: Option<Timestamp>,
+    pub rooms: Rooms,
 }
 
 #[derive(Default)]
@@ -57,6 +60,7 @@ impl Census {
             sightings: ByGroup::default(),
             leaving_rounds: ByNode::default(),
             pin: None,
+            rooms: Rooms::new(round),
         }
     }
 
@@ -72,6 +76,7 @@ impl Census {
             return false;
         }
         self.round.number += 1;
+        self.rooms.begin_round(self.round);
         for node in topology.nodes() {
             let rounds = &mut self.leaving_rounds[node];
             *rounds = if topology.is_leaving(node) { rounds.saturating_add(1) } else { 0 };
@@ -98,6 +103,10 @@ impl Census {
                 || self.report(node).is_some_and(|it| it.replicas.iter().any(is_troubled))
         });
         out.extend(asked.map(|node| (node, Message::Census(AboutCensus::Ask(self.round, pin)))));
+        if self.rooms.has_needs() && self.round.number % ROUNDS_APART == ROUNDS_APART / 2 {
+            let homes = topology.spares().chain(topology.coordinators().iter().copied());
+            out.extend(homes.map(|node| (node, Message::Census(AboutCensus::AskRoom(self.round)))));
+        }
         true
     }
 
@@ -203,6 +212,7 @@ impl Census {
             self.report(holder).is_none()
                 || self.absence(group, member) > ROUND * ROUNDS_APART as u32
                 || topology.is_leaving(holder)
+                || self.rooms.is_cramped(group.id, holder)
                 || group.tenure(member).since > Timestamp::default()
                     && (group.store().is_none()
                         || Zones::has_strayed(topology, group, member)

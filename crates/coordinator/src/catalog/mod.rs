@@ -19,6 +19,7 @@ mod registry;
 mod reshaping;
 pub mod restored;
 pub mod roll_call;
+mod rooms;
 pub mod successions;
 mod withheld;
 mod wrong_clocks;

@@ -141,6 +141,11 @@ impl<'a> Homes<'a> {
         self.hosts.get(self.topology.host_of(to)).is_none_or(|it| it.copies < COPIES_PER_HOST)
     }
 
+    /// Whether any replica on that node's host is new.
+    pub fn is_copying(&self, to: NodeId) -> bool {
+        self.hosts.get(self.topology.host_of(to)).is_some_and(|it| it.copies > 0)
+    }
+
     /// Each such move lowers the sum of the loads' squares, so they come to an end.
     pub fn is_fairer(&self, group: &Group, member: usize, to: NodeId) -> bool {
         self.load[to] + load_of(group, member) < self.load[group.members[member]]

@@ -8,6 +8,9 @@
 //!   table counts too. So when two need room, the one with the worse files goes first, and the other waits.
 //! - Since then, its source has *checked* all that it offers, by reading each file by its name, and from the device.
 //!
+//! The others may still lose their disks during the copy. So where the layout has another node for it, it first gives the
+//! catalog's planner a while to *move* it there. A former holder keeps its files until its successor is whole.
+//!
 //! Nor does it delete anything for a copy that would not fit even then. While it waits it goes on logging,
 //! and *declines* each offer, so that its source is free to merge.
 
@@ -22,6 +25,8 @@ use crate::space::disk_space::DiskSpace;
 /// A replica that waits asks for a new offer this often. It declines none until it has waited so long,
 /// because the others' answers may be on their way, and the room that it has just freed may not show at once.
 const PATIENCE_TICKS: u64 = 80;
+/// Ten seconds, which is enough for a new leader of the catalog too. Its group has a table less meanwhile.
+const MOVE_TICKS: u64 = 400;
 
 #[derive(Default)]
 pub struct Replacing {
@@ -31,6 +36,11 @@ pub struct Replacing {
     is_announced: bool,
     /// By member.
     has_table: [bool; Membership::MOST],
+    /// By the layout, which does not say whether that node is up or has room.
+    pub has_another_home: bool,
+    /// How long it has waited to be moved, for the present copy.
+    ticks_unmoved: u64,
+    reconsidered_at: u64,
 }
 
 /// A copy that does not fit as things are, and what could be deleted for it.
@@ -54,6 +64,7 @@ enum Plan {
     #[default]
     Fetch,
     AwaitKeepers,
+    AwaitMove,
     AwaitCheck {
         source: Member,
         request: CheckRequest,
@@ -77,7 +88,16 @@ impl Replacing {
 
     /// Whether an offer would only be declined.
     pub fn is_waiting(&self) -> bool {
-        matches!(self.plan, Plan::AwaitKeepers | Plan::AwaitRoom)
+        matches!(self.plan, Plan::AwaitKeepers | Plan::AwaitMove | Plan::AwaitRoom)
+    }
+
+    /// A large table takes long to check, and a move is still the better way.
+    pub fn wants_to_move(&self) -> bool {
+        self.has_another_home && matches!(self.plan, Plan::AwaitMove | Plan::AwaitCheck { .. })
+    }
+
+    pub fn note_no_copy(&mut self) {
+        self.ticks_unmoved = 0;
     }
 
     pub fn is_offer_due(&self, tick: u64, within_ticks: u32) -> bool {
@@ -105,6 +125,8 @@ impl Replacing {
         tick: u64,
         rng: &mut fastrand::Rng,
     ) -> bool {
+        let ticks = tick - mem::replace(&mut self.reconsidered_at, tick);
+        self.ticks_unmoved += if self.plan == Plan::AwaitMove { ticks } else { 0 };
         let plan = self.plan_for(shortage, room, rng);
         let has_changed = plan != self.plan;
         if has_changed {
@@ -140,6 +162,10 @@ impl Replacing {
                 group,
                 "a copy does not fit beside the old files, which stay until a majority of the others have a table"
             ),
+            Plan::AwaitMove => tracing::warn!(
+                group,
+                "a copy does not fit beside the old files, which stay for some seconds in case another node has room"
+            ),
             Plan::AwaitRoom => {
                 tracing::error!(group, "a copy of the table does not fit on this disk")
             }
@@ -166,6 +192,7 @@ impl Replacing {
             _ if shortage.lacks_keepers && fits_as_it_is => Plan::Fetch,
             _ if shortage.lacks_keepers => Plan::AwaitKeepers,
             same @ Plan::AwaitCheck { source: asked, .. } if asked == source => same,
+            _ if self.has_another_home && self.ticks_unmoved < MOVE_TICKS => Plan::AwaitMove,
             _ => Plan::AwaitCheck { source, request: CheckRequest { nonce: rng.u64(..), index } },
         }
     }
@@ -199,6 +226,22 @@ mod tests {
         assert_eq!(plan(shortage(251, true)), Plan::AwaitKeepers);
         assert_eq!(plan(shortage(250, true)), Plan::Fetch, "it may take half of the reserve");
         assert_eq!(plan(None), Plan::Fetch);
+    }
+
+    #[test]
+    fn it_waits_to_be_moved_once_for_each_copy_however_often_its_offer_lapses() {
+        let mut replacing = Replacing { has_another_home: true, ..Replacing::default() };
+        let (room, rng) = (room(300), &mut fastrand::Rng::with_seed(0));
+        for start in [0, 10 * MOVE_TICKS] {
+            let gave_up = (0..2 * MOVE_TICKS).find(|tick| {
+                let shortage = shortage(600, false).filter(|_| tick % 10 > 0);
+                replacing.reconsider(shortage, &room, start + tick, rng);
+                assert_eq!(replacing.wants_to_move(), shortage.is_some());
+                replacing.awaited_check().is_some()
+            });
+            assert!(gave_up > Some(MOVE_TICKS));
+            replacing.note_no_copy();
+        }
     }
 
     #[test]

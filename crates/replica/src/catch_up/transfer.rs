@@ -264,6 +264,10 @@ impl Download {
         Some((Checkpoint { manifest, runs }, self.discard_copies_except(&[])))
     }
 
+    pub fn offered_bytes(&self) -> Option<u64> {
+        Some(self.offer.as_ref()?.runs.iter().map(|run| run.bytes).sum())
+    }
+
     /// How much of the offer has yet to arrive, and its index.
     pub fn missing_bytes(&self, table: &Table) -> Option<(u64, u64)> {
         let Self { offer, copy, copied, .. } = self;

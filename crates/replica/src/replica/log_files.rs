@@ -150,7 +150,7 @@ impl Replica {
     }
 
     /// What the files may take: the usual amount, and more for entries that cannot be cut.
-    fn log_bytes_for(&self, entry_bytes: u64) -> u64 {
+    pub(super) fn log_bytes_for(&self, entry_bytes: u64) -> u64 {
         self.tuning.checkpoint_log_bytes + 3 * self.tuning.segment_bytes + 2 * entry_bytes
     }
 }

@@ -154,6 +154,7 @@ impl Replica {
             disk,
         };
         replica.free_once_sealed(&found.superseded);
+        replica.look_for_another_home(topology);
         replica.measure_room();
         replica.note_tenures((&replica.group).into());
         if found.past.provenance == Provenance::Behind {

@@ -1,5 +1,7 @@
 //! Makes room for a copy, and checks what is offered to a peer that must. See [`crate::catch_up::replacing`].
 
+use ledgerline_model::Topology;
+use ledgerline_model::layout::{ClusterVersion, Homes, Zones};
 use ledgerline_protocol::probe;
 use ledgerline_storage::Fault;
 
@@ -12,8 +14,26 @@ use crate::job::Finished;
 use crate::message::Message;
 
 impl Replica {
+    /// To be called for each layout. A newcomer's old files are from an earlier tenure, and not worth another move.
+    pub fn look_for_another_home(&mut self, topology: &Topology) {
+        let homes = || Homes::new(topology, |_| true);
+        self.replacing.has_another_home = topology.layout().versions.active
+            >= ClusterVersion::CRAMPED_REPLICAS
+            && !self.group.tenure(self.me.0).is_new
+            && !homes().best_first(&self.group, self.me.0, Zones::NoWorse).is_empty();
+    }
+
+    /// The room that a successor would need, if this replica is about to delete its files for a copy.
+    pub fn cramped_bytes(&self) -> Option<u64> {
+        let offered = self.download.offered_bytes().filter(|_| self.replacing.wants_to_move())?;
+        Some(offered + self.log_bytes_for(0))
+    }
+
     /// To be called for each new offer, and each time that the free space has been read.
     pub(super) fn make_room_for_copy(&mut self) {
+        if self.is_whole() {
+            self.replacing.note_no_copy();
+        }
         if self.replacing.reconsider(self.shortage(), &self.room, self.ticks, &mut self.rng) {
             self.continue_download();
         }

@@ -60,6 +60,11 @@ pub struct DiskSpace {
     table_bytes: u64,
 }
 
+/// What a new replica could copy to such a disk, and not [lack room](DiskSpace::lacks_room_for_copy).
+pub fn room_for_a_newcomer(space: Space) -> u64 {
+    space.free_bytes.saturating_sub(2 * DiskSpace { space, ..DiskSpace::default() }.reserve_bytes())
+}
+
 impl DiskSpace {
     /// Returns whether the free space should be read now.
     pub fn tick(&mut self) -> bool {

@@ -208,6 +208,11 @@ impl DataDir {
         warm::warm(self.cold.clone(), delay)
     }
 
+    pub fn gauge(&self) -> ledgerline_node::Gauge {
+        let path = self.path.clone();
+        Box::new(move || file_system::space(&path))
+    }
+
     pub fn disk(&self, group: GroupId) -> Arc<dyn Disk> {
         locked(&self.replicas)[&group].clone()
     }

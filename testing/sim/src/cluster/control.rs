@@ -44,6 +44,8 @@ impl Cluster {
         let mount = |group: &Group| host.drive.mount(group.id, watch.clone());
         match Node::open(topology, node, tuning, seed, clock, watch.clone(), mount) {
             Ok(opened) => {
+                let drive = host.drive.clone();
+                let opened = opened.with_gauge(Box::new(move || Ok(drive.state().space())));
                 host.process =
                     Some(Process::new(opened, watch, id, Inbox::new(self.pace.slowdown)));
                 self.turn(node);

@@ -20,9 +20,11 @@ impl Script {
         Self::with(with_small_files().setup.clone().with_spares(6, 0))
     }
 
+    /// Nor does the catalog hear that the follower would rather be moved.
     fn withhold_copies(&mut self) {
         self.hold(|(from, _), it| {
-            from == FOLLOWER && it.is_between_replicas() && it.contains("Fetch")
+            from == FOLLOWER
+                && (it.is_between_replicas() && it.contains("Fetch") || it.contains("Cramped("))
         });
     }
 
@@ -45,6 +47,8 @@ impl Script {
             script.storage(FOLLOWER).is_ok_and(|it| it.is_hollow)
         })?;
         resize(&mut script, 80);
+        // It waits so long to be moved.
+        script.run_for(ms(10_000));
         script.until(script.now() + ms(10_000), "it has no table", |script| {
             script.storage(FOLLOWER).is_ok_and(|it| it.table_disk_bytes == 0)
         })?;

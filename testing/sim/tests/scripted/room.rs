@@ -15,7 +15,10 @@ pub const DISK_BYTES: u64 = 4 << 20;
 
 /// The limits are about as small beside the disk as the usual ones are beside a disk of 4 GiB.
 pub fn with_small_files() -> Script {
-    let setup = Setup::steady(Shape::default());
+    small_files_in(Setup::steady(Shape::default()))
+}
+
+pub fn small_files_in(setup: Setup) -> Script {
     let tuning = Tuning {
         segment_bytes: 8 * PAGE_BYTES as u64,
         checkpoint_log_bytes: 32 << 10,

@@ -26,6 +26,8 @@ const HANDOVER_WAIT: Duration = Duration::from_secs(10);
 enum Reason {
     Silent,
     Leaving,
+    /// It must delete its table to copy another, and waits only some seconds.
+    Cramped,
     /// An earlier move has left its zone with more than the group can spare.
     Zone,
     /// It may have, for all that the cluster knows of its zones.
@@ -94,8 +96,11 @@ pub fn with_members_moved(view: View) -> Option<Layout> {
         let will_do = |&to: &NodeId| {
             homes.can_copy(to)
                 && safe_host.is_none_or(|it| it == topology.host_of(to))
-                && (reason <= Reason::Leaving || is_first_return || census.uptime(to) >= long)
+                && (reason <= Reason::Cramped || is_first_return || census.uptime(to) >= long)
                 && (reason != Reason::Balance || homes.is_fairer(group, member, to))
+                // A copy that is under way on that host may be about to take the same room.
+                && (reason != Reason::Cramped
+                    || census.rooms.would_fit(group.id, from, to) && !homes.is_copying(to))
         };
         let Some(to) = homes.best_first(group, member, zones).into_iter().find(will_do) else {
             continue;
@@ -177,6 +182,8 @@ fn reason(view: View, group: &Group, member: usize) -> Option<Reason> {
         Reason::Silent
     } else if is_leaving {
         Reason::Leaving
+    } else if census.rooms.is_cramped(group.id, holder) {
+        Reason::Cramped
     } else if has_moved && Zones::has_strayed(topology, group, member) {
         Reason::Strayed
     } else if has_moved && !Zones::Sparable.allow(topology, group, member, holder) {
