@@ -17,6 +17,7 @@
 | A disk that was 75 to 90% full fetched nothing. | It fetches what no majority has filed. |
 | A member that was behind, and had yet to apply the hold, refused entries that it was about to have. | It stays silent. |
 | A disk that was 128 MiB behind with the trail's files gave entries up, after they had been counted. | At 96 MiB the replica waits, as it does for a late checkpoint. |
+| A member gave up its table to make room for a copy, and restarted. It removed every file of its trail, since none was before its checkpoint. | It keeps those before its log. |
 | Two members of three were still fetching, and refused an archiver while the third was away for a moment. It began a new chain. | They answer "not yet", for up to ten minutes without progress. |
 
 The rule is in `crates/replica/src/lending/custody.rs`. It needs no new message or field: a member in debt only says less of itself. So it takes effect as each node is upgraded.
@@ -53,4 +54,4 @@ Sales come first, so a debt is forgiven for lack of room or of any source. [The 
 ## Tests
 
 `testing/models/custody.py` holds for three members in 53,387 states and for four in 463,798, and breaks five near misses. It has no full disks.
-The simulator has `custody.rs`, which catches five planted mistakes. The fourth to seventh paths have only unit tests. No real process was tried.
+The simulator has `custody.rs`, which catches five planted mistakes. The fourth to eighth paths have only unit tests. No real process was tried.

@@ -74,7 +74,7 @@ impl Span {
 }
 
 impl Files {
-    /// Also returns those that the disk has up to its checkpoint at this index, oldest first.
+    /// Also returns those that the disk has up to this index, oldest first.
     pub fn open(disk: Arc<dyn Disk>, index: u64) -> io::Result<(Self, Vec<Span>)> {
         let names = disk.list()?;
         for draft in names.iter().filter(|it| it.starts_with(&format!("{TRAIL}{DRAFT}"))) {

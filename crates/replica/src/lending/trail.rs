@@ -93,13 +93,16 @@ enum File {
 pub(crate) struct Saved(Vec<(Span, bool)>);
 
 impl Trail {
+    /// At the replica's checkpoint. Its log goes on from `base_index`.
     pub(crate) fn open(
         disk: Arc<dyn Disk>,
         kind: GroupKind,
         Position { term, index }: Position,
+        base_index: u64,
         tuning: &Tuning,
     ) -> io::Result<Self> {
-        let (on_disk, files) = Files::open(disk, index)?;
+        // One that has given up its table for a copy has no checkpoint, but the others still count on its files.
+        let (on_disk, files) = Files::open(disk, if index == 0 { base_index } else { index })?;
         Ok(Self {
             on_disk: on_disk.into(),
             file_bytes: CHUNKS_PER_FILE * tuning.chunk_bytes,
@@ -146,8 +149,12 @@ impl Trail {
     }
 
     pub fn keep(&mut self, wanted: Wanted) {
-        self.wanted = wanted;
         let end_index = self.open.after.index + self.open.entries.len() as u64;
+        // An owner without a table knows of no holds.
+        if end_index == 0 {
+            return;
+        }
+        self.wanted = wanted;
         self.released_index = self.released_index.max(wanted.after_index.min(end_index));
     }
 

@@ -88,6 +88,8 @@ impl Replica {
             && (found.marks.generation_of(me) == 0 || may_be_a_guest);
         let detector =
             Detector::new(me, size, is_shard, found.marks, found.history, found.is_in_use);
+        let base_index = found.entries.base().index;
+        let trail = Trail::open(disk.clone(), group.kind, applied, base_index, &tuning)?;
         let mut replica = Self {
             persistence: Persistence::new(
                 found.log.synced_frame(),
@@ -135,7 +137,7 @@ impl Replica {
             scrub: found.scrub,
             unix_ms: 0,
             set_aside: found.set_aside,
-            lender: Lender::new(Trail::open(disk.clone(), group.kind, applied, &tuning)?, &tuning),
+            lender: Lender::new(trail, &tuning),
             backfill: Default::default(),
             reads_trail_for: Default::default(),
             active_version: topology.layout().versions.active,

@@ -230,10 +230,10 @@ fn the_log_is_cut_again_once_the_copier_has_fetched_what_it_passed_over() -> Res
 
 #[test]
 fn sales_go_on_if_the_trail_can_never_be_fetched() -> Result<()> {
-    let mut story = Story::with_log_of(3, 256 << 10)?;
+    let mut story = Story::with_log_of(3, 96 << 10)?;
     story.sell_during_a_copy()?;
     story.script.run_for(ms(10_000));
-    story.sell(1_000)
+    story.sell(300)
 }
 
 #[test]

@@ -8,7 +8,7 @@ use crate::rollback::content::Author;
 
 fn open(disk: &Arc<MemoryDisk>, index: u64) -> Trail {
     let checkpoint = Position { term: 1, index };
-    Trail::open(disk.clone(), GroupKind::Decision, checkpoint, &Tuning::default()).unwrap()
+    Trail::open(disk.clone(), GroupKind::Decision, checkpoint, index, &Tuning::default()).unwrap()
 }
 
 /// Of a replica that has applied those of the entries 1 to 9, in one term. Only the third names the buyer.
@@ -125,7 +125,7 @@ fn the_catalog_keeps_all_of_its_last_day_and_some_of_what_is_older() {
     let (disk, mut room) = (Arc::new(MemoryDisk::default()), DiskSpace::default());
     room.note_space(Space { total_bytes: 1 << 40, free_bytes: 1 << 40 });
     let mut own =
-        Trail::open(disk, GroupKind::Catalog, Position::default(), &Tuning::default()).unwrap();
+        Trail::open(disk, GroupKind::Catalog, Position::default(), 0, &Tuning::default()).unwrap();
     own.note_date(DAY_MS);
     let place = |index| Place { index, mark: Timestamp(0) };
     for index in 0..3 {
@@ -178,4 +178,14 @@ fn a_slow_disk_holds_the_replica_back_before_any_entry_is_given_up() {
         own.trim(&room(1_000));
     }
     assert_eq!((writes.len(), own.is_overfull(), own.closed[0].span.after.index), (1, true, 0));
+}
+
+#[test]
+fn files_outlast_a_restart_of_a_replica_that_has_given_up_its_table() {
+    let (disk, _) = trail(1..=9, "ann");
+    let (kind, tuning) = (GroupKind::Decision, Tuning::default());
+    let mut own = Trail::open(disk, kind, Position::default(), 20, &tuning).unwrap();
+    own.keep(Wanted { after_index: u64::MAX, ..Wanted::default() });
+    own.trim(&room(1_000));
+    assert!(own.read_piece(Wish { index: 9, offset: 0 }, 1).is_some());
 }
