@@ -19,8 +19,8 @@ def refuted_voters(
 ) -> Iterator[History]:
     """A candidate counts a vote from the other life if half of the group has its own entry.
 
-    A follower has "a" or "b" on its disk, or neither. Or it is "c": it said that it had "a", crashed
-    before the sync, and then took "b". Only its answer to the candidate waits for the disk.
+    A follower has "a" or "b" on its disk, or neither. Or it is "c": it said that it had "a",
+    crashed before the sync, and then took "b". Only its answer to the candidate waits for the disk.
     """
     for *followers, author in product("abc-", repeat=size):
         holders = followers.count("a") + (author_counts and author == "a")
