@@ -19,7 +19,7 @@ Pledges alone [let a shard hide a cancellation](bugs/lying-store-fires-a-cancell
 
 **A revoked token's timers still fire.** Tokens are replaced as a routine, and dropping their timers would leave every open cart with its seats and its money for good.
 A timer is half of a commit that was allowed when it was made, and revocation undoes no commit. The price: a thief can leave a timer behind, which has to be found in the feed and cancelled.
-A timer now [fails once its whole application has lost the right](bugs/revoked-tokens-timers-fire.md).
+A timer now [fails once its whole application has lost the right](bugs/revoked-tokens-timers-fire.md), or [its token is declared stolen](bugs/stolen-tokens-timers-fire.md).
 
 **Never early.** A coordinator fires only once a majority of clocks have *said* a date past the deadline. Running their readings on by its own
 monotonic clock would be more punctual, but that clock can leap. Clocks are exchanged four times a second, which is most of a timer's usual lateness.

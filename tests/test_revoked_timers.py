@@ -1,12 +1,13 @@
-"""A timer fires only while some token of its application would allow its operations."""
+"""A timer fires only while its application may still do that, and its own token is not stolen."""
 
+import os
+import pty
 import subprocess
 import time
 
 import pytest
 
-from harness import BINARY, PATIENCE, eventually, orders, seats
-from known_issues import StillBroken, known_issue
+from harness import BINARY, PATIENCE, dev, eventually, orders, seats
 from ledgerline import Client, new_id
 
 WRITES = ("write:seats", "write:orders")
@@ -14,7 +15,7 @@ WRITES = ("write:seats", "write:orders")
 DELAY_S = 5
 
 
-def outlasts_its_token(cluster, successors_rights, id_age_s=0, app="shop"):
+def outlasts_its_token(cluster, successors_rights, id_age_s=0, app="shop", revoke=None):
     def token(*words):
         return subprocess.check_output([BINARY, "token", *words], env=cluster.env, text=True)
 
@@ -33,7 +34,10 @@ def outlasts_its_token(cluster, successors_rights, id_age_s=0, app="shop"):
         id = new_id()
         time.sleep(id_age_s)
         shop.commit(seats.set_timer("eve", "t", orders.put("eve", "1", {}), seconds=DELAY_S), id=id)
-        token("revoke", listed.split()[0])
+        if revoke:
+            revoke(listed.split()[0])
+        else:
+            token("revoke", listed.split()[0])
         if root.read(orders.get("eve", "1")):
             pytest.skip("on this busy machine the timer was due before the revocation had ended")
         eventually("the timer's end", has_ended)
@@ -58,7 +62,63 @@ def test_a_token_that_is_named_root_does_not_pass_for_the_root_token(secure_clus
     assert not outlasts_its_token(secure_cluster, WRITES[:1], app="root")
 
 
-@known_issue("stolen-tokens-timers-fire")
+def run(cluster, *words, **options):
+    command = [BINARY, *words]
+    return subprocess.run(command, env=cluster.env, capture_output=True, text=True, **options)
+
+
 def test_a_stolen_tokens_timer_fails_though_its_application_has_another_token(secure_cluster):
-    if outlasts_its_token(secure_cluster, WRITES):
-        raise StillBroken("the revoked token's timer wrote an order")
+    def revoke(id):
+        run(secure_cluster, "token", "revoke", "--stolen", id, check=True)
+
+    assert not outlasts_its_token(secure_cluster, WRITES, revoke=revoke)
+
+
+def test_a_plain_revocation_says_how_to_stop_the_timers_afterwards(secure_cluster):
+    def revoke(id):
+        for wrong, complaint in [(id, "revoke it first"), (id[1:], "16 hexadecimal digits")]:
+            refusal = run(secure_cluster, "token", "stop-timers", wrong)
+            assert refusal.returncode and complaint in refusal.stderr
+        advice = run(secure_cluster, "token", "revoke", id, check=True).stderr
+        run(secure_cluster, *advice.split("`")[1].split()[1:], check=True)
+
+    assert not outlasts_its_token(secure_cluster, WRITES, revoke=revoke)
+
+
+@pytest.mark.parametrize(("typed", "fires"), [(b"\ny\n", False), (b"n\n", True)])
+def test_an_operator_at_a_terminal_must_say_whether_it_was_stolen(secure_cluster, typed, fires):
+    def revoke(id):
+        keyboard, terminal = pty.openpty()
+        os.write(keyboard, typed)
+        command, env = [BINARY, "token", "revoke", id], secure_cluster.env
+        subprocess.run(command, env=env, stdin=terminal, stdout=terminal, timeout=PATIENCE)
+        assert b"Was it stolen?" in os.read(keyboard, 4096)
+        os.close(terminal)
+        os.close(keyboard)
+
+    assert outlasts_its_token(secure_cluster, WRITES, revoke=revoke) == fires
+
+
+def test_a_restore_to_before_the_theft_was_known_stops_only_the_thiefs_timer(tmp_path):
+    def connect(cluster, secret=None):
+        keys = cluster.directory / "keys"
+        secret = (secret or (keys / "root.token").read_text()).strip()
+        return Client(cluster.urls, token=secret, ca_file=keys / "ca.crt", timeout=PATIENCE)
+
+    place, ids = str(tmp_path / "archive"), {}
+    with dev(tmp_path / "old", "--secure", "--archive", place) as old:
+        for flag in ("stolen", "replaced", "kept"):
+            created = run(old, "token", "create", "--app", "shop", *WRITES, check=True)
+            ids[flag] = created.stderr.split()[-1].rstrip(":")
+            with connect(old, created.stdout) as shop:
+                order = orders.put(flag, "1", {})
+                last = shop.commit(seats.set_timer(flag, "t", order, seconds=2 * DELAY_S))
+        for flag in ("stolen", "replaced"):
+            run(old, "token", "revoke", f"--{flag}", ids[flag], check=True)
+        run(old, "backup", "--to", place, check=True)
+    restoring = ["--restore-from", place, "--at", last.timestamp]
+    with dev(tmp_path / "new", "--secure", *restoring) as new, connect(new) as root:
+        eventually("the cart's lapse", lambda: root.read(orders.get("replaced", "1")))
+        eventually("the last lapse", lambda: root.read(orders.get("kept", "1")))
+        eventually("its failure", lambda: root.read(seats.timer("stolen", "t")).failure)
+        assert not root.read(orders.get("stolen", "1"))

@@ -380,6 +380,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [statement-omits-entries-from-before-the-upgrade](statement-omits-entries-from-before-the-upgrade.md): A statement left out the entries from before an upgrade
 - [status-forgets-the-former-holder](status-forgets-the-former-holder.md): `status` advised a loss where starting a node would have done
 - [step-ahead-makes-new-carts-late](step-ahead-makes-new-carts-late.md): A step ahead made new carts late
+- [stolen-tokens-timers-fire](stolen-tokens-timers-fire.md): A stolen token's timers fired while its application had another token
 - [store-node-poses-as-coordinator](store-node-poses-as-coordinator.md): A store node's certificate was good for a coordinator's URL
 - [store-scan-is-never-stale](store-scan-is-never-stale.md): A page of a whole store was never stale
 - [stray-task-commits-part-of-a-body](stray-task-commits-part-of-a-body.md): A body that left a task running committed only some of its writes

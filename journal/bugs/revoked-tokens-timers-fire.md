@@ -18,8 +18,7 @@ The first try went by the application that a transfer has always named, which wa
 | Name the application among the timer's operations | It would change the digest of a transaction that is resent across the upgrade. |
 | A new reason for the failure | Released clients know only the twelve. |
 
-**Limit.** Timers belong to an application, as ids do. To replace a stolen token by one with the same name and rights takes the very commands of a routine replacement, after which carts must lapse. So no rule can stop only the thief's.
-[The steps after a theft](../../docs/security.md#permissions) therefore use a new name. A timer that was set before version 16 names nobody, and fires.
+**Limit.** To replace a stolen token by one with the same name and rights took the very commands of a routine replacement, after which carts must lapse. [A theft can now be declared](stolen-tokens-timers-fire.md). A timer that was set before version 16 names nobody, and fires.
 
 **Cost.** Up to ten bytes and one step for each timer that such a token sets. A cart that falls due while its application has no token keeps its seats until it is cancelled.
 

@@ -1,10 +1,12 @@
 //! `ledgerline token`: who may do what.
 
-use std::io::{self, Write};
+use std::io::{self, IsTerminal, Write};
 
 use anyhow::{Context, Result};
+use ledgerline_client::Client;
 use ledgerline_local::{note, say};
 use ledgerline_model::access::{Grant, Permission, TokenEntry};
+use ledgerline_model::layout::ClusterVersion;
 
 use crate::cluster::ClusterArg;
 
@@ -34,11 +36,24 @@ enum Action {
         #[command(flatten)]
         cluster: ClusterArg,
     },
-    /// End a token, also on connections that are open
+    /// End a token, also on connections that are open. Its timers still fire, unless it is --stolen
     Revoke {
         #[command(flatten)]
         cluster: ClusterArg,
         /// As `create` and `list` show it
+        id: String,
+        /// Also stop every timer that it has set, honest ones too
+        #[arg(long)]
+        stolen: bool,
+        /// A routine change, after which its carts must still lapse. With neither flag, a terminal is asked
+        #[arg(long, conflicts_with = "stolen")]
+        replaced: bool,
+    },
+    /// Stop every timer that a token has set, if it turns out after its revocation to have been stolen
+    StopTimers {
+        #[command(flatten)]
+        cluster: ClusterArg,
+        /// As `revoke` was given it. Revoked tokens are not remembered, so a mistake goes unnoticed
         id: String,
     },
 }
@@ -62,11 +77,49 @@ pub fn run(args: Args) -> Result<()> {
                     writeln!(io::stdout(), "{id}  {app:width$}  {}", permissions.join(" "))?;
                 }
             }
-            Action::Revoke { cluster, id } => {
-                cluster.client()?.revoke_token(&id).await?;
+            Action::Revoke { cluster, id, stolen, replaced } => {
+                let client = cluster.client()?;
+                // No question may hold up the revocation itself.
+                client.revoke_token(&id).await?;
                 say!("Revoked {id}.");
+                if stolen || !replaced && is_said_to_be_stolen()? {
+                    stop_timers(&client, &id).await?;
+                } else if !replaced {
+                    note!("Its timers still fire. If it was stolen, run {}.", stopping(&id));
+                }
             }
+            Action::StopTimers { cluster, id } => stop_timers(&cluster.client()?, &id).await?,
         }
         Ok(())
     })
+}
+
+/// Asks until it is answered, if there is somebody to ask.
+fn is_said_to_be_stolen() -> Result<bool> {
+    if !io::stdin().is_terminal() || !io::stdout().is_terminal() {
+        return Ok(false);
+    }
+    loop {
+        say!("Was it stolen? Then its timers must be stopped, or they can still move money. [y/n]");
+        let Some(answer) = io::stdin().lines().next().transpose()? else { return Ok(false) };
+        match answer.trim().to_lowercase().as_str() {
+            "y" | "yes" => return Ok(true),
+            "n" | "no" => return Ok(false),
+            _ => {}
+        }
+    }
+}
+
+async fn stop_timers(client: &Client, id: &str) -> Result<()> {
+    let failure = || format!("its timers can still fire, until {} succeeds", stopping(id));
+    client.stop_timers_of(id).await.with_context(failure)?;
+    say!("Each timer that {id} has set will fail when it is due.");
+    if client.topology().file().first_version < ClusterVersion::TIMERS_TOKENS {
+        note!("Those from before the upgrade to cluster version 18 name no token, and still fire.");
+    }
+    Ok(())
+}
+
+fn stopping(id: &str) -> String {
+    format!("`ledgerline token stop-timers {id}`")
 }

@@ -82,11 +82,21 @@ impl Client {
         self.ask_a_coordinator("/v1/tokens").await
     }
 
+    /// Its timers still fire. If it was stolen, go on to [`stop_timers_of`](Self::stop_timers_of).
     pub async fn revoke_token(&self, id: &str) -> Result<(), Error> {
+        self.delete_at_token(id, "").await
+    }
+
+    /// Has every timer that this revoked token has set fail when it is due.
+    pub async fn stop_timers_of(&self, id: &str) -> Result<(), Error> {
+        self.delete_at_token(id, "/timers").await
+    }
+
+    async fn delete_at_token(&self, id: &str, rest: &str) -> Result<(), Error> {
         if id.is_empty() || !id.bytes().all(|byte| byte.is_ascii_hexdigit()) {
             return Err(Rejection::from(Invalid::new("id", "is not a token's id")).into());
         }
-        let path = format!("/v1/tokens/{id}");
+        let path = format!("/v1/tokens/{id}{rest}");
         self.change_tokens(Method::DELETE, &path, String::new()).await.map(|IgnoredAny| ())
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Each try is an ordinary transaction under a new id, and is safe to lose or repeat: the shard offers a timer
 //! until it is gone, and only one transaction can redeem its pledges. All that is decided here is whether the
-//! deadline has passed, and whether its application may still do what it holds.
+//! deadline has passed, and whether whoever set it may still do what it holds.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::{mem, time::Duration};
@@ -198,8 +198,8 @@ impl Firing {
                 },
             )
         })?;
-        if let Some(app) = setter
-            && !shared.tokens.still_allow(app, &tried.timer.ops, shared.clock.now)?
+        if let Some(setter) = setter
+            && !shared.tokens.still_allow(setter, &tried.timer.ops, shared.clock.now)?
         {
             self.failed.push_back((tried, Failure { reason: Reason::Cancelled, op: None }));
             return None;

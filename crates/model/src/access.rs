@@ -13,6 +13,41 @@ pub const ROOT_APP: &str = "root";
 pub const UNVERIFIED: &str = "the token cannot be checked while the catalog is out of reach";
 /// In the registry, a token's hash follows this, and the value is its [`Grant`] in JSON.
 pub const REGISTRY_PREFIX: &str = "token/";
+/// In the registry, the id of a revoked token whose timers must not fire follows this.
+pub const STOLEN_PREFIX: &str = "stolen/";
+
+/// The start of a token's hash, by which operators know it. It is no secret.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TokenId(pub u64);
+
+impl TokenId {
+    pub const DIGITS: usize = 16;
+
+    pub fn of_hash(hash: &str) -> Option<Self> {
+        hash.get(..Self::DIGITS)?.parse().ok()
+    }
+
+    /// The token that this entry of the registry calls stolen, if it is such an entry.
+    pub fn stolen_in(name: &str) -> Option<Self> {
+        name.strip_prefix(STOLEN_PREFIX)?.parse().ok()
+    }
+}
+
+impl fmt::Display for TokenId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for TokenId {
+    type Err = Invalid;
+
+    fn from_str(text: &str) -> Result<Self, Invalid> {
+        let id = u64::from_str_radix(text, 16).ok().map(Self);
+        id.filter(|it| it.to_string() == text)
+            .ok_or_else(|| Invalid::new("id", "must be 16 hexadecimal digits, in lower case"))
+    }
+}
 
 /// The space of transaction ids that belongs to the application of this name.
 pub fn app_id(name: &str) -> AppId {

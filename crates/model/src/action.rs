@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 
-use crate::access::Right;
+use crate::access::{Right, TokenId};
 use crate::content::{Content, Field};
 use crate::form::Checked;
 use crate::seal::{Event, Failure, Seal};
@@ -64,6 +64,8 @@ pub enum TimerChange {
     SetBy(Seal, AppId),
     /// Likewise, and after that, for the `after_ms` that a lengthened timer was sent with.
     Asked(Seal, u64),
+    /// In place of [`SetBy`](Self::SetBy), from cluster version 18. It puts the token there too.
+    SetByToken(Seal, AppId, TokenId),
 }
 
 impl Action {

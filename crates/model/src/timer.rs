@@ -10,12 +10,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::access::Right;
+use crate::access::{Right, TokenId};
 pub use crate::action::{TimerChange as Change, TimerOp as Op};
 use crate::content::Content;
 use crate::form::{self, Checked};
 pub use crate::seal::{Event, Failure, Seal};
-use crate::{Action, Date, Invalid, Limits, Operation, Question, Risk, Text, limits};
+use crate::{Action, AppId, Date, Invalid, Limits, Operation, Question, Risk, Text, limits};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Get {
@@ -30,7 +30,28 @@ pub struct State {
     pub failure: Option<Failure>,
 }
 
+/// Who set a timer, if that was a token that can be revoked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Setter {
+    pub app: AppId,
+    /// `None` in a timer from before cluster version 18.
+    pub token: Option<TokenId>,
+}
+
 impl Change {
+    pub fn set_by(seal: Seal, Setter { app, token }: Setter) -> Self {
+        token.map_or(Self::SetBy(seal, app), |token| Self::SetByToken(seal, app, token))
+    }
+
+    /// The reverse of [`set_by`](Self::set_by).
+    pub fn setter(&self) -> Option<(Seal, Setter)> {
+        match *self {
+            Self::SetBy(seal, app) => Some((seal, Setter { app, token: None })),
+            Self::SetByToken(seal, app, id) => Some((seal, Setter { app, token: Some(id) })),
+            _ => None,
+        }
+    }
+
     pub fn set(after_ms: u64, ops: Vec<crate::Op>) -> Self {
         Self::Set { after_ms, ops, seal: Seal::default() }
     }
@@ -64,6 +85,7 @@ impl Operation for Op {
             | Change::Release(_)
             | Change::Lengthened(_)
             | Change::SetBy(..)
+            | Change::SetByToken(..)
             | Change::Asked(..)
             | Change::Register(..) => form::name(limits, "partition", &self.partition),
         }
@@ -96,6 +118,10 @@ impl Operation for Op {
             Change::SetBy(seal, app) => {
                 content.add("timer.set_by").bytes(&seal.0).add(&(app.0 as i64))
             }
+            Change::SetByToken(seal, app, token) => {
+                let numbers = [app.0, token.0].map(|it| it as i64);
+                content.add("timer.set_by_token").bytes(&seal.0).add(&numbers[0]).add(&numbers[1])
+            }
             Change::Register(name, event) => match event {
                 Event::Set(seal) => content.add("timer.is_set").bytes(&seal.0),
                 Event::Cancelled | Event::Cleared => content.add("timer.is_cancelled"),
@@ -118,6 +144,7 @@ impl Operation for Op {
             | Change::Release(_)
             | Change::Lengthened(_)
             | Change::SetBy(..)
+            | Change::SetByToken(..)
             | Change::Asked(..)
             | Change::Register(..) => Risk::None,
         }

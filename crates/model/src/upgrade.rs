@@ -80,6 +80,8 @@ impl ClusterVersion {
     pub const ASKED_DELAYS: Self = Self(17);
     /// A decision log says which leader gave each outcome, and a vouch has a shard replace a tally that is beyond belief.
     pub const TALLY_AUTHORS: Self = Self(18);
+    /// A timer [names](crate::timer::Change::SetByToken) the token that set it.
+    pub const TIMERS_TOKENS: Self = Self(18);
     /// An archive's segment says in which second it was read.
     pub const DATED_SEGMENTS: Self = Self(18);
     /// A shard that is split or merged passes its tallies on to its heirs.

@@ -53,7 +53,7 @@ impl From<Op> for pb::Op {
     fn from(Op { store, action }: Op) -> Self {
         use timer::Change::{
             Asked, Cancel, Fail, Fire, Forget, Lengthened, Pledge, Redeem, Register, Release, Set,
-            SetBy,
+            SetBy, SetByToken,
         };
         let action = match action {
             Action::Kv(op) => op::Action::Kv(op.into()),
@@ -65,7 +65,7 @@ impl From<Op> for pb::Op {
                 }
                 Cancel | Fire(_) => op::Action::TimerCancel(pb::Get { partition, key }),
                 Fail(..) | Forget(_) | Pledge(_) | Redeem(_) | Release(_) | Register(..)
-                | Lengthened(_) | SetBy(..) | Asked(..) => {
+                | Lengthened(_) | SetBy(..) | SetByToken(..) | Asked(..) => {
                     return Self { store, action: None };
                 }
             },

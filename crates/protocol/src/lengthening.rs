@@ -27,9 +27,8 @@ impl CommitPlan {
 
 fn lengthen(steps: &mut Vec<(GroupId, Step)>, topology: &Topology, id: TxnId, by_ms: u64) {
     let (mut new_seals, mut notes) = (BTreeMap::new(), Vec::new());
-    let setters = BTreeMap::from_iter(steps.iter_mut().filter_map(|(_, step)| {
-        if let Change::SetBy(seal, app) = *change_in(step)? { Some((seal, app)) } else { None }
-    }));
+    let setters =
+        BTreeMap::from_iter(steps.iter_mut().filter_map(|(_, step)| change_in(step)?.setter()));
     let is_noted =
         by_ms > UNNOTED_MS && topology.layout().versions.active >= ClusterVersion::ASKED_DELAYS;
     let last_op = steps.iter().map(|it| it.1.op).max().unwrap_or(0);
@@ -57,7 +56,10 @@ fn lengthen(steps: &mut Vec<(GroupId, Step)>, topology: &Topology, id: TxnId, by
     }
     for (_, step) in &mut *steps {
         if let Some(
-            Change::Pledge(seal) | Change::SetBy(seal, _) | Change::Register(_, Event::Set(seal)),
+            Change::Pledge(seal)
+            | Change::SetBy(seal, _)
+            | Change::SetByToken(seal, ..)
+            | Change::Register(_, Event::Set(seal)),
         ) = change_in(step)
         {
             *seal = new_seals[&seal.0];
@@ -87,6 +89,7 @@ fn change_in(step: &mut Step) -> Option<&mut Change> {
 mod tests {
     use ledgerline_model::cluster::{ClusterFile, StoreEntry};
     use ledgerline_model::{AppId, Op, StoreKind, Timestamp, Transaction, kv, ledger};
+    use ledgerline_model::{access::TokenId, timer::Setter};
 
     use super::*;
     use crate::changes::LoggedCommit;
@@ -98,7 +101,7 @@ mod tests {
         let ops = vec![Op { store: "s".into(), action: Action::Signed(AppId(7), transfer) }];
         let set_by = (TxnId::from_parts(1_000, 1), 0);
         let timer = codec::encode(&Timer { set_by, partition: "p", key: "k", after_ms: 1, ops });
-        for setter in [None, Some(AppId(8))] {
+        for setter in [None, by(8, None)] {
             let stored = Timer::with_setter(timer.clone(), setter);
             assert_eq!(Timer::decode(&stored, &one_store(StoreKind::Ledger)).unwrap().1, setter);
         }
@@ -108,13 +111,19 @@ mod tests {
     fn a_stored_timer_gives_back_its_setter_and_the_delay_that_was_asked_for() {
         let (set_by, ops) = ((TxnId::from_parts(1_000, 1), 0), Vec::<Op>::new());
         let timer = codec::encode(&Timer { set_by, partition: "p", key: "k", after_ms: 900, ops });
-        for setter in [None, Some(AppId(0)), Some(AppId(u64::MAX))] {
+        for setter in [0, 1, u64::MAX].into_iter().flat_map(|app| {
+            [None, by(app, None), by(app, Some(0)), by(app, Some(1)), by(app, Some(u64::MAX))]
+        }) {
             for asked_ms in [None, Some(0), Some(300)] {
                 let stored = Timer::with_asked(Timer::with_setter(timer.clone(), setter), asked_ms);
                 let (_, found, delay) = Timer::decode(&stored, &one_store(StoreKind::Kv)).unwrap();
                 assert_eq!((found, delay.as_millis() as u64), (setter, asked_ms.unwrap_or(900)));
             }
         }
+    }
+
+    fn by(app: u64, token: Option<u64>) -> Option<Setter> {
+        Some(Setter { app: AppId(app), token: token.map(TokenId) })
     }
 
     fn one_store(kind: StoreKind) -> Topology {

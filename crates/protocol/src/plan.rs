@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use ledgerline_model::timer::Setter;
 use ledgerline_model::{
     Action, AppId, GroupId, Invalid, Operation, Query, Read, ReadRequest, Risk, Timestamp,
     Topology, Transaction, partition_hash,
@@ -101,11 +102,12 @@ impl CommitPlan {
         Self::with_setter(topology, app, None, txn)
     }
 
-    /// Its timers will fire only while the tokens of `setter` allow them. An administrator has none.
+    /// Its timers will fire only while the tokens of the `setter`'s application allow them, and its own is not
+    /// called stolen. An administrator has none.
     pub fn with_setter(
         topology: &Topology,
         app: AppId,
-        setter: Option<AppId>,
+        setter: Option<Setter>,
         txn: &Transaction,
     ) -> Result<Self, Invalid> {
         let snapshot = txn.basis.as_ref().map(|basis| basis.snapshot);

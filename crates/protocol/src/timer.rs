@@ -5,16 +5,21 @@
 use std::{borrow::Cow, collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
+use ledgerline_model::access::TokenId;
 use ledgerline_model::form::{Checked, length};
 use ledgerline_model::layout::ClusterVersion;
-use ledgerline_model::timer::{self, Change, Failure, Seal};
+use ledgerline_model::timer::{self, Change, Failure, Seal, Setter};
 use ledgerline_model::{Action, AppId, Date, GroupId, Op, Text, Topology, TxnId, doc, kv, ledger};
 use serde::{Deserialize, Serialize};
 
 use crate::{TxnKey, check, codec, registrar};
 
 /// A timer is held to the limit as it was sent. A longer `after_ms`, its setter and the delay that was asked for may then take so much more.
-const ADDED_BYTES: usize = 9 + 10 + 7;
+const ADDED_BYTES: usize = 9 + 21 + 7;
+
+/// After a stored timer's application, these say what the next number is.
+const ASKED: u64 = 0;
+const TOKEN: u64 = 1;
 
 /// From a shard's leader to a coordinator, who believes none of it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,21 +58,24 @@ impl<T, Ops> Timer<T, Ops> {
 }
 
 impl Timer {
-    /// What a shard stores of an encoded timer, given any [`Change::SetBy`].
-    pub fn with_setter(mut encoded: Vec<u8>, setter: Option<AppId>) -> Vec<u8> {
-        setter.iter().for_each(|app| codec::encode_into(app, &mut encoded));
+    /// What a shard stores of an encoded timer, given any [`Change::setter`].
+    pub fn with_setter(mut encoded: Vec<u8>, setter: Option<Setter>) -> Vec<u8> {
+        if let Some(Setter { app, token }) = setter {
+            codec::encode_into(&app, &mut encoded);
+            token.iter().for_each(|id| codec::encode_into(&(TOKEN, id), &mut encoded));
+        }
         encoded
     }
 
     /// The same for any [`Change::Asked`]. It is two numbers, so as not to pass for a setter.
     pub fn with_asked(mut encoded: Vec<u8>, asked_ms: Option<u64>) -> Vec<u8> {
-        asked_ms.iter().for_each(|ms| codec::encode_into(&(0u64, ms), &mut encoded));
+        asked_ms.iter().for_each(|ms| codec::encode_into(&(ASKED, ms), &mut encoded));
         encoded
     }
 
-    /// With the application that set it, if it names one, and the most that it can have been asked to wait.
+    /// With who set it, if it says, and the most that it can have been asked to wait.
     /// `None` unless a client could have set it.
-    pub fn decode(bytes: &[u8], topology: &Topology) -> Option<(Self, Option<AppId>, Duration)> {
+    pub fn decode(bytes: &[u8], topology: &Topology) -> Option<(Self, Option<Setter>, Duration)> {
         let limits = topology.limits();
         length("ops", bytes.len(), limits.value_bytes + ADDED_BYTES).ok()?;
         let (Timer::<Text, Vec<_>> { set_by, partition, key, after_ms, ops }, rest) =
@@ -83,12 +91,15 @@ impl Timer {
         }));
         let is_sound =
             ops.len() < limits.ops && ops.iter().all(|op| check::op(topology, op).is_ok());
-        let added: Result<Vec<u64>, _> = codec::decode_each(rest).take(4).collect();
+        let added: Result<Vec<u64>, _> = codec::decode_each(rest).take(6).collect();
+        let by = |app, id: Option<u64>| Some(Setter { app: AppId(app), token: id.map(TokenId) });
         let (setter, asked_ms) = match added.ok()?[..] {
             [] => (None, after_ms),
-            [app] => (Some(AppId(app)), after_ms),
-            [0, asked_ms] => (None, asked_ms),
-            [app, 0, asked_ms] => (Some(AppId(app)), asked_ms),
+            [app] => (by(app, None), after_ms),
+            [ASKED, asked_ms] => (None, asked_ms),
+            [app, ASKED, asked_ms] => (by(app, None), asked_ms),
+            [app, TOKEN, id] => (by(app, Some(id)), after_ms),
+            [app, TOKEN, id, ASKED, asked_ms] => (by(app, Some(id)), asked_ms),
             _ => return None,
         };
         let delay = Duration::from_millis(asked_ms);
@@ -132,7 +143,7 @@ impl Timer {
 pub(crate) fn seal_all(
     topology: &Topology,
     txn: TxnKey,
-    setter: Option<AppId>,
+    setter: Option<Setter>,
     ops: &mut Cow<[Op]>,
 ) -> Checked {
     let later: usize = ops.iter().map(|op| op.action.later().len()).sum();
@@ -140,8 +151,11 @@ pub(crate) fn seal_all(
         return Ok(());
     }
     check::count("ops", ops.len() + later, 0, topology.limits().ops)?;
-    let setter =
-        setter.filter(|_| topology.layout().versions.active >= ClusterVersion::TIMERS_SETTERS);
+    let version = topology.layout().versions.active;
+    let setter = setter.filter(|_| version >= ClusterVersion::TIMERS_SETTERS).map(|it| Setter {
+        token: it.token.filter(|_| version >= ClusterVersion::TIMERS_TOKENS),
+        ..it
+    });
     let mut pledges = Vec::new();
     for (index, op) in ops.to_mut().iter_mut().enumerate() {
         seal(topology, txn, setter, index as u16, op, &mut pledges)
@@ -154,7 +168,7 @@ pub(crate) fn seal_all(
 fn seal(
     topology: &Topology,
     txn: TxnKey,
-    setter: Option<AppId>,
+    setter: Option<Setter>,
     index: u16,
     op: &mut Op,
     pledges: &mut Vec<Op>,
@@ -179,11 +193,11 @@ fn seal(
     length("ops", encoded.len(), topology.limits().value_bytes)?;
     *seal = Seal::of(&op.store, &Timer::with_setter(encoded, setter));
     pledges.extend(at_each_partition(ops, Change::Pledge(*seal)));
-    pledges.extend(setter.map(|app| {
+    pledges.extend(setter.map(|setter| {
         let note = timer::Op {
             partition: partition.clone(),
             key: key.clone(),
-            change: Change::SetBy(*seal, app),
+            change: Change::set_by(*seal, setter),
         };
         Op { store: op.store.clone(), action: Action::Timer(note) }
     }));

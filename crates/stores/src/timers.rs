@@ -121,7 +121,10 @@ fn prepare(op: &timer::Op, set_by: (TxnId, u16), draft: &mut Draft) -> Result<()
         Change::Redeem(seal) => require(remove(&pledge(seal), draft)?),
         Change::Release(seal) => remove(&pledge(seal), draft).map(drop),
         Change::Lengthened(_) => Ok(()),
-        Change::SetBy(seal, app) => extend(op, seal, draft, |it| Timer::with_setter(it, Some(app))),
+        Change::SetBy(seal, _) | Change::SetByToken(seal, ..) => {
+            let setter = op.change.setter().map(|(_, it)| it);
+            extend(op, seal, draft, |it| Timer::with_setter(it, setter))
+        }
         Change::Asked(seal, ms) => extend(op, seal, draft, |it| Timer::with_asked(it, Some(ms))),
         Change::Register(name, event) => register(partition, name, event, draft),
     }

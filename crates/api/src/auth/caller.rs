@@ -4,6 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use ledgerline_model::access::{Permission, Right};
+use ledgerline_model::timer::Setter;
 use ledgerline_model::{
     AppId, Date, Invalid, Op, Operation, Read, ReadRequest, Rejection, Timestamp, Topology,
     Transaction, TxnId, limits,
@@ -26,8 +27,8 @@ pub struct Caller {
     pub hash: Option<Arc<str>>,
     /// Of that entry in the registry, by which a decision group's leader checks it again.
     pub credential: Option<Credential>,
-    /// Whose that entry is, whichever application the request is for.
-    pub tokens_app: Option<AppId>,
+    /// Which token that is and whose, whichever application the request is for.
+    pub setter: Option<Setter>,
     pub lease: Lease,
     /// An administrator has said whose ids the request means.
     pub names_its_app: bool,
@@ -56,7 +57,7 @@ pub enum Need {
 impl Caller {
     pub fn commit(&self, topology: &Topology, txn: &Transaction) -> Result<Request, Denial> {
         self.may(Need::Data)?;
-        let plan = match CommitPlan::with_setter(topology, self.app, self.tokens_app, txn) {
+        let plan = match CommitPlan::with_setter(topology, self.app, self.setter, txn) {
             Ok(plan) => plan,
             Err(invalid) => return Ok(MissingStore::in_commit(topology, txn, invalid)?),
         };

@@ -8,7 +8,8 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use axum::http::{HeaderMap, header::AUTHORIZATION};
-use ledgerline_model::access::{Grant, Permission, REGISTRY_PREFIX, ROOT_APP, app_id};
+use ledgerline_model::access::{Grant, Permission, REGISTRY_PREFIX, ROOT_APP, TokenId, app_id};
+use ledgerline_model::timer::Setter;
 use ledgerline_model::{AppId, Invalid, NodeId, Rejection, Text, Topology};
 use ledgerline_protocol::{
     Credential, EntryTag, Registry, Request, Response, removals,
@@ -161,7 +162,7 @@ impl Keyring {
                     let credential = Some(Credential { tag, removals: removals(&registry) });
                     let caller = Caller {
                         app,
-                        tokens_app: Some(app),
+                        setter: Some(Setter { app, token: TokenId::of_hash(hash) }),
                         permissions,
                         credential,
                         lease,

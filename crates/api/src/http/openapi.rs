@@ -47,6 +47,7 @@ use crate::problem;
         tokens::create,
         tokens::list,
         tokens::revoke,
+        tokens::stop_timers,
         operate::healthz,
         operate::readyz,
         metrics::metrics,

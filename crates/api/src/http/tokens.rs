@@ -1,7 +1,8 @@
 //! Creating, listing and revoking tokens. The registry holds only their hashes.
 
 use axum::{Extension, Json};
-use ledgerline_model::access::{Grant, REGISTRY_PREFIX, TokenEntry};
+use ledgerline_model::access::{Grant, REGISTRY_PREFIX, STOLEN_PREFIX, TokenEntry, TokenId};
+use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::{Invalid, Rejection, Topology, limits};
 use ledgerline_protocol::timing::TOKEN_SETTLING;
 use ledgerline_protocol::{Registry, Request, Response, Unavailable, removals};
@@ -17,11 +18,12 @@ use crate::auth::caller::Caller;
 use crate::auth::keyring::{APP_PREFIX, former_apps, grants};
 use crate::problem::Problem;
 
-/// A token's id is the start of its hash.
-const ID_DIGITS: usize = 16;
+const ID_DIGITS: usize = TokenId::DIGITS;
 const APP_BYTES: usize = 64;
 /// Names are never removed from the registry, so they must leave most of it to the tokens.
 const FORMER_APPS: usize = 256;
+/// Nor are stolen tokens' ids.
+const STOLEN_TOKENS: usize = 512;
 /// A creation begins again if any token is revoked meanwhile.
 const TRIES: usize = 8;
 
@@ -61,9 +63,7 @@ pub async fn create(
     for _ in 0..TRIES {
         // The catalog refuses the new token if any has been revoked since `seen`. So its maker is
         // in force at that very instant, however old this node's copy is.
-        if caller.hash.as_ref().is_some_and(|own| !grants(&seen).any(|(hash, _)| hash == &**own)) {
-            return Err(Rejection::Unauthenticated.into());
-        }
+        check_in_force(&caller, &seen)?;
         let token = Token::generate();
         let hash = token.hash();
         check_size(&grant, &hash)?;
@@ -74,11 +74,7 @@ pub async fn create(
             // Of two copies of one request, the first may have been in time.
             if grants(&seen).all(|(other, _)| other != hash) {
                 if removals(&seen) == before {
-                    let most = limits::REGISTRY_ENTRIES;
-                    let problem = format!(
-                        "has its {most} tokens and former applications: revoke some tokens"
-                    );
-                    return Err(Invalid::new("cluster", problem).into());
+                    return Err(full().into());
                 }
                 continue;
             }
@@ -104,6 +100,9 @@ pub async fn list(api: Api) -> Result<Json<Vec<TokenEntry>>, Problem> {
 ///
 /// Every coordinator that can reach the catalog then refuses it, also on open streams. One that
 /// cannot stops letting it at data within ten seconds.
+///
+/// **The timers that it has set still fire**, while another token of its application allows them. If it
+/// was stolen, go on to `DELETE /v1/tokens/{id}/timers`.
 #[utoipa::path(delete, path = "/v1/tokens/{id}", params(("id" = String, Path)),
     responses((status = 200, description = "Done.", body = Done)),
 )]
@@ -120,6 +119,68 @@ pub async fn revoke(
     let done = done(register(&api, &caller, hash, None, &registry).await)?;
     sleep(TOKEN_SETTLING).await;
     Ok(done)
+}
+
+/// Stop a stolen token's timers
+///
+/// Each timer that this revoked token has set fails as `cancelled` when it is due. That cannot be undone.
+/// Revoked tokens are not remembered, so any id is taken that is not in force.
+#[utoipa::path(delete, path = "/v1/tokens/{id}/timers", params(("id" = String, Path)),
+    responses((status = 200, description = "Done.", body = Done)),
+)]
+pub async fn stop_timers(
+    api: Api,
+    Extension(caller): Extension<Caller>,
+    Segment(id): Segment,
+) -> Result<Json<Done>, Problem> {
+    let (id, topology): (TokenId, _) = (id.parse()?, api.topology());
+    check_secure(&topology)?;
+    if topology.layout().versions.active < ClusterVersion::TIMERS_TOKENS {
+        let problem = "names no token in its timers until `upgrade finish`: rename the application";
+        return Err(Invalid::new("cluster", problem).into());
+    }
+    let (name, mut refused_at) = (format!("{STOLEN_PREFIX}{id}"), None);
+    for _ in 0..TRIES {
+        let seen = registry(&api).await?;
+        check_in_force(&caller, &seen)?;
+        if grants(&seen).any(|(hash, _)| TokenId::of_hash(hash) == Some(id)) {
+            return Err(Invalid::new("id", "is that of a token in force: revoke it first").into());
+        }
+        if !seen.contains_key(&name) {
+            check_room_for_a_theft(&seen, refused_at)?;
+            let (name, value, removals) = (name.clone(), Some(Default::default()), removals(&seen));
+            let request = Request::Register { name, value, removals, by: None };
+            let response = api.node.call(request, limits::TIMEOUT_DEFAULT).await;
+            if matches!(response, Response::Rejected(Rejection::Invalid(_))) {
+                refused_at = Some(removals);
+                continue;
+            }
+            let _ = done(response)?;
+        }
+        sleep(TOKEN_SETTLING).await;
+        return Ok(Json(Done {}));
+    }
+    Err(Response::Unavailable(Unavailable::Overloaded).into())
+}
+
+/// An entry is refused if some token was revoked meanwhile, or else if the registry is full.
+fn check_room_for_a_theft(seen: &Registry, refused_at: Option<u64>) -> Result<(), Invalid> {
+    if seen.keys().filter(|name| name.starts_with(STOLEN_PREFIX)).count() >= STOLEN_TOKENS {
+        let problem = format!("has its {STOLEN_TOKENS} stolen tokens: rename the application");
+        return Err(Invalid::new("cluster", problem));
+    }
+    if refused_at == Some(removals(seen)) { Err(full()) } else { Ok(()) }
+}
+
+fn full() -> Invalid {
+    let most = limits::REGISTRY_ENTRIES;
+    let problem = format!("has its {most} tokens and former applications: revoke some tokens");
+    Invalid::new("cluster", problem)
+}
+
+fn check_in_force(caller: &Caller, seen: &Registry) -> Result<(), Rejection> {
+    let is_listed = |own: &str| grants(seen).any(|(hash, _)| hash == own);
+    caller.hash.as_deref().is_none_or(is_listed).then_some(()).ok_or(Rejection::Unauthenticated)
 }
 
 /// Keeps the application's name, for its entries and for operators. A failure must not stop a revocation.
@@ -140,13 +201,13 @@ async fn remember(api: &Api, mut seen: Registry, app: String) {
     }
 }
 
+fn check_secure(topology: &Topology) -> Result<(), Invalid> {
+    let problem = "has no authentication, so a token would mean nothing";
+    topology.file().security.is_some().then_some(()).ok_or_else(|| Invalid::new("cluster", problem))
+}
+
 fn check(Grant { app, permissions }: &Grant, topology: &Topology) -> Result<(), Invalid> {
-    if topology.file().security.is_none() {
-        return Err(Invalid::new(
-            "cluster",
-            "has no authentication, so a token would mean nothing",
-        ));
-    }
+    check_secure(topology)?;
     if !(1..=APP_BYTES).contains(&app.len()) || !app.bytes().all(|byte| byte.is_ascii_graphic()) {
         return Err(Invalid::new("app", format!("must be 1 to {APP_BYTES} visible characters")));
     }

@@ -29,7 +29,7 @@ const KINDS: &str = "rwsSmaR0?";
 const ANYONE: &str = KINDS;
 
 /// Who may call what. It is written out, and not derived from the code, so that it can disagree.
-const RULES: [(&str, &str); 52] = [
+const RULES: [(&str, &str); 53] = [
     ("GET /", ANYONE),
     ("GET /console.css", ANYONE),
     ("GET /console.js", ANYONE),
@@ -82,6 +82,7 @@ const RULES: [(&str, &str); 52] = [
     ("GET /v1/tokens", "aR"),
     ("POST /v1/tokens", "aR"),
     ("DELETE /v1/tokens/{id}", "aR"),
+    ("DELETE /v1/tokens/{id}/timers", "aR"),
 ];
 
 /// A secure coordinator, and a token of each of the [`KINDS`].

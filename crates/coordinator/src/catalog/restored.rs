@@ -1,8 +1,8 @@
 //! The catalog of a restored cluster. It has the old one's registry and dates, and neither its layout nor its fences.
 
-use ledgerline_model::{Timestamp, Topology};
+use ledgerline_model::{Timestamp, Topology, access::TokenId};
 use ledgerline_protocol::codec::{self, Malformed};
-use ledgerline_protocol::lending::AppliedEntry;
+use ledgerline_protocol::{Registry, lending::AppliedEntry, removals};
 use ledgerline_replica::lending::content_of;
 use ledgerline_storage::Table;
 use serde::de::DeserializeOwned;
@@ -48,13 +48,12 @@ impl RestoredCatalog {
         Ok(())
     }
 
-    /// For an entry that does not follow on from the others. The token that ordered a removal may be unknown here.
+    /// For an entry that does not follow on from the others: only its removals and its word of thefts count. The token
+    /// that ordered one may be unknown here.
     pub fn apply_removals(&mut self, entry: &AppliedEntry) -> Result<(), Malformed> {
         let Some(content) = content_of(entry) else { return Ok(()) };
         for change in decode::<Entry>(&content)?.0.changes {
-            if change.value.is_none() {
-                Change { by: None, ..change }.apply(&mut self.state.registry);
-            }
+            apply_if_it_forbids(change, &mut self.state.registry);
         }
         Ok(())
     }
@@ -84,7 +83,28 @@ pub fn dates_in(entry: &AppliedEntry) -> Result<Vec<(u64, Timestamp)>, Malformed
     Ok(decode::<Entry>(&content)?.1.into_iter().filter_map(date).collect())
 }
 
+fn apply_if_it_forbids(change: Change, registry: &mut Registry) {
+    if change.value.is_none() || TokenId::stolen_in(&change.name).is_some() {
+        Change { by: None, removals: removals(registry), ..change }.apply(registry);
+    }
+}
+
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, Vec<Tail>), Malformed> {
     let (head, tail) = codec::decode_first(bytes)?;
     Ok((head, codec::decode_each(tail).collect::<Result<_, _>>()?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn word_of_a_theft_counts_beyond_a_gap_and_a_new_token_does_not() {
+        let mut registry = Registry::default();
+        for name in ["token/00000000000000aa", "stolen/00000000000000bb"] {
+            let (name, value) = (name.into(), Some(Default::default()));
+            apply_if_it_forbids(Change { name, value, removals: 7, by: None }, &mut registry);
+        }
+        assert!(registry.keys().eq(["stolen/00000000000000bb"]));
+    }
 }

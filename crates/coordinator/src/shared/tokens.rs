@@ -6,8 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledgerline_model::access::{Grant, Permission, app_id};
-use ledgerline_model::{AppId, Op, Operation, form::require};
+use ledgerline_model::access::{Grant, Permission, TokenId, app_id};
+use ledgerline_model::{AppId, Op, Operation, form::require, timer::Setter};
 use ledgerline_protocol::timing::{TOKEN_LEASE, TOKEN_SETTLING};
 use ledgerline_protocol::{CommitPlan, Credential, EntryTag, Moment, Registry, removals};
 
@@ -19,6 +19,7 @@ pub struct Tokens {
     removals: u64,
     /// Of all of an application's tokens together.
     permissions: BTreeMap<AppId, Vec<Permission>>,
+    stolen: BTreeSet<TokenId>,
     is_loaded: bool,
 }
 
@@ -29,6 +30,7 @@ impl Tokens {
         }
         let entries = registry.keys().map(|name| EntryTag::of(name)).collect();
         if entries != self.entries {
+            self.stolen = registry.keys().filter_map(|name| TokenId::stolen_in(name)).collect();
             self.permissions.clear();
             for (_, grant) in registry.iter().filter_map(|(name, it)| Grant::in_entry(name, it)) {
                 self.permissions.entry(app_id(&grant.app)).or_default().extend(grant.permissions);
@@ -38,10 +40,13 @@ impl Tokens {
         self.is_loaded = true;
     }
 
-    /// Whether the application could still send these, as it could when it put them in a timer.
+    /// Whether the application could still send these, as it could when it put them in a timer, and no thief did that.
     /// `None` while the copy is too old to tell.
-    pub fn still_allow(&self, app: AppId, ops: &[Op], now: Moment) -> Option<bool> {
-        let permissions = self.permissions.get(&app).map_or(&[][..], Vec::as_slice);
+    pub fn still_allow(&self, setter: Setter, ops: &[Op], now: Moment) -> Option<bool> {
+        if setter.token.is_some_and(|it| self.stolen.contains(&it)) {
+            return Some(false);
+        }
+        let permissions = self.permissions.get(&setter.app).map_or(&[][..], Vec::as_slice);
         let is_allowed = |op: &Op| {
             let has =
                 |right, name: &str| permissions.iter().any(|it| it.allows(right, &op.store, name));
