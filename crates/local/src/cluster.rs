@@ -89,17 +89,6 @@ impl LocalCluster {
         Ok(self)
     }
 
-    /// Has a prepared cluster that is new begin at this cluster version.
-    pub fn with_first_version(
-        mut self,
-        first_version: ledgerline_model::layout::ClusterVersion,
-    ) -> Result<Self> {
-        let file = ClusterFile { first_version, ..self.topology.file().clone() };
-        replace_file(&self.cluster_file(), &file.to_toml())?;
-        self.topology = Arc::new(Topology::new(file)?);
-        Ok(self)
-    }
-
     /// Gives a prepared cluster that is new so many idle store nodes. It comes before [`Self::secure`].
     pub fn with_spares(mut self, count: usize) -> Result<Self> {
         let mut file = self.topology.file().clone();

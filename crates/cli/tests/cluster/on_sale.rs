@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use futures_util::future::join_all;
 use ledgerline_client::Verdict;
 use ledgerline_model::{Op, Reason, Transaction, TxnId};
-use ledgerline_model::{layout::ClusterVersion, status::StorageStats};
 use serde_json::json;
 
 use crate::harness::*;
@@ -149,20 +148,10 @@ async fn readers_never_see_part_of_a_checkout() {
     assert!(instants.iter().all(|&seen| seen > 5), "the readers hardly overlapped: {instants:?}");
 }
 
+/// Some shard logs the count of their outcomes. The simulator shows that nothing else is logged.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn refused_buyers_cost_no_store_a_write_and_after_three_the_other_stores_no_message() {
-    const UNTALLIED: ClusterVersion = ClusterVersion(ClusterVersion::TALLIES.0 - 1);
-    let cluster = Cluster::launch(Default::default(), |it| it.with_first_version(UNTALLIED)).await;
-    refuse_buyers(cluster, |storage| storage.log_bytes).await;
-}
-
-/// Some shard logs the count of their outcomes.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn with_tallies_they_cost_no_store_a_row() {
-    refuse_buyers(Cluster::small().await, |it| it.table_memory_bytes + it.table_disk_bytes).await;
-}
-
-async fn refuse_buyers(cluster: Cluster, written: fn(&StorageStats) -> u64) {
+async fn refused_buyers_cost_no_store_a_row_and_after_three_the_other_stores_no_message() {
+    let cluster = Cluster::small().await;
     sales::open_shop(&cluster).await;
     cluster.commit(sales::checkout(0)).await;
     cluster.until_nothing_is_held().await;
@@ -171,7 +160,7 @@ async fn refuse_buyers(cluster: Cluster, written: fn(&StorageStats) -> u64) {
         cluster.until_sealed(shard).await;
     }
 
-    // Bytes logged, messages and refusals, over the three replicas of each store.
+    // Bytes of rows, messages and refusals, over the three replicas of each store.
     let count = async || {
         let mut counts = [[0; 3]; 3];
         for (shard, [logged, messages, refused]) in
@@ -179,7 +168,7 @@ async fn refuse_buyers(cluster: Cluster, written: fn(&StorageStats) -> u64) {
         {
             for replica in cluster.replicas(shard).await {
                 let replica = replica.unwrap();
-                *logged += written(&replica.storage);
+                *logged += replica.storage.table_memory_bytes + replica.storage.table_disk_bytes;
                 *messages += stats(&replica).messages;
                 *refused += stats(&replica).refused;
             }

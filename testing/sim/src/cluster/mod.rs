@@ -21,6 +21,7 @@ pub mod page_cache;
 pub mod platter;
 pub mod resumption;
 pub mod spares;
+mod unpledging;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -69,6 +70,8 @@ pub struct Cluster {
     pub checks_turns: bool,
     /// No shard gets a tally, and its sender hears at once that it is logged.
     pub swallows_tallies: bool,
+    /// No coordinator gets a pledge, and a leader that asks hears at once that its own is cleared.
+    pub swallows_pledges: bool,
     /// Otherwise each part of a frame is a message of its own, with its own fate.
     pub keeps_frames_whole: bool,
     /// Groups whose replicas' messages to each other are lost.
@@ -143,6 +146,7 @@ impl Cluster {
             urgent_checkpoints: 0,
             checks_turns: false,
             swallows_tallies: false,
+            swallows_pledges: false,
             keeps_frames_whole: false,
             hold: None,
             held: Vec::new(),
@@ -351,7 +355,11 @@ impl Cluster {
         }
         for (to, message) in output.messages.drain(..) {
             assert_ne!(to, node, "a node sends nothing to itself");
-            self.send((node, to), &message, done_at);
+            let message = match self.swallows_pledges {
+                true => self.without_pledges((node, to), message, done_at),
+                false => Some(message),
+            };
+            message.iter().for_each(|it| self.send((node, to), it, done_at));
         }
         for (id, response) in output.responses.drain(..) {
             if self.process(node).is_some_and(|it| it.abandoned.remove(&id)) {

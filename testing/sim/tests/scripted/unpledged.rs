@@ -1,10 +1,10 @@
 //! Pledges would make these stories end well even without the rule that each is about. But notaries forget when
-//! they restart, so those rules are still needed. Here each story is told again at a version without pledges.
+//! they restart, so those rules are still needed. Here each story is told again with the pledges and
+//! the tallies kept from those who would hold them.
 
 use std::cell::Cell;
 
-use ledgerline_model::layout::ClusterVersion;
-use ledgerline_sim::Setup;
+use ledgerline_sim::Sim;
 
 use crate::retelling::retell;
 
@@ -12,9 +12,10 @@ thread_local! {
     static IS_RETOLD: Cell<bool> = const { Cell::new(false) };
 }
 
-pub fn adapt(setup: Setup) -> Setup {
-    let earlier = ClusterVersion(ClusterVersion::PLEDGES.0 - 1);
-    if IS_RETOLD.get() { setup.with_first_version(earlier) } else { setup }
+pub fn adapt(mut sim: Sim) -> Sim {
+    sim.cluster.swallows_pledges = IS_RETOLD.get();
+    sim.cluster.swallows_tallies |= IS_RETOLD.get();
+    sim
 }
 
 retell! {
