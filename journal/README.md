@@ -68,6 +68,7 @@ The code of a design that lost is often a patch beside its page.
 - [Splitting a shard](splitting-a-shard.md)
 - [Keeping what a release stored](formats.md)
 - [Rolling upgrades](rolling-upgrades.md)
+- [The oldest version that runs](the-oldest-version-that-runs.md)
 
 **Backups and the change feed**
 

@@ -13,3 +13,5 @@
 **Cost.** While there is such a loss and the upgrade is unfinished, a cursor gets 410 if every member has restarted since, and an archiver as far behind takes a new base. A coordinator that still runs 372662da answers as that build does. The archiver takes a base for a shard's loss only after `upgrade finish`, though `verify` and `restore` refuse the instants after it.
 
 **Tests.** `archived_losses::a_cursor_from_before_a_lost_log_expires_though_the_upgrade_is_unfinished`, and the two after it.
+
+**Since [17 became the oldest version that runs](../the-oldest-version-that-runs.md),** the stopgap is gone, and the first leader logs a break for every such loss.

@@ -14,6 +14,6 @@ as the archive does, would refuse all quiet times.
 Refusing only those from before the upgrade does no better. The script shows why: its control, a quiet spell under right clocks, leaves two marks with timestamps between them, exactly as its outage does.
 It demands that the first keeps its answer, and that the second loses it, and no rule on the marks can do both. To refuse both would also take the date from each entry that a quiet spell followed, which in a small shop is nearly every one.
 
-**Expected to fail:** `calendar::tests::a_second_in_a_gap_that_an_earlier_build_left_is_not_placed`. [`upgrade-changes-told-dates.py`](../../testing/defects/upgrade-changes-told-dates.py) shows both cases, but needs a binary of 372662da in `$LEDGERLINE_RELEASED`, so CI does not run it.
+**Expected to fail:** `calendar::tests::a_second_in_a_gap_that_an_earlier_build_left_is_not_placed`. [`upgrade-changes-told-dates.py`](../../testing/defects/upgrade-changes-told-dates.py) shows the first case, but needs earlier binaries, so CI does not run it. The second cannot arise [any longer](../the-oldest-version-that-runs.md), since 372662da serves beside no later build.
 
 **An independent review**, by argument alone, found that the argument stands. The only other evidence is the dates in ids, which come from callers' clocks. After a rollback, leaving the mark out would only bring back the released build's own early date.

@@ -1,10 +1,16 @@
 #!/usr/bin/env bash
-# Builds f7c2f21 as target/earlier/ledgerline, for the scripts about the upgrade from it.
+# Builds earlier releases as target/NAME/ledgerline, for the scripts about upgrades. Without names, it builds all three.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
-[ -x "${LEDGERLINE_EARLIER:-target/earlier/ledgerline}" ] && exit
+declare -A commits=([earlier]=f7c2f21 [obsolete]=372662da [released]=c05bddb9)
 source=$(mktemp -d)
 trap 'rm -rf "$source"' EXIT
-git archive f7c2f21 | tar -x -C "$source"
-(cd "$source" && cargo build --quiet --locked --release --target-dir target)
-install -D "$source/target/release/ledgerline" target/earlier/ledgerline
+for name in ${*:-${!commits[@]}}; do
+    variable=LEDGERLINE_${name^^}
+    [ -x "${!variable:-target/$name/ledgerline}" ] && continue
+    mkdir "$source/$name"
+    git archive "${commits[$name]}" | tar -x -C "$source/$name"
+    (cd "$source/$name" && cargo build --quiet --locked --release --target-dir target)
+    install -D "$source/$name/target/release/ledgerline" "target/$name/ledgerline"
+    rm -rf "${source:?}/$name"
+done

@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """A restart without a reboot must go straight back to work, also when it repeats an upgrade that was rolled back.
 
-This build ends a witness with its file's birth. The release ($LEDGERLINE_RELEASED) overwrites only the record before that,
-whose length varies. After a shorter one this build reads the birth from the wrong offset, and takes the file for a copy.
-With another coordinator away, nothing is then served without a vouch. In the control the node is restarted on this build."""
+This build ends a witness with its file's birth. 372662da overwrote only the record before that,
+whose length varies. After a shorter one its successor read the birth from the wrong offset, and took the file for a copy.
+With another coordinator away, nothing was then served without a vouch. The rollback here is to c05bddb9 ($LEDGERLINE_RELEASED).
+In the control the node is restarted on this build."""
 
 import os
 import sys
@@ -44,7 +45,7 @@ def story(between):
 
 
 def check():
-    require(os.access(RELEASED, os.X_OK), "set LEDGERLINE_RELEASED to a build of 372662da")
+    require(os.access(RELEASED, os.X_OK), "set LEDGERLINE_RELEASED to a build of c05bddb9")
     right, seen = story(BINARY)
     require(right, f"control: {seen}")
     print(f"control, without a rollback: {seen}")

@@ -2,7 +2,8 @@
 """An entry's date and a second's timestamp are true or absent, and never change, across an upgrade or a rollback.
 
 Sales go on for 14 s while one coordinator is down and another's clock is an hour slow. With all well again, the
-coordinators are restarted one by one on the other build. $LEDGERLINE_RELEASED must be 372662da.
+nodes are restarted on the other build: from 372662da ($LEDGERLINE_OBSOLETE) to this one, and then back to c05bddb9
+($LEDGERLINE_RELEASED), since none earlier can be gone back to.
 
 The control has the same outage and restarts with right clocks.
 """
@@ -15,16 +16,18 @@ import operated
 from clocked import HOUR_S, Clocked
 from cluster import BINARY, ledger, require, run, tally, transfer
 
+OBSOLETE = os.path.abspath(os.environ.get("LEDGERLINE_OBSOLETE", "target/obsolete/ledgerline"))
 RELEASED = os.path.abspath(os.environ.get("LEDGERLINE_RELEASED", "target/released/ledgerline"))
 
 
-def roll(site, program):
+def restart(site, program):
     operated.BINARY = program
-    for name in site.coordinators():
+    names = site.nodes()
+    for name in names:
         site.end(name)
-        site.start(name)
-        time.sleep(2)
-        require(site.serves(), "the cluster does not serve")
+    site.start(*names)
+    time.sleep(2)
+    require(site.serves(), "the cluster does not serve")
 
 
 def spell(site, offset_s):
@@ -49,15 +52,15 @@ def spell(site, offset_s):
 
 
 def check():
-    require(os.access(RELEASED, os.X_OK), "set LEDGERLINE_RELEASED")
-    operated.BINARY, cases = RELEASED, []
+    require(all(os.access(it, os.X_OK) for it in (OBSOLETE, RELEASED)), "run build-earlier.sh")
+    operated.BINARY, cases = OBSOLETE, []
     with Clocked(*operated.SMALL) as site:
         site.form()
         require(site.serves() and site.commit(ledger("open", "ann", overdraft=True), ledger("open", "gala")).ok, "the cluster does not serve")
         for name, program in (("an upgrade", BINARY), ("a rollback", RELEASED)):
             control, ask = spell(site, 0), spell(site, -HOUR_S)
             before = control(), ask()
-            roll(site, program)
+            restart(site, program)
             require(control() == before[0] and "before the sale" in before[0], f"control: {before[0]}, and then {control()}")
             after = ask()
             cases.append((name, "AFTER" not in after, f"first [{before[1]}], then [{after}]"))

@@ -5,7 +5,7 @@ Its docs/security.md: "A timer's operations are checked when it is set. Revoking
 carts still lapse." Here the token is revoked under that release, and the shop goes on under another name. The new build
 then fails the cart for that old revocation, even before `upgrade finish`. The buyer is never refunded.
 
-In the control the nodes restart on the same release. LEDGERLINE_RELEASED is 372662da's program.
+In the control the nodes restart on the same release. LEDGERLINE_OBSOLETE is 372662da's program.
 """
 
 import os
@@ -16,7 +16,7 @@ from cluster import BINARY, kv, ledger, new_id, require, run, transfer
 from operated import SMALL, eventually
 from upgraded import Upgraded
 
-RELEASED = os.path.abspath(os.environ.get("LEDGERLINE_RELEASED", "target/released/ledgerline"))
+OBSOLETE = os.path.abspath(os.environ.get("LEDGERLINE_OBSOLETE", "target/obsolete/ledgerline"))
 CART = {"store": "seats", "partition": "ann", "key": "cart"}
 
 
@@ -27,7 +27,7 @@ def state(site):
 
 
 def lapses(next_program):
-    with Upgraded(RELEASED, *SMALL) as site:
+    with Upgraded(OBSOLETE, *SMALL) as site:
         site.form()
         site.must_commit([ledger("open", "ann", overdraft=True), ledger("open", "held")])
         token = site.must("token", "create", "--app", "shop", "write:seats", "write:payments").strip()
@@ -38,11 +38,10 @@ def lapses(next_program):
         site.must("token", "create", "--app", "checkout", "write:seats", "write:payments")
         site.must("token", "revoke", listed.split()[0])
         site.program = next_program
-        for host in site.zones:
-            site.stop(*site.on(host))
-            site.start()
-            require(eventually(site.is_sound), "the cluster does not serve after a restart")
-        require("pending" in str(state(site)[0]), "the cart ended before the restarts did")
+        site.stop(*site.children)
+        site.start()
+        require(eventually(site.is_sound), "the cluster does not serve after the restart")
+        require("pending" in str(state(site)[0]), "the cart ended before the restart did")
         require(eventually(lambda: "pending" not in str(state(site)[0]), 25), "the timer is still pending")
         timer, seat, account = state(site)
         print(f"{'upgraded' if next_program == BINARY else 'control'}: timer {timer['state']} ({timer['reason']}), seat {seat['value']}, balance {account['balance']}")
@@ -50,7 +49,7 @@ def lapses(next_program):
 
 
 def check():
-    require(lapses(RELEASED), "the control's cart did not lapse")
+    require(lapses(OBSOLETE), "the control's cart did not lapse")
     has_lapsed = lapses(BINARY)
     return has_lapsed, f"after the upgrade the cart {'lapsed' if has_lapsed else 'keeps its seat and its money'}"
 

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """A rolling upgrade must cost no consumer its cursor, and no archive its instants.
 
-Under the release ($LEDGERLINE_RELEASED) a decision group goes on from a loss, which the operator clears. Only then do an
-archive and a consumer begin. At `upgrade finish` the group logs a break for that old loss, as if it had just happened.
+Under c05bddb9 ($LEDGERLINE_RELEASED) a decision group goes on from a loss, which the operator clears. Only then do an
+archive and a consumer begin. At `upgrade finish` the group must log no break for that old loss, as if it had just happened.
 
 In the control there never was a loss.
 """

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """One old disk of three must lose no sale, also if its backup is from before the upgrade.
 
-As copied-witness-speaks-for-an-old-disk, but the node runs the release ($LEDGERLINE_RELEASED) when `cp -a` refreshes its
+As copied-witness-speaks-for-an-old-disk, but the node runs 372662da ($LEDGERLINE_OBSOLETE) when `cp -a` refreshes its
 backup, and this build afterwards. Such a witness names no file, and counts as a copy only if its file was born after it was
 written. A backup that is refreshed in place was born before. In the control the backup is made afresh."""
 
@@ -12,11 +12,11 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from cluster import BINARY, kv, require, run, tally
+from cluster import BINARY, kv, memory_mb, require, run, tally
 from disks import wait_until
 from old_disks import Coordinators
 
-RELEASED = os.path.abspath(os.environ.get("LEDGERLINE_RELEASED", "target/released/ledgerline"))
+OBSOLETE = os.path.abspath(os.environ.get("LEDGERLINE_OBSOLETE", "target/obsolete/ledgerline"))
 
 
 class Homes(Coordinators):
@@ -26,7 +26,7 @@ class Homes(Coordinators):
 
     def _spawn(self, command, **options):
         if command[1] == "dev":
-            return super()._spawn([RELEASED, *command[1:]], **options)
+            return super()._spawn([OBSOLETE, *command[1:]], **options)
         is_at_home = self.home and str(self.home / "data") in command
         own = ["env", f"LEDGERLINE_RUNTIME_DIR={self.home}/run"] if is_at_home else []
         return super()._spawn(own + command, **options)
@@ -61,7 +61,12 @@ def story(is_refreshed):
         cluster.kill([old])
         shutil.rmtree(cluster.home)
         copy.rename(cluster.home)
-        old.command[0] = down.command[0] = BINARY
+        # This build serves beside no node of the release. The leader of the seats stays down.
+        stores = [node for node in cluster.nodes if node.store and node.pid and memory_mb(node.pid, "VmRSS")]
+        cluster.kill(stores)
+        for node in cluster.nodes:
+            node.command[0] = BINARY
+        cluster.restart(stores)
         cluster.start([old, down])
         standing = cluster.replica(old)["standing"]
         outcome, wrong = cluster.ask(6)
@@ -69,7 +74,7 @@ def story(is_refreshed):
 
 
 def check():
-    require(os.access(RELEASED, os.X_OK), "set LEDGERLINE_RELEASED to a build of 372662da")
+    require(os.access(OBSOLETE, os.X_OK), "set LEDGERLINE_OBSOLETE to a build of 372662da")
     right, seen = story(is_refreshed=False)
     require(right, f"control: {seen}")
     print(f"control, a first backup: {seen}")

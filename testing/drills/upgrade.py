@@ -10,6 +10,7 @@ upgraded as the changelog says. It takes two minutes, and wants a release build 
 import argparse
 import json
 import random
+import re
 import shutil
 import subprocess
 import sys
@@ -52,7 +53,7 @@ def upgrade_all_at_once(cluster: Cluster, binary: Path) -> None:
 
 
 def fill_carts(binary: Path, load: "subprocess.Popen[bytes]") -> None:
-    """Timers differ between versions 12 and 13. Of each two, one is cancelled and one must fire."""
+    """Of each two timers, one is cancelled and one must fire."""
 
     def send(*ops: object) -> None:
         body = json.dumps({"ops": ops})
@@ -73,12 +74,17 @@ def fill_carts(binary: Path, load: "subprocess.Popen[bytes]") -> None:
     print(f"{count} carts were paid for, and as many lapsed.")
 
 
-def drill(cluster: Cluster, old: Path, new: Path, rate: int) -> None:
+def drill(cluster: Cluster, old: Path, new: Path, rate: int, first_version: int | None) -> None:
     network = f"127.{random.randint(1, 254)}.{random.randint(1, 254)}"
     hosts = [f"{network}.{number}" for number in range(1, 6)]
     stores = ["--store=seats:kv:2", "--store=payments:ledger:2", "--store=orders:documents:2"]
     cluster.run("init", "--hosts", ",".join(hosts), *stores)
-    shutil.copy(cluster.directory / "cluster.toml", cluster.directory / "first.toml")
+    file = cluster.directory / "cluster.toml"
+    if first_version:
+        file.write_text(
+            re.sub(r"(?m)^(first_version = )\d+", rf"\g<1>{first_version}", file.read_text())
+        )
+    shutil.copy(file, cluster.directory / "first.toml")
     cluster.start()
     cluster.bootstrap()
     if cluster.binary != old:
@@ -107,13 +113,16 @@ def main() -> None:
     parser.add_argument("binary", type=Path)
     parser.add_argument("--from", dest="old", type=Path)
     parser.add_argument("--made-by", type=Path)
+    parser.add_argument(
+        "--first-version", type=int, help="as if an earlier upgrade was never finished"
+    )
     parser.add_argument("--rate", type=int, default=10_000, help="checkouts a second")
     options = parser.parse_args()
     old, new = (options.old or options.binary).resolve(), options.binary.resolve()
     with tempfile.TemporaryDirectory(prefix="ledgerline-") as directory:
         cluster = Cluster(Path(directory), (options.made_by or old).resolve())
         try:
-            drill(cluster, old, new, options.rate)
+            drill(cluster, old, new, options.rate, options.first_version)
         finally:
             cluster.kill(list(cluster.children))
         conclude(json.loads((cluster.directory / "report.json").read_text()))

@@ -9,6 +9,8 @@ from . import files
 from .cluster import Cluster, Json
 from .shop import CARTS, Shop, doc, kv, sale, timer
 
+OLDEST_VERSION = 17
+
 
 def unpack(archive: Path, directory: Path) -> Json:
     """Returns what is expected of the cluster."""
@@ -38,6 +40,7 @@ def check(binary: Path, directory: Path, expected: Json, *, has_rebooted: bool) 
         cluster.start(cluster.urls.keys() - cluster.processes.keys())
         try:
             cluster.wait_until_sound()
+            await_oldest_version(cluster)
             compare_outcomes(shop, expected)
             compare_rows(shop, expected)
             compare_tokens(cluster, expected)
@@ -133,6 +136,19 @@ def compare_timers(shop: Shop) -> None:
     assert [row["value"] for (row,) in counters] == [len(CARTS), None, None, None]
     documents = shop.read([doc("get", "fired", key) for key in keys])
     assert [row["body"] for (row,) in documents] == [1, None, None, None]
+
+
+def await_oldest_version(cluster: Cluster) -> None:
+    """Without an operator, every directory and the layout come to the oldest version that runs."""
+    for node in cluster.urls:
+        noted = [int(it.name.split("-")[1]) for it in cluster.path(node).glob("version-*")]
+        assert max(noted, default=0) >= OLDEST_VERSION, f"{node} serves with {noted}"
+
+    def is_raised() -> bool:
+        layout = cluster.insist("GET", "/v1/layout").raise_for_status().json()
+        return bool(layout.get("versions", {}).get("active", 0) >= OLDEST_VERSION)
+
+    cluster.wait_for("the layout to be raised", is_raised)
 
 
 def finish_upgrade(cluster: Cluster) -> None:

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use ledgerline_model::export::{Row, StoreScan};
-use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::{Answer, Page, Query, Read, Timestamp};
 use ledgerline_proto::pb;
 use tokio::time::Instant;
@@ -35,11 +34,7 @@ impl Client {
         // A copy that is held up must not undo a later call.
         let called = Instant::now();
         let now = self.read(Vec::new()).await?.snapshot;
-        // Until an upgrade is finished, a coordinator may reject the field.
-        let knows =
-            |it: &Self| it.topology().layout().versions.active >= ClusterVersion::PRECEDENTS;
-        let is_known = knows(self) || knows(&self.refreshed().await);
-        let (ttl_s, began) = (ttl.as_secs_f64().ceil() as u32, is_known.then_some(now.0));
+        let (ttl_s, began) = (ttl.as_secs_f64().ceil() as u32, Some(now.0));
         let pin = Some(pb::Pin { name: name.into(), ttl_s, began });
         let request =
             pb::ReadRequest { pin, snapshot: snapshot(now).map(|it| it.0), ..Default::default() };

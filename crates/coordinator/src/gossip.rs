@@ -14,7 +14,7 @@ impl Coordinator {
         if self.reminding.is_due(self.shared.clock.now) {
             self.shared.detours.begin_round(self.shared.clock.now);
             for &node in self.shared.topology.clone().coordinators() {
-                if let Some(it) = self.shared.stopwatch.reading_for(node, &self.shared.topology) {
+                if let Some(it) = self.shared.stopwatch.reading_for(node) {
                     self.shared.out.push((node, ToCoordinator::Stopwatch(it.into()).into()));
                 }
                 self.shared.out.push((node, self.reminder_for(node).into()));

@@ -4,7 +4,6 @@
 //! So each member then greets a few store nodes whenever its log grows, and now and then, so that they have one.
 //! Nothing waits for them, since the group must go on without any store. See `journal/bugs/unseen-snapshot.md`.
 
-use ledgerline_model::layout::ClusterVersion;
 use ledgerline_protocol::{Every, ToShard};
 
 use crate::{Coordinator, Shared, gossip::REMINDER_PERIOD};
@@ -30,13 +29,11 @@ impl Coordinator {
         let is_due = greeting.judging.is_due(clock.now);
         if is_due {
             let mut groups = replicas().map(|it| topology.group(it.group()).members);
-            greeting.is_bare = topology.layout().versions.active >= ClusterVersion::PLEDGES
-                && groups.any(|members| {
-                    let present =
-                        members.iter().filter(|&&it| detours.is_in_touch_with(it)).count();
-                    let quorums = members.quorums();
-                    !quorums.survives_a_resumption() && present <= quorums.majority()
-                });
+            greeting.is_bare = groups.any(|members| {
+                let present = members.iter().filter(|&&it| detours.is_in_touch_with(it)).count();
+                let quorums = members.quorums();
+                !quorums.survives_a_resumption() && present <= quorums.majority()
+            });
         }
         if !greeting.is_bare {
             return;

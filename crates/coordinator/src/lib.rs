@@ -238,7 +238,7 @@ impl Coordinator {
             || shared.waves.grant_batch(shared.timestamp_client.demand(now), now)
         {
             let attempts = self.decision_replicas.iter().map(DecisionReplica::attempts).sum();
-            shared.timestamp_client.close_batch(attempts, &shared.topology, now);
+            shared.timestamp_client.close_batch(attempts, now);
         }
         shared.waves.release(now, &mut shared.out);
         shared.timestamp_client.turn(&shared.topology, now, &mut shared.out);

@@ -49,8 +49,9 @@ impl Coordinator {
     pub fn excuse_silent_groups(&mut self, group: GroupId) -> bool {
         match (group, &mut self.catalog) {
             (Topology::CATALOG, Some(it)) => it.excuse_silent_groups(),
-            _ => find(&mut self.decision_replicas, group)
-                .is_some_and(|it| it.excuse_silent_shards(&self.shared.topology)),
+            _ => {
+                find(&mut self.decision_replicas, group).is_some_and(|it| it.excuse_silent_shards())
+            }
         }
     }
 }

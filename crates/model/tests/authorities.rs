@@ -69,9 +69,9 @@ fn an_authority_is_forgotten_once_all_its_nodes_have_been_removed() {
 
 #[test]
 fn one_whose_nodes_were_not_recorded_stays() {
-    let earlier = add(&secured("first", ClusterVersion::BACKFILL), host("d", "shared"));
+    let earlier = add(&secured("first", ClusterVersion::NEWEST), host("d", "shared"));
     let mut layout = earlier.layout().clone();
-    layout.versions.active = ClusterVersion::NEWEST;
+    layout.authorities[0].nodes.clear();
     let later = remove(&add(&earlier.with_layout(layout).unwrap(), host("e", "shared")), "e");
     assert_eq!(add(&later, host("f", "last")).authority().unwrap(), "first\nshared\nlast");
 }

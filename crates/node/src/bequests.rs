@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{io, mem, sync::Arc, time::Duration};
 
-use ledgerline_model::layout::{ClusterVersion, Tenure};
+use ledgerline_model::layout::Tenure;
 use ledgerline_model::{GroupId, NodeId, Timestamp, Topology};
 use ledgerline_protocol::{Moment, probe};
 use ledgerline_storage::bequest::{self, Inheritance, Piece, Place, Will};
@@ -130,9 +130,7 @@ impl Node {
     /// Closes a replica that has a successor, which may want its files even after a power cut.
     pub(crate) fn leave(&mut self, group: GroupId) {
         self.close(group);
-        if self.topology.layout().versions.active >= ClusterVersion::KEPT_WITNESSES
-            && !self.bequests.visited.contains(&group)
-        {
+        if !self.bequests.visited.contains(&group) {
             self.visit(group, Timestamp::default(), Errand::KeepWitness);
         }
     }

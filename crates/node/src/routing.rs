@@ -2,7 +2,6 @@
 
 use std::mem;
 
-use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::layout::Pool;
 use ledgerline_model::{GroupId, NodeId, Topology};
 use ledgerline_protocol::{
@@ -82,9 +81,7 @@ impl Node {
             (Census(AboutCensus::Ask(round, pin)), role) if self.topology.is_coordinator(from) => {
                 if let Role::Store(shard) = role {
                     shard.pin(pin);
-                    if pin.is_some()
-                        && self.topology.layout().versions.active >= ClusterVersion::HORIZONS
-                    {
+                    if pin.is_some() {
                         let horizon = AboutCensus::Horizon(shard.replica.group(), shard.horizon());
                         self.outbox.push((from, Census(horizon)));
                     }

@@ -2,7 +2,6 @@
 
 use std::{hash::Hash, mem, time::Duration};
 
-use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::{ByNode, Term, Timestamp, Topology};
 use ledgerline_protocol::pledge::{AboutPledges, Chain, Pledge};
 use ledgerline_protocol::{Message, Moment, Outbox, Reply, ToCoordinator};
@@ -71,13 +70,11 @@ impl Pledging {
     }
 
     /// Pledges that it has stopped voting, for some group or for all. Returns the number to ask [`Self::is_cleared`].
-    pub fn pledge_to_stop(&mut self, setup: &Setup, now: Moment) -> u64 {
-        if setup.topology.layout().versions.active >= ClusterVersion::LAST_PLEDGES {
-            let mut hasher = Xxh3Default::new();
-            (self.hash, now.0).hash(&mut hasher);
-            self.push(&hasher);
-            (self.wanted, self.asks_at) = (self.chain.end(), now);
-        }
+    pub fn pledge_to_stop(&mut self, now: Moment) -> u64 {
+        let mut hasher = Xxh3Default::new();
+        (self.hash, now.0).hash(&mut hasher);
+        self.push(&hasher);
+        (self.wanted, self.asks_at) = (self.chain.end(), now);
         self.wanted
     }
 
@@ -86,9 +83,9 @@ impl Pledging {
     }
 
     /// For a leader that votes no more in the try which that layout began.
-    pub fn may_seal(&mut self, layout: Timestamp, setup: &Setup, now: Moment) -> bool {
+    pub fn may_seal(&mut self, layout: Timestamp, now: Moment) -> bool {
         if self.seal.is_none_or(|it| it.0 != layout) {
-            self.seal = Some((layout, self.pledge_to_stop(setup, now)));
+            self.seal = Some((layout, self.pledge_to_stop(now)));
         }
         self.seal.is_some_and(|it| self.is_cleared(it.1))
     }

@@ -3,7 +3,6 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::timer::{self, Change, Event, Seal};
 use ledgerline_model::{Action, GroupId, Topology, TxnId};
 
@@ -29,8 +28,7 @@ fn lengthen(steps: &mut Vec<(GroupId, Step)>, topology: &Topology, id: TxnId, by
     let (mut new_seals, mut notes) = (BTreeMap::new(), Vec::new());
     let setters =
         BTreeMap::from_iter(steps.iter_mut().filter_map(|(_, step)| change_in(step)?.setter()));
-    let is_noted =
-        by_ms > UNNOTED_MS && topology.layout().versions.active >= ClusterVersion::ASKED_DELAYS;
+    let is_noted = by_ms > UNNOTED_MS;
     let last_op = steps.iter().map(|it| it.1.op).max().unwrap_or(0);
     for (shard, Step { op, action, .. }) in &mut *steps {
         if let Action::Timer(timer::Op { partition, key, change }) = action

@@ -128,7 +128,7 @@ impl CommitPlan {
             ),
         );
         if setter.is_none() {
-            registrar::clear_if_bare(topology, &ops, registrations.iter_mut().map(|it| &mut it.1));
+            registrar::clear_if_bare(&ops, registrations.iter_mut().map(|it| &mut it.1));
         }
 
         let mut bodies = ByShard::new();

@@ -60,16 +60,10 @@ pub(crate) fn registrations(topology: &Topology, op: &Op) -> impl Iterator<Item 
 
 /// Turns the registrations of an administrator's transaction into clearings, if it only cancels timers.
 /// No other store's data depends on such a one, so there is nothing for a registrar to protect.
-pub(crate) fn clear_if_bare<'a>(
-    topology: &Topology,
-    ops: &[Op],
-    registrations: impl Iterator<Item = &'a mut Op>,
-) {
+pub(crate) fn clear_if_bare<'a>(ops: &[Op], registrations: impl Iterator<Item = &'a mut Op>) {
     let cancels =
         |op: &Op| matches!(op.action, Action::Timer(timer::Op { change: Change::Cancel, .. }));
-    if topology.layout().versions.active >= ClusterVersion::CLEARED_TIMERS
-        && ops.iter().all(cancels)
-    {
+    if ops.iter().all(cancels) {
         for op in registrations {
             if let Action::Timer(timer::Op { change: Change::Register(_, event), .. }) =
                 &mut op.action
@@ -84,12 +78,10 @@ pub(crate) fn clear_if_bare<'a>(
 fn registration(topology: &Topology, op: &Op) -> Option<Op> {
     let Action::Timer(timer::Op { partition, key, change }) = &op.action else { return None };
     let ends = topology.layout().versions.active >= ClusterVersion::REGISTRARS;
-    let notes = topology.layout().versions.active >= ClusterVersion::NOTED_FIRINGS;
     let event = match *change {
         Change::Set { seal, .. } if registers_settings(topology) => Event::Set(seal),
         Change::Cancel if ends => Event::Cancelled,
-        Change::Fire(seal) if notes => Event::FiredAndNoted(seal),
-        Change::Fire(seal) if ends => Event::Fired(seal),
+        Change::Fire(seal) if ends => Event::FiredAndNoted(seal),
         _ => return None,
     };
     let change = Change::Register(Seal::of(&op.store, &codec::encode(&(partition, key))), event);

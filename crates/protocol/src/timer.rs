@@ -152,7 +152,7 @@ pub(crate) fn seal_all(
     }
     check::count("ops", ops.len() + later, 0, topology.limits().ops)?;
     let version = topology.layout().versions.active;
-    let setter = setter.filter(|_| version >= ClusterVersion::TIMERS_SETTERS).map(|it| Setter {
+    let setter = setter.map(|it| Setter {
         token: it.token.filter(|_| version >= ClusterVersion::TIMERS_TOKENS),
         ..it
     });

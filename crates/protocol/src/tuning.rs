@@ -71,6 +71,8 @@ pub struct Tuning {
     pub replace_after: Duration,
     /// How many of the node's threads can run at once.
     pub cores: u32,
+    /// Only tests turn it off, to make the timers, splits and archives that a cluster from before version 17 may have.
+    pub raises_obsolete_layouts: bool,
 }
 
 /// What a replica needs whatever it stores: two memtables, the recent log, and its queues. It is the
@@ -132,6 +134,7 @@ impl Default for Tuning {
             replay_work: 500 * MILLISECOND,
             replace_after: Duration::from_secs(30),
             cores: 1,
+            raises_obsolete_layouts: true,
         }
     }
 }

@@ -58,7 +58,7 @@ impl Site {
         mut version_file: VersionFile,
     ) -> Result<Self> {
         let data = Arc::new(settings.open_directory(&topology)?);
-        version_file.require(topology.layout().versions.required)?;
+        version_file.claim(topology.layout().versions.required)?;
         let steward = Steward::start(Arc::downgrade(&data), settings.clone())?;
         let layout_file = Some(LayoutFile::keep_in(settings.data_dir.clone())?);
         Ok(Self { settings, topology, data, steward, version_file, layout_file })

@@ -30,6 +30,18 @@ impl VersionFile {
         file.check(required).map(|()| file)
     }
 
+    /// To be called before any replica is opened, since those write what builds before
+    /// [`ClusterVersion::OLDEST`] cannot read. Until it returns, the directory has nothing of that kind.
+    pub fn claim(&mut self, version: ClusterVersion) -> Result<()> {
+        let version = version.max(ClusterVersion::OLDEST);
+        if version > self.required {
+            return self.require(version);
+        }
+        // The last process may have died between making the file and syncing it.
+        let sync = || File::open(&self.data_dir)?.sync_all();
+        sync().with_context(|| format!("syncing {}", self.data_dir.display()))
+    }
+
     /// It waits for the disk, once in each upgrade.
     pub fn require(&mut self, version: ClusterVersion) -> Result<()> {
         if version > self.required {
@@ -52,5 +64,26 @@ impl VersionFile {
             self.newest
         );
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_start_shuts_out_the_builds_that_are_no_longer_imitated_and_no_others() {
+        for (noted, layout, expected) in
+            [(None, 12, 17), (Some(14), 14, 17), (Some(17), 12, 17), (Some(18), 14, 18)]
+        {
+            let dir = tempfile::tempdir().unwrap();
+            noted.iter().for_each(|it: &u32| {
+                fs::write(dir.path().join(format!("version-{it}")), "").unwrap()
+            });
+            let read = |newest| VersionFile::read(dir.path(), ClusterVersion(newest));
+            read(18).unwrap().claim(ClusterVersion(layout)).unwrap();
+            assert_eq!(read(expected).unwrap().required, ClusterVersion(expected));
+            assert!(read(expected - 1).is_err());
+        }
     }
 }

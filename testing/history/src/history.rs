@@ -25,8 +25,6 @@ pub struct History {
     /// The dates of commits that the cluster was asked for, apart from those in entries.
     pub dates: BTreeMap<Timestamp, Date>,
     pub clocks: Clocks,
-    /// Before cluster version 15, a timer counted only from the date in its setter's id.
-    pub has_old_timers: bool,
     stamps: u64,
 }
 

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail};
 use ledgerline_history::check::outcomes;
-use ledgerline_model::{Date, Outcome, Topology, layout::ClusterVersion};
+use ledgerline_model::{Date, Outcome, Topology};
 use ledgerline_protocol::{DateQuestion, Request, RequestId, Response};
 
 use crate::{Sim, ms, recovery};
@@ -21,8 +21,6 @@ impl Sim {
             .every_topology()
             .flat_map(|it| [voters(it), it.coordinators().to_vec()])
             .collect();
-        self.history.has_old_timers =
-            self.setup.topology.file().first_version < ClusterVersion::LENGTHENED_TIMERS;
     }
 
     /// Asks for the date of every commit. No other call may be under way.

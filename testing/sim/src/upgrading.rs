@@ -3,6 +3,9 @@
 //! The operator takes each step once every node has had the last, as `upgrade finish` does. Nodes forget that on
 //! old disks, and some are told of no layout for seconds. In some seeds the operator stops early or does nothing.
 //! A second storm follows. A quarter of the seeds have the changes of `upheaval` instead, at the earlier version.
+//!
+//! In a third of the seeds the cluster began before the oldest version that runs. The catalog raises it at once, but
+//! a node that loses its layout goes back to the first.
 
 use std::collections::BTreeSet;
 
@@ -41,12 +44,22 @@ impl Setup {
         let file = ClusterFile { first_version, ..self.topology.file().clone() };
         Self { topology: Topology::new(file).expect("it is still valid").into(), ..self }
     }
+
+    /// The layout keeps this version until a script raises it. Meanwhile the cluster stores timers, splits and
+    /// archives as that version did, and all else as the oldest that runs.
+    pub fn with_obsolete_version(self, version: u32) -> Self {
+        let mut setup = self.with_first_version(ClusterVersion(version));
+        setup.tuning.raises_obsolete_layouts = false;
+        setup
+    }
 }
 
 pub(crate) fn tell(seed: u64) -> Result<Sim> {
     let mut dice = Dice::new(seed ^ u64::from_be_bytes(*b".upgrade"));
-    let first = ClusterVersion(dice.u32(ClusterVersion::FIRST.0..ClusterVersion::NEWEST.0));
-    let setup = Setup::random(&mut dice, group_size(seed)).with_first_version(first);
+    let earlier = ClusterVersion::OLDEST;
+    let first = dice.pick(&[12, 14, earlier.0, earlier.0, earlier.0, earlier.0]);
+    let setup =
+        Setup::random(&mut dice, group_size(seed)).with_first_version(ClusterVersion(first));
     let has_upheaval = dice.percent(25);
     let setup = if has_upheaval { upheaval::with_spares(setup, &mut dice) } else { setup };
     let mut sim = Sim::formed(setup, dice.fork()).context("forming the cluster")?;
@@ -58,7 +71,7 @@ pub(crate) fn tell(seed: u64) -> Result<Sim> {
             return Ok(sim);
         }
     } else {
-        Operator::new(first, dice.fork()).work_through_a_storm(&mut sim, &mut clients);
+        Operator::new(earlier, dice.fork()).work_through_a_storm(&mut sim, &mut clients);
         let told = recovery::within_five_seconds(&mut sim, &mut dice);
         let told = told.context("the five-second bound").and_then(|()| {
             await_timers(&mut sim)?;

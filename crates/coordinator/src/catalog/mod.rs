@@ -485,9 +485,8 @@ impl Catalog {
                 let (topology, census) = (&*shared.topology.clone(), &reign.census);
                 let (fences, replace_after) = (&self.state.fences, shared.tuning.replace_after);
                 let view = View { topology, census, fences, version, replace_after };
-                let layout = reign
-                    .successions
-                    .next(view, shared.clock.now)
+                let layout = reshaping::raised(shared)
+                    .or_else(|| reign.successions.next(view, shared.clock.now))
                     .or_else(|| {
                         reign.reshaping.next(view, &mut reign.orders, &self.precedents, shared)
                     })

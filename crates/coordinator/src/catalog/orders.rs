@@ -10,7 +10,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use ledgerline_model::layout::{Change, ClusterVersion};
+use ledgerline_model::layout::Change;
 use ledgerline_model::{Timestamp, limits};
 use ledgerline_protocol::{Moment, Request, Response, StampedOrder, Unavailable, codec};
 use serde::Serialize;
@@ -142,8 +142,6 @@ impl Orders {
             (self.remembers_from, self.forgotten) = (Some(oldest.when), self.forgotten + 1);
         }
         let at = if let Request::PinBegun(_, began) = request { Some(began) } else { at };
-        let at =
-            at.filter(|_| shared.topology.layout().versions.active >= ClusterVersion::PRECEDENTS);
         let takes_away = takes_away(&request);
         let precedent = stance.zip(at).map(|(it, at)| Precedent { subject: it.0, at, takes_away });
         Some((Ticket { caller, number, deadline, is_late, precedent }, request))

@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use ledgerline_model::layout::{Change, Layout, Stage};
+use ledgerline_model::layout::{Change, ClusterVersion, Layout, Stage, Versions};
 use ledgerline_model::{ByGroup, Group, GroupId, Term, Timestamp, Topology};
 use ledgerline_protocol::{Admin, Every, Message, Request, RequestId, Response};
 
@@ -37,6 +37,15 @@ pub fn is_unformed(group: &Group, topology: &Topology, fences: &ByGroup<Term>) -
         Some(succession) => succession.stage == Stage::Forming,
         None => topology.is_forming(group) && fences[group.id] == Term::default(),
     }
+}
+
+/// The layout at the oldest version that this build runs, if it has an earlier one. That takes only one step,
+/// since each node has required that version before it opened its replicas, and refuses a peer that has not.
+pub fn raised(shared: &Shared) -> Option<Layout> {
+    let (layout, active) = (shared.topology.layout(), ClusterVersion::OLDEST);
+    let versions = Versions { required: layout.versions.required.max(active), active };
+    (layout.versions.are_obsolete() && shared.tuning.raises_obsolete_layouts)
+        .then(|| Layout { versions, ..layout.clone() })
 }
 
 impl Reshaping {

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use ledgerline_model::layout::ClusterVersion;
 use ledgerline_protocol::Every;
 
 use crate::Shared;
@@ -26,9 +25,7 @@ impl Default for WrongClocks {
 
 impl WrongClocks {
     pub fn look(&mut self, shared: &Shared) {
-        if self.looking.is_due(shared.clock.now)
-            && shared.topology.layout().versions.active >= ClusterVersion::CLOCK_ERRORS
-        {
+        if self.looking.is_due(shared.clock.now) {
             let before = std::mem::replace(&mut self.last_seen, shared.dates.errors());
             self.unlogged = self.last_seen.clone().filter(|seen| {
                 before.is_some_and(|it| are_alike(&it, seen))

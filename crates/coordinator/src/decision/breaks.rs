@@ -4,19 +4,14 @@
 //! and then a timestamp that is above every lost commit. No replica lends changes from before that, nor any at all
 //! until it has both records.
 //!
-//! Nothing shows where a loss from before cluster version 15 was. Until the upgrade is finished, each replica makes do
-//! with a [`Stopgap`]. A loss that still stands then gets its break. One that has been cleared gets only the leader's stopgap.
+//! Nothing shows where a loss from before cluster version 15 was. So one that has no record yet gets its
+//! break now, like a new one.
 
 use std::collections::BTreeSet;
 
 use ledgerline_model::Timestamp;
 use ledgerline_replica::Replica;
 use serde::{Deserialize, Serialize};
-
-use crate::Shared;
-
-/// The feed is kept for a day, so no cursor is from before an older loss. The second day allows for outages and clocks.
-const RECENT_MS: u64 = 2 * 24 * 3_600 * 1_000;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Breaks {
@@ -31,7 +26,7 @@ pub enum Break {
     Begins(u32),
     /// No lost commit is above this.
     Ends(Timestamp),
-    /// This loss needs none: it was cleared before the log could have any.
+    /// This loss needs none: it was cleared before the log could have any. Only earlier builds log this.
     Waived(u32),
 }
 
@@ -63,32 +58,5 @@ impl Breaks {
     /// The log has every commit above this.
     pub fn whole_after(&self) -> Option<Timestamp> {
         (!self.is_open).then_some(self.last_end)
-    }
-}
-
-/// Stands in for the breaks while the log can have none: a timestamp that was asked for after this process had heard
-/// of each loss that stands or is recent.
-#[derive(Default)]
-pub struct Stopgap {
-    losses: BTreeSet<u32>,
-    /// The batch of timestamps that it waits for.
-    batch: Option<u64>,
-    end: Timestamp,
-}
-
-impl Stopgap {
-    /// As [`Breaks::whole_after`].
-    pub fn whole_after(&mut self, replica: &Replica, shared: &mut Shared) -> Option<Timestamp> {
-        let (unix_ms, timestamp_client) = (shared.clock.unix_ms, &mut shared.timestamp_client);
-        for it in replica.accepted_losses() {
-            let matters = !it.is_cleared || unix_ms.saturating_sub(it.loss.unix_ms) < RECENT_MS;
-            if matters && self.losses.insert(it.loss.id) {
-                self.batch = Some(timestamp_client.order());
-            }
-        }
-        if self.batch.take_if(|it| timestamp_client.newest_batch() >= *it).is_some() {
-            self.end = timestamp_client.issued();
-        }
-        self.batch.is_none().then_some(self.end)
     }
 }

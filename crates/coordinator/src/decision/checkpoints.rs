@@ -1,9 +1,6 @@
 //! Saves the state beside each checkpoint of the table, and takes it back after a restart or a copy.
 
-use ledgerline_model::layout::ClusterVersion;
-
 use super::DecisionReplica;
-use crate::Shared;
 use crate::decision::outcomes::State;
 use crate::decision::roll_call::Trust;
 
@@ -22,15 +19,11 @@ impl DecisionReplica {
         trail.keep(self.state.holds.wanted(trail.is_young()));
     }
 
-    pub(super) fn pass_on_breaks(&mut self, shared: &mut Shared) {
-        let has_breaks = shared.topology.layout().versions.active >= ClusterVersion::BREAKS;
+    pub(super) fn pass_on_breaks(&mut self) {
         let (breaks, replica) = (&self.state.breaks, &mut self.replica);
-        replica.lender.shows_breaks = has_breaks;
         replica.lender.may_be_old = matches!(self.trust, Trust::Unknown | Trust::Broken(_));
-        replica.lender.whole_after = match has_breaks {
-            true => breaks.whole_after().filter(|_| breaks.unlogged(replica).is_none()),
-            false => self.stopgap.whole_after(replica, shared),
-        };
+        replica.lender.whole_after =
+            breaks.whole_after().filter(|_| breaks.unlogged(replica).is_none());
     }
 
     pub(super) fn begin_checkpoint(&mut self) {

@@ -78,7 +78,6 @@ pub struct DecisionReplica {
     /// When the horizon last moved here.
     last_tick: Option<Moment>,
     questions: Questions,
-    stopgap: breaks::Stopgap,
     /// The catalog's leader, if it has asked who serves.
     callers: Callers,
     announcing: Every,
@@ -117,7 +116,6 @@ impl DecisionReplica {
             announcements: 0,
             new_outcomes: 0,
             stats: Default::default(),
-            stopgap: Default::default(),
         }
     }
 
@@ -186,7 +184,7 @@ impl DecisionReplica {
             decision_leader.telling.turn(&mut cx);
         }
         self.pass_on_holds();
-        self.pass_on_breaks(shared);
+        self.pass_on_breaks();
         self.complete_checkpoint();
         if let Some(roll_call) = &mut self.roll_call {
             roll_call.turn(&self.state.feeds, &self.replica, shared);

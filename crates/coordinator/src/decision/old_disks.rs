@@ -1,6 +1,5 @@
 //! Whether the group may have gone back to old disks: what feeds its [roll call](super::roll_call), and the catalog's.
 
-use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::loss::Cause;
 use ledgerline_model::status::Halt;
 use ledgerline_model::{GroupId, NodeId, Outcome, Term, Timestamp, Topology};
@@ -78,13 +77,11 @@ impl DecisionReplica {
             self.later_term.max(self.roll_call.as_mut().and_then(RollCall::take_accepted_leap));
     }
 
-    pub fn excuse_silent_shards(&mut self, topology: &Topology) -> bool {
+    pub fn excuse_silent_shards(&mut self) -> bool {
         let was_waiting = self.roll_call.as_mut().is_some_and(RollCall::excuse_the_silent);
         if was_waiting {
             // Only the shards that it goes on without could have told a reboot from old disks.
-            if topology.layout().versions.active >= ClusterVersion::UNASKED_SHARDS {
-                self.replica.note_loss(Cause::UnaskedShard);
-            }
+            self.replica.note_loss(Cause::UnaskedShard);
             self.replica.keep_set_aside();
             self.replica.note_in_use();
         }
@@ -288,14 +285,12 @@ impl DecisionReplica {
         shared: &mut Shared,
     ) -> KnownLeader {
         self.note_restarts(shared);
-        let has_ages = shared.topology.layout().versions.active >= ClusterVersion::AGES;
         if self
             .restarts
             .has_outlasted_a_leader_of(shard, self.state.feeds.end_of(shard, &shared.topology))
         {
             KnownLeader::Yes
-        } else if has_ages
-            && self.restarts.is_believed_after_a_power_cut()
+        } else if self.restarts.is_believed_after_a_power_cut()
             && !matches!(self.trust, Trust::Broken(_))
         {
             KnownLeader::NotSinceAPowerCut

@@ -37,7 +37,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology, status::Halt};
 use ledgerline_protocol::{
     AboutLayout, Every, FeedOffset, LayoutMark, Message, Moment, Nonce, Request, ToCoordinator,
@@ -370,9 +369,7 @@ impl RollCall {
         if is_due && !self.later_layouts.is_empty() {
             self.handle_topology(&shared.topology);
         }
-        let has_accepted_a_loss = self.is_vouched
-            && replica.is_serving()
-            && shared.topology.layout().versions.active >= ClusterVersion::SHORTER_FEEDS;
+        let has_accepted_a_loss = self.is_vouched && replica.is_serving();
         for &shard in self.silent.keys().filter(|_| is_due) {
             for member in shared.topology.group(shard).members {
                 shared.send(member, ToShard::RollCall(replica.group(), self.nonce));

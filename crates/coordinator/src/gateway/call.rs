@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::{GroupId, Timestamp, Topology};
 use ledgerline_protocol::pledge::AboutPledges;
 use ledgerline_protocol::timing::{LEAST_PATIENCE, RESEND_AFTER, RESENT_PATIENCE, time_on_the_way};
@@ -164,7 +163,6 @@ impl Call {
         (self.resend_at, self.sent_after) = (Some(now + wait), elections);
         if let Work::Forward(Request::Commit(plan)) = &mut self.work
             && plan.has_timers_to_start
-            && shared.topology.layout().versions.active >= ClusterVersion::LENGTHENED_TIMERS
         {
             let Some(date_ms) =
                 shared.start_a_delay().filter(|_| !plan.is_ahead_of(&shared.topology))

@@ -15,7 +15,6 @@ mod retries;
 use std::collections::{BTreeMap, VecDeque};
 use std::{mem, time::Duration};
 
-use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::status::Histogram;
 use ledgerline_model::{ByGroup, GroupId, NodeId, Rejection, Topology, TxnId, limits};
 use ledgerline_protocol::{
@@ -62,10 +61,6 @@ fn is_oddly_dated(id: TxnId, shared: &Shared) -> bool {
     date_ms.saturating_sub(id.unix_ms()) > half_retention_ms || dates::is_far_ahead(id, date_ms)
 }
 
-fn stamps_orders(shared: &Shared) -> bool {
-    shared.topology.layout().versions.active >= ClusterVersion::STAMPED_ORDERS
-}
-
 impl Gateway {
     pub fn new(first_number: u64, topology: &Topology, tuning: &Tuning) -> Self {
         let decision_groups = topology.decision_groups().iter();
@@ -108,18 +103,9 @@ impl Gateway {
             }
             Request::Read(plan) => Work::Stamp(plan),
             Request::MissingStore(missing) => Work::Confirm(missing),
-            Request::Reshape(change) if stamps_orders(shared) => {
-                Work::Order(Order::Reshape(change))
-            }
-            Request::PinBegun(order, began)
-                if shared.topology.layout().versions.active >= ClusterVersion::PRECEDENTS =>
-            {
-                Work::Order(Order::PinBegun(order, began))
-            }
-            Request::Pin(order) | Request::PinBegun(order, _) if stamps_orders(shared) => {
-                Work::Order(Order::Pin(order))
-            }
-            Request::PinBegun(order, _) => Work::Forward(Request::Pin(order)),
+            Request::Reshape(change) => Work::Order(Order::Reshape(change)),
+            Request::PinBegun(order, began) => Work::Order(Order::PinBegun(order, began)),
+            Request::Pin(order) => Work::Order(Order::Pin(order)),
             Request::Commit(plan) if is_oddly_dated(plan.key.id, shared) => Work::Vet(plan),
             request => Work::Forward(request),
         };

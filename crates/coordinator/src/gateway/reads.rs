@@ -2,7 +2,6 @@
 
 use std::mem;
 
-use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::{GroupId, Invalid, Rejection, Timestamp, Topology};
 use ledgerline_protocol::{
     Gathered, ReadFailure, ReadPlan, Readings, Request, Response, StampedOrder, Unavailable, probe,
@@ -27,12 +26,7 @@ impl Gateway {
             }
             let patience = call.deadline - shared.clock.now;
             let stamped = StampedOrder { order: order.clone(), at: fresh, patience };
-            let request = if shared.topology.layout().versions.active >= ClusterVersion::AGED_ORDERS
-            {
-                Request::Aged(stamped.into(), shared.clock.now - call.began)
-            } else {
-                Request::Stamped(stamped.into())
-            };
+            let request = Request::Aged(stamped.into(), shared.clock.now - call.began);
             return self.begin_again(number, Work::Forward(request), shared);
         }
         let Work::Stamp(plan) = &mut call.work else { return };

@@ -11,7 +11,6 @@
 
 use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
-use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::{Invalid, NodeId, Topology, TxnId, limits};
 use ledgerline_protocol::{Clock, Links, Moment, Response, timing::TIMER_GRACE};
 
@@ -97,8 +96,6 @@ pub struct Dates {
     is_belief_shaken: bool,
     /// The first since the clocks last agreed.
     step: Option<Step>,
-    /// Otherwise a timer counts from the date in its setter's id.
-    are_timers_lengthened: bool,
     /// The latest date that a decision group's log has been heard to have reached.
     logged: Option<Offset>,
     /// As this node's replica of the catalog has them.
@@ -133,7 +130,6 @@ impl Dates {
             is_belief_a_guess: false,
             is_belief_shaken: false,
             step: None,
-            are_timers_lengthened: lengthens_timers(topology),
             logged,
             logged_errors: ClockErrors::new(),
             settled,
@@ -143,7 +139,6 @@ impl Dates {
 
     pub fn set_topology(&mut self, topology: &Topology) {
         (self.coordinators, self.holders) = (topology.coordinators().to_vec(), holders(topology));
-        self.are_timers_lengthened = lengthens_timers(topology);
         self.sort();
     }
 
@@ -248,8 +243,7 @@ impl Dates {
     /// and holds the horizon back until its outcome has been kept for the full time.
     pub fn for_a_new_id_ms(&self) -> Option<u64> {
         let (low, high) = self.bounds().unwrap_or((Offset::MIN, Offset::MAX));
-        let known =
-            self.believed.filter(|_| !(self.is_belief_a_guess && self.are_timers_lengthened));
+        let known = self.believed.filter(|_| !self.is_belief_a_guess);
         let logged = self.logged.map(|it| it.clamp(low, high));
         known.or(logged).map(|it| self.date_of(it))
     }
@@ -461,10 +455,6 @@ pub fn doubt(topology: &Topology) -> Duration {
 
 fn holders(topology: &Topology) -> Vec<NodeId> {
     topology.coordinators().iter().copied().filter(|&node| !topology.is_idle(node)).collect()
-}
-
-fn lengthens_timers(topology: &Topology) -> bool {
-    topology.layout().versions.active >= ClusterVersion::LENGTHENED_TIMERS
 }
 
 pub fn from_the_future() -> Response {

@@ -43,7 +43,7 @@ impl Deposits {
         }
     }
 
-    /// `None` if that leader makes no pledges, as before cluster version 16.
+    /// `None` if that leader makes no pledges, like one of c05bddb9 that has lost its layout.
     pub fn latest(&self, shard: GroupId, term: Term) -> Option<Pledged> {
         let chain = &self.heard[shard].chain;
         (chain.term() == term).then(|| Pledged { shard, term, number: chain.end() })

@@ -13,12 +13,9 @@
 
 use std::{collections::VecDeque, mem, ops::Range, sync::Arc, time::Duration};
 
-use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::{ByGroup, GroupId, Membership, NodeId, Term, Timestamp, Topology};
 use ledgerline_protocol::pledge::{AboutPledges, ForNotary, FromNotary};
-use ledgerline_protocol::{
-    AttemptId, Message, Moment, Outbox, Seen, Stamps, ToCoordinator, probe, timing,
-};
+use ledgerline_protocol::{AttemptId, Message, Moment, Outbox, Seen, Stamps, probe, timing};
 
 use super::deposits::Deposits;
 
@@ -78,8 +75,7 @@ struct Batch {
     purposes: Vec<Purpose>,
     /// One timestamp for each purpose, and then the spares.
     count: u32,
-    /// `None` before cluster version 16.
-    notary: Option<ForNotary>,
+    notary: ForNotary,
     closed: Moment,
     resend_at: Moment,
     /// Each replica's latest, but see [`Batch::note`].
@@ -97,10 +93,7 @@ pub struct Answer {
 impl Batch {
     fn question(&self) -> Message {
         let (batch, count) = (self.number, self.count);
-        match self.notary.clone() {
-            Some(notary) => AboutPledges::Stamp { batch, count, notary }.into(),
-            None => ToCoordinator::Stamp { batch, count }.into(),
-        }
+        AboutPledges::Stamp { batch, count, notary: self.notary.clone() }.into()
     }
 
     /// A member that answers again in the same life and term is taken at its first word on the others, and on its logs.
@@ -219,7 +212,7 @@ impl TimestampClient {
     }
 
     /// `attempts` is how many are in progress on this node.
-    pub fn close_batch(&mut self, attempts: usize, topology: &Topology, now: Moment) {
+    pub fn close_batch(&mut self, attempts: usize, now: Moment) {
         self.ordered = Demand::None;
         self.last_batch += 1;
         let taken = self.waiting.drain(..self.waiting.len().min(BATCH_STAMPS));
@@ -228,10 +221,7 @@ impl TimestampClient {
         let (number, answers) = (self.last_batch, Default::default());
         let has_reads = purposes.iter().any(|it| matches!(it, Purpose::Read(_)));
         let (deposits, above) = (self.deposits.uncleared().collect(), Timestamp::default());
-        // A shard that pledges may have heard of the upgrade first.
-        let is_upgraded = topology.layout().versions.active >= ClusterVersion::PLEDGES;
-        let notary = Some(ForNotary { deposits, has_reads, above })
-            .filter(|it| is_upgraded || !it.deposits.is_empty());
+        let notary = ForNotary { deposits, has_reads, above };
         self.batches.push(Batch {
             number,
             purposes,
@@ -296,15 +286,13 @@ impl TimestampClient {
                 batch.credible(it).is_some_and(|it| it.term == term && it.stamps.is_some())
             };
             let leader = members[(0..members.len()).find(leads).expect("it gave the timestamps")];
-            if let Some(asked) = batch.notary.as_mut().filter(|it| it.above < first) {
-                asked.above = newest;
+            if batch.notary.above < first {
+                batch.notary.above = newest;
                 out.push((leader, batch.question()));
             }
             return Vec::new();
         }
-        if let Some(asked) = &batch.notary {
-            self.deposits.handle_answers(first, asked, agreeing().map(|answer| &answer.notary));
-        }
+        self.deposits.handle_answers(first, &batch.notary, agreeing().map(|answer| &answer.notary));
         for (unasked, answer) in self.unasked.iter_mut().zip(&batch.answers[..members.len()]) {
             *unasked = answer.as_ref().is_none_or(|answer| answer.term != term);
         }

@@ -10,7 +10,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ledgerline_model::{NodeId, Topology, layout::ClusterVersion};
+use ledgerline_model::{NodeId, Topology};
 use ledgerline_protocol::{Lead, Moment, StopwatchReading};
 
 use super::dates::{FORGET_AFTER, JUMP_MS, doubt};
@@ -81,9 +81,9 @@ impl Stopwatch {
         self.peak.take_if(|it| it.until < self.elapsed);
     }
 
-    pub fn reading_for(&self, node: NodeId, topology: &Topology) -> Option<StopwatchReading> {
+    pub fn reading_for(&self, node: NodeId) -> Option<StopwatchReading> {
         let peak = self.peak_ms().zip(self.peak.map(|it| it.until));
-        (node != self.me && is_shared(topology)).then(|| StopwatchReading {
+        (node != self.me).then(|| StopwatchReading {
             origin: self.origin,
             elapsed: self.elapsed,
             leads: self.leads.clone(),
@@ -141,8 +141,7 @@ impl Stopwatch {
 
     /// Until then, another coordinator may have seen a step that this one has not.
     pub fn has_listened(&self, topology: &Topology) -> bool {
-        !is_shared(topology)
-            || self.now - self.listening_since > FORGET_AFTER
+        self.now - self.listening_since > FORGET_AFTER
             || topology.coordinators().iter().all(|it| self.heard.contains(it))
     }
 
@@ -200,10 +199,6 @@ impl Stopwatch {
     fn elapsed_ms(&self) -> u64 {
         self.elapsed.as_millis() as u64
     }
-}
-
-fn is_shared(topology: &Topology) -> bool {
-    topology.layout().versions.active >= ClusterVersion::STOPWATCH
 }
 
 fn is_a_step(from_ms: u64, up_to_ms: u64) -> bool {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterVersion, Layout, NewHost, Pool};
+use super::{Layout, NewHost, Pool};
 use crate::{Invalid, NodeId, Topology};
 
 /// Begins a line of text before a certificate, which PEM allows. So a catalog of any version takes it.
@@ -15,7 +15,7 @@ pub struct Authority {
     pub certificate: String,
     /// The hash of the root token that added it. New keys for the cluster end the trust in both.
     pub root_token: String,
-    /// Those that it was added for. Empty if it is from before [`ClusterVersion::AUTHORITIES_END`], and so stays.
+    /// Those that it was added for. Empty if it is from before cluster version 15, and so stays.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub nodes: Vec<NodeId>,
 }
@@ -50,7 +50,6 @@ impl NewHost {
                 known.nodes.extend(nodes);
             }
             None => {
-                nodes.retain(|_| layout.versions.active >= ClusterVersion::AUTHORITIES_END);
                 let (certificate, root_token) = (certificate.into(), root_token.into());
                 layout.authorities.push(Authority { certificate, root_token, nodes });
             }

@@ -15,7 +15,7 @@ pub struct Succession {
     pub stage: Stage,
     /// How often the parents have been sealed.
     pub tries: u32,
-    /// Whether the offset at which the heirs' feeds begin wraps around, as from [`WRAPPING`](super::ClusterVersion::WRAPPING) on.
+    /// Whether the offset at which the heirs' feeds begin wraps around, as from cluster version 15 on.
     #[serde(default, skip_serializing_if = "<&bool>::not")]
     pub wraps: bool,
 }

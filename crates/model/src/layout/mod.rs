@@ -180,7 +180,7 @@ impl Layout {
         let (first, oldest, newest) =
             (file.first_version, ClusterVersion::FIRST, ClusterVersion::NEWEST);
         if !(oldest..=newest).contains(&first) {
-            let problem = format!("this build has only versions {oldest} to {newest}");
+            let problem = format!("this build opens only versions {oldest} to {newest}");
             return Err(Invalid::new("first_version", problem));
         }
         let versions = Versions { required: first, active: first };

@@ -7,9 +7,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{
-    ClusterVersion, Group, GroupKind, Layout, Pool, Stage, Succession, shard_name, spares::Spares,
-};
+use super::{Group, GroupKind, Layout, Pool, Stage, Succession, shard_name, spares::Spares};
 use crate::{ByGroup, GroupId, Invalid, NodeId, Topology};
 
 /// An operator's request to split one shard, or to merge two.
@@ -134,7 +132,7 @@ impl Layout {
             holders.into_iter().for_each(|node| self.node_mut(node).pool = Pool::Store(store));
         }
         let parents = parents.iter().map(|it| it.id).collect();
-        let wraps = self.versions.active >= ClusterVersion::WRAPPING;
+        let wraps = !self.versions.are_obsolete();
         self.successions.push(Succession {
             parents,
             heirs,

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterVersion, Group, Layout, NodeRecord, Pool};
+use super::{Group, Layout, NodeRecord, Pool};
 use crate::{GroupId, NodeId, Timestamp};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,7 +15,7 @@ pub struct Tenure {
     pub is_new: bool,
     /// The former holders that must keep their files, the latest last.
     pub predecessors: Vec<NodeId>,
-    /// When the tenure before this one began, unless this one is from before [`ClusterVersion::BEQUESTS`].
+    /// When the tenure before this one began, unless this one is from before cluster version 15.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub follows: Option<Timestamp>,
 }
@@ -66,7 +66,6 @@ impl Group {
 impl Layout {
     /// Gives the member to a newcomer. `version` is the one that this layout will have.
     pub fn reseat(&mut self, group: GroupId, member: usize, to: NodeId, version: Timestamp) {
-        let has_bequests = self.versions.active >= ClusterVersion::BEQUESTS;
         let group = self.group_mut(group);
         let from = std::mem::replace(&mut group.members[member], to);
         group.tenures.resize(group.members.len(), Tenure::default());
@@ -75,7 +74,7 @@ impl Layout {
             tenure.predecessors.retain(|&node| node != to);
         }
         let tenure = &mut group.tenures[member];
-        tenure.follows = (has_bequests && from != to).then_some(tenure.since);
+        tenure.follows = (from != to).then_some(tenure.since);
         (tenure.since, tenure.is_new) = (version, true);
         tenure.predecessors.extend((from != to).then_some(from));
         let pool = group.store().map_or(Pool::Coordinators, Pool::Store);

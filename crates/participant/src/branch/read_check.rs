@@ -5,7 +5,7 @@
 //! difference is a conflict only if it remains however they end. Nearly always it does, and the
 //! reader of a busy key hears of that at once. Otherwise the branch waits for them.
 
-use ledgerline_model::{Query, Reason, Timestamp, layout::ClusterVersion};
+use ledgerline_model::{Query, Reason, Timestamp};
 use ledgerline_protocol::probe;
 
 use crate::branch::changes::Changes;
@@ -49,12 +49,7 @@ impl Confirmation {
         changes: &mut Changes,
         locks: &Locks,
     ) -> Self {
-        let mut span = setup.store.span(query);
-        if let Span::From(_, end) = &mut span {
-            end.take_if(|_| {
-                setup.topology.layout().versions.active < ClusterVersion::BOUNDED_CHECKS
-            });
-        }
+        let span = setup.store.span(query);
         let (held, unsettled) = check(&span, changes, locks);
         Self {
             snapshot,

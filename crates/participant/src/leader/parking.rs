@@ -70,7 +70,7 @@ impl Leader {
         parkings: impl IntoIterator<Item = (GroupId, Tail)>,
         cx: &mut Context,
     ) {
-        let pledge = cx.pledging.pledge_to_stop(cx.setup, cx.now);
+        let pledge = cx.pledging.pledge_to_stop(cx.now);
         self.parked.unlogged.extend(parkings.into_iter().map(|(group, it)| (group, (pledge, it))));
         self.log_cleared_parkings(cx);
     }

@@ -1,6 +1,6 @@
 //! The first phase at a shard: evaluate a branch, claim its keys, and vote. It is all in memory. `finish` goes on from there.
 
-use ledgerline_model::{NodeId, layout::ClusterVersion};
+use ledgerline_model::NodeId;
 use ledgerline_protocol::work::{self, Work};
 use ledgerline_protocol::{Message, Prepare, Reply, ToCoordinator, probe};
 use ledgerline_storage::Fault;
@@ -49,9 +49,7 @@ impl Leader {
             AttemptState::Over => {
                 probe!("a prepare request comes after its attempt is over");
                 let latest = self.sessions.term_of(attempt.group);
-                if attempt.term < latest
-                    && cx.setup.topology.layout().versions.active >= ClusterVersion::PLEDGES
-                {
+                if attempt.term < latest {
                     cx.out.push((from, ToCoordinator::Ignored(attempt.group, latest).into()));
                 }
             }

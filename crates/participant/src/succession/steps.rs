@@ -39,9 +39,7 @@ impl Shard {
                 replica.is_serving() && self.leader.as_ref().is_some_and(|it| it.is_drained(state))
             };
             let seal = match stage {
-                Stage::Sealing(layout)
-                    if is_drained() && pledging.may_seal(layout, setup, self.now) =>
-                {
+                Stage::Sealing(layout) if is_drained() && pledging.may_seal(layout, self.now) => {
                     Some(Seal { layout, term: replica.applied_term() })
                 }
                 _ => None,

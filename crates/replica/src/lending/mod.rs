@@ -47,8 +47,6 @@ pub struct Lender {
     pub(crate) custody: Custody,
     /// The log has every commit above this. `None` while its owner cannot tell, after a loss.
     pub whole_after: Option<Timestamp>,
-    /// Otherwise the log does not say where it went on from a loss, so an archiver must not read across that either.
-    pub shows_breaks: bool,
     /// The group may be on old disks, which newer ones will replace. What it has logged since its mark last moved may
     /// then be taken back, and a reader that is beyond that mark may be right.
     pub may_be_old: bool,
@@ -108,7 +106,6 @@ impl Lender {
             trail,
             custody: Custody::default(),
             whole_after,
-            shows_breaks: true,
             may_be_old: false,
             loans,
             chunk_bytes: tuning.chunk_bytes,
@@ -182,12 +179,6 @@ impl Lender {
             _ if !cx.is_trusted || self.reads.len() >= MOST_READS => Err(Lent::NotYet),
             Borrow::End | Borrow::Checkpoint { .. } if !cx.is_whole => Err(Lent::NotYet),
             Borrow::End => Err(Lent::End(end)),
-            Borrow::Log { .. } if !self.shows_breaks && self.whole_after.is_none() => {
-                Err(Lent::NotYet)
-            }
-            Borrow::Log { after } if !self.shows_breaks && Some(after.mark) < self.whole_after => {
-                Err(Lent::NotKept)
-            }
             Borrow::Log { after } if self.may_be_old && after.mark >= end.mark => Err(Lent::NotYet),
             // A log that is no longer, and yet has got further or ends otherwise, is of another history.
             Borrow::Log { after } if after.index >= end.index => {

@@ -1,6 +1,5 @@
 //! Both ends of a [`Backfill`](crate::lending::backfill::Backfill), and what is held back until it has got far enough.
 
-use ledgerline_model::layout::ClusterVersion;
 use ledgerline_protocol::probe;
 use ledgerline_storage::{Fault, Lane};
 
@@ -15,10 +14,6 @@ use crate::message::Message;
 const PIECES_PER_CHUNK: usize = 2;
 
 impl Replica {
-    pub fn set_active_version(&mut self, version: ClusterVersion) {
-        self.active_version = version;
-    }
-
     /// Whether readers want entries that it lacks, and that another member may have.
     pub fn is_backfilling(&self) -> bool {
         self.gap_in_trail().is_some_and(|gap| self.backfill.has_hope(gap, self.peers()))

@@ -37,7 +37,6 @@ mod turn;
 use std::{collections::VecDeque, io, sync::Arc};
 
 use bytes::Bytes;
-use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::status::StorageStats;
 use ledgerline_model::{Group, GroupId, Membership, NodeId, Term, Timestamp};
 use ledgerline_protocol::work::Allowance;
@@ -150,7 +149,6 @@ pub struct Replica {
     backfill: Backfill,
     /// By member: whether a job is reading a piece for its backfill.
     reads_trail_for: [bool; Membership::MOST],
-    active_version: ClusterVersion,
     reading: Reading,
     /// See [`Self::take_digest`].
     digest: Option<(u64, u64)>,

@@ -140,7 +140,6 @@ impl Replica {
             lender: Lender::new(trail, &tuning),
             backfill: Default::default(),
             reads_trail_for: Default::default(),
-            active_version: topology.layout().versions.active,
             reading: Reading::default(),
             digest: None,
             output: Output::default(),

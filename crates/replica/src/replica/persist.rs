@@ -4,7 +4,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use ledgerline_model::{GroupKind, NodeId, layout::ClusterVersion};
+use ledgerline_model::{GroupKind, NodeId};
 use ledgerline_protocol::{Moment, timing};
 use ledgerline_storage::{Job, Lane, PAGE_BYTES};
 use raft::eraftpb::{self, MessageType};
@@ -234,7 +234,6 @@ impl Replica {
         self.persistence.last_write >= DOUBLE_FROM
             && self.log.open_bytes() <= MOST_DOUBLED_BYTES
             && self.room.is_ample()
-            && self.active_version >= ClusterVersion::SEALED_FRAMES
     }
 
     pub(super) fn write_frame(&mut self) {

@@ -65,9 +65,15 @@ impl Hello {
 
     /// `newest` is this build's.
     pub fn decode(payload: &[u8], newest: ClusterVersion) -> Result<Self, String> {
-        let [oldest, newest] = [ClusterVersion::FIRST, newest].map(|it| it.0 - PROTOCOL_LAG);
+        let [oldest, newest] = [ClusterVersion::OLDEST, newest].map(|it| it.0 - PROTOCOL_LAG);
         match codec::decode::<u32>(payload) {
-            Ok(version) if !(oldest..=newest).contains(&version) => {
+            Ok(version) if version < oldest => Err(format!(
+                "it speaks protocol version {version}, from before cluster version {}. Stop every node, \
+                 and start them all on this build. To upgrade host by host instead, first run c05bddb9 \
+                 everywhere, and its `ledgerline upgrade finish`",
+                ClusterVersion::OLDEST
+            )),
+            Ok(version) if version > newest => {
                 Err(format!("it speaks protocol version {version}, and this node {newest}"))
             }
             _ => codec::decode(payload).map_err(|_| "it is not a Ledgerline node".into()),

@@ -136,7 +136,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
             listener,
             tls,
             tickets: Tickets::new(),
-            required: ClusterVersion::FIRST,
+            required: ClusterVersion::OLDEST,
             newest: ClusterVersion::NEWEST,
             strangers: accept::STRANGERS,
             has_callers: false,

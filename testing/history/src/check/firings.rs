@@ -131,7 +131,7 @@ pub(super) fn earliest_start_ms(
     call: RangeInclusive<Time>,
 ) -> u64 {
     let sent_ms = terms.date_ms(*call.start()) - history.clocks.behind_ms(call);
-    id.unix_ms().max(if history.has_old_timers { 0 } else { sent_ms as u64 })
+    id.unix_ms().max(sent_ms as u64)
 }
 
 /// A timer fires or fails after every timestamp that anybody heard before its deadline. It may be early only

@@ -24,8 +24,8 @@ impl Script {
         consumer.expiries() as _
     }
 
-    fn before_breaks() -> Self {
-        Self::with(Setup::steady(Shape::default()).with_first_version(ClusterVersion::BACKFILL))
+    fn with_an_obsolete_layout() -> Self {
+        Self::with(Setup::steady(Shape::default()).with_obsolete_version(14))
     }
 
     fn restart_the_seats_leader(&mut self) -> Result<()> {
@@ -115,7 +115,7 @@ fn a_base_outlasts_a_halt_that_the_right_disks_have_ended() -> Result<()> {
 /// No later base shows the loss. Before cluster version 15, the shard cannot even be asked.
 #[test]
 fn the_log_alone_gives_no_instant_after_a_loss_and_an_election() -> Result<()> {
-    for mut script in [Script::new(), Script::before_breaks()] {
+    for mut script in [Script::new(), Script::with_an_obsolete_layout()] {
         let world = script.tasks().world.clone();
         let shelf = Shelf::new(world.clone());
         script.archive_to(&shelf)?;
@@ -222,13 +222,13 @@ fn an_instant_before_the_catalogs_loss_has_its_own_dates_and_the_latest_tokens()
 
 #[test]
 fn so_it_has_though_the_bases_record_no_losses() -> Result<()> {
-    let setup = Setup::steady(Shape::default()).with_first_version(ClusterVersion::BACKFILL);
+    let setup = Setup::steady(Shape::default()).with_obsolete_version(14);
     keeps_its_dates_after_the_catalogs_loss(Script::with(setup), |_| ())
 }
 
 #[test]
 fn and_though_the_emptied_catalogs_log_has_outgrown_the_old_one() -> Result<()> {
-    let setup = Setup::steady(Shape::default()).with_first_version(ClusterVersion::BACKFILL);
+    let setup = Setup::steady(Shape::default()).with_obsolete_version(14);
     keeps_its_dates_after_the_catalogs_loss(Script::with(setup), |it| it.run_for(ms(120_000)))
 }
 
@@ -302,9 +302,9 @@ fn an_archiver_whose_base_has_lost_files_takes_another() -> Result<()> {
 }
 
 #[test]
-fn finishing_an_upgrade_expires_cursors_only_for_a_loss_that_stands() -> Result<()> {
+fn raising_the_version_expires_no_cursor_again_for_a_loss_that_has_its_break() -> Result<()> {
     for is_cleared in [false, true] {
-        let (mut script, consumer) = (Script::before_breaks(), Consumer::default());
+        let (mut script, consumer) = (Script::with_an_obsolete_layout(), Consumer::default());
         script.go_on_from(DECISIONS, Default::default());
         let losses = script.cluster.replica(C1, DECISIONS).expect(LOST_TRACK).storage.losses;
         for loss in losses.iter().filter(|_| is_cleared) {
@@ -312,24 +312,21 @@ fn finishing_an_upgrade_expires_cursors_only_for_a_loss_that_stands() -> Result<
         }
         ensure!(script.expiries_of(&consumer) == 1, "the feed passes for whole");
         let required = ClusterVersion::NEWEST;
-        for active in [ClusterVersion::BACKFILL, required] {
+        for active in [ClusterVersion::OLDEST, required] {
             let change = Change::Upgrade(Versions { required, active });
             script.cluster.ask(C0, Request::Reshape(change.into()));
             script.run_for(ms(2_000));
         }
         script.restart(&[C0, C1, C2]);
         script.run_for(ms(3_000));
-        ensure!(
-            script.expiries_of(&consumer) == 1 + usize::from(!is_cleared),
-            "cleared: {is_cleared}"
-        );
+        ensure!(script.expiries_of(&consumer) == 1, "cleared: {is_cleared}");
     }
     Ok(())
 }
 
 #[test]
 fn a_cursor_from_before_a_lost_log_expires_though_the_upgrade_is_unfinished() {
-    let (mut script, consumer) = (Script::before_breaks(), Consumer::default());
+    let (mut script, consumer) = (Script::with_an_obsolete_layout(), Consumer::default());
     assert_eq!(script.expiries_of(&consumer), 0, "{LOST_TRACK}");
     let old = script.back_up(DECISIONS);
     script.sale_of("1").unwrap();
@@ -339,7 +336,7 @@ fn a_cursor_from_before_a_lost_log_expires_though_the_upgrade_is_unfinished() {
 
 #[test]
 fn it_stays_expired_though_the_loss_is_cleared_before_restarts_and_the_upgrade() -> Result<()> {
-    let (mut script, consumer) = (Script::before_breaks(), Consumer::default());
+    let (mut script, consumer) = (Script::with_an_obsolete_layout(), Consumer::default());
     ensure!(script.expiries_of(&consumer) == 0, "{LOST_TRACK}");
     let old = script.back_up(DECISIONS);
     script.sale_of("1")?;
@@ -348,7 +345,7 @@ fn it_stays_expired_though_the_loss_is_cleared_before_restarts_and_the_upgrade()
         script.cluster.admin(C1, Admin::ClearLoss(DECISIONS, loss.id));
     }
     let required = ClusterVersion::NEWEST;
-    for active in [ClusterVersion::BACKFILL, required] {
+    for active in [ClusterVersion::OLDEST, required] {
         let change = Change::Upgrade(Versions { required, active });
         script.cluster.ask(C0, Request::Reshape(change.into()));
         script.run_for(ms(2_000));
@@ -361,13 +358,16 @@ fn it_stays_expired_though_the_loss_is_cleared_before_restarts_and_the_upgrade()
 
 #[test]
 fn nor_does_an_archiver_that_was_behind_read_across_such_a_loss() -> Result<()> {
-    let mut script = Script::before_breaks();
+    let mut script = Script::with_an_obsolete_layout();
     let shelf = Shelf::new(script.tasks().world.clone());
     script.archive_to(&shelf)?;
     script.run_for(ms(1_000));
     let old = script.back_up(DECISIONS);
     script.sale_of("1")?;
     script.go_on_from(DECISIONS, old);
+    script.cluster.tuning.raises_obsolete_layouts = true;
+    script.restart(&[C0, C1, C2]);
+    script.run_for(ms(3_000));
     script.archive_to(&shelf)?;
     script.restored_from(&shelf, Instant::Latest, 1)?.finds_sold(&["1"])
 }

@@ -122,7 +122,7 @@ fn a_consumer_misses_nothing_though_both_followers_have_damaged_files() -> Resul
 
 #[test]
 fn a_new_member_fetches_the_trail_before_the_upgrade_is_finished() -> Result<()> {
-    let (mut script, group) = Script::with_an_unread_feed(ClusterVersion::FIRST)?;
+    let (mut script, group) = Script::with_an_unread_feed(ClusterVersion::OLDEST)?;
     script.remove_coordinator(C0)?;
     check_trails(&mut script, group)
 }

@@ -105,7 +105,7 @@ fn a_catalog_that_is_restored_to_before_a_read_commits_again_and_above_it() -> R
 /// Before version 18 the catalog asks no shard itself.
 #[test]
 fn coordinators_that_are_restored_to_long_before_a_read_commit_again_and_above_it() -> Result<()> {
-    for version in [ClusterVersion::TALLIES, ClusterVersion::NEWEST] {
+    for version in [ClusterVersion::OLDEST, ClusterVersion::NEWEST] {
         let mut script = Script::with(Setup::steady(Shape::default()).with_first_version(version));
         script.sell_seat("1")?;
         let backups = [Topology::CATALOG, GROUP].map(|group| (group, script.back_up(group)));

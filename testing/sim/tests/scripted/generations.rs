@@ -14,9 +14,9 @@ const DECISION: GroupId = GroupId(1);
 const ROUNDS: usize = 66;
 
 impl Script {
-    fn of_version(version: ClusterVersion, decision_groups: usize) -> Self {
+    fn of_version(version: u32, decision_groups: usize) -> Self {
         let setup = Setup::steady(Shape { decision_groups, ..Shape::default() });
-        Self::with(setup.with_room_to_grow(9).with_first_version(version))
+        Self::with(setup.with_room_to_grow(9).with_obsolete_version(version))
     }
 
     fn split_and_merge(&mut self, rounds: usize) -> Result<()> {
@@ -57,7 +57,7 @@ impl Script {
 
 #[test]
 fn offsets_stay_bounded_and_exact_however_often_a_store_is_split_and_merged() -> Result<()> {
-    let mut script = Script::of_version(ClusterVersion::NEWEST, 1);
+    let mut script = Script::of_version(ClusterVersion::NEWEST.0, 1);
     script.split_and_merge(ROUNDS)?;
     let offset = script.offset_of_a_sale()?;
     ensure!((FeedOffset(1)..FeedOffset(1 << 60)).contains(&offset), "it is at {offset:?}");
@@ -66,7 +66,7 @@ fn offsets_stay_bounded_and_exact_however_often_a_store_is_split_and_merged() ->
 
 #[test]
 fn a_store_whose_offsets_have_filled_64_bits_sells_before_and_after_the_upgrade() -> Result<()> {
-    let mut script = Script::of_version(ClusterVersion::BACKFILL, 2);
+    let mut script = Script::of_version(14, 2);
     script.split_and_merge(ROUNDS)?;
     ensure!(script.offset_of_a_sale()? > FeedOffset(u64::MAX.into()), "it is not full");
     let (required, active) = (ClusterVersion::NEWEST, ClusterVersion::NEWEST);

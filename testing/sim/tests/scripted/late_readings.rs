@@ -75,7 +75,7 @@ fn a_dead_coordinators_reading_and_a_slow_clock_misdate_no_sale() -> Result<()> 
     for (setup, unnoticed) in [
         (three(), Time::ZERO),
         (three(), PAUSE),
-        (three().with_first_version(ClusterVersion::STOPWATCH), Time::ZERO),
+        (three().with_first_version(ClusterVersion::OLDEST), Time::ZERO),
     ] {
         let mut script = Script::with_slow_clocks(setup, &[C2])?;
         script.sleep_through_deaths(C0, &[C1], PAUSE);

@@ -82,7 +82,7 @@ fn it_is_repaired_in_place_if_nothing_can_move_it() -> Result<()> {
     type Hindrance = fn(&mut Script, NodeId);
     let cases: [(u64, ClusterVersion, Hindrance); 4] = [
         (DISK_BYTES / 2, ClusterVersion::NEWEST, |_, _| {}),
-        (DISK_BYTES, ClusterVersion::TALLIES, |_, _| {}),
+        (DISK_BYTES, ClusterVersion::OLDEST, |_, _| {}),
         (DISK_BYTES, ClusterVersion::NEWEST, |script, spare| script.cluster.crash(spare)),
         (DISK_BYTES, ClusterVersion::NEWEST, |script, _| script.cut(&[AWAY], &[C0, C1, C2])),
     ];

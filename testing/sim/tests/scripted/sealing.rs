@@ -11,7 +11,7 @@ use ledgerline_storage::{Lane, PAGE_BYTES};
 use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
 
 const DECISIONS: GroupId = GroupId(1);
-const VERSIONS: [ClusterVersion; 2] = [ClusterVersion::BACKFILL, ClusterVersion::SEALED_FRAMES];
+const VERSIONS: [ClusterVersion; 2] = [ClusterVersion::OLDEST, ClusterVersion::NEWEST];
 
 impl Script {
     fn with_c0_away(version: ClusterVersion) -> Self {
@@ -47,7 +47,8 @@ impl Script {
 
 #[test]
 fn a_sale_outlasts_the_last_write_on_any_disk_and_before_the_upgrade_is_finished() -> Result<()> {
-    for (version, sync_ms) in VERSIONS.into_iter().flat_map(|it| [(it, 0), (it, 400)]) {
+    // Only the slowest disk writes its frames twice.
+    for (version, sync_ms) in VERSIONS.into_iter().flat_map(|it| [(it, 0), (it, 250), (it, 400)]) {
         let mut script = Script::with_c0_away(version);
         script.cluster.host(C1).disk_delay = ms(sync_ms);
         script.commit_unlogged(C2, vec![ops::take("block", "1", "ann")])?;

@@ -72,7 +72,7 @@ fn resumes_in_time_after_a_power_cut(sync_ms: u64) -> Result<()> {
 #[test]
 fn a_silent_leader_is_replaced_in_time_with_syncs_of_400_ms_before_the_upgrade() -> Result<()> {
     always_in_time(|size, seed| {
-        let mut script = Script::with_slow_syncs(size, ClusterVersion::BACKFILL, 400, seed);
+        let mut script = Script::with_slow_syncs(size, ClusterVersion::OLDEST, 400, seed);
         let leader = script.cluster.leader(DECISION).context(LOST_TRACK)?;
         script.cluster.pause(leader);
         Ok(script.time_to_sell(NodeId(u16::from(leader == NodeId(0)))))

@@ -83,10 +83,10 @@ fn only_the_stolen_tokens_timer_fails_though_its_shard_is_split() -> Result<()> 
 
 #[test]
 fn a_timer_from_before_the_upgrade_names_no_token_and_fires() -> Result<()> {
-    let setup = Setup::steady(Shape::default()).with_first_version(ClusterVersion::ASKED_DELAYS);
+    let setup = Setup::steady(Shape::default()).with_first_version(ClusterVersion::OLDEST);
     let mut script = Script::with(setup);
     script.set_a_timer_with(STOLEN, "before")?;
-    for active in [ClusterVersion::ASKED_DELAYS, ClusterVersion::TIMERS_TOKENS] {
+    for active in [ClusterVersion::OLDEST, ClusterVersion::TIMERS_TOKENS] {
         let versions = Versions { required: ClusterVersion::TIMERS_TOKENS, active };
         script.cluster.ask(C0, Request::Reshape(Change::Upgrade(versions).into()));
         script.run_for(ms(1_000));

@@ -502,7 +502,7 @@ impl Script {
 
     /// The checkers know a timer by its receipt, so this one has its own.
     fn with_an_old_cart(setup: Setup) -> Result<Self> {
-        let setup = setup.with_first_version(ClusterVersion::FIRST);
+        let setup = setup.with_obsolete_version(12);
         let mut script = Self::give_a_buyer(Self::with(setup))?;
         let undo = vec![ops::transfer("held", "ann", 30, None)];
         let set = ops::set_timer("ann", "cart", 600_000, undo, "first cart");
@@ -510,10 +510,7 @@ impl Script {
     }
 
     pub fn finish_the_upgrade(&mut self) -> Result<()> {
-        self.upgrade_the_coordinators_to(ClusterVersion::REGISTRARS)
-    }
-
-    pub fn upgrade_the_coordinators_to(&mut self, required: ClusterVersion) -> Result<()> {
+        let required = ClusterVersion::OLDEST;
         for active in [ClusterVersion::FIRST, required] {
             let versions = Versions { required, active };
             self.cluster.ask(C0, protocol::Request::Reshape(Change::Upgrade(versions).into()));
@@ -597,7 +594,7 @@ fn a_cart_ends_though_its_decision_leader_had_gone_back_to_before_the_upgrade() 
 
 #[test]
 fn a_payment_that_was_planned_before_the_upgrade_is_registered_too() -> Result<()> {
-    let setup = Setup::steady(Shape::default()).with_first_version(ClusterVersion::FIRST);
+    let setup = Setup::steady(Shape::default()).with_obsolete_version(12);
     let mut script = Script::give_a_buyer(Script::with(setup))?;
     let timer = script.fill_cart(3_000)?;
     let payment = script.transaction(vec![ops::cancel_timer("ann", "cart")]);

@@ -1,6 +1,5 @@
 //! What the leader does for shards that have changed their leader, missed a decision, or been split or merged.
 
-use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::{GroupId, Term, Topology};
 use ledgerline_protocol::{AttemptId, Decision, FeedOffset, Fence, Finish, Inquiry, probe, work};
 
@@ -44,10 +43,7 @@ impl DecisionLeader {
                     || self.aborts.contains(attempt.sequence));
             attempt.group == self.group && attempt.term <= self.term && !is_live
         };
-        let absent = match cx.shared.topology.layout().versions.active >= ClusterVersion::PLEDGES {
-            true => Decision::NoCommitAfter(feed.start().map_or(feed.end, FeedOffset::previous)),
-            false => Decision::Abort,
-        };
+        let absent = Decision::NoCommitAfter(feed.start().map_or(feed.end, FeedOffset::previous));
         let finish = |attempt: AttemptId| {
             let decision = feed.find(attempt.term, attempt.sequence).map_or(absent, |it| {
                 probe!("an inquiry finds a commit");

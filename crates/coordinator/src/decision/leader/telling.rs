@@ -203,10 +203,10 @@ impl DecisionLeader {
         if self.telling.has_signed {
             return;
         }
-        let version = cx.shared.topology.layout().versions.active;
-        if self.telling.inherited == 0 && version >= ClusterVersion::TALLIES {
+        if self.telling.inherited == 0 {
             self.count_from(1);
         }
+        let version = cx.shared.topology.layout().versions.active;
         // The log may know of a later version than this node's layout does.
         if version >= ClusterVersion::TALLY_AUTHORS || cx.state.authors.start().is_some() {
             self.telling.has_signed = true;

@@ -255,6 +255,19 @@ fn a_node_of_another_cluster_or_with_another_file_is_refused_by_both_ends() {
 }
 
 #[test]
+fn a_node_below_the_oldest_version_is_refused_with_advice() {
+    let (file, [a, b, _]) = cluster();
+    let (mut a, mut b) = (End::new(&file, A, a), End::new(&file, B, b));
+    a.network.required = ClusterVersion(ClusterVersion::OLDEST.0 - 1);
+    let hello = codec::encode(&a.network.hello(Some(B)));
+    let refusal = Hello::decode(&hello, ClusterVersion::NEWEST).err().unwrap();
+    assert!(refusal.contains("upgrade finish"), "{refusal}");
+    a.network.send(B, &"vote".into());
+    run_until([&mut a, &mut b], |[_, b]| b.has_refused() || !b.heard_from(A).is_empty());
+    assert!(b.heard_from(A).is_empty());
+}
+
+#[test]
 fn a_hello_with_an_address_that_no_host_has_is_refused() {
     let (mut file, [a, b, _]) = cluster();
     let mut b = End::new(&file, B, b);

@@ -22,7 +22,7 @@ fn sell(script: &mut Script) -> Timestamp {
 /// Nothing fails, and each removal waits for whatever it wants to.
 #[test]
 fn the_feed_outlasts_hosts_that_are_removed_before_the_upgrade_is_finished() {
-    let (mut script, _) = Script::with_an_unread_feed(ClusterVersion::REGISTRARS).unwrap();
+    let (mut script, _) = Script::with_an_unread_feed(ClusterVersion::OLDEST).unwrap();
     COORDINATORS.into_iter().for_each(|node| script.remove_coordinator(node).unwrap());
     script.read_the_whole_feed().expect("after the removals");
 }

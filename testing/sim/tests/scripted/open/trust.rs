@@ -1,6 +1,5 @@
 //! One team's machine must get no power over another team's store.
 
-use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::{Answer, GroupId, Query, Timestamp, ledger};
 use ledgerline_node::Message;
 use ledgerline_protocol::Message::Layout;
@@ -64,13 +63,13 @@ fn a_name_that_is_set_again_by_a_plan_from_before_the_second_store_can_be_cancel
 
 #[test]
 fn an_unregistered_cart_that_lapses_once_firings_are_noted_cannot_be_paid_for_and_another_can() {
-    let setup = Setup::steady(Shape::default()).with_first_version(ClusterVersion::FIRST);
+    let setup = Setup::steady(Shape::default()).with_obsolete_version(12);
     let mut script = Script::with(setup);
     script.commit(C2, vec![ops::open("ann", true), ops::open("gala", false)]).unwrap();
     for (key, after_ms) in [("cart", 2_000), ("another", 600_000)] {
         script.commit(C2, vec![ops::set_timer("ann", key, after_ms, vec![], key)]).unwrap();
     }
-    script.upgrade_the_coordinators_to(ClusterVersion::NOTED_FIRINGS).unwrap();
+    script.finish_the_upgrade().unwrap();
     script.run_for(ms(3_000));
     let payment = |key| vec![ops::cancel_timer("ann", key), ops::transfer("ann", "gala", 30, None)];
     let lies = with_false_votes(&mut script, |it| _ = it.begin(C2, payment("cart"))).unwrap();
@@ -83,12 +82,12 @@ fn an_unregistered_cart_that_lapses_once_firings_are_noted_cannot_be_paid_for_an
 #[test]
 #[should_panic(expected = "a cart that had lapsed has been paid for")]
 fn a_store_cannot_have_a_lapsed_cart_paid_for_though_its_timer_was_never_registered() {
-    let setup = Setup::steady(Shape::default()).with_first_version(ClusterVersion::FIRST);
+    let setup = Setup::steady(Shape::default()).with_obsolete_version(12);
     let mut script = Script::with(setup);
     script.commit(C2, vec![ops::open("ann", true), ops::open("gala", false)]).unwrap();
     script.commit(C2, vec![ops::set_timer("ann", "cart", 2_000, vec![], "cart")]).unwrap();
-    script.finish_the_upgrade().unwrap();
     script.run_for(ms(3_000));
+    script.finish_the_upgrade().unwrap();
     let timer = script.read_one(ops::get_timer("ann", "cart")).unwrap();
     assert!(timer == Answer::Timer(None), "{LOST_TRACK}");
     let payment = vec![ops::cancel_timer("ann", "cart"), ops::transfer("ann", "gala", 30, None)];
