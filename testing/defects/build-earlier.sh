@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
-# Builds earlier releases as target/NAME/ledgerline, for the scripts about upgrades. Without names, it builds all three.
+# Builds earlier releases as target/NAME/ledgerline, for the scripts about upgrades. Without a name, it builds `earlier`.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 declare -A commits=([earlier]=f7c2f21 [obsolete]=372662da [released]=c05bddb9)
 source=$(mktemp -d)
 trap 'rm -rf "$source"' EXIT
-for name in ${*:-${!commits[@]}}; do
+for name in "${@:-earlier}"; do
     variable=LEDGERLINE_${name^^}
     [ -x "${!variable:-target/$name/ledgerline}" ] && continue
     mkdir "$source/$name"
