@@ -65,8 +65,8 @@ waits. So it does once a member that kept its newer disk answers. Otherwise, aft
 |---|---|---|
 | A shard | Its new leader finds that the decision groups have sent it more than its log has, and halts. | Nothing, unless the decision group is old too. |
 | A decision group | It serves nobody until every shard has said what it has, and halts if that is more than it knows. A shard that has a forgotten commit stops voting for it, so nothing is applied twice. The answers also bring back the shards' fences and its own latest term. | It is missed if no shard had logged a lost commit. After a `vouch`, **`resolve` reports committed ids as aborted**. If a term is used twice, a shard may only raise an alert. |
-| The catalog | It issues no timestamp until every decision group serves, and has named its newest and the shards' latest terms. It moves on to a later term. | After a `vouch`, reads and commits can be out of order until a coordinator reminds it of a newer timestamp. If no decision group could log its later terms, and no coordinator or shard's leader remembers them, their [snapshots can change](bugs/restored-catalog-changes-snapshots.md): do step 6. Tokens are as they were in the backup. |
-| The catalog and every decision group | As for a decision group. Nothing is read meanwhile. | After a `vouch`, reads can miss newer commits until step 6 is done. |
+| The catalog | It issues no timestamp until every decision group serves, and has named its newest and the shards' latest terms. It moves on to a later term than they or any node can name, and revokes the tokens that any layout lists. | Tokens that were created since are gone. [Its page](bugs/restored-catalog-changes-snapshots.md#what-remains) has the limits of the rest. |
+| The catalog and every decision group | As for a decision group. Nothing is read meanwhile. | The same. |
 | Every group | Only by differences between the backups. | Everything since the backups is silently gone. |
 
 A catalog on old disks takes the latest layout from any coordinator that still has it.

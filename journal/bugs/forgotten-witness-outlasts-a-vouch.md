@@ -23,11 +23,44 @@ A shard needs nothing of the kind: its new leader holds its log against the feed
 **Cost.** A store that names a false term 1,500 or more ahead, or any false term after a vouch, now holds a new leader up. Before, that cost an election, though it [could halt the leader with another lie](lying-store-halts-decisions.md).
 That is [false-term-holds-up-decisions](false-term-holds-up-decisions.md).
 
+## The catalog
+
+**How it showed.** In the same story M and W also served from their old catalog. A read then found the sold seat free, and a revoked token worked again.
+
+**Fix.** Every new leader of the catalog asks every node for the latest term in which a catalog has served (`catalog/short_roll_call.rs`). A leader that serves tells them all, and again every 5 s. A shard also goes by its newest timestamp, which outlasts restarts.
+If the log lacks that term, the leader does what it does after a reboot: it waits for every decision group, takes their fences, and moves beyond their timestamps. In this story they are contradicted too, so it waits with them.
+The leader waits until a majority of each shard has answered, or 50 ms after one shard's has, or a second. Later answers still count. It needs cluster version 18.
+
+[The model](../../testing/models/vouched_catalog.py) holds in all its 357 states, and breaks with each of the first three options here.
+
+| option | verdict |
+|---|---|
+| No skip in the term after a vouch | One more election gives the old log the same term. |
+| Only a term from the leader's own on contradicts it | A reminder of a timestamp carries the old log beyond that term. |
+| Nodes remember the term of whoever asks | A contradicted leader hides the true term from its successor. |
+| A leap of 2,000 to 4,000, as a decision group makes | Modelled first, and dropped. A vouch is needed only if too few members are in use, and the catalog then [skips 64 terms](restored-catalog-changes-snapshots.md) anyway. Leaps would also outrun the 4,096 terms for which a store is believed. |
+| Ask only the decision groups | Not built. One that is contradicted says nothing, like one that is dead, and each failover would wait for their elections. |
+| Wait for every shard | Not built. One dead shard would add the whole second to each failover. |
+
+**Wrong guesses.** That the wait would cost only its round trip. Coordinators ask a new leader for timestamps at once, got none, and asked again 250 ms later: `limping::a_leader_that_falls_silent_holds_up_a_commit_for_under_half_a_second` took 576 ms. They now ask again when it says that it serves.
+The first draft also held the roll call in the first term, where it can find nothing. Its messages shifted the schedule of every script, and three with little to spare failed: one flood and two on very slow disks. Those were not traced, and pass without it.
+
+**Cost.** In the simulator, with twelve coordinators, from a power cut of the catalog's leader to the next read:
+
+| coordinators dead | every shard up | two shards of three dead |
+|--:|--:|--:|
+| 1 | 37 ms | 109 ms |
+| 5 | 240 ms | 289 ms |
+
+Commits wait for nothing more. A store that lies can make each new leader wait for every decision group, and can depose each coordinator once, for 4,096 terms.
+
+**Tests.** The scripts in `old_catalog`, and the planted bugs `catalog-asks-no-node`, `catalog-awaits-no-node`, `catalog-judges-by-its-term` and `catalog-believes-a-store-again`.
+
 ## What remains
 
 - No shard's leader that has heard of the term answers within the roll call's second, because all are down or cut off.
 - Two vouches that know nothing of each other reach the same term, about once in 2,000.
-- The catalog has no roll call while it is in use. M and W may then [serve from an old one](../a-whole-group-on-old-disks.md).
+- For the catalog: every node that recalls the term is silent for all of the short roll call, or the old majority holds 65 elections or more and so has that term too.
 
 **No rule within the group can close it.** Take a second history, in which M and W are merely killed and started again, and A dies. Their disks, witnesses and messages are the same in both, and in the second they are promised to go on.
 So only a node outside the group can tell the two apart. If the leader waited for such nodes without end, one dead shard would stop every outcome after a plain restart.
@@ -36,4 +69,4 @@ The shards now log the term, in [a tally](../tallies.md). That covers their rest
 
 **Tests.** `contradicted::a_machine_that_was_replaced_under_a_vouch_denies_no_sale`, `nor_if_every_store_has_restarted_too`, which was an expected failure, and `nor_if_every_store_stays_away`, which is one. In the script the old disk still starts as sound, and its group now answers nobody.
 
-**An independent review**, by argument alone, found that the argument stands while every store is away. It does not cover the catalog while stores answer. Left to try: a roll call of limited length by each new leader of the catalog. It has been neither modelled nor built.
+**An independent review**, by argument alone, found that the argument stands while every store is away. It did not cover the catalog while stores answer, which led to the roll call above.

@@ -27,10 +27,43 @@ The skip was first set aside because three scripts about power cuts failed in a 
 
 **Tests.** `forgotten::so_does_one_that_was_read_while_no_decision_group_could_log`, which was an expected failure, and the script after it.
 
+## Reads that missed commits after a vouch
+
+**How it showed.** Every coordinator went back to a backup from 195 terms before. The operator accepted the loss while the one shard with a later sale was down. When that came back, reads found the seat free.
+
+**Cause.** The catalog heard of shards' timestamps only through the decision groups, and only until it opened.
+
+**Fix.** [The catalog's own roll call](forgotten-witness-outlasts-a-vouch.md#the-catalog) goes on asking the silent nodes. A later term stops the leader, and it moves beyond that.
+
+**Wrong guess.** That excusing a silent decision group would do the same harm. A script for that passed without the fix, and was dropped. Any group that answers has just asked the shards.
+
+**Test.** `old_catalog::no_read_misses_a_sale_after_the_loss_of_every_coordinators_disk_is_accepted`.
+
+## Revoked tokens
+
+**Cause.** Only the catalog's log knew of a revocation.
+
+**Fix** (`catalog/revocations.rs`). The next layout lists a digest of the token, and every node keeps the layout on its disk. A leader removes each token that its own node's layout lists, or that a node with a later layout names in the roll call. It gives out the registry only after that.
+A store's word is safe to take, because it can know the digest only of a token that was revoked. A first draft took it about any entry, though a store can guess the other names.
+While a node's later layout differs in more than that list, the catalog makes no layout for a revocation: its version would replace the one that the operator has yet to copy.
+
+| option | verdict |
+|---|---|
+| The decision groups log revocations | Not built. They share the catalog's disks, so a real restore takes them back too. |
+| Nodes keep the list in memory | Not built. The steps for old disks restart every node. |
+| The layout has the count of removals, and the tokens still in force | Not built. It has no limit of age, but a store that claimed a higher count could revoke every token. |
+
+**Cost.** Each revocation makes a layout, which grows by 19 bytes, up to 39 KB. After an election, tokens are fetched only once the short roll call is over.
+
+**Tests.** `old_catalog::a_revocation_outlasts_a_restored_catalog_and_a_power_cut_of_everything` and the two after it. On real processes, `a_token_stays_revoked_though_every_coordinator_goes_back_to_a_backup`.
+
 ## What remains
 
-- More than 64 terms that no decision group could log. The model also shows a second restore that comes before any group has logged the first one's skip.
-- By [the design](../a-whole-group-on-old-disks.md), reads can miss commits after a vouch, and revoked tokens can come back.
+- More than 64 terms that no decision group could log, if every node that heard of them has restarted. The model also shows a second restore that comes before any group has logged the first one's skip.
+- A shard that returns can answer reads for up to 250 ms before the catalog has asked it. And stores are believed only for about 8,000 terms.
+- A token works again if 2,048 others were revoked after it, or if every node with the later layout has gone back too. While all those are down it works until one answers.
+- That a token was stolen is not listed, so its timers can fire again.
+- A revocation from before `upgrade finish` is listed only if the catalog's leader has applied it since it started. Nor is one listed in the moment before the next layout is saved.
 
 [Recovery](../../docs/recovery.md#a-whole-group-on-old-disks) has the steps to take by hand.
 

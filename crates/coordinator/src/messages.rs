@@ -3,7 +3,8 @@
 use ledgerline_model::{GroupId, NodeId, Timestamp, Topology};
 use ledgerline_protocol::closing::AboutClosing;
 use ledgerline_protocol::{
-    CensusRound, HeirReport, Inquiry, LayoutMark, Leader, NodeReport, Nonce, ToCoordinator, ToShard,
+    CatalogsCall, CensusRound, HeirReport, Inquiry, LayoutMark, Leader, NodeReport, Nonce,
+    Recollection, ToCoordinator, ToShard,
 };
 
 use crate::catalog::Catalog;
@@ -177,6 +178,11 @@ impl Coordinator {
         }
     }
 
+    /// Its leader has given no timestamps to those who asked during its roll call.
+    pub fn handle_open_catalog(&mut self) {
+        self.shared.timestamp_client.handle_new_leader(self.shared.clock.now);
+    }
+
     /// A spare's answer to a roll call.
     pub fn handle_present(
         &mut self,
@@ -207,6 +213,17 @@ impl Coordinator {
     pub fn handle_room(&mut self, from: NodeId, round: CensusRound, bytes: u64) {
         if let Some(census) = self.catalog.as_mut().and_then(Catalog::census) {
             census.rooms.note_room(from, round, bytes);
+        }
+    }
+
+    pub fn handle_recollection(
+        &mut self,
+        from: NodeId,
+        call: CatalogsCall,
+        recollection: &Recollection,
+    ) {
+        if let Some(catalog) = &mut self.catalog {
+            catalog.handle_recollection(from, call, recollection, &mut self.shared);
         }
     }
 

@@ -13,6 +13,7 @@ mod layout;
 mod layout_news;
 mod message;
 mod placement;
+mod recollecting;
 mod resumption;
 mod role;
 mod routing;
@@ -41,6 +42,7 @@ pub use self::hypervisor::{GenerationId, Hypervisor, HypervisorWatch};
 use self::layout_news::LayoutNews;
 pub use self::layout_news::NewTopology;
 pub use self::message::Message;
+use self::recollecting::CatalogsTerm;
 use self::{placement::Placement, resumption::ClockWatch, role::Role, surf::Surf, turns::TurnLog};
 
 /// A coordinator that holds no replica still has calls to time out.
@@ -79,6 +81,7 @@ pub struct Node {
     bequests: Bequests,
     placement: Placement,
     layout_news: LayoutNews,
+    catalogs_term: CatalogsTerm,
     stranger_called: Option<Moment>,
     turns: TurnLog,
     surf: Surf,
@@ -151,6 +154,7 @@ impl Node {
             bequests: Bequests::default(),
             placement,
             layout_news: LayoutNews::new(me, now),
+            catalogs_term: CatalogsTerm::default(),
             stranger_called: None,
             turns,
             surf: Surf::default(),

@@ -112,6 +112,18 @@ impl Node {
             (Census(AboutCensus::Room(round, bytes)), Role::Coordinator(it)) => {
                 it.handle_room(from, round, bytes);
             }
+            (Census(AboutCensus::RollCall(call)), role) if self.topology.is_coordinator(from) => {
+                if let (Role::Coordinator(it), true) =
+                    (&mut *role, self.catalogs_term.is_news(call))
+                {
+                    it.handle_open_catalog();
+                }
+                let recollection = self.catalogs_term.answer(call, role, &self.topology);
+                self.outbox.push((from, Census(AboutCensus::Present(call, recollection.into()))));
+            }
+            (Census(AboutCensus::Present(call, recollection)), Role::Coordinator(it)) => {
+                it.handle_recollection(from, call, &recollection);
+            }
             // A spare only answers operators. From here on, a sender without a shard is trusted.
             (message, _)
                 if sender_shard.is_none()

@@ -22,6 +22,34 @@ pub enum AboutCensus {
     AskRoom(CensusRound),
     /// How many bytes a new replica could have on the sender's disk.
     Room(CensusRound, u64),
+    /// From a leader whose log may be old. It and its answer need cluster version 18.
+    RollCall(CatalogsCall),
+    Present(CatalogsCall, Box<Recollection>),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CatalogsCall {
+    pub nonce: Nonce,
+    /// Only then is its term to be remembered. That of a leader which is found to be old would hide the true one.
+    pub serves: bool,
+    /// The version that the leader has.
+    pub layout: Timestamp,
+}
+
+/// What a node knows that a catalog on an old log would have forgotten.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Recollection {
+    /// The latest in which the catalog is known to have served.
+    pub term: Term,
+    /// Only if the node has a later layout than the leader.
+    pub later_layout: Option<LaterLayout>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LaterLayout {
+    /// As in [`Layout::arrangement`](ledgerline_model::layout::Layout::arrangement).
+    pub arrangement: u64,
+    pub revoked: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

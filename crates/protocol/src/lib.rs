@@ -38,7 +38,10 @@ mod window;
 pub mod work;
 
 pub use calendar::DateQuestion;
-pub use census::{AboutCensus, CensusRound, Condition, NodeReport, ReplicaReport};
+pub use census::{
+    AboutCensus, CatalogsCall, CensusRound, Condition, LaterLayout, NodeReport, Recollection,
+    ReplicaReport,
+};
 pub use feed::{Commit, Extent, FeedOffset, Fence, KnownLeader, Page, PageSize, WritesHash};
 pub use frame::{FrameWriter, send_reply};
 pub use gathered::{Gathered, Readings};

@@ -8,6 +8,7 @@ use ledgerline_model::{Basis, Op, Outcome, Reason, Rejection, Transaction};
 use ledgerline_security::{Keys, issue};
 use serde_json::json;
 
+use crate::faults::{copy_directory, cut_power};
 use crate::harness::*;
 use crate::wire::Wire;
 
@@ -223,6 +224,39 @@ async fn an_administrator_is_never_told_that_another_applications_sale_is_cancel
         assert_eq!(rival.resolve(sale.id).await, Ok(cancelled), "it learns nothing");
     }
     assert!(resolve("Ledgerline-App: shop\r\n").1.contains("committed"));
+}
+
+#[tokio::test]
+async fn a_token_stays_revoked_though_every_coordinator_goes_back_to_a_backup() {
+    let cluster = stocked().await;
+    let [(revoked, id), (kept, _)] = [(); 2].map(|()| enrol(&cluster, "shop", "read:seats"));
+    let coordinators = cluster.topology().coordinators().to_vec();
+    let backup_of = |node| cluster.dir().join(format!("backup-{}", cluster.name(node)));
+    coordinators.iter().for_each(|&node| cluster.kill(node));
+    coordinators.iter().for_each(|&it| copy_directory(&cluster.data_dir(it), &backup_of(it)));
+    coordinators.iter().for_each(|&node| cluster.start_node(node).unwrap());
+    cluster.wait_ready().unwrap();
+    cluster.run(&["token", "revoke", &id]).unwrap();
+    let store = cluster.data_dir(cluster.group("seats-0").members[0]);
+    until("a store to list it", async || {
+        fs::read_to_string(store.join("layout")).is_ok_and(|it| it.contains("revoked"))
+    })
+    .await;
+
+    let groups = cluster.topology().groups().iter().filter(|it| it.store().is_none());
+    groups.for_each(|group| cut_power(&cluster, group));
+    for &node in &coordinators {
+        fs::remove_dir_all(cluster.data_dir(node)).unwrap();
+        fs::rename(backup_of(node), cluster.data_dir(node)).unwrap();
+    }
+    coordinators.iter().for_each(|&node| cluster.start_node(node).unwrap());
+    let [revoked, kept] = [revoked, kept].map(|token| client_with(&cluster, Some(token)));
+    let look = || vec![seats().get("A", "1")];
+    for &node in &coordinators {
+        until("the other token to work", async || kept.via(node).read(look()).await.is_ok()).await;
+        let answer = revoked.via(node).read(look()).await;
+        assert_eq!(answer, Err(Error::Rejected(Rejection::Unauthenticated)));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -125,6 +125,13 @@ impl Closer {
         self.latest[group] == applied.latest[group]
     }
 
+    /// The log has turned out to be old, so its closings may have been lifted since.
+    pub fn lift_all(&mut self) {
+        for closing in self.latest.values_mut() {
+            self.has_news |= std::mem::take(&mut closing.is_in_force);
+        }
+    }
+
     pub fn has_news(&self) -> bool {
         self.has_news
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ledgerline_model::{ByGroup, Term, Topology};
-use ledgerline_protocol::{EncodedLayout, Fence, codec};
+use ledgerline_protocol::{EncodedLayout, Fence, Response, codec};
 use ledgerline_replica::Event;
 use ledgerline_storage::table::{Retention, Verdict};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -13,6 +13,7 @@ use super::closing::{Closer, Closing, Closings};
 use super::orders::Orders;
 use super::precedents::{Precedent, Precedents};
 use super::roll_call::{self, Confirmation};
+use super::short_roll_call::ShortRollCall;
 use super::{Catalog, Reign, census::Census, pins::Pins, registry::Change};
 use crate::{Shared, shared::dates::ClockErrors};
 
@@ -61,15 +62,15 @@ impl Catalog {
                 Event::Apply(_, entry) => self.apply(&entry, shared),
                 Event::Lead(term) => {
                     let fences = self.state.fences.clone().into();
-                    let groups = shared.topology.decision_groups().iter().map(|it| it.id).collect();
                     let confirmation = (!self.replica.is_in_use())
-                        .then(|| Confirmation::new(shared.nonce(term), groups));
+                        .then(|| Confirmation::new(shared.nonce(term), &shared.topology));
                     let closer = Closer::new(&self.closings, self.replica.is_in_use());
                     let census = Census::new(shared.nonce(term));
                     self.reign = Some(Reign {
                         term,
                         fences,
                         confirmation,
+                        roll_call: ShortRollCall::begin(term, shared),
                         census,
                         closer,
                         orders: Orders::new(self.precedents.clone()),
@@ -100,8 +101,7 @@ impl Catalog {
 
     fn apply(&mut self, entry: &[u8], shared: &mut Shared) {
         let Entry { changes, fences, recalled } = self.decode(entry, shared);
-        let responses =
-            Vec::from_iter(changes.into_iter().map(|it| it.apply(&mut self.state.registry)));
+        let responses = Vec::from_iter(changes.into_iter().map(|it| self.apply_change(it)));
         for fence in &fences {
             self.state.fences[fence.shard] = fence.leader.term;
         }
@@ -117,6 +117,16 @@ impl Catalog {
             }
             fences.into_iter().for_each(|fence| self.answer_fence(fence, shared));
         }
+    }
+
+    fn apply_change(&mut self, change: Change) -> Response {
+        let registry = &mut self.state.registry;
+        let present = registry.contains_key(&change.name).then(|| change.name.clone());
+        let response = change.apply(registry);
+        if let Some(removed) = present.filter(|it| !registry.contains_key(it)) {
+            self.unlisted.note_removal(&removed);
+        }
+        response
     }
 
     /// Takes in the tail of an entry or a state, and returns the rest.

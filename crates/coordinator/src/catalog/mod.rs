@@ -11,6 +11,7 @@ pub mod census;
 mod closing;
 mod dating;
 mod log;
+mod opening;
 mod orders;
 mod pins;
 mod planner;
@@ -18,8 +19,10 @@ mod precedents;
 mod registry;
 mod reshaping;
 pub mod restored;
+mod revocations;
 pub mod roll_call;
 mod rooms;
+mod short_roll_call;
 pub mod successions;
 mod withheld;
 mod wrong_clocks;
@@ -52,6 +55,7 @@ use crate::catalog::precedents::Precedents;
 use crate::catalog::registry::Change;
 use crate::catalog::reshaping::Reshaping;
 use crate::catalog::roll_call::Confirmation;
+use crate::catalog::short_roll_call::ShortRollCall;
 use crate::catalog::successions::Successions;
 use crate::{Caller, Shared};
 
@@ -68,6 +72,8 @@ pub struct Catalog {
     closings: Closings,
     pins: Pins,
     precedents: Precedents,
+    unlisted: revocations::Unlisted,
+    believed: opening::Believed,
     reign: Option<Reign>,
     pub withheld: withheld::Withheld,
     timestamps: u64,
@@ -91,8 +97,10 @@ struct Reign {
     changes: Queue<Change, PENDING_REQUESTS>,
     proposed: Option<Vec<Ticket>>,
     readers: VecDeque<(Round, Caller)>,
-    /// Until the catalog is in use.
+    roll_call: ShortRollCall,
+    /// While the log may be old.
     confirmation: Option<Confirmation>,
+    revocations: revocations::Recalled,
     reshaping: Reshaping,
     successions: Successions,
     census: Census,
@@ -175,6 +183,8 @@ impl Catalog {
             closings: Closings::default(),
             pins: Pins::default(),
             precedents: Precedents::default(),
+            unlisted: <_>::default(),
+            believed: <_>::default(),
             reign: None,
             withheld: <_>::default(),
             timestamps: 0,
@@ -185,7 +195,8 @@ impl Catalog {
     pub fn stamp(&mut self, count: u32, shared: &mut Shared) -> Option<(Term, Option<Stamps>)> {
         let term = self.replica.term()?;
         self.mark_date(shared);
-        let reign = self.reign.as_mut().filter(|it| it.term == term && self.replica.is_in_use());
+        let is_open = self.is_open();
+        let reign = self.reign.as_mut().filter(|it| it.term == term && is_open);
         let stamps = reign.and_then(|reign| {
             if reign.issued + u64::from(count) >= Timestamp::PER_TERM {
                 self.replica.hand_over();
@@ -236,7 +247,8 @@ impl Catalog {
 
     /// A leader that has been deposed does no harm: its timestamps are below its successors' closings.
     pub fn handle_reopen(&mut self, from: NodeId, group: GroupId, shared: &mut Shared) {
-        if let Some(reign) = self.reign.as_mut().filter(|_| self.replica.is_in_use())
+        if self.is_open()
+            && let Some(reign) = &mut self.reign
             && reign.closer.reopen(group, &self.closings, shared.clock.now)
             && let Some(at) = reign.issue()
         {
@@ -246,7 +258,7 @@ impl Catalog {
     }
 
     fn tend_closings(&mut self, shared: &mut Shared) {
-        if !self.replica.is_in_use() {
+        if !self.is_open() {
             return;
         }
         self.closings.tell_shards(&self.state.fences, shared);
@@ -256,62 +268,6 @@ impl Catalog {
             && let Some(at) = reign.issue()
         {
             reign.closer.close(group, at);
-        }
-    }
-
-    pub fn handle_serves(
-        &mut self,
-        group: GroupId,
-        nonce: Nonce,
-        newest: Timestamp,
-        fences: &ByGroup<Term>,
-    ) {
-        self.confirmation()
-            .into_iter()
-            .for_each(|it| it.note_serving(group, nonce, newest, fences));
-        self.hear_of(newest);
-    }
-
-    pub fn handle_halted(&mut self, group: GroupId) {
-        self.confirmation().into_iter().for_each(|it| it.note_halted(group));
-    }
-
-    /// Returns whether it was waiting.
-    pub fn excuse_silent_groups(&mut self) -> bool {
-        let was_waiting = self.confirmation().is_some();
-        if was_waiting {
-            self.replica.excuse();
-        }
-        was_waiting
-    }
-
-    fn confirmation(&mut self) -> Option<&mut Confirmation> {
-        self.reign.as_mut()?.confirmation.as_mut()
-    }
-
-    /// Later leaders will not ask again, so the fences must be in the log first.
-    fn open_if_confirmed(&mut self, shared: &mut Shared) {
-        let Some(reign) = &mut self.reign else { return };
-        reign.confirmation.take_if(|_| self.replica.is_in_use());
-        let Some(confirmation) = &mut reign.confirmation else { return };
-        if self.replica.is_excused() {
-            confirmation.excuse_the_silent(shared.clock.now);
-        }
-        let Some((newest, fences)) = confirmation.findings(shared.clock.now) else {
-            return confirmation.ask(shared);
-        };
-        let is_logged = fences.iter().all(|(shard, &fence)| self.state.fences[shard] >= fence);
-        if !is_logged && reign.proposed.is_none() {
-            roll_call::raise(Arc::make_mut(&mut reign.fences), fences);
-            reign.recalled = fences.clone();
-        }
-        // A catalog that has just been formed has had no earlier term.
-        if reign.term > Term(1) {
-            self.replica.hear_of_term(Term(newest.term().0 + Timestamp::UNLOGGED_TERMS + 1));
-        }
-        self.hear_of(newest);
-        if is_logged && self.replica.is_serving() && !self.closings.is_any_in_force() {
-            self.replica.note_in_use();
         }
     }
 
@@ -355,7 +311,7 @@ impl Catalog {
     pub fn turn(&mut self, shared: &mut Shared) -> Result<(), Fault> {
         self.follow_log(shared);
         self.withheld.release(&self.replica, shared);
-        self.open_if_confirmed(shared);
+        self.hold_roll_calls(shared);
         if let Some(Reign { census, is_plan_due, .. }) = &mut self.reign {
             let unix_s = self.calendar.latest().unwrap_or_default().unix_s;
             let pin = self.pins.oldest(pins::elapsed_second(unix_s, shared));
@@ -366,26 +322,32 @@ impl Catalog {
         self.reign.iter_mut().for_each(|reign| reign.expire_orders(shared.clock.now));
         let layout = self.next_layout(shared);
         let pins = self.next_pins(shared)?;
+        let is_open = self.is_open();
         let Some(reign) = &mut self.reign else { return Ok(()) };
         reign.dating.answer(&self.calendar, &mut self.replica, shared)?;
         let confirmed = self.replica.confirmed();
-        while let Some((_, caller)) = reign.readers.pop_front_if(|next| next.0 <= confirmed) {
+        // Outcomes must be had while a decision group is down, so tokens wait for no confirmation.
+        let has_revived_entries = reign.revocations.has_revived_entries(&self.state.registry);
+        let is_current = !reign.roll_call.is_waiting() && !has_revived_entries;
+        while let Some((_, caller)) =
+            reign.readers.pop_front_if(|next| is_current && next.0 <= confirmed)
+        {
             shared.respond(caller, Response::Registry(self.state.registry.clone()));
         }
         reign.wrong_clocks.look(shared);
         let has_news = layout.is_some()
-            || reign.wrong_clocks.unlogged.is_some()
-                && self.replica.is_in_use()
-                && self.replica.refusal().is_none()
+            || reign.wrong_clocks.unlogged.is_some() && is_open && self.replica.refusal().is_none()
             || pins.is_some()
             || !reign.orders.unlogged.is_empty()
             || reign.dating.has_news()
             || reign.closer.has_news()
             || !reign.changes.0.is_empty()
+            || has_revived_entries
             || !reign.new_fences.is_empty()
             || reign.recalled.values().len() > 0;
         if has_news && reign.proposed.is_none() && self.replica.can_propose() {
-            let (tickets, changes) = reign.changes.0.drain(..).unzip();
+            let (tickets, mut changes): (_, Vec<_>) = reign.changes.0.drain(..).unzip();
+            changes.extend(reign.revocations.removals());
             let fences = mem::take(&mut reign.new_fences).into_values().collect();
             let recalled = mem::take(&mut reign.recalled);
             reign.proposed = Some(tickets);
@@ -406,8 +368,8 @@ impl Catalog {
     /// The pins to propose now, if any have been ordered.
     fn next_pins(&mut self, shared: &mut Shared) -> Result<Option<Pins>, Fault> {
         let is_ready = |it: &&mut Reign| it.proposed.is_none() && !it.pinning.orders.0.is_empty();
-        if let Some(reign) = self.reign.as_mut().filter(is_ready)
-            && self.replica.is_in_use()
+        if self.is_open()
+            && let Some(reign) = self.reign.as_mut().filter(is_ready)
             && self.replica.can_propose()
             && let Some(start_ms) = shared.start_a_delay()
             && let Some(fresh) = reign.issue()
@@ -444,8 +406,8 @@ impl Catalog {
     }
 
     fn mark_date(&mut self, shared: &Shared) {
-        if let Some(Reign { term, issued, dating, .. }) = &mut self.reign
-            && self.replica.is_in_use()
+        if self.is_open()
+            && let Some(Reign { term, issued, dating, .. }) = &mut self.reign
         {
             dating.mark((*term, issued), &self.calendar, self.replica.refusal().is_some(), shared);
         }
@@ -467,10 +429,10 @@ impl Catalog {
 
     /// The layout to propose now, if any. A catalog that may be from a backup plans nothing.
     fn next_layout(&mut self, shared: &mut Shared) -> Option<EncodedLayout> {
-        let reign = self.reign.as_mut().filter(|it| it.proposed.is_none())?;
-        if !self.replica.is_in_use() || !self.replica.can_propose() {
+        if !self.is_open() || !self.replica.can_propose() {
             return None;
         }
+        let reign = self.reign.as_mut().filter(|it| it.proposed.is_none())?;
         match shared.topology.version().cmp(&self.layout.version) {
             Ordering::Less => None,
             // The log has forgotten it.
@@ -488,6 +450,12 @@ impl Catalog {
                 let layout = reshaping::raised(shared)
                     .or_else(|| reign.successions.next(view, shared.clock.now))
                     .or_else(|| {
+                        reign
+                            .revocations
+                            .may_list()
+                            .then(|| self.unlisted.next_layout(topology.layout()))?
+                    })
+                    .or_else(|| {
                         reign.reshaping.next(view, &mut reign.orders, &self.precedents, shared)
                     })
                     .or_else(|| {
@@ -502,7 +470,7 @@ impl Catalog {
     pub fn status(&self) -> ReplicaStatus {
         let confirmation = self.reign.as_ref().and_then(|it| it.confirmation.as_ref());
         let awaited = confirmation.map_or_else(Vec::new, Confirmation::awaited);
-        let serving = self.replica.is_serving() && self.replica.is_in_use();
+        let serving = self.replica.is_serving() && self.is_open();
         let work = Work::Catalog { timestamps: self.timestamps, awaited };
         ReplicaStatus { serving, ..self.replica.status(work) }
     }

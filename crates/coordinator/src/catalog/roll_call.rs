@@ -1,4 +1,4 @@
-//! When a catalog, most of whose machines have rebooted, may issue timestamps again.
+//! When a catalog may issue timestamps again, once most of its machines have rebooted or a node has contradicted it.
 //!
 //! Its disks may be from a backup. Its timestamps would then be below commits, which reads would miss,
 //! and it would have forgotten fences. A decision group that serves has held its own log against the
@@ -11,7 +11,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use ledgerline_model::{ByGroup, GroupId, Term, Timestamp};
+use ledgerline_model::{ByGroup, GroupId, Term, Timestamp, Topology};
 use ledgerline_protocol::{Every, Moment, Nonce, ToCoordinator};
 
 use crate::Shared;
@@ -29,13 +29,19 @@ pub struct Confirmation {
     /// Empty until some group has answered.
     fences: ByGroup<Term>,
     excused_from: Option<Moment>,
+    /// By the [short roll call](super::short_roll_call). The other members' word that the catalog is in use then ends no wait.
+    pub is_contradicted: bool,
 }
 
 impl Confirmation {
-    pub fn new(nonce: Nonce, groups: BTreeSet<GroupId>) -> Self {
-        let (halted, newest, fences, excused_from) = Default::default();
+    pub fn new(nonce: Nonce, topology: &Topology) -> Self {
+        Self::of(nonce, topology.decision_groups().iter().map(|it| it.id).collect())
+    }
+
+    fn of(nonce: Nonce, unheard: BTreeSet<GroupId>) -> Self {
+        let (halted, newest, fences, excused_from, is_contradicted) = Default::default();
         let asking = Every::new(ASK_AGAIN_AFTER);
-        Self { nonce, asking, unheard: groups, halted, newest, fences, excused_from }
+        Self { nonce, asking, unheard, halted, newest, fences, excused_from, is_contradicted }
     }
 
     pub fn ask(&mut self, shared: &mut Shared) {
@@ -96,7 +102,7 @@ mod tests {
     fn a_silent_group_is_waited_for_until_it_is_excused_and_a_halted_one_until_it_serves() {
         let (first, second, start) = (GroupId(1), GroupId(2), Moment::default());
         let [nonce, other] = [1, 2].map(|life| Nonce { life, term: Term(1), unix_ms: 0 });
-        let mut it = Confirmation::new(nonce, [first, second].into());
+        let mut it = Confirmation::of(nonce, [first, second].into());
         let newest = |it: &Confirmation, n| it.findings(start + n * PATIENCE).map(|it| it.0);
         it.note_serving(first, nonce, Timestamp(7), &vec![Term(3)].into());
         it.note_serving(second, other, Timestamp(8), &vec![Term(3)].into());

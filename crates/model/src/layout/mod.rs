@@ -54,6 +54,9 @@ pub struct Layout {
     pub retired: Vec<Group>,
     #[serde(default, skip_serializing_if = "Versions::are_first")]
     pub versions: Versions,
+    /// Digests of the latest tokens to be revoked, oldest first. Every node keeps them for a catalog that goes back to old disks.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub revoked: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -146,6 +149,12 @@ impl NodeRecord {
 impl Layout {
     pub fn to_json(&self) -> String {
         serde_json::to_string(self).expect("plain data")
+    }
+
+    /// A hash of all but its version and its revocations.
+    pub fn arrangement(&self) -> u64 {
+        let bare = Self { version: Timestamp::default(), revoked: Vec::new(), ..self.clone() };
+        crate::partition_hash(&bare.to_json())
     }
 
     pub fn from_json(json: &[u8]) -> Result<Self, Invalid> {

@@ -120,13 +120,16 @@ impl Leader {
         waiting.fold(self.batches.progress.place(group), FeedOffset::max)
     }
 
+    pub fn issued(&self) -> Timestamp {
+        self.issued.max(self.batches.progress.newest)
+    }
+
     pub fn memory_of(&self, group: GroupId, layout: LayoutMark, state: &State) -> ShardMemory {
         let logged = self.tally_of(group, state).map(|it| it.leader.term).unwrap_or_default();
-        let issued = self.issued.max(self.batches.progress.newest);
         ShardMemory {
             term: self.term,
             group_term: self.sessions.term_of(group).max(logged),
-            issued,
+            issued: self.issued(),
             layout,
         }
     }

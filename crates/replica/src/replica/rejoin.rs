@@ -60,6 +60,11 @@ impl Replica {
         self.detector.history().has_missed_a_vouch(served)
     }
 
+    /// Whether the log has no entry of that term, and is known to have had none.
+    pub fn lacks_term(&self, Term(term): Term) -> bool {
+        self.detector.history().lacks_term(term)
+    }
+
     pub fn term_after_a_leap(&mut self) -> Term {
         Term(self.raft.term() + self.rng.u64(LEAPS))
     }

@@ -159,12 +159,17 @@ impl History {
         self.first_from(term).is_some_and(|it| it.first <= self.served)
     }
 
+    /// Nothing is known of the terms before its first.
+    pub fn lacks_term(&self, term: u64) -> bool {
+        self.spans.first().is_some_and(|it| it.term < term)
+            && self.first_from(term).is_none_or(|it| it.term != term)
+    }
+
     /// Whether it lacks that term, which is a leap beyond its end, or beyond where it has leapt from itself.
     pub fn has_missed_a_vouch(&self, served: u64) -> bool {
         let terms = self.spans.iter().map(|it| it.term);
-        let lacks_it = terms.clone().any(|it| it < served) && terms.clone().all(|it| it != served);
         let mut steps = terms.clone().zip(terms.skip(1).chain([served]));
-        lacks_it && steps.any(|(from, to)| to.min(served) >= from + LEAST_LEAP)
+        self.lacks_term(served) && steps.any(|(from, to)| to.min(served) >= from + LEAST_LEAP)
     }
 
     /// Whether an entry of another term was replicated at this one's index.

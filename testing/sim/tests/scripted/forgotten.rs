@@ -101,26 +101,36 @@ fn a_catalog_that_is_restored_to_before_a_read_commits_again_and_above_it() -> R
     script.finish()
 }
 
-/// The decision group goes back too, and each power cut has taken the catalog further than it allows for.
-/// Before version 18 the catalog asks no shard itself.
+/// The decision group goes back too, and the power cuts have taken the catalog further than it allows for.
+/// The shard forgets the read only after the roll calls. Before version 18 the catalog asks no shard itself.
 #[test]
-fn coordinators_that_are_restored_to_long_before_a_read_commit_again_and_above_it() -> Result<()> {
+fn a_snapshot_outlasts_coordinators_that_are_restored_to_long_before_it() -> Result<()> {
+    let read = |script: &mut Script, snapshot| {
+        let ask = Ask::Read(ReadRequest { snapshot, reads: vec![ops::get("block", "2")] });
+        let Some(Response::Read(read)) = script.call(C0, ask, ms(1_000)) else { bail!("no read") };
+        Ok(read)
+    };
+    let cut_power = |script: &mut Script, times| {
+        for _ in 0..times {
+            COORDINATORS.into_iter().for_each(|node| script.cluster.cut_power(node));
+            script.start_all_for(2_000);
+        }
+    };
     for version in [ClusterVersion::OLDEST, ClusterVersion::NEWEST] {
         let mut script = Script::with(Setup::steady(Shape::default()).with_first_version(version));
         script.sell_seat("1")?;
         let backups = [Topology::CATALOG, GROUP].map(|group| (group, script.back_up(group)));
-        for _ in 0..3 {
-            COORDINATORS.into_iter().for_each(|node| script.cluster.cut_power(node));
-            script.start_all_for(2_000);
-        }
-        let read = Ask::Read(ReadRequest { snapshot: None, reads: vec![ops::get("block", "2")] });
-        let Some(Response::Read(_)) = script.call(C0, read, ms(1_000)) else { bail!("no read") };
-        for (group, backup) in backups {
-            script.swap(group, backup, Cluster::cut_power);
-        }
-        script.run_for(ms(2_000));
+        cut_power(&mut script, 3);
+        let first = read(&mut script, None)?;
+        backups.into_iter().for_each(|(group, backup)| script.restore_with_layout(group, backup));
+        // No reminder is on its way when they start again.
+        script.run_for(ms(100));
+        script.start_all_for(2_000);
+        script.restart(&SEATS);
         script.sell_seat("2")?;
-        script.finish()?;
+        cut_power(&mut script, 3);
+        let second = read(&mut script, Some(first.snapshot))?;
+        ensure!(first.results == second.results, "the snapshot has changed");
     }
     Ok(())
 }

@@ -14,14 +14,14 @@ fn ask(script: &mut Script, request: Request) -> Option<Response> {
     script.cluster.run_until(until)?.1
 }
 
-fn registry(script: &mut Script) -> Result<Registry> {
+pub fn registry(script: &mut Script) -> Result<Registry> {
     match ask(script, Request::Registry) {
         Some(Response::Registry(registry)) => Ok(registry),
         other => bail!("{other:?}"),
     }
 }
 
-fn register(script: &mut Script, name: &str, value: Option<&'static str>) -> Result<()> {
+pub fn register(script: &mut Script, name: &str, value: Option<&'static str>) -> Result<()> {
     let (name, removals) = (name.into(), removals(&registry(script)?));
     let response =
         ask(script, Request::Register { name, value: value.map(Into::into), removals, by: None });

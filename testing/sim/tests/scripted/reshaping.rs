@@ -316,11 +316,12 @@ fn lost_disks_are_not_taken_for_new_on_the_word_of_an_old_layout() -> Result<()>
     Ok(())
 }
 
-/// Its layout gives the shard's other two members to empty spares, so their holders would give up their replicas.
+/// Its layout gives the shard's other two members to spares that are down, so their holders would give up their replicas.
 #[test]
 fn a_store_node_stops_no_sale_by_sending_a_layout_of_its_own() -> Result<()> {
     let mut script = Script::with_spares(Shape::default());
     script.sell_seat("1")?;
+    SPARES.into_iter().for_each(|node| script.cluster.crash(node));
     let version = Timestamp::new(Term(1), 1 << 20);
     let mut layout = Layout { version, ..script.cluster.topology.layout().clone() };
     for (member, spare) in [1, 2].into_iter().zip(SPARES) {

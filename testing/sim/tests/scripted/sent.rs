@@ -57,6 +57,7 @@ impl<'a> Sent<'a> {
         is_surveyed_alone: Coordinator(ToCoordinator::SurveyedAlone { .. }),
         is_about_who_leads: Leads(..) | WhoLeads(..),
         is_reminder: Coordinator(ToCoordinator::Reminder { .. }),
+        is_recollection: protocol::Message::Census(protocol::AboutCensus::Present(..)),
         is_echo: Coordinator(ToCoordinator::Echo { .. }),
         is_relayed_read: Coordinator(ToCoordinator::RelayRead(..)),
         is_relayed_readings: Coordinator(ToCoordinator::RelayedReadings { .. }),
