@@ -44,6 +44,7 @@ The leader waits until a majority of each shard has answered, or 50 ms after one
 
 **Wrong guesses.** That the wait would cost only its round trip. Coordinators ask a new leader for timestamps at once, got none, and asked again 250 ms later: `limping::a_leader_that_falls_silent_holds_up_a_commit_for_under_half_a_second` took 576 ms. They now ask again when it says that it serves.
 The first draft also held the roll call in the first term, where it can find nothing. Its messages shifted the schedule of every script, and three with little to spare failed: one flood and two on very slow disks. Those were not traced, and pass without it.
+`slow_syncs::sales_resume_in_time_after_a_power_cut_with_syncs_of_150_ms` then took 5.4 s in one run. The catalog had opened in time, but the decision group was handed back to its preferred leader during the first sale, which cost 0.9 s. A hand-back between two slow disks now waits 8 s, as a busy leader's does.
 
 **Cost.** In the simulator, with twelve coordinators, from a power cut of the catalog's leader to the next read:
 

@@ -41,6 +41,8 @@ const VERDICT_ROUND: u32 = 9;
 /// seconds are over, since it may be busy only for sharing its machine with other stand-ins.
 const CALM_ROUNDS: u32 = 3;
 const LAST_PROBATION_ROUND: u32 = 40;
+/// If both disks are this slow, a change of leader would use up what an outage has left of those seconds. So it waits as long.
+const SLOW_WRITE_MS: u16 = 100;
 /// A replica that was outdone does not ask to lead for this long. Some faults show only under a
 /// leader's traffic, so the time doubles whenever it is outdone again soon afterwards.
 const FIRST_REST: Duration = Duration::from_secs(30);
@@ -305,6 +307,9 @@ impl Policy {
                 && u64::from(theirs.last_write_ms) > 2 * u64::from(mine.last_write_ms) + MARGIN_MS;
             let goes_on = is_well && !theirs.is_resting && !has_failed_its_trial;
             term.probation = if goes_on { term.probation + 1 } else { 0 };
+            if theirs.last_write_ms.min(mine.last_write_ms) >= SLOW_WRITE_MS {
+                term.busy_rounds = CALM_ROUNDS;
+            }
         }
         from == self.preferred && term.probation == TRIAL_ROUND
     }

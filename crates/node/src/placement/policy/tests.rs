@@ -79,6 +79,13 @@ fn an_idle_group_goes_back_only_to_a_disk_that_wrote_about_as_quickly_as_the_lea
 }
 
 #[test]
+fn a_group_on_slow_disks_goes_back_only_once_an_outage_must_be_over() {
+    let slow = Health { last_write_ms: 150, ..Health::default() };
+    let rounds = Leader::of(SHARD).moves_after(PREFERRED, 90, |_| (slow, slow));
+    assert_eq!(rounds, Some(LAST_PROBATION_ROUND));
+}
+
+#[test]
 fn nobody_moves_when_everything_is_slow_or_the_gain_is_small() {
     for (mine, theirs) in [(900, 500), (100, 30), (40, 0)] {
         assert_eq!(Leader::of(SHARD).against(waiting(mine), waiting(theirs)), None);
