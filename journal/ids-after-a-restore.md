@@ -12,7 +12,7 @@ Such an id cannot be told from a new one whose request was lost. So one of the t
 | **Doubt every id up to three hours after the restore** | Chosen. `resolve` logs the cancellation as ever, and answers "expired". |
 | Accept ids only a few seconds ahead | It would shorten the doubt, and break programs that follow the release's documents. |
 | Have the old cluster commit an early id only once the archive knows of it | A backup that has ended learns nothing more, and an archive must never delay a sale. |
-| Put the cluster's mark in new ids | Callers are told to make their own ids, with any library. It could be added for those that our clients make. |
+| Put the cluster's mark in new ids | Callers are told to make their own ids, with any library. Our clients [date theirs by the cluster](bugs/old-id-runs-again-after-a-restore.md#ids-that-the-clients-make) instead. |
 
 These were decided by argument.
 

@@ -1,6 +1,6 @@
 # An id from a fast clock commits again in a restored cluster
 
-**Open.** The documents gave it as a shortfall, and a review of them against the promises counted it as a bug.
+**Open** for ids that callers make, and fixed for [those that the clients make](#ids-that-the-clients-make). The documents gave it as a shortfall, and a review of them against the promises counted it as a bug.
 
 **How it shows.** A buyer's clock is ahead, and her purchase commits after the archive's end. She sends it again to the restored cluster, and it runs, where any other old id gets 410. For three hours `resolve` also says "expired" of new ids that have no outcome.
 
@@ -23,5 +23,36 @@ The restored stores have the purchase once, and its seat is checked again. Only 
 
 **Expected to fail:** `open::archives::an_id_that_committed_after_the_archives_end_does_not_run_again`.
 
-**An independent review**, by argument alone, found that the argument stands for ids that callers make. It does not cover those that the clients make. A mark need not be in every id: the clients could mark theirs with the cluster, or date them by it, while unmarked ids keep the present rule. That is left to try.
-It has not been built. It would change all five clients, and would not make the expected failure pass, whose id is the caller's own.
+## Ids that the clients make
+
+A review found that the argument stands only for ids that callers make. Each coordinator now tells the latest date that most clocks allow, as `Leaders.latest_ms` and the header `Ledgerline-Latest-Ms`.
+The five clients and the command take their clock's lead over that off each new id. So such an id is dated before any later restore, and gets 410 by the rule that was there.
+
+| option | verdict |
+|---|---|
+| **Date ids by the cluster** | Chosen. No rule, stored format or cluster version changes, and either side may be of `c05bddb9`. A fast client's carts no longer lapse late, either. |
+| Mark ids with the cluster | By argument. It needs the same first contact, and then a rule, a stored mark and a way to tell a mark from random bits. A client that has yet to hear of the restore would have its new ids refused. |
+| Send the sender's clock with each commit, for the restored cluster to take off | By argument. The clock may have been put right since, or another machine may resend. |
+| Run the cluster's date on by the steady clock | By argument. That stands still in a frozen virtual machine, whose right clock would then give old ids. So the clients keep a lead, and drop it when their two clocks part by a second. |
+| Tell the date that the server gives its own ids | By reading. After an outage that may be the log's, hours behind, which would pull right clocks back. |
+
+The lead counts from when the question was sent, so a slow answer or a paused client never makes a right clock seem fast. A lead of over six hours is left in, and the cluster refuses such ids as before.
+
+**The first id** is the hard one, since a client has heard nothing yet.
+
+| client | a commit that draws its id | an id to save |
+|---|---|---|
+| Go, Java | Waits for a probe's answer, which its send did anyway. | The same, for up to 2 s, or 5 s in Java. |
+| TypeScript | The same. | `newId` cannot await, so a worker thread asks while it blocks. That took 0.24 s, once. |
+| Rust | Asks for the leaders. | `connect` has asked. After `new`, call `check_clock`. |
+| Python | Sends its date as `Sender-Clock-Ms`. If that is ahead it gets 429, and draws again. | Makes an empty read, and blocks. |
+
+**What failed.** Python first asked before its first commit too. That cost every short-lived process a round trip, and six tests that watch the first request failed.
+The header was first called `Ledgerline-Clock-Ms`, but nodes reject unknown names with that prefix, so `c05bddb9` would have refused every new client.
+
+**What remains** are ids that were made without the cluster's date, which are as a caller's own:
+
+- While no coordinator answered, or by nodes of `c05bddb9`, which do not tell it. In Python that includes a first commit whose first send has no answer.
+- By `ledgerline id` with no cluster file, `TxnId::generate`, Python's plain `new_id()` before any client has had an answer, or a bundled TypeScript client's `newId` before its first answer.
+
+**Tests.** `sdk/conformance/test_restores.py`, whose twelve ids all ran again with `c05bddb9`'s nodes, and `tests/test_client_clocks.py`.

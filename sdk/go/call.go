@@ -29,7 +29,9 @@ type call struct {
 	// id is nil for a read.
 	id []byte
 	// isQuestion is true of a lookup or a resolve, which never waits behind commits and reads.
-	isQuestion     bool
+	isQuestion bool
+	// awaitsDate is true of a call that is never sent, and ends once the clock has been checked.
+	awaitsDate     bool
 	made, deadline time.Time
 	done           chan struct{}
 

@@ -42,8 +42,36 @@ func (c *Client) Close() error {
 }
 
 // NewID returns a fresh transaction id, of a decision group that was up when the client last heard.
+//
+// An id that is dated ahead can commit again in a restored cluster. So a new client first waits up to
+// two seconds for the cluster's date.
 func (c *Client) NewID() uuid.UUID {
-	return c.dispatcher.routes.Load().newID()
+	if clock := &c.dispatcher.clock; !clock.isHopeless.Load() {
+		if c.checkClock(context.Background(), time.Now().Add(min(datePatience, c.timeout))) != nil {
+			clock.isHopeless.Store(true)
+		}
+	}
+	return c.drawID()
+}
+
+func (c *Client) drawID() uuid.UUID {
+	lead, _ := c.dispatcher.clock.lead(time.Now())
+	return c.dispatcher.routes.Load().newID(lead)
+}
+
+// checkClock fails as a commit does that could not be sent.
+func (c *Client) checkClock(ctx context.Context, deadline time.Time) error {
+	if c.dispatcher.clock.isChecked() {
+		return nil
+	}
+	wait := &call{awaitsDate: true, made: time.Now(), deadline: deadline, done: make(chan struct{})}
+	end := c.dispatcher.do(ctx, wait)
+	if rejection := end.reply.GetRejected(); rejection != nil {
+		return rejectedError(rejection)
+	} else if end.reply == nil {
+		return &UnavailableError{end.cause}
+	}
+	return nil
 }
 
 // Commit carries out all of the operations, in order, or none. It resends under the same id if an
@@ -55,7 +83,7 @@ func (c *Client) Commit(ctx context.Context, ops ...Op) (Committed, error) {
 	}
 	deadline := c.deadline(ctx)
 	return retry(ctx, deadline, func() (Committed, error) {
-		return c.commit(ctx, deadline, request, c.NewID(), freshID)
+		return c.commit(ctx, deadline, request, uuid.Nil, freshID)
 	})
 }
 
@@ -88,9 +116,22 @@ const (
 	savedID
 )
 
+// commit draws the id itself, unless it is a saved one.
 func (c *Client) commit(
 	ctx context.Context, deadline time.Time, request *pb.CommitRequest, id uuid.UUID, origin idOrigin,
 ) (Committed, error) {
+	if origin == freshID {
+		if !c.dispatcher.clock.isChecked() {
+			// Bad input is refused at once, even if no coordinator answers.
+			if _, err := newCall(&pb.Call{Request: &pb.Call_Commit{Commit: request}}, id[:], deadline); err != nil {
+				return Committed{}, err
+			}
+			if err := c.checkClock(ctx, deadline); err != nil {
+				return Committed{}, err
+			}
+		}
+		id = c.drawID()
+	}
 	request.Id = id[:]
 	call, err := newCall(&pb.Call{Request: &pb.Call_Commit{Commit: request}}, id[:], deadline)
 	if err != nil {

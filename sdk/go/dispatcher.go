@@ -31,6 +31,7 @@ var errNoRoom = errors.New("too many calls are in flight")
 // so no call needs a timer. Sending a call twice is always safe, because an id has one outcome.
 type dispatcher struct {
 	routes   atomic.Pointer[routes]
+	clock    clock
 	lifetime context.Context
 	stop     context.CancelFunc
 	running  sync.WaitGroup
@@ -103,7 +104,11 @@ func (d *dispatcher) start(c *call, contextErr error) {
 
 func (d *dispatcher) enqueue(c *call) {
 	d.move(c, resting)
-	if l := d.routes.Load().linkFor(c); l != nil {
+	if c.awaitsDate {
+		if d.clock.isChecked() {
+			d.end(c, &pb.Reply{})
+		}
+	} else if l := d.routes.Load().linkFor(c); l != nil {
 		c.state, c.link = queued, l
 		l.laneOf(c).add(c)
 		l.wakeWriter()
@@ -176,6 +181,9 @@ func (d *dispatcher) takeReplies(l *link, replies *pb.Replies) {
 	for _, reply := range replies.GetReplies() {
 		if reply.GetTag() == probeTag {
 			l.probeAnswered(reply.GetLeaders(), now)
+			if leaders := reply.GetLeaders(); leaders != nil {
+				d.clock.hear(leaders.GetLatestMs(), l.probeSent, now)
+			}
 			if told := reply.GetLeaders().GetCoordinators(); told != nil {
 				d.learn(l, told)
 			}

@@ -13,3 +13,8 @@ func generateID() uuid.UUID {
 	binary.BigEndian.PutUint64(id[:], uint64(time.Now().UnixMilli())<<16|uint64(binary.BigEndian.Uint16(id[6:])))
 	return id
 }
+
+func backdated(id uuid.UUID, by time.Duration) uuid.UUID {
+	binary.BigEndian.PutUint64(id[:], binary.BigEndian.Uint64(id[:])-uint64(by.Milliseconds())<<16)
+	return id
+}

@@ -3,6 +3,7 @@ package ledgerline
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/google/uuid"
 	"github.com/zeebo/xxh3"
@@ -106,9 +107,9 @@ func (r *routes) linkFor(c *call) *link {
 	return slices.MinFunc(links, func(a, b *link) int { return cmp.Compare(a.load(), b.load()) })
 }
 
-func (r *routes) newID() uuid.UUID {
+func (r *routes) newID(lead time.Duration) uuid.UUID {
 	for {
-		id := generateID()
+		id := backdated(generateID(), lead)
 		if to := r.of(id[:]); to.nearness == r.best && !to.isSpare {
 			return id
 		}

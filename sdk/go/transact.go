@@ -36,7 +36,7 @@ var errUnfinishedBody = errors.New("ledgerline: the body returned before its rea
 // A run that writes nothing takes its place at its snapshot, and has no id.
 func (c *Client) Transact(ctx context.Context, body func(*Tx) error) (Committed, error) {
 	return retry(ctx, c.deadline(ctx), func() (Committed, error) {
-		return c.run(ctx, body, c.NewID, freshID)
+		return c.run(ctx, body, uuid.Nil, freshID)
 	})
 }
 
@@ -48,7 +48,7 @@ func (c *Client) Transact(ctx context.Context, body func(*Tx) error) (Committed,
 func (c *Client) TransactWithID(
 	ctx context.Context, id uuid.UUID, body func(*Tx) error,
 ) (committed Committed, isEarlier bool, err error) {
-	committed, err = c.run(ctx, body, func() uuid.UUID { return id }, savedID)
+	committed, err = c.run(ctx, body, id, savedID)
 	aborted, _ := errors.AsType[*AbortedError](err)
 	unknown, _ := errors.AsType[*UnknownError](err)
 	if id != uuid.Nil && (committed.ID == id || aborted != nil && aborted.ID == id || unknown != nil && unknown.ID == id) {
@@ -64,7 +64,7 @@ func (c *Client) TransactWithID(
 }
 
 func (c *Client) run(
-	ctx context.Context, body func(*Tx) error, id func() uuid.UUID, origin idOrigin,
+	ctx context.Context, body func(*Tx) error, id uuid.UUID, origin idOrigin,
 ) (Committed, error) {
 	tx := &Tx{client: c}
 	err := body(tx)
@@ -98,7 +98,7 @@ func (c *Client) run(
 		return Committed{}, err
 	}
 	request.Snapshot, request.Reads, request.ConditionsFirst = tx.snapshot, tx.reads, tx.conditionsFirst
-	committed, err := c.commit(ctx, c.deadline(ctx), request, id(), origin)
+	committed, err := c.commit(ctx, c.deadline(ctx), request, id, origin)
 	if isRejected(err, KindSnapshotExpired) {
 		return Committed{}, tx.doom()
 	}

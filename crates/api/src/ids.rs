@@ -7,14 +7,21 @@
 
 use std::{iter, sync::Arc, time::Duration};
 
+use axum::http::{HeaderName, Method, StatusCode};
+use axum::response::IntoResponse;
+use futures_util::StreamExt;
 use ledgerline_model::{GroupId, NodeId, Topology, TxnId};
 use ledgerline_protocol::{Request, Response, Unavailable};
 use tokio::{sync::watch, time::Instant};
 
-use crate::{NodeHandle, STATUS_TIMEOUT};
+use crate::{NodeHandle, STATUS_TIMEOUT, problem::Problem};
 
 /// Has a 1 or a 0 for each decision group, by whether it has a leader. It is left out while all have.
 const HEADER: &str = "ledgerline-deciding";
+/// The latest date to put in an id, in Unix milliseconds. It is `Leaders.latest_ms` in gRPC.
+pub const LATEST_HEADER: HeaderName = HeaderName::from_static("ledgerline-latest-ms");
+/// The date by a client that has yet to hear that one. Earlier builds would reject a name with our prefix.
+pub const CLOCK_HEADER: &str = "sender-clock-ms";
 /// Short beside the second that it takes the node to miss a leader.
 const ASK_INTERVAL: Duration = Duration::from_millis(100);
 /// How often a request that needs an id looks whether the node knows the date yet.
@@ -32,6 +39,20 @@ pub async fn await_date(node: &NodeHandle, timeout: Duration) -> Option<(u64, Du
         tokio::time::sleep(DATE_INTERVAL.min(left)).await;
     }
     None
+}
+
+pub fn senders_clock_ms(request: &axum::extract::Request) -> Option<u64> {
+    let told = request.headers().get(CLOCK_HEADER).filter(|_| request.method() == Method::POST);
+    told?.to_str().ok()?.parse().ok()
+}
+
+/// A client whose clock is ahead learns so before any of its ids is used, and can draw them again.
+pub async fn turn_away_as_early(request: axum::extract::Request) -> axum::response::Response {
+    // An answer that cut the upload short could be lost, and the client would then be in doubt.
+    let mut body = request.into_body().into_data_stream();
+    while let Some(Ok(_)) = body.next().await {}
+    let detail = "the sender's clock is ahead: date new ids by the header `Ledgerline-Latest-Ms`";
+    Problem::new(StatusCode::TOO_MANY_REQUESTS, detail).into_response()
 }
 
 /// The answer if the date did not come in time. It has no id, since nothing has been sent.

@@ -15,11 +15,12 @@ use ledgerline_proto::EXPECTED_CLUSTER;
 use ledgerline_security::APP_HEADER;
 
 use crate::auth::guard;
+use crate::ids::CLOCK_HEADER;
 use crate::problem::Problem;
 
 const ID_HEADER: &str = "idempotency-key";
 /// All that the guards and the routes look at, each with whether a second value would make it ambiguous.
-const KEPT_HEADERS: [(&str, bool); 10] = [
+const KEPT_HEADERS: [(&str, bool); 11] = [
     ("accept", false),
     ("authorization", true),
     ("content-type", false),
@@ -28,6 +29,7 @@ const KEPT_HEADERS: [(&str, bool); 10] = [
     ("sec-fetch-dest", false),
     ("sec-fetch-site", false),
     (APP_HEADER, true),
+    (CLOCK_HEADER, false),
     (EXPECTED_CLUSTER, true),
     (ID_HEADER, true),
 ];

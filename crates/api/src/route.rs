@@ -10,6 +10,7 @@ use crate::Api;
 use crate::auth::caller::Need;
 use crate::auth::guard;
 use crate::coordinators::{LAYOUT_HEADER, is_for_another_cluster, layout_tag};
+use crate::ids::{self, LATEST_HEADER};
 use crate::inputs::{self, Takes};
 use crate::limits::uploads::Framing;
 
@@ -67,12 +68,22 @@ struct Gate {
 
 impl Gate {
     async fn pass(State(gate): State<Arc<Self>>, mut request: Request, next: Next) -> Response {
+        let senders_ms = ids::senders_clock_ms(&request);
         let response = match gate.refusal(&mut request).await {
             Some(refusal) => refusal,
             None if gate.need.is_none() || guard::is_grpc(&request) => next.run(request).await,
             None => {
-                let mut response = next.run(request).await;
+                let latest_ms = || gate.api.node.latest_date_ms();
+                let mut response = match senders_ms {
+                    Some(it) if latest_ms().is_some_and(|latest| it > latest) => {
+                        ids::turn_away_as_early(request).await
+                    }
+                    _ => next.run(request).await,
+                };
                 response.headers_mut().insert(LAYOUT_HEADER, layout_tag(&gate.api.topology()));
+                if let Some(latest_ms) = latest_ms() {
+                    response.headers_mut().insert(LATEST_HEADER, latest_ms.into());
+                }
                 response
             }
         };

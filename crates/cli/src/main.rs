@@ -47,7 +47,7 @@ enum Command {
     Bench(bench::Args),
     Dev(dev::Args),
     /// Print a fresh transaction id. Sent again under the same id, a transaction commits only once
-    Id,
+    Id(send::NewIdArgs),
     Send(send::Args),
     Read(read::Args),
     Timestamp(read::DateArgs),
@@ -100,7 +100,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Resolve(args) => return send::resolve(args),
         Command::Status(args) => return status::run(args),
         Command::Node(args) => return node::run(args),
-        Command::Id => send::print_new_id(),
+        Command::Id(args) => send::print_new_id(args),
         Command::Read(args) => read::run(args),
         Command::Timestamp(args) => read::timestamp(args),
         Command::Locks(args) => locks::run(args),

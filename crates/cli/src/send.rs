@@ -51,8 +51,27 @@ struct Common {
     json: bool,
 }
 
-pub fn print_new_id() -> Result<()> {
-    Ok(writeln!(io::stdout(), "{}", TxnId::generate())?)
+#[derive(clap::Args)]
+#[command(mut_arg("cluster", |it| it.required(false)))]
+pub struct NewIdArgs {
+    #[command(flatten)]
+    cluster: Option<ClusterArg>,
+}
+
+/// An id needs no cluster. With one, it is dated no later than that cluster's clocks allow.
+pub fn print_new_id(NewIdArgs { cluster }: NewIdArgs) -> Result<()> {
+    let dated = cluster.map(|cluster| {
+        crate::block_on(async {
+            let client = cluster.client()?;
+            ensure!(client.check_clock().await, "no coordinator has told the date");
+            Ok(client.new_id())
+        })
+    });
+    let dated = dated.transpose().unwrap_or_else(|error| {
+        note!("the id is dated by this machine's clock: {error:#}");
+        None
+    });
+    Ok(writeln!(io::stdout(), "{}", dated.unwrap_or_else(TxnId::generate))?)
 }
 
 pub fn run(Args { file, id, common }: Args) -> Result<ExitCode> {
@@ -60,14 +79,17 @@ pub fn run(Args { file, id, common }: Args) -> Result<ExitCode> {
     if let (Some(given), Some(in_file)) = (id, draft.id) {
         ensure!(given == in_file, "--id differs from the file's id, {in_file}");
     }
-    let id = id.or(draft.id).unwrap_or_else(TxnId::generate);
     let timeout = draft.timeout.unwrap_or(limits::TIMEOUT_DEFAULT);
-    let transaction = draft.under(id);
-    let (verdict, cause) = crate::block_on(async {
+    let (id, verdict, cause) = crate::block_on(async {
         let client = common.cluster.client()?.with_timeout(timeout);
+        let given = id.or(draft.id);
+        if given.is_none() {
+            client.check_clock().await;
+        }
+        let id = given.unwrap_or_else(|| client.new_id());
         // Whoever interrupts the wait needs the id to learn what happened.
         note!("sending {id}");
-        Ok((client.commit(transaction).await, client.connection_error()))
+        Ok((id, client.commit(draft.under(id)).await, client.connection_error()))
     })?;
     let cause = cause.map(|cause| format!(" ({cause})")).unwrap_or_default();
     Ok(common.tell(match verdict {

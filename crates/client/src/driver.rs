@@ -17,12 +17,13 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::backlog::{Age, Backlog, Kind, Window};
 use crate::call::{Call, OVERLOADED};
+use crate::clock::{Clock, Now};
 use crate::dial::{Credentials, Dialler};
 use crate::flights::{Flights, MOST_BYTES, bytes_of};
 use crate::gathering::Gathering;
 use crate::laggards::Laggards;
 use crate::layout::LayoutWatch;
-use crate::link::{Link, SWEEP};
+use crate::link::{Link, PROBE_TAG, SWEEP};
 use crate::pace::{Pace, calls_in};
 use crate::readers::Outstanding;
 use crate::repeats::Repeats;
@@ -39,6 +40,7 @@ struct Driver {
     links: Vec<Link>,
     routes: Routes,
     layouts: LayoutWatch,
+    clock: Arc<Clock>,
     /// See [`Client::connection_error`](crate::Client::connection_error).
     connection_error: watch::Sender<Option<String>>,
     flights: Flights,
@@ -62,12 +64,12 @@ pub fn spawn(
     topology: Arc<Topology>,
     credentials: &Credentials,
     guide: watch::Sender<Guide>,
-) -> (mpsc::Sender<Call>, watch::Receiver<Option<String>>) {
+) -> (mpsc::Sender<Call>, Arc<Clock>, watch::Receiver<Option<String>>) {
     let (sender, calls) = mpsc::channel(QUEUED_CALLS);
     let driver = Driver::new(topology, credentials, guide);
-    let connection_error = driver.connection_error.subscribe();
+    let (clock, connection_error) = (driver.clock.clone(), driver.connection_error.subscribe());
     tokio::spawn(driver.run(calls));
-    (sender, connection_error)
+    (sender, clock, connection_error)
 }
 
 impl Driver {
@@ -90,6 +92,7 @@ impl Driver {
                 .collect(),
             routes: Routes::new(topology, guide),
             layouts: LayoutWatch::new(credentials.clone()),
+            clock: Arc::default(),
             connection_error: watch::Sender::default(),
             bytes: 0,
             laggards: Laggards::new(Instant::now()),
@@ -241,6 +244,7 @@ impl Driver {
     fn take_reply(&mut self, from: usize, pb::Reply { tag, response }: pb::Reply) {
         if let Some(Response::Leaders(leaders)) = response {
             self.connection_error.send_replace(None);
+            self.hear_the_date(from, tag, leaders.latest_ms);
             return self.routes.hear(from, leaders);
         }
         let Some(flight) = self.flights.get(tag) else { return };
@@ -263,6 +267,16 @@ impl Driver {
                 self.end(call);
             }
         }
+    }
+
+    /// The question was a link's probe, or else a caller's, who has waited only for this.
+    fn hear_the_date(&mut self, from: usize, tag: u64, latest_ms: u64) {
+        let call = self.flights.get(tag).is_some().then(|| self.flights.land(tag, None));
+        let probe_sent = self.links[from].probe_sent().filter(|_| tag == PROBE_TAG);
+        if let Some(asked) = call.as_ref().map(|it| it.made).or(probe_sent) {
+            self.clock.hear(latest_ms, asked.elapsed(), Now::read());
+        }
+        call.into_iter().for_each(|call| self.end(call));
     }
 
     fn sweep_links(&mut self) {

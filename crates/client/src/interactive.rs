@@ -164,6 +164,7 @@ impl Interactive {
     /// Aborted with [`Reason::Conflict`] if any read would now answer differently.
     /// A transaction that only read takes its place at its snapshot, and sends nothing.
     pub async fn commit(self) -> Result<Verdict, Rejection> {
+        self.client.check_clock().await;
         let id = self.client.new_id();
         self.commit_as(id).await
     }

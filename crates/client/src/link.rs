@@ -23,7 +23,7 @@ const QUEUED_CALLS: usize = 65_536;
 /// The window until a coordinator names one, which takes a round trip. Guessed.
 const FIRST_WINDOW: usize = 256;
 /// No call has this tag.
-const PROBE_TAG: u64 = 0;
+pub const PROBE_TAG: u64 = 0;
 const PROBE_TIMEOUT_MS: u32 = 1_000;
 
 /// How often the driver looks over its links and calls.
@@ -123,6 +123,11 @@ impl Link {
     /// In sweeps, the round trip with no queue in it. Zero until a probe has been answered.
     pub fn distance(&self) -> u32 {
         self.distance.unwrap_or(0)
+    }
+
+    /// When the last probe was sent, unless an answer could be to a lost one before it.
+    pub fn probe_sent(&self) -> Option<Instant> {
+        self.probe_sent
     }
 
     /// Returns the stream that took the call, unless there is none or it is full.

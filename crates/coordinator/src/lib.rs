@@ -302,6 +302,11 @@ impl Coordinator {
         self.shared.dates.for_a_new_id_ms()
     }
 
+    /// The latest that it can be. A client whose own clock is beyond this dates its ids by it.
+    pub fn latest_date_ms(&self) -> Option<u64> {
+        self.shared.dates.bounds_ms().map(|it| *it.end())
+    }
+
     pub fn parked(&self) -> usize {
         self.decision_replicas.iter().map(DecisionReplica::parked).sum()
     }

@@ -361,6 +361,11 @@ impl Node {
         if let Role::Coordinator(it) = &self.role { it.date_ms() } else { None }
     }
 
+    /// On a coordinator that has heard most of the others' clocks, the latest that it can be.
+    pub fn latest_date_ms(&self) -> Option<u64> {
+        if let Role::Coordinator(it) = &self.role { it.latest_date_ms() } else { None }
+    }
+
     /// Notes how long the driver took over the turn that has just ended, and whether it left input
     /// or work for the next.
     pub fn record_turn(&mut self, wall: Duration, cpu: Duration, has_backlog: bool) {

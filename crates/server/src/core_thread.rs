@@ -135,6 +135,7 @@ impl CoreThread {
         edge.count(taken, output.responses.len());
         edge.inbox.set_parked(node.parked());
         edge.inbox.set_date(node.date_ms());
+        edge.inbox.set_latest_date(node.latest_date_ms());
         edge.inbox.respond(output.responses.drain(..));
         network.may_use_couriers = node.wants_couriers();
         let network_due = network.flush(clock.now);

@@ -3603,7 +3603,10 @@ type Leaders struct {
 	// that lacks more than another, or lacks the catalog's, is probably cut off.
 	Leaderless uint32 `protobuf:"varint,5,opt,name=leaderless,proto3" json:"leaderless,omitempty"`
 	// Only in a stream's first such reply, and after each change of layout.
-	Coordinators  *Coordinators `protobuf:"bytes,6,opt,name=coordinators,proto3" json:"coordinators,omitempty"`
+	Coordinators *Coordinators `protobuf:"bytes,6,opt,name=coordinators,proto3" json:"coordinators,omitempty"`
+	// In Unix milliseconds, the latest that it can be by most coordinators' clocks. 0 if unknown. Date
+	// no new id later: a restored cluster could take it for one of its own, and run it again.
+	LatestMs      uint64 `protobuf:"varint,7,opt,name=latest_ms,json=latestMs,proto3" json:"latest_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3671,6 +3674,13 @@ func (x *Leaders) GetCoordinators() *Coordinators {
 		return x.Coordinators
 	}
 	return nil
+}
+
+func (x *Leaders) GetLatestMs() uint64 {
+	if x != nil {
+		return x.LatestMs
+	}
+	return 0
 }
 
 // Whom else a client can call.
@@ -4127,7 +4137,7 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\brejected\x18\x05 \x01(\v2\x18.ledgerline.v1.RejectionH\x00R\brejected\x12>\n" +
 	"\vunavailable\x18\x06 \x01(\x0e2\x1a.ledgerline.v1.UnavailableH\x00R\vunavailableB\n" +
 	"\n" +
-	"\bresponse\"\xa9\x02\n" +
+	"\bresponse\"\xc6\x02\n" +
 	"\aLeaders\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\x11R\x05nodes\x12E\n" +
 	"\x0fdecision_groups\x18\x02 \x03(\x0e2\x1c.ledgerline.v1.Leaders.PlaceR\x0edecisionGroups\x12\x1f\n" +
@@ -4136,7 +4146,8 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\n" +
 	"leaderless\x18\x05 \x01(\rR\n" +
 	"leaderless\x12?\n" +
-	"\fcoordinators\x18\x06 \x01(\v2\x1b.ledgerline.v1.CoordinatorsR\fcoordinators\"?\n" +
+	"\fcoordinators\x18\x06 \x01(\v2\x1b.ledgerline.v1.CoordinatorsR\fcoordinators\x12\x1b\n" +
+	"\tlatest_ms\x18\a \x01(\x04R\blatestMs\"?\n" +
 	"\x05Place\x12\x11\n" +
 	"\rPLACE_NOWHERE\x10\x00\x12\x0e\n" +
 	"\n" +

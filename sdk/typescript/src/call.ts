@@ -47,6 +47,8 @@ let writer = new StrictWriter();
 export class Call implements Ending {
   /** A lookup or a resolve never waits behind commits and reads. */
   readonly isQuestion: boolean;
+  /** A call for the leaders is never sent. It ends once a probe has had the clock checked. */
+  readonly awaitsDate: boolean;
   readonly made = performance.now();
   /** A `pb.Call` without its tag and timeout. Every resend has these very bytes. */
   readonly #encoded: Uint8Array;
@@ -71,6 +73,7 @@ export class Call implements Ending {
   ) {
     const field = id ? "ops" : "reads";
     this.isQuestion = request.$case === "lookup" || request.$case === "resolve";
+    this.awaitsDate = request.$case === "leaders";
     try {
       this.#encoded = pb.Call.encode({ tag: 0n, timeoutMs: 0, request }, writer).finish();
     } catch (error) {

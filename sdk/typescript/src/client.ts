@@ -39,16 +39,24 @@ export class Client implements Disposable {
   readonly #dispatcher: Dispatcher;
   readonly #life = new AbortController();
   readonly #timeoutMs: number;
+  readonly #options: ClientOptions;
 
   constructor(options: ClientOptions = {}) {
     this.#timeoutMs = only(options, "urls", "token", "caFile", "timeoutMs").timeoutMs ?? 10_000;
     this.#dispatcher = new Dispatcher(endpointsOf(options));
+    this.#options = { ...options };
     setMaxListeners(0, this.#life.signal);
   }
 
-  /** A fresh id, of a decision group that was up when this client last heard. */
+  /**
+   * A fresh id, of a decision group that was up when this client last heard.
+   *
+   * An id that is dated ahead can commit again in a restored cluster. So a client that has yet to hear
+   * the cluster's date first asks for it, and holds up the event loop for up to two seconds.
+   */
   newId(): string {
-    return this.#dispatcher.routes.newId().toString();
+    if (!this.#life.signal.aborted) this.#dispatcher.clock.checkNow(this.#options);
+    return this.#dispatcher.newId().toString();
   }
 
   /**

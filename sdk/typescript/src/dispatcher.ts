@@ -1,8 +1,10 @@
 import { randomInt } from "node:crypto";
 import { BinaryWriter } from "@bufbuild/protobuf/wire";
 import { backOffMs, type Call, type Ending, type Response, type State } from "./call.js";
+import { Clock } from "./clock.js";
 import { Coordinators } from "./coordinators.js";
 import type { Endpoint } from "./endpoint.js";
+import type { Id } from "./id.js";
 import { DISTRUST_AFTER_MS, type Link, SWEEP_MS } from "./link.js";
 import { Routes } from "./routes.js";
 import * as pb from "./schema.js";
@@ -31,6 +33,7 @@ const [CLOSED, TIMED_OUT] = ["the client is closed", "no answer came before the 
  */
 export class Dispatcher {
   routes = new Routes([]);
+  readonly clock = new Clock();
   readonly #coordinators: Coordinators;
   readonly #calls = new Map<number, Call>();
   readonly #batch = new BinaryWriter();
@@ -56,6 +59,10 @@ export class Dispatcher {
     );
     const links = others.find((it) => it.length > 0) ?? inService;
     return (links[randomInt(links.length)] as Link).endpoint;
+  }
+
+  newId(): Id {
+    return this.routes.newId(this.clock.dateMs);
   }
 
   hasLeft(endpoint: Endpoint): boolean {
@@ -86,6 +93,10 @@ export class Dispatcher {
   }
 
   #enqueue(call: Call): void {
+    if (call.awaitsDate) {
+      if (this.clock.isChecked) this.#end(call, undefined);
+      return;
+    }
     const link = this.routes.leastLoadedFor(call.id);
     this.#move(call, link ? "queued" : "resting");
     call.link = link;
@@ -170,6 +181,7 @@ export class Dispatcher {
       if (tag === PROBE_TAG) {
         const answer = response?.$case === "leaders" ? response.value : undefined;
         link.probeAnswered(answer, now);
+        if (answer) this.clock.hear(Number(answer.latestMs), link.probeSent);
         const dropped = answer?.coordinators && this.#coordinators.learn(link, answer.coordinators);
         for (const it of dropped ?? []) it.stream?.end("it is no longer a coordinator");
         if (dropped) this.#chooseRoutes();

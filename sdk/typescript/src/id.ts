@@ -6,9 +6,9 @@ export class Id {
 
   private constructor(readonly bytes: Buffer) {}
 
-  static generate(): Id {
+  static generate(dateMs: number = Date.now()): Id {
     // Left to itself, the library never lets its date go back, even after a clock is put right.
-    return new Id(v7({ msecs: Date.now() }, Buffer.allocUnsafe(16)));
+    return new Id(v7({ msecs: dateMs }, Buffer.allocUnsafe(16)));
   }
 
   static of(bytes: Uint8Array): Id {

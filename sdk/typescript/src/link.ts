@@ -72,6 +72,10 @@ export class Link {
 
   constructor(public endpoint: Endpoint) {}
 
+  get probeSent(): number {
+    return this.#probeSent;
+  }
+
   get isCutOff(): boolean {
     return this.#behindMs >= CUT_OFF_AFTER_MS;
   }

@@ -43,9 +43,16 @@ export class Requests {
     savedId: Id | undefined,
     deadline: number = this.deadline(),
   ): Promise<Committed> {
-    const id = savedId ?? this.dispatcher.routes.newId();
-    const value = { ...COMMIT, ...content, id: id.bytes };
-    const call = new Call({ $case: "commit", value }, id, deadline);
+    const callUnder = (id: Id): Call =>
+      new Call({ $case: "commit", value: { ...COMMIT, ...content, id: id.bytes } }, id, deadline);
+    let id = savedId ?? this.dispatcher.newId();
+    // This refuses bad input at once, even if no coordinator answers.
+    let call = callUnder(id);
+    if (!savedId && !this.dispatcher.clock.isChecked) {
+      await this.checkClock(deadline);
+      id = this.dispatcher.newId();
+      call = callUnder(id);
+    }
     const ending = await this.dispatcher.send(call, this.signal);
     if (ending.response?.$case === "rejected") {
       // A rejection speaks only of the send that it answers. An earlier one, ours or the caller's,
@@ -59,6 +66,14 @@ export class Requests {
       throw new UnavailableError(ending.cause);
     }
     return outcomeOf(id.toString(), ending);
+  }
+
+  /** Fails as a commit does that could not be sent. */
+  async checkClock(deadline: number = this.deadline()): Promise<void> {
+    const call = new Call({ $case: "leaders", value: {} }, undefined, deadline);
+    const { response, cause } = await this.dispatcher.send(call, this.signal);
+    if (response?.$case === "rejected") throw rejectedError(response.value);
+    if (cause) throw new UnavailableError(cause);
   }
 
   async ask($case: "lookup" | "resolve", id: Id): Promise<Committed> {

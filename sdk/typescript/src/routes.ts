@@ -70,9 +70,9 @@ export class Routes {
     return least;
   }
 
-  newId(): Id {
+  newId(dateMs: number): Id {
     for (;;) {
-      const id = Id.generate();
+      const id = Id.generate(dateMs);
       if (this.#open.length === 0 || this.#open.includes(this.#of(id))) return id;
     }
   }

@@ -160,6 +160,14 @@ impl NodeHandle {
         lock(&self.shared.date).map(|(unix_ms, then)| unix_ms + then.elapsed().as_millis() as u64)
     }
 
+    /// No client with a right clock reads a later date than this.
+    pub(crate) fn latest_date_ms(&self) -> Option<u64> {
+        /// The other coordinators' readings are behind by their time on the way.
+        const SLACK_MS: u64 = 100;
+        let (unix_ms, then) = (*lock(&self.shared.latest_date))?;
+        Some(unix_ms + then.elapsed().as_millis() as u64 + SLACK_MS)
+    }
+
     pub(crate) fn later_topology(&self) -> Option<Arc<Topology>> {
         lock(&self.shared.topology).clone()
     }

@@ -139,6 +139,10 @@ impl Inbox {
         *lock(&self.shared.date) = unix_ms.map(|it| (it, Instant::now()));
     }
 
+    pub fn set_latest_date(&mut self, unix_ms: Option<u64>) {
+        *lock(&self.shared.latest_date) = unix_ms.map(|it| (it, Instant::now()));
+    }
+
     /// Delivers one turn's responses. A read's answer for which there is no room is dropped.
     pub fn respond(&mut self, responses: impl IntoIterator<Item = (RequestId, Response)>) {
         for (id, response) in responses {

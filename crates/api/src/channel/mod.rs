@@ -50,6 +50,7 @@ pub fn channel(wake: impl Fn() + Send + Sync + 'static) -> (NodeHandle, Inbox) {
         queue: Mutex::default(),
         last_turn: Mutex::new(Instant::now()),
         date: Mutex::default(),
+        latest_date: Mutex::default(),
         topology: Mutex::default(),
         windows: Mutex::default(),
         service: Mutex::default(),
@@ -69,6 +70,8 @@ pub(crate) struct Shared {
     last_turn: Mutex<Instant>,
     /// The date as the node last knew it, and when that was.
     date: Mutex<Option<(u64, Instant)>>,
+    /// The latest that it could then be.
+    latest_date: Mutex<Option<(u64, Instant)>>,
     /// Once the node has had a later one than it started with.
     topology: Mutex<Option<Arc<Topology>>>,
     windows: Mutex<ClientWindows>,

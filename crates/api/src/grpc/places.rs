@@ -12,6 +12,7 @@ pub fn fill_in(api: &Api, told: &mut Option<Timestamp>, mut reply: pb::Reply) ->
         let topology = api.topology();
         let named = topology.groups().iter().map(|it| leaders.nodes.get(usize::from(it.id.0)));
         leaders.leaderless = named.filter(|node| !matches!(node, Some(0..))).count() as u32;
+        leaders.latest_ms = api.node.latest_date_ms().unwrap_or(0);
         if told.replace(topology.version()) != Some(topology.version()) {
             leaders.coordinators = Some(Coordinators::of(&topology).into());
         }

@@ -46,6 +46,9 @@ async fn connect() -> Result<Client> {
 
 async fn perform(client: &Client, request: &Value) -> Result<Value> {
     let saved: Option<TxnId> = request["id"].as_str().map(str::parse).transpose()?;
+    if saved.is_none() && matches!(text(request, "call"), "new_id" | "commit") {
+        client.check_clock().await;
+    }
     let id = saved.unwrap_or_else(|| client.new_id());
     let verdict = match text(request, "call") {
         "new_id" => return Ok(json!({"id": id})),

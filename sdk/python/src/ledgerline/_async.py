@@ -7,15 +7,17 @@ import sys
 import threading
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from contextlib import closing
 from datetime import datetime
 from typing import Any, TypeVar, cast, overload
 
 from ._calls import Call, Cluster, Pages, Results, Retries
 from ._changes import Changes
-from ._connections import AsyncConnections, Local, Sort, import_early, this_process
+from ._connections import AsyncConnections, Connections, Local, Sort, import_early, this_process
 from ._interactive import Interactive
 from ._outcomes import Aborted, Committed, Rejected
 from ._stores import Op, Page, Read
+from ._sync import run_blocking
 from ._tasks import (
     Started,
     end_by_cancellation,
@@ -48,12 +50,19 @@ class AsyncClient:
         self._cluster = cluster = Cluster(urls, token, ca_file, timeout)
         self._connections = Local(
             lambda: (this_process(), asyncio.get_running_loop()),
-            lambda: AsyncConnections(cluster.coordinators.http_options),
+            lambda: AsyncConnections(cluster.http_options),
         )
 
     def new_id(self) -> str:
-        """A fresh id, of a decision group that was up when this client last heard."""
-        return self._cluster.new_id()
+        """A fresh id, of a decision group that was up when this client last heard.
+
+        An id that is dated ahead can commit again in a restored cluster. So a client that has had
+        no answer yet first asks for the cluster's date, and blocks for up to two seconds.
+        """
+        if not self._cluster.awaits_date():
+            return self._cluster.new_id()
+        with closing(Connections(self._cluster.http_options)) as connections:
+            return run_blocking(self._cluster.new_id_to_save(), connections.take)
 
     async def commit(self, *ops: Op, id: str | None = None) -> Committed:
         return await self._run(self._cluster.commit(ops, id), "commit")

@@ -86,11 +86,11 @@ class Batch:
             self._tell(index, send.reply(int(result["status"]), result, headers))
         return int(line["window"])
 
-    def hear_problem(self, status: int, body: bytes) -> None:
+    def hear_problem(self, response: httpx.Response, body: bytes) -> None:
         """What is said of the whole batch is true of each member."""
         problem = json_or_none(body)
         for index, (send, _) in enumerate(self.members):
-            self._tell(index, send.reply(status, problem, {}))
+            self._tell(index, send.reply(response.status_code, problem, response.headers))
 
     def is_answered(self) -> bool:
         return len(self._answered) == len(self.members)

@@ -16,8 +16,9 @@ from urllib.parse import quote, urlencode
 
 from ._batches import MOST_READS_EACH
 from ._changes import Changes, change_from
+from ._clock import CLOCK_HEADER, DATE_HEADER, Clock
 from ._coordinators import LAYOUT_HEADER, Coordinators, ask_for_coordinators
-from ._ids import DECIDING_HEADER, is_same_id, new_id_among
+from ._ids import DECIDING_HEADER, date_ms_of, is_same_id, new_id_among
 from ._json import Json, encode
 from ._lookout import Lookout
 from ._outcomes import Aborted, Committed, OutcomeUnknown, Rejected, Unavailable, Unresolvable
@@ -43,6 +44,8 @@ CROWD, SHARED_PAGE = 2, 100
 SHARED_WAIT = 0.1
 # A given address has this much more than four of the quickest answers to name its cluster.
 GIVEN_WAIT = 0.2
+# The longest that a new id waits for the cluster's date.
+DATE_PATIENCE = 2.0
 LONGEST_SERVER_TIMEOUT = 60.0
 # The cluster gets this share of the time that is left, so that its last word can still arrive.
 SERVER_SHARE = 0.9
@@ -53,8 +56,9 @@ NO_SUCH_PATH = 404
 ABORTED = 409
 EXPIRED = 410
 ID_REUSED = 422
-# The request's body came too slowly, or there was no room for it. It was not acted on.
-NOT_TAKEN = (408, 429)
+TURNED_AWAY = 429
+# The request's body came too slowly, or it was turned away. It was not acted on.
+NOT_TAKEN = (408, TURNED_AWAY)
 
 
 Call: TypeAlias = Generator[Step, Any, T]
@@ -141,6 +145,8 @@ class Exchange:
     # A send that had no answer may have arrived all the same.
     unanswered: bool = False
     has_begun: bool = False
+    # No send was taken, and the id has turned out to be dated ahead of the cluster.
+    is_misdated: bool = False
     failure: str = "no answer came before the timeout"
 
     def send_to(self, coordinator: str, wait: float, kind: Kind) -> Send:
@@ -201,11 +207,39 @@ class Cluster:
         self._favourite = Favourite(len(self.coordinators.urls))
         self._lookout = Lookout(self.coordinators)
         self._deciding = ""
+        self._clock, self._is_date_hopeless = Clock(), False
         self._readers: set[object] = set()
         self.timeout = timeout
 
     def new_id(self) -> str:
-        return new_id_among(self._deciding)
+        return new_id_among(self._deciding, self._clock)
+
+    def awaits_date(self) -> bool:
+        return not (self._clock.is_checked() or self._is_date_hopeless)
+
+    def new_id_to_save(self) -> Call[str]:
+        """It cannot be drawn again. If nobody tells the date, it goes by this machine's clock."""
+        deadline = time.monotonic() + min(DATE_PATIENCE, self.timeout)
+        question = Exchange("POST", READS_PATH, '{"reads":[]}', None, 0, deadline)
+        urls, first = self.coordinators.order(), self._favourite.index
+        for url in urls[first:] + urls[:first]:
+            if not self.awaits_date() or (left := deadline - (sent := time.monotonic())) <= 0:
+                break
+            reply = yield question.send_to(url, min(left, PATIENCE), "again")
+            if isinstance(reply, Answer) and (reply.status == 200 or DATE_HEADER in reply.headers):
+                self._clock.hear(reply.headers, sent)
+                self._favourite.index = urls.index(url)
+        self._is_date_hopeless = not self._clock.is_checked()
+        return self.new_id()
+
+    def http_options(self, url: str) -> dict[str, Any]:
+        """A first commit needs no question beforehand, since it is turned away if it is ahead."""
+        options = self.coordinators.http_options(url)
+        if self._clock.is_checked():
+            return options
+        return options | {
+            "headers": options["headers"] | {CLOCK_HEADER: f"{self._clock.date_ms()}"}
+        }
 
     def commit(self, ops: Sequence[Op], id: str | None) -> Call[Committed]:
         if id is not None:
@@ -224,7 +258,11 @@ class Cluster:
         id = self.new_id() if given_id is None else given_id
         texts = ",".join([op.text for op in ops])
         body = f'{{"ops":[{texts}],' + encode({"id": id, **basis})[1:]
-        exchange = yield from self._exchange("POST", COMMIT_PATH, body, id)
+        exchange = yield from self._exchange(
+            "POST", COMMIT_PATH, body, id, may_redraw=given_id is None
+        )
+        if exchange.is_misdated:
+            return (yield from self.commit_once(ops, basis))
         rejection = exchange.rejection()
         if rejection:
             # A rejection speaks only of the send that it answers. An earlier one, ours or the
@@ -300,7 +338,7 @@ class Cluster:
         if isinstance(reply := (yield send), Answer) and reply.status == 200:
             exchange.status, exchange.body = 200, reply.body
             self._deciding = reply.headers.get(DECIDING_HEADER, "")
-            self._note_answer(send.coordinator, sent)
+            self._note_answer(send.coordinator, reply, sent)
             yield from self._follow_layout(send.coordinator, reply, sent + self.timeout)
         return exchange
 
@@ -366,6 +404,7 @@ class Cluster:
         id: str | None,
         results: int = 0,
         spent: float = 0,
+        may_redraw: bool = False,
     ) -> Call[Exchange]:
         """Silence may mean a frozen coordinator, which must be passed quickly, or a slow answer,
         which must be waited for. So after one, a *patient* send stays open, for twice as long each
@@ -419,11 +458,17 @@ class Cluster:
                         is_taken = not candidates
                     if reply.status < 500 and is_taken:
                         exchange.status, exchange.body = reply.status, reply.body
-                        self._note_answer(url, sent)
+                        self._note_answer(url, reply, sent)
                         if body is not None:
                             self._deciding = reply.headers.get(DECIDING_HEADER, "")
                         yield from self._follow_layout(url, reply, deadline)
                         break
+                    if reply.status == TURNED_AWAY and DATE_HEADER in reply.headers:
+                        self._clock.hear(reply.headers, sent)
+                        if may_redraw and id and not (exchange.unanswered or patient):
+                            exchange.is_misdated = date_ms_of(id) > self._clock.date_ms()
+                        if exchange.is_misdated:
+                            break
                     reply = Silence(reply.body["detail"], is_taken)
                 exchange.unanswered |= reply.may_have_arrived
                 # A try that the deadline has cut short says less than the one before it.
@@ -437,7 +482,7 @@ class Cluster:
             raise OutcomeUnknown(id, f"the client failed with {mishap!r}") from mishap
         finally:
             # A call with little time, or one that is cancelled, may have asked no other.
-            if exchange.status is None:
+            if exchange.status is None and not exchange.is_misdated:
                 self._favourite.note_silence(first, began)
             if patient:
                 exchange.unanswered = True
@@ -449,7 +494,9 @@ class Cluster:
         if url not in self.coordinators.given:
             yield from self._lookout.check(min(GIVEN_WAIT + 4 * self._favourite.quickest, left / 2))
 
-    def _note_answer(self, url: str, sent: float) -> None:
+    def _note_answer(self, url: str, answer: Answer, sent: float) -> None:
+        self._clock.hear(answer.headers, sent)
+        self._is_date_hopeless = False
         index = self.coordinators.note_answer(url)
         self._count_coordinators()
         self._favourite.note_answer(index, time.monotonic() - sent)

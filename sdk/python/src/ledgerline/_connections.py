@@ -21,6 +21,7 @@ import httpx
 
 from . import _batches
 from ._batches import GRACE, OVERDUE, Batch, Batches
+from ._clock import CLOCK_HEADER
 from ._sends import Pending, Reply, Send, Silence, Start, Step, Wait, leaves_connection_fit
 from ._window import Window
 
@@ -117,6 +118,7 @@ def _ready(idle: H | None, make: type[H], options: dict[str, Any]) -> H:
     """The headers name the cluster, which may have changed since a connection was made."""
     if idle is None:
         return make(**options)
+    idle.headers.pop(CLOCK_HEADER, None)
     idle.headers.update(options["headers"])
     return idle
 
@@ -222,7 +224,7 @@ class Connections:
         try:
             with closing(connection.send(batch.request(connection), stream=True)) as response:
                 if response.status_code != 200:
-                    batch.hear_problem(response.status_code, response.read())
+                    batch.hear_problem(response, response.read())
                 else:
                     for chunk in response.iter_bytes():
                         self._batches.hear(batch, response, chunk)
@@ -348,7 +350,7 @@ class AsyncConnections:
             response = await connection.send(batch.request(connection), stream=True)
             async with aclosing(response):
                 if response.status_code != 200:
-                    batch.hear_problem(response.status_code, await response.aread())
+                    batch.hear_problem(response, await response.aread())
                 else:
                     async for chunk in response.aiter_bytes():
                         self._batches.hear(batch, response, chunk)

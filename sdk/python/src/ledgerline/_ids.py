@@ -5,8 +5,9 @@ say so with each answer, and an id that nobody has seen yet is drawn again until
 """
 
 import os
-import time
 import uuid
+
+from ._clock import Clock
 
 DECIDING_HEADER = "ledgerline-deciding"
 _MASK = 2**64 - 1
@@ -15,19 +16,29 @@ _MASK = 2**64 - 1
 def new_id() -> str:
     """A fresh transaction id: a UUIDv7. Save it before `commit(id=...)` to survive a crash.
 
-    A client's own `new_id` is better, because it avoids the decision groups that are down.
+    A client's own `new_id` is better. It avoids the decision groups that are down, and is never
+    dated ahead of the cluster. This one is so dated only once some client has had an answer.
     """
-    date, rest = f"{time.time_ns() // 1_000_000:012x}", os.urandom(10).hex()
+    return _new_id_at(Clock.of_any_client().date_ms())
+
+
+def _new_id_at(date_ms: int) -> str:
+    date, rest = f"{date_ms:012x}", os.urandom(10).hex()
     variant = "89ab"[int(rest[0], 16) % 4]
     return f"{date[:8]}-{date[8:]}-7{rest[1:4]}-{variant}{rest[4:7]}-{rest[8:]}"
 
 
-def new_id_among(deciding: str) -> str:
+def new_id_among(deciding: str, clock: Clock | None = None) -> str:
     """`deciding` has a 1 for each decision group that has a leader, and a 0 for each other."""
+    date_ms = (clock or Clock.of_any_client()).date_ms()
     while True:
-        id = new_id()
+        id = _new_id_at(date_ms)
         if "1" not in deciding or deciding[_xxh3(uuid.UUID(id).bytes) % len(deciding)] == "1":
             return id
+
+
+def date_ms_of(id: str) -> int:
+    return uuid.UUID(id).int >> 80
 
 
 def is_same_id(told: object, asked: str) -> bool:

@@ -16,6 +16,7 @@ from ._changes import Changes
 from ._connections import Connections, Local, import_early, this_process
 from ._interactive import Interactive
 from ._outcomes import Aborted, Committed, Rejected
+from ._sends import Step
 from ._stores import Op, Page, Read
 from ._threads import GRACE_S, POLL_S, has_busy_thread
 
@@ -43,13 +44,15 @@ class Client:
     ) -> None:
         import_early(is_async=False)
         self._cluster = cluster = Cluster(urls, token, ca_file, timeout)
-        self._connections = Local(
-            this_process, lambda: Connections(cluster.coordinators.http_options)
-        )
+        self._connections = Local(this_process, lambda: Connections(cluster.http_options))
 
     def new_id(self) -> str:
-        """A fresh id, of a decision group that was up when this client last heard."""
-        return self._cluster.new_id()
+        """A fresh id, of a decision group that was up when this client last heard.
+
+        An id that is dated ahead can commit again in a restored cluster. So a client that has had
+        no answer yet first asks for the cluster's date, and waits for up to two seconds.
+        """
+        return self._run(self._cluster.new_id_to_save())
 
     def commit(self, *ops: Op, id: str | None = None) -> Committed:
         """Makes all of the operations take effect, in order, or none.
@@ -169,18 +172,22 @@ class Client:
             window.leave(ticket, is_answered)
 
     def _run(self, call: Call[T]) -> T:
-        with closing(call):
-            try:
-                step = next(call)
-                while True:
-                    try:
-                        result = self._connections.get().take(step)
-                    except Exception as mishap:
-                        step = call.throw(mishap)
-                    else:
-                        step = call.send(result)
-            except StopIteration as end:
-                return cast(T, end.value)
+        return run_blocking(call, lambda step: self._connections.get().take(step))
+
+
+def run_blocking(call: Call[T], take: Callable[[Step], object]) -> T:
+    with closing(call):
+        try:
+            step = next(call)
+            while True:
+                try:
+                    result = take(step)
+                except Exception as mishap:
+                    step = call.throw(mishap)
+                else:
+                    step = call.send(result)
+        except StopIteration as end:
+            return cast(T, end.value)
 
 
 class Transaction(Interactive):

@@ -34,7 +34,7 @@ final class Dispatcher {
   /** A call that has waited this long no longer counts against the window, as the protocol asks. */
   private static final long STUCK_AFTER = MILLISECONDS.toNanos(500);
 
-  private static final int MOST_REQUEST_BYTES = 4 << 20;
+  static final int MOST_REQUEST_BYTES = 4 << 20;
   // A message takes no more calls once it has this many, or this many bytes.
   private static final int BATCH_CALLS = 1_024;
   private static final int BATCH_BYTES = 256 << 10;
@@ -45,6 +45,8 @@ final class Dispatcher {
 
   static final String CLOSED = "the client is closed";
   private static final String CANCELLED = "the call was cancelled";
+
+  final IdClock clock = new IdClock();
 
   private final Loop thread = new Loop(this::sweep, this::recover);
   private volatile Routes routes = new Routes(List.of());
@@ -83,7 +85,7 @@ final class Dispatcher {
   }
 
   ByteString newId() {
-    return routes.newId();
+    return routes.newId(clock.dateMs());
   }
 
   /** Sends the call until it is answered, its deadline passes or it is cancelled. */
@@ -163,6 +165,12 @@ final class Dispatcher {
   }
 
   private void enqueue(PendingCall call) {
+    if (call.awaitsDate()) {
+      if (clock.isChecked()) {
+        end(call, Reply.newBuilder().setLeaders(Leaders.getDefaultInstance()).build(), "");
+      }
+      return;
+    }
     List<Link> nearest = routes.linksFor(call.id);
     move(call, nearest.isEmpty() ? State.RESTING : State.QUEUED);
     if (!nearest.isEmpty()) {
@@ -255,6 +263,9 @@ final class Dispatcher {
       PendingCall call = calls.get(reply.getTag());
       if (reply.getTag() == PROBE.getTag()) {
         link.probeAnswered(reply, now);
+        if (reply.hasLeaders()) {
+          clock.hear(reply.getLeaders().getLatestMs(), link.probeSent());
+        }
         if (reply.getLeaders().hasCoordinators()) {
           for (Link dropped : links.learn(link, reply.getLeaders().getCoordinators())) {
             dropped.stream.ifPresent(stream -> stream.end("it is no longer a coordinator"));

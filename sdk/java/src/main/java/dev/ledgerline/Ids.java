@@ -12,10 +12,10 @@ final class Ids {
 
   private Ids() {}
 
-  static ByteString generate() {
+  static ByteString generate(long dateMs) {
     ByteBuffer id = ByteBuffer.allocate(16);
     RANDOM.nextBytes(id.array());
-    id.putLong(0, (System.currentTimeMillis() << 16) | 0x7000 | (id.getLong(0) & 0xfff));
+    id.putLong(0, (dateMs << 16) | 0x7000 | (id.getLong(0) & 0xfff));
     id.putLong(8, Long.MIN_VALUE | (id.getLong(8) >>> 2));
     return ByteString.copyFrom(id);
   }

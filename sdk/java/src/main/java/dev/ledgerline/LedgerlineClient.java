@@ -25,6 +25,9 @@ import java.util.function.Function;
  * batches.
  */
 public final class LedgerlineClient extends Reader implements AutoCloseable {
+  /** A first connection has many classes to load. */
+  private static final Duration DATE_PATIENCE = Duration.ofSeconds(5);
+
   private final Dispatcher dispatcher;
   private final Duration timeout;
   private final Executor executor;
@@ -53,8 +56,21 @@ public final class LedgerlineClient extends Reader implements AutoCloseable {
     return new Feed(dispatcher, timeout, after, List.of(stores));
   }
 
-  /** Returns a fresh id, of a decision group that was up when this client last heard. */
+  /**
+   * Returns a fresh id, of a decision group that was up when this client last heard.
+   *
+   * <p>An id that is dated ahead can commit again in a restored cluster. So a new client first
+   * waits up to five seconds for the cluster's date.
+   */
   public UUID newId() {
+    if (!dispatcher.clock.isChecked() && !dispatcher.clock.isHopeless) {
+      try {
+        Duration patience = timeout.compareTo(DATE_PATIENCE) < 0 ? timeout : DATE_PATIENCE;
+        var unused = withTimeout(patience).blocking().await(Requests::checkClock);
+      } catch (LedgerlineException failure) {
+        dispatcher.clock.isHopeless = true;
+      }
+    }
     return Ids.uuid(dispatcher.newId());
   }
 

@@ -108,6 +108,10 @@ final class Link {
     this.endpoint = endpoint;
   }
 
+  long probeSent() {
+    return probeSent;
+  }
+
   int load() {
     return work.inWindow + work.waiting();
   }

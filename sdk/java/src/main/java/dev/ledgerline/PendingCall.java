@@ -88,6 +88,11 @@ final class PendingCall {
     return request.hasLookup() || request.hasResolve();
   }
 
+  /** A call for the leaders is never sent. It ends once a probe has had the clock checked. */
+  boolean awaitsDate() {
+    return request.hasLeaders();
+  }
+
   boolean isInFlight() {
     return state == State.IN_WINDOW || state == State.STUCK;
   }

@@ -3,6 +3,7 @@ package dev.ledgerline;
 import com.google.protobuf.ByteString;
 import dev.ledgerline.v1.Call;
 import dev.ledgerline.v1.CommitRequest;
+import dev.ledgerline.v1.Empty;
 import dev.ledgerline.v1.IdRequest;
 import dev.ledgerline.v1.Outcome;
 import dev.ledgerline.v1.ReadRequest;
@@ -61,6 +62,12 @@ final class Requests {
 
   private CompletableFuture<Committed> commit(
       CommitRequest content, Optional<UUID> savedId, long pauseNanos) {
+    // One that is too large is refused at once, even if no coordinator answers.
+    if (savedId.isEmpty()
+        && !dispatcher.clock.isChecked()
+        && content.getSerializedSize() <= Dispatcher.MOST_REQUEST_BYTES) {
+      return checkClock().thenCompose(checked -> commit(content, savedId, pauseNanos));
+    }
     ByteString id = savedId.map(Ids::bytes).orElseGet(dispatcher::newId);
     return send(
         Call.newBuilder().setCommit(content.toBuilder().setId(id)),
@@ -84,6 +91,20 @@ final class Requests {
           }
           return outcomeOf(Ids.uuid(id), ending);
         });
+  }
+
+  /** Fails as a commit does that could not be sent. */
+  CompletableFuture<Boolean> checkClock() {
+    return send(
+        Call.newBuilder().setLeaders(Empty.getDefaultInstance()),
+        ByteString.EMPTY,
+        0,
+        ending ->
+            switch (ending.reply().getResponseCase()) {
+              case LEADERS -> true;
+              case REJECTED -> throw new RejectedException(ending.reply().getRejected());
+              default -> throw new UnavailableException(ending.cause());
+            });
   }
 
   CompletableFuture<Committed> resolve(UUID id) {

@@ -63,9 +63,9 @@ final class Routes {
     return of(id).links();
   }
 
-  ByteString newId() {
+  ByteString newId(long dateMs) {
     while (true) {
-      ByteString id = Ids.generate();
+      ByteString id = Ids.generate(dateMs);
       if (open.isEmpty() || open.contains(Ids.groupAmong(groups.size(), id))) {
         return id;
       }

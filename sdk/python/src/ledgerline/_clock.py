@@ -1,0 +1,51 @@
+"""The date for new ids: this machine's, less what it is known to be ahead of the cluster.
+
+Only its date tells a restored cluster that an id is from before the restore. One that is dated
+ahead passes for new, and could commit in both clusters.
+"""
+
+import math
+import time
+import weakref
+from collections.abc import Mapping
+
+DATE_HEADER = "ledgerline-latest-ms"
+# A coordinator turns a request away with 429 if this header's date is later than its own latest.
+CLOCK_HEADER = "sender-clock-ms"
+# A greater lead is left in the id. The cluster then refuses it, which shows the wrong clock.
+MOST_LEAD_S = 6 * 3600
+# If the wall clock has gained or lost this much on the steady one, it has been set.
+STEP_S = 1.0
+# An answer that took longer would hide as much of the lead.
+PROMPT_S = 1.0
+
+
+class Clock:
+    _last_heard: "weakref.ref[Clock] | None" = None
+
+    def __init__(self) -> None:
+        # The wall clock less the steady one when a coordinator last answered, and the lead then.
+        self._reading = math.nan, 0.0
+
+    @classmethod
+    def of_any_client(cls) -> "Clock":
+        return (cls._last_heard and cls._last_heard()) or cls()
+
+    def hear(self, headers: Mapping[str, str], asked: float) -> None:
+        wall, steady, told = time.time(), time.monotonic(), headers.get(DATE_HEADER, "")
+        lead = self._lead()
+        if told.isdecimal() and (lead is None or steady - asked < PROMPT_S):
+            lead = max(0, wall - (steady - asked) - int(told) / 1000)
+        self._reading = wall - steady, lead if lead and lead <= MOST_LEAD_S else 0
+        Clock._last_heard = weakref.ref(self)
+
+    def is_checked(self) -> bool:
+        """Whether a coordinator has answered since this machine's clock was last set."""
+        return self._lead() is not None
+
+    def date_ms(self) -> int:
+        return time.time_ns() // 1_000_000 - int(1000 * (self._lead() or 0))
+
+    def _lead(self) -> float | None:
+        origin, lead = self._reading
+        return lead if abs(time.time() - time.monotonic() - origin) < STEP_S else None
