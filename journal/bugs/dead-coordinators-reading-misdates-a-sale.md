@@ -13,7 +13,7 @@ The one defence was that the later bound fell only after 0.3 s, by which time a 
 - A reading is a range. The earlier bound on the date goes by what the clock said, and the later bound adds the round trip. Dates, deadlines and the date that is believed all rest on those bounds.
 - A reading that may be over 0.5 s late is not logged as a clock's error.
 
-No message changed, so the rule holds on each upgraded node at once, among nodes of c05bddb9.
+No message changed, so the rule holds on each upgraded node at once, among nodes of c05bddb9. With one upgraded coordinator of three, the script passed five pauses of five while that one led the catalog, and still failed while another did.
 
 | option | verdict |
 |---|---|
