@@ -16,18 +16,22 @@ pytestmark = pytest.mark.script
 
 OPEN = tomllib.loads((ROOT / "testing/defects/open.toml").read_text())
 # These measure what a cluster can carry. The other scripts run side by side.
-NEED_THE_MACHINE = ["retries-outlast-the-surge"]
+NEED_OWN_CORES = ["retries-outlast-the-surge"]
+# The search, which may run beside them, takes up to 24 cores from the first on.
+LAST_CORES = ",".join(map(str, sorted(os.sched_getaffinity(0))[-8:]))
 
 
 def marks_of(name):
     # Real processes never repeat their timing, so any script can pass by luck.
-    sharing = [] if name in NEED_THE_MACHINE else [pytest.mark.side_by_side]
-    return [known_issue(name, always=False), *sharing]
+    sharing = pytest.mark.own_cores if name in NEED_OWN_CORES else pytest.mark.side_by_side
+    return [known_issue(name, always=False), sharing]
 
 
 @pytest.mark.parametrize("name", [pytest.param(name, marks=marks_of(name)) for name in OPEN])
 def test_script(name):
-    verdict = verdict_of([sys.executable, ROOT / f"testing/defects/{name}.py"], f"[A-Z]+ {name}:")
+    fence = ["taskset", "--cpu-list", LAST_CORES] if name in NEED_OWN_CORES else []
+    script = ROOT / f"testing/defects/{name}.py"
+    verdict = verdict_of([*fence, sys.executable, script], f"[A-Z]+ {name}:")
     if re.match(f"FAIL {name}: (?:{OPEN[name]})", verdict):
         raise StillBroken(verdict)
     if verdict.startswith(f"ERROR {name}:"):
@@ -65,6 +69,7 @@ def test_recorder(name, tmp_path):
         raise StillBroken(verdict)
 
 
+@pytest.mark.own_cores
 @known_issue("bursts-clear-slowly", always=False)
 def test_search():
     if len(os.sched_getaffinity(0)) < 12:

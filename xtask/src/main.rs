@@ -10,6 +10,8 @@ mod python;
 mod same;
 mod sdk;
 mod search;
+mod stages;
+mod suite;
 mod sweep;
 
 use std::{ffi::OsString, path::Path, process::Command};
@@ -22,6 +24,8 @@ use clap::Parser;
 enum Task {
     /// Run every test, after installing what those in Python need
     Test(Rest),
+    /// Lint, and meanwhile build what `test` and `known-issues` run
+    Prepare,
     /// Run only the tests written in Python: the Python client, console, alerts and documents
     Pytest(Rest),
     /// Run only the conformance suite, which tests all five clients: `-k java` picks one
@@ -74,14 +78,14 @@ struct Rest {
 
 fn main() -> Result<()> {
     match Task::parse() {
-        Task::Test(rest) => {
-            let rust = cargo("test --workspace --no-fail-fast", &rest.arguments);
-            // Arguments pick out some of the Rust tests.
-            if !rest.arguments.is_empty() {
-                return rust;
-            }
-            rust.and(python::test_all()).and(sdk::test(&[]))
-        }
+        Task::Test(rest) if rest.arguments.is_empty() => suite::test(),
+        // Arguments pick out some of the Rust tests.
+        Task::Test(rest) => cargo("test --workspace --no-fail-fast", &rest.arguments),
+        Task::Prepare => stages::side_by_side(&[
+            ("building the tests", &suite::build),
+            ("building the release", &|| cargo("build --quiet --release", &[])),
+            ("linting", &|| python::set_up().and_then(|()| lint())),
+        ]),
         Task::Conformance(rest) => sdk::test(&rest.arguments),
         Task::BenchClients(rest) => sdk::bench(&rest.arguments),
         Task::Generate => sdk::generate(),
@@ -90,11 +94,13 @@ fn main() -> Result<()> {
             python::test(&rest.arguments)
         }
         Task::KnownIssues(rest) => {
-            build_for_scripts()?;
+            cargo("build --release -p ledgerline", &[])?;
             python::run_scripts(&rest.arguments)
         }
         Task::Defects => {
-            build_for_scripts()?;
+            let earlier = Command::new(root().join("testing/defects/build-earlier.sh")).status()?;
+            ensure!(earlier.success(), "the earlier release could not be built");
+            cargo("build --release -p ledgerline", &[])?;
             python::run_defects()
         }
         Task::Setup => python::set_up(),
@@ -111,31 +117,34 @@ fn main() -> Result<()> {
         Task::Audit(rest) => audit::run(&rest.arguments),
         Task::Compare(args) => compare::run(&args),
         Task::Sweep(args) => sweep::run(&args),
-        Task::Lint => {
-            documents::lint(root())?;
-            plant::lint(root())?;
-            cargo("fmt --all --check", &[])?;
-            cargo("clippy --locked --workspace --all-targets -- -D warnings", &[])?;
-            cargo("doc --quiet --workspace --no-deps --document-private-items", &[])?;
-            models::lint(root())?;
-            sdk::lint()?;
-            python::lint()
-        }
+        Task::Lint => lint(),
     }
 }
 
-fn build_for_scripts() -> Result<()> {
-    let earlier = Command::new(root().join("testing/defects/build-earlier.sh")).status()?;
-    ensure!(earlier.success(), "the earlier release could not be built");
-    cargo("build --release -p ledgerline", &[])
+fn lint() -> Result<()> {
+    // With a directory of their own, these wait for no build.
+    let rust = || {
+        cargo("fmt --all --check", &[])?;
+        let options = "--quiet --locked --workspace --target-dir target/lint";
+        cargo(&format!("clippy {options} --all-targets -- -D warnings"), &[])?;
+        cargo(&format!("doc {options} --no-deps --document-private-items"), &[])
+    };
+    stages::side_by_side(&[
+        ("linting Rust", &rust),
+        ("linting the documents", &|| documents::lint(root())),
+        ("linting the planted edits", &|| plant::lint(root())),
+        ("linting the models", &|| models::lint(root())),
+        ("linting the clients", &sdk::lint),
+        ("linting Python", &python::lint),
+    ])
 }
 
 fn cargo(words: &str, rest: &[String]) -> Result<()> {
     let mut command = Command::new(cargo_program());
     // A failed check says what was wrong. Where it was noticed is of no interest.
     command.current_dir(root()).env("RUST_LIB_BACKTRACE", "0");
-    let status = command.args(words.split(' ')).args(rest).status().context("starting cargo")?;
-    ensure!(status.success(), "`cargo {words}` failed");
+    let status = stages::status(command.args(words.split(' ')).args(rest));
+    ensure!(status.context("starting cargo")?.success(), "`cargo {words}` failed");
     Ok(())
 }
 

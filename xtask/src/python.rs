@@ -5,7 +5,7 @@ use std::{env, fs, path::Path, path::PathBuf, process::Command, thread};
 
 use anyhow::{Context, Result, ensure};
 
-use crate::root;
+use crate::{root, stages};
 
 const REQUIREMENTS: &str = "tests/requirements.txt";
 const CORES_PER_SCRIPT: usize = 3;
@@ -22,7 +22,7 @@ pub fn set_up() -> Result<()> {
 
 /// Tests the `ledgerline` that was built last. `cargo test` builds one too.
 pub fn test(arguments: &[String]) -> Result<()> {
-    if !set_up_for("tests of the Python client, the console, the alerts and the documents")? {
+    if !is_set_up_for("tests of the Python client, the console, the alerts and the documents")? {
         return Ok(());
     }
     let mut pytest = Command::new(python());
@@ -38,7 +38,7 @@ pub fn test_all() -> Result<()> {
 
 /// Runs the open bugs' scripts on the release build, for which their limits were chosen.
 pub fn run_scripts(arguments: &[String]) -> Result<()> {
-    if !set_up_for("scripts of the known issues")? {
+    if !is_set_up_for("scripts of the known issues")? {
         return Ok(());
     }
     let pytest = |options: &[&str]| {
@@ -50,9 +50,14 @@ pub fn run_scripts(arguments: &[String]) -> Result<()> {
     if !arguments.is_empty() {
         return pytest(&["-m", "script"]);
     }
-    let workers = thread::available_parallelism()?.get().div_ceil(CORES_PER_SCRIPT).to_string();
-    let shared = pytest(&["-m", "side_by_side", "--dist", "worksteal", "-n", &workers]);
-    shared.and(pytest(&["-m", "script and not side_by_side"]))
+    let together =
+        |mark, workers: usize| pytest(&["-m", mark, "--dist=worksteal", &format!("-n{workers}")]);
+    let cores = thread::available_parallelism()?.get();
+    stages::in_turn(&[
+        ("the scripts", &|| together("side_by_side", cores.div_ceil(CORES_PER_SCRIPT))),
+        ("the surge and the search", &|| together("own_cores", 1 + usize::from(cores >= 32))),
+        ("the recordings", &|| pytest(&["-m", "script and not side_by_side and not own_cores"])),
+    ])
 }
 
 /// Runs every bug's script, whether the bug is open or fixed. Their packages conflict with the tests'.
@@ -68,7 +73,7 @@ pub fn run_defects() -> Result<()> {
 
 /// Runs one test on that `ledgerline`. Returns what it found wrong, if it failed.
 pub fn failure_of(test: &str, binary: &Path) -> Result<Option<String>> {
-    ensure!(set_up_for("tests of planted mistakes")?, "{test} needs Python");
+    ensure!(is_set_up_for("tests of planted mistakes")?, "{test} needs Python");
     let mut pytest = Command::new(python());
     pytest.args(["-m", "pytest", "--tb=short", test]).env("LEDGERLINE_BINARY", binary);
     let printed = String::from_utf8(pytest.current_dir(root()).output()?.stdout)?;
@@ -78,7 +83,7 @@ pub fn failure_of(test: &str, binary: &Path) -> Result<Option<String>> {
 }
 
 pub fn lint() -> Result<()> {
-    if !set_up_for("Python lints")? {
+    if !is_set_up_for("Python lints")? {
         return Ok(());
     }
     let lints = ["-m ruff format --check", "-m ruff check", "-m mypy"];
@@ -86,7 +91,7 @@ pub fn lint() -> Result<()> {
 }
 
 /// Returns false if `what` must be skipped.
-fn set_up_for(what: &str) -> Result<bool> {
+pub fn is_set_up_for(what: &str) -> Result<bool> {
     if fs::read(receipt()).ok() == Some(fs::read(root().join(REQUIREMENTS))?) {
         return Ok(true);
     }
@@ -115,7 +120,7 @@ fn python() -> PathBuf {
 }
 
 fn run(command: &mut Command, words: &str) -> Result<()> {
-    let status = command.current_dir(root()).args(words.split_whitespace()).status();
+    let status = stages::status(command.current_dir(root()).args(words.split_whitespace()));
     ensure!(status.context("starting Python")?.success(), "{command:?} failed");
     Ok(())
 }

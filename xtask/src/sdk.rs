@@ -46,7 +46,7 @@ pub fn generate() -> Result<()> {
     shell("sdk/go", GENERATE_GO)
 }
 
-fn build() -> Result<()> {
+pub fn build() -> Result<()> {
     for_each_language(|language| language.build)
 }
 
@@ -70,6 +70,11 @@ pub fn test(arguments: &[String]) -> Result<()> {
         cargo("build --quiet -p ledgerline -p ledgerline-conformance", &[])?;
         others.join().expect("building does not panic")
     })?;
+    conform(arguments)
+}
+
+/// Tests the nodes and drivers that were built last.
+pub fn conform(arguments: &[String]) -> Result<()> {
     python::test(&[&["sdk/conformance".into()], arguments].concat())
 }
 

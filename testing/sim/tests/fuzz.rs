@@ -9,6 +9,7 @@ use ledgerline_protocol::codec;
 use ledgerline_sim::clients::{Clients, Everyday};
 use ledgerline_sim::cluster::platter::Edit;
 use ledgerline_sim::{Dice, Setup, Sim, ms};
+use rayon::prelude::*;
 
 /// Changes a little, so that a decoder gets deep into the input before it meets the change.
 fn mangle(bytes: &mut Vec<u8>, other: &[u8], dice: &mut Dice) {
@@ -69,7 +70,9 @@ fn a_mangled_message_is_refused_or_is_a_message() -> Result<()> {
 /// Whatever is done to one replica's files, it starts, is repaired, and tells nobody a lie.
 #[test]
 fn mangled_files_cost_nothing_but_a_rebuild() -> Result<()> {
-    (0..200).try_for_each(|seed| mangle_files(seed).with_context(|| format!("seed {seed}")))
+    (0..200)
+        .into_par_iter()
+        .try_for_each(|seed| mangle_files(seed).with_context(|| format!("seed {seed}")))
 }
 
 fn mangle_files(seed: u64) -> Result<()> {

@@ -12,6 +12,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_sim::clients::{Clients, Everyday};
 use ledgerline_sim::{Dice, Setup, Sim, ms, us};
+use rayon::prelude::*;
 
 /// What the traitor makes of a message that it has overheard: a copy, and some harmful variants.
 /// A store's own word on a branch, a read or a survey is left out, because that is believed.
@@ -183,5 +184,7 @@ fn betray(seed: u64) -> Result<()> {
 
 #[test]
 fn a_store_node_cannot_decide_finish_stamp_fence_answer_or_read() -> Result<()> {
-    (0..40).try_for_each(|seed| betray(seed).with_context(|| format!("seed {seed}")))
+    (0..40)
+        .into_par_iter()
+        .try_for_each(|seed| betray(seed).with_context(|| format!("seed {seed}")))
 }
