@@ -247,3 +247,14 @@ def test_what_a_line_reads_and_what_a_timer_checks_can_race_too(cluster, client,
         marks = [",".join(it.get("races_a_timer", [])) for it in lines]
         assert marks[:3] == ["seats/gala/1", "seats/gala/", "payments/ann/"]
         assert marks[3:] == ["", "", "", "orders/ann/payment", ""]
+
+
+def test_whoever_sends_a_postponed_timer_is_told_of_it(cluster, client, tmp_path, capfd):
+    instant = back_up(cluster, tmp_path)
+    for name in "ended", "outlasting":
+        client.commit(seats.set_timer("carts", name, seats.delete("gala", "1"), seconds=900))
+    client.commit(seats.cancel_timer("carts", "ended"))
+
+    with restored_to(instant, cluster, tmp_path) as (_, lines, send):
+        assert [send(it) for it in lines[:2]] == [0, 0]
+    assert re.findall(r"warning: the timer (\S+)", capfd.readouterr().err) == ["seats/carts/ended"]

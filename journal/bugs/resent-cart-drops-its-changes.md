@@ -32,7 +32,10 @@ We went through each way in which a timer can begin and end, and through what a 
 **Cost.** A cart whose last line is aborted or left out keeps its seats until the manual's last step, where it used to lapse. Programs that renew a timer, or use its name again, get more `unchecked` lines.
 A restore keeps the hash of each name that the list ends.
 
+A review found that the manual of `c05bddb9` would leave such a cart in silence: its last step looks only for `failed` timers, and no alert is raised. So `send` now warns with each postponed timer that it sends.
+Two ways to make it automatic were not built. Closing lines that set each leftover timer again would double a cart's lines, and the list would no longer be the commits. A mark on the cart's line would have a careless loop drop that sale.
+
 **Limits.** A timer that outlasts the archive is only marked, and counts its delay again. The manual has the operator wait for open carts, so those are the long ones.
 What a program knew without reading it is not in the log. If a hold is aborted, its buyer's next line can pass `equals "held"` on another's, so the manual says to leave such lines out.
 
-**Tests.** The last three in `tests/test_undone_commits.py`, and [`resent-cart-drops-its-changes.py`](../../testing/defects/resent-cart-drops-its-changes.py).
+**Tests.** The last four in `tests/test_undone_commits.py`, and [`resent-cart-drops-its-changes.py`](../../testing/defects/resent-cart-drops-its-changes.py).

@@ -8,10 +8,10 @@ use anyhow::{Context, Result, ensure};
 use ledgerline_api::json::{Draft, Outcome};
 use ledgerline_client::{Error, Verdict};
 use ledgerline_local::note;
-use ledgerline_model::{Rejection, TxnId, limits};
+use ledgerline_model::{Action, Op, Rejection, TxnId, limits, timer};
 use ledgerline_text_file as text_file;
 
-use crate::cluster::ClusterArg;
+use crate::{cluster::ClusterArg, restore::POSTPONED_MS, table::printable};
 
 const EXIT_CODES: &str = "Exit codes:
   0  committed
@@ -87,9 +87,11 @@ pub fn run(Args { file, id, common }: Args) -> Result<ExitCode> {
             client.check_clock().await;
         }
         let id = given.unwrap_or_else(|| client.new_id());
+        let transaction = draft.under(id);
+        warn_of_postponed_timers(&transaction.ops);
         // Whoever interrupts the wait needs the id to learn what happened.
         note!("sending {id}");
-        Ok((id, client.commit(draft.under(id)).await, client.connection_error()))
+        Ok((id, client.commit(transaction).await, client.connection_error()))
     })?;
     let cause = cause.map(|cause| format!(" ({cause})")).unwrap_or_default();
     Ok(common.tell(match verdict {
@@ -97,6 +99,21 @@ pub fn run(Args { file, id, common }: Args) -> Result<ExitCode> {
         Err(rejection @ Rejection::IdExpired) => unknown(id, rejection),
         Err(rejection) => return Err(rejection.into()),
     }))
+}
+
+/// Whoever replays `undone.jsonl` may expect a cart to lapse by itself, and nothing else would tell them otherwise.
+fn warn_of_postponed_timers(ops: &[Op]) {
+    for Op { store, action } in ops {
+        if let Action::Timer(timer::Op { partition, key, change }) = action
+            && matches!(change, timer::Change::Set { after_ms: POSTPONED_MS.., .. })
+        {
+            note!(
+                "warning: the timer {} waits over three years. If a restore has postponed it and no later line \
+                 ends it, you must: see step 6 of \"After a mass deletion\" in docs/backup.md",
+                printable(&format!("{store}/{partition}/{key}"))
+            );
+        }
+    }
 }
 
 pub fn lookup(IdArgs { id, common }: IdArgs) -> Result<ExitCode> {

@@ -17,7 +17,7 @@ use ledgerline_model::{Date, Topology, cluster::ClusterFile};
 use ledgerline_protocol::Tuning;
 
 use self::directories::{DATA, Directories, UNDONE, UNFINISHED};
-use self::firings::POSTPONED_MS;
+pub use self::firings::POSTPONED_MS;
 use crate::archive::narrator::Narrator;
 use crate::archive::place::{Address, Objects};
 use crate::cluster;
