@@ -24,15 +24,23 @@ fn an_old_table_outlasts_the_loss_of_both_other_disks_during_its_repair() {
 
 #[test]
 fn a_run_that_was_put_into_another_replicas_directory_stays() {
-    stays_in_another_replicas_directory(|name| name);
+    stays_in_another_replicas_directory(|name| name, false);
 }
 
 #[test]
 fn a_run_of_an_earlier_build_stays_too() {
-    stays_in_another_replicas_directory(|_| "run-3".into());
+    stays_in_another_replicas_directory(|_| "run-3".into(), false);
 }
 
-fn stays_in_another_replicas_directory(named: fn(String) -> String) {
+// Known issue: stray-files-are-still-deleted
+#[test]
+#[should_panic(expected = "another replica's run is gone")]
+fn a_run_of_an_earlier_build_stays_on_a_short_disk() {
+    stays_in_another_replicas_directory(|_| "run-3".into(), true);
+}
+
+fn stays_in_another_replicas_directory(named: fn(String) -> String, is_short: bool) {
+    const LARGE_BYTES: usize = 8 << 20;
     let (mut script, node) = (with_small_files(), ORDERS[1]);
     (0..5).for_each(|key| script.commit(C0, put(key, 0)).unwrap());
     script.run_for(ms(500));
@@ -40,6 +48,10 @@ fn stays_in_another_replicas_directory(named: fn(String) -> String) {
     let (name, run) = files.find(|(name, _)| name.starts_with("run-")).expect(LOST_TRACK);
     let (orders, name) = (script.group_of(node), named(name));
     script.cluster.crash(node);
+    if is_short {
+        run.content().write(0, &vec![1; LARGE_BYTES]);
+        script.limit_disks(&[node], 5 * LARGE_BYTES as u64 / 2);
+    }
     let edit = Edit { remove: None, add: Some((name.clone(), run)) };
     script.cluster.host(node).drive.state().directory(orders).edit(edit);
     script.cluster.start(node);
@@ -68,4 +80,25 @@ fn a_peers_files_that_were_set_aside_stay_though_its_own_leftovers_go() -> anyho
         assert!(script.contents(node, "damaged-") == expected, "of the files of {source}");
     }
     Ok(())
+}
+
+// Known issue: stray-files-are-still-deleted
+#[test]
+#[should_panic(expected = "another replica's log is gone")]
+fn a_strangers_log_among_a_replicas_own_damaged_files_stays() {
+    let (mut script, node) = (with_small_files(), SEATS[1]);
+    (0..5).for_each(|key| script.commit(C0, put(key, 0)).unwrap());
+    script.run_for(ms(500));
+    script.cluster.crash(node);
+    let seats = script.group_of(node);
+    for (source, kind) in [(node, "run-"), (SEATS[0], "log-")] {
+        let mut files = script.seats_directory(source).files.into_iter();
+        let (name, file) = files.find(|(name, _)| name.starts_with(kind)).expect(LOST_TRACK);
+        let edit = Edit { remove: None, add: Some((format!("damaged-1-{name}"), file)) };
+        script.cluster.host(node).drive.state().directory(seats).edit(edit);
+    }
+    assert!(!script.contents(node, "damaged-1-log-").is_empty(), "{LOST_TRACK}");
+    script.cluster.start(node);
+    script.run_for(ms(2_000));
+    assert!(!script.contents(node, "damaged-1-log-").is_empty(), "another replica's log is gone");
 }
