@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import PATIENCE, orders, payments, seats
+from harness import PATIENCE, orders, seats
 from ledgerline import AsyncClient, Client, Rejected
 
 CROWD = 300
@@ -47,11 +47,6 @@ def test_each_call_gets_its_own_answers_or_its_own_rejection(cluster, client, ea
     assert isinstance(bad, Rejected) and bad.field == "reads[0].key"
     assert [[it.value for it in end] for end in ends] == [[f"{n}\n" for n in it] for it in wanted]
     assert len({end.snapshot for end in ends}) < CROWD
-
-
-def test_a_neighbours_read_of_the_balance_hides_no_misspelt_account(cluster, eager):
-    ends = in_tasks(cluster.urls, [[payments.balance("anne")], [payments.entries("anne")]] * 10)
-    assert [isinstance(it, Rejected) for it in ends] == [False, True] * 10
 
 
 def test_transactions_never_share_a_snapshot(cluster, eager):

@@ -1,4 +1,4 @@
-"""Reads that would find nothing because they ask the wrong thing."""
+"""Reads that may find nothing because they ask the wrong thing."""
 
 import json
 import subprocess
@@ -7,7 +7,6 @@ import httpx
 import pytest
 
 from harness import BINARY, PATIENCE, orders, payments, seats
-from ledgerline import Rejected
 
 ORDER = {"card": {"ref": "x"}, "total": 7}
 MISTAKES = {
@@ -17,42 +16,70 @@ MISTAKES = {
 }
 
 
+def warned_fields(cluster, *reads):
+    body = {"reads": [it.json for it in reads]}
+    answer = httpx.post(f"{cluster.urls[0]}/v1/reads", json=body, timeout=PATIENCE)
+    return [it.split(":")[0] for it in answer.raise_for_status().json().get("warnings", [])]
+
+
 @pytest.mark.parametrize("field", MISTAKES)
-def test_a_mistake_is_named_to_a_command_and_within_a_transaction(cluster, client, field):
+def test_a_mistake_is_named_to_a_command_and_within_a_transaction(cluster, client, field, caplog):
     client.commit(orders.put("ann", "1", ORDER), payments.open("ann"))
     body, words = json.dumps({"reads": [MISTAKES[field].json]}), [BINARY, "read", "--file", "-"]
     done = subprocess.run(words, input=body, env=cluster.env, text=True, capture_output=True)
-    assert done.returncode == 1 and field in done.stderr, done
+    assert done.returncode == 0 and f"warning: {field}" in done.stderr, done
 
-    def sell_if_none(txn):
-        if not txn.read(MISTAKES[field]).items:
-            txn.write(seats.put("gala", "1", "ann"))
-
-    with pytest.raises(Rejected) as refusal:
-        client.transact(sell_if_none)
-    assert refusal.value.field == field and client.read(seats.get("gala", "1")) is None
+    for _ in range(2):
+        assert client.transact(lambda txn: txn.read(MISTAKES[field]).items) == []
+    assert caplog.text.count(field) == 1
 
 
-def test_a_dotted_name_is_cleared_by_a_document_on_any_page(client):
-    scan = orders.scan("ann", where={"card.ref": "x"}, before="0")
-    client.commit(*(orders.put("ann", str(n), ORDER | {"pad": "x" * 200_000}) for n in range(12)))
-    client.commit(*(orders.put("ann", f"small-{n}", {}) for n in range(100)))
-    with pytest.raises(Rejected, match="no paths or operators"):
-        client.read(scan)
-    client.commit(orders.put("ann", "z", {"card.ref": "x"}))
-    assert client.read(scan).items == []
-    assert [it.key for it in client.scan(orders.scan("ann", where={"card.ref": "x"}))] == ["z"]
+def test_a_program_can_save_a_search_that_looks_like_a_mistake(client):
+    def save(name, query):
+        def unless_saved(txn):
+            if not txn.read(orders.scan("searches", where={"query": query})).items:
+                txn.write(orders.put("searches", name, {"query": query}))
+
+        client.transact(unless_saved)
+
+    save("open", {"state": "open"})
+    for name in "unpaid", "unpaid again":
+        save(name, {"state": {"$ne": "paid"}})
+    assert [it.key for it in client.scan(orders.scan("searches"))] == ["open", "unpaid"]
 
 
-def test_an_account_that_is_not_open_yet_has_no_entries_for_whoever_can_tell(cluster, client):
-    none, page = both = client.read_all(payments.balance("ann"), payments.entries("ann"))
-    assert (none, page.items) == (None, [])
-    with pytest.raises(Rejected, match=r"reads\[1\].account"):
-        client.read_all(payments.balance("bob"), payments.entries("ann"))
+def test_a_program_can_read_the_entries_of_an_account_that_it_opens_on_first_use(client):
+    def gift_to_a_new_buyer(txn):
+        if not txn.read(payments.entries("ann")).items:
+            txn.write(payments.open("ann", exist_ok=True), payments.transfer("bank", "ann", 5))
+
+    client.commit(payments.open("bank", overdraft=True))
+    for _ in range(2):
+        client.transact(gift_to_a_new_buyer)
+    assert client.read(payments.balance("ann")) == 5
+
+
+def test_a_filter_is_judged_by_the_documents_that_its_page_has_passed_over(cluster, client):
+    def is_doubted(**bounds):
+        return warned_fields(cluster, orders.scan("ann", where={"card.ref": "x"}, **bounds)) != []
+
+    client.commit(orders.put("ann", "a", ORDER), orders.put("ann", "c", {"card.ref": "y"}))
+    assert [is_doubted(before="b"), is_doubted(after="b"), is_doubted()] == [True, False, False]
+
+
+def test_whoever_reads_the_balance_too_needs_no_warning(cluster, client):
+    ann, bob, entries = payments.balance("ann"), payments.balance("bob"), payments.entries("ann")
+    assert warned_fields(cluster, ann, entries) == []
+    assert warned_fields(cluster, bob, entries) == ["reads[1].account"]
     client.commit(payments.open("ann"))
-    earlier = {"snapshot": both.snapshot, "reads": [payments.entries("ann").json]}
-    answer = httpx.post(f"{cluster.urls[0]}/v1/reads", json=earlier, timeout=PATIENCE)
-    assert answer.json()["results"] == [{"items": [], "next": None}]
+    assert warned_fields(cluster, entries) == []
+
+
+@pytest.mark.parametrize("parts", [2, 7, 64])
+def test_no_part_of_a_store_rejects_its_own_cursor(client, parts):
+    client.commit(*(seats.put(str(n // 2), str(n), "") for n in range(100)))
+    scans = (seats.rows(part=it, parts=parts, limit=1) for it in range(parts))
+    assert sorted(int(row["key"]) for it in scans for row in client.scan(it)) == [*range(100)]
 
 
 def test_a_cursor_of_another_part_of_a_store_is_rejected(cluster, client):

@@ -1,9 +1,12 @@
 # A census of open accounts
 
-**Why the check was wrong.** The census in `testing/chaos` read the entries of every account that a transaction had named, even one that was never opened. That read [is now rejected](../bugs/wrong-question-finds-nothing.md).
+**The change.** When the entries of an account that was never opened [were rejected](../bugs/wrong-question-finds-nothing.md), the census in `testing/chaos` began to read the balance first, and the entries only if there was one.
 
-**The change.** It reads the balance first, and the entries if there is one.
+**Review**, by a model that did not write it. Less strict: an entry in an account with no balance went unread. Nor had the check been wrong. It was a right program, which the rejection broke.
+The read is served again, and the census is again as in `c05bddb9`.
 
-**As strict?** Nearly. Every balance and every open account's entries are still checked. An entry in an account with no balance would now go unread, but the transfer's other leg is read.
+## The tests of the rejection
 
-**Review.** It awaits review.
+The same reviewer rewrote `tests/test_misreads.py` and `sdk/conformance/test_misreads.py`, which demanded that 400. They now demand the empty page and a warning that names the field.
+The conformance test keeps one filter of its two. The cases in which a document clears a filter are in the Python test, and beside `Lookalike`.
+`test_a_neighbours_read_of_the_balance_hides_no_misspelt_account` went with the rule that it tested, since a missed warning does no harm. This part awaits review.

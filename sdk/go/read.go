@@ -200,5 +200,6 @@ func (c *Client) sendRead(ctx context.Context, request *pb.ReadRequest) (*pb.Rea
 	case len(response.Results) != len(request.Reads):
 		return nil, &UnavailableError{errStray}
 	}
+	logWarnings(response.Warnings)
 	return response, nil
 }

@@ -1,23 +1,23 @@
 //! Reads that may find nothing only because they ask the wrong thing.
 //!
-//! An account may be misspelt, and a filter may be a [`Lookalike`]. Only the data can tell, so after an empty last
-//! page this makes further reads of the same partition, which the caller may read. Those are ordinary reads, and
-//! shards of any build answer them.
+//! An account may be misspelt, and a filter may be a [`Lookalike`]. But a right program can send the same bytes, so
+//! the empty page stands, and gets a warning. To find out, this makes further reads at the same snapshot. They look
+//! only where the caller's have looked, and the answer goes without its warning if they fail.
+
+use std::time::Duration;
 
 use ledgerline_model::json::Lookalike;
 use ledgerline_model::{
-    Answer, Invalid, Page, Query, Read, ReadRequest, ReadResponse, Scan, StoreKind, Text,
-    Timestamp, ledger,
+    Answer, Invalid, Query, Read, ReadRequest, ReadResponse, Scan, StoreKind, Text, Timestamp,
+    ledger,
 };
-use ledgerline_protocol::{ReadPlan, Request, Response, Unavailable};
-use tokio::time::Instant;
+use ledgerline_protocol::{ReadPlan, Request, Response};
+use tokio::time::{Instant, timeout_at};
 
 use crate::Api;
 
-/// A filter is given the benefit of the doubt in a partition with more pages.
-const MOST_PAGES: usize = 64;
-/// The first page is short, since documents that really are like the filter are usually all so.
-const FIRST_ITEMS: u32 = 32;
+/// The longest that an answer waits for its warnings. Nor does it wait for over half of the time that is left.
+const PATIENCE: Duration = Duration::from_secs(1);
 
 /// Those of a request's reads, each with its index.
 #[derive(Default)]
@@ -49,106 +49,103 @@ fn balance_of(Read { store, query }: &Read) -> Read {
     Read { store: store.clone(), query: Query::Ledger(ledger::Query::Balance { account }) }
 }
 
-fn is_all_empty<T>(page: &Page<T>) -> bool {
-    page.items.is_empty() && page.next.is_none()
-}
-
-fn rejection(index: usize, field: &str, problem: impl Into<String>) -> Response {
-    Response::Rejected(Invalid::new(field, problem).within("reads", index).into())
+fn warning(index: usize, field: &str, problem: impl Into<String>) -> String {
+    Invalid::new(field, problem).within("reads", index).to_string()
 }
 
 impl Api {
-    /// Fails with the response that the caller should get instead.
-    pub(crate) async fn settle(
+    pub(crate) async fn warnings(
         &self,
         Doubts(reads): Doubts,
-        response: &ReadResponse,
+        ReadResponse { snapshot, results, .. }: &ReadResponse,
         deadline: Instant,
-    ) -> Result<(), Response> {
-        let mut histories = Vec::new();
+    ) -> Vec<String> {
+        let (mut histories, mut odd_scan) = (Vec::new(), None);
         for (index, read) in reads {
-            match response.results.get(index) {
-                Some(Answer::Entries(page)) if is_all_empty(page) => histories.push((index, read)),
-                Some(Answer::Documents(page)) if is_all_empty(page) => {
-                    if let Some(problem) =
-                        self.filters_problem(read, response.snapshot, deadline).await?
-                    {
-                        return Err(rejection(index, "where", problem));
-                    }
+            match results.get(index) {
+                Some(Answer::Entries(page)) if page.items.is_empty() => {
+                    histories.push((index, read));
+                }
+                // One is enough, and so a request costs at most one more page.
+                Some(Answer::Documents(page)) if page.items.is_empty() && odd_scan.is_none() => {
+                    odd_scan = self.lookalike_in(&read, deadline).await.map(|it| (index, read, it));
                 }
                 _ => {}
             }
         }
-        if histories.is_empty() { Ok(()) } else { self.check_accounts(histories, deadline).await }
+        let deadline = Instant::now() + PATIENCE.min((deadline - Instant::now()) / 2);
+        let mut warnings = Vec::new();
+        let look = async {
+            if !histories.is_empty() {
+                warnings.extend(self.about_accounts(histories, *snapshot, deadline).await?);
+            }
+            let (index, read, filter) = odd_scan?;
+            let problem = self.filters_problem(read, filter, *snapshot, deadline).await?;
+            warnings.push(warning(index, "where", problem));
+            Some(())
+        };
+        _ = timeout_at(deadline, look).await;
+        warnings
     }
 
-    /// It goes by the present, since an account that was opened after the snapshot is no mistake.
-    async fn check_accounts(
+    async fn about_accounts(
         &self,
         histories: Vec<(usize, Read)>,
+        snapshot: Timestamp,
         deadline: Instant,
-    ) -> Result<(), Response> {
+    ) -> Option<Vec<String>> {
         let reads = histories.iter().map(|(_, it)| balance_of(it)).collect();
-        let present = self.read_on(ReadRequest { snapshot: None, reads }, deadline).await?;
-        for ((index, read), balance) in histories.iter().zip(present.results) {
-            let after = read.query.as_scan().and_then(|it| it.after?.get(..16)?.parse().ok());
+        let balances = self.read_on(reads, snapshot, deadline).await?;
+        let warnings = histories.iter().zip(balances).filter_map(|((index, read), balance)| {
             if balance == Answer::Balance(None) {
-                let problem = format!("{:?} has never been opened", read.query.partition());
-                return Err(rejection(*index, "account", problem));
-            } else if after.is_some_and(|it: Timestamp| it > present.snapshot) {
-                let problem =
-                    "is a timestamp that has not been issued. For a date, ask /v1/timestamps";
-                return Err(rejection(*index, "after", problem));
+                let problem = format!("{:?} had not been opened", read.query.partition());
+                return Some(warning(*index, "account", problem));
             }
-        }
-        Ok(())
+            let after: Timestamp = read.query.as_scan()?.after?.get(..16)?.parse().ok()?;
+            let problem = "is later than the snapshot. For a date, ask /v1/timestamps";
+            (after > snapshot).then(|| warning(*index, "after", problem))
+        });
+        Some(warnings.collect())
     }
 
-    /// It goes by the whole partition, since the documents that matched may have been on earlier pages.
+    async fn lookalike_in(&self, read: &Read, deadline: Instant) -> Option<Lookalike> {
+        let filter = read.query.as_scan()?.filter?.clone();
+        let bytes = filter.as_str().len();
+        self.encode_by(deadline, bytes, move || Lookalike::new(filter.as_str())).await.ok()?
+    }
+
+    /// It goes by the documents that the empty page has passed over.
     async fn filters_problem(
         &self,
         Read { store, query }: Read,
+        filter: Lookalike,
         snapshot: Timestamp,
         deadline: Instant,
-    ) -> Result<Option<String>, Response> {
-        let Some(filter) = query.as_scan().and_then(|it| it.filter.cloned()) else {
-            return Ok(None);
-        };
-        let parse = move || Lookalike::new(filter.as_str());
-        let mut doubt = self.encode_by(deadline, usize::MAX, parse).await?;
-        let mut scan =
-            Scan::new(StoreKind::Documents, Text::from(query.partition()), None, FIRST_ITEMS);
-        for _ in 0..MOST_PAGES {
-            let Some(filter) = doubt else { break };
-            let reads = vec![Read { store: store.clone(), query: scan.clone().into() }];
-            let request = ReadRequest { snapshot: Some(snapshot), reads };
-            let Some(Answer::Documents(Page { items, next })) =
-                self.read_on(request, deadline).await?.results.pop()
-            else {
-                return Err(Response::Unavailable(Unavailable::TimedOut));
-            };
-            let weigh = move || filter.weigh(items.iter().map(|it| it.body.as_str()));
-            doubt = self.encode_by(deadline, usize::MAX, weigh).await?;
-            if next.is_none() {
-                return Ok(doubt.and_then(|it| it.problem()));
-            }
-            (scan.after, scan.limit) = (next, self.topology().limits().page_items);
-        }
-        Ok(None)
+    ) -> Option<String> {
+        let Scan { after, before, reverse, .. } = query.as_scan()?;
+        let (partition, limit) =
+            (Text::from(query.partition()), self.topology().limits().page_items);
+        let unfiltered = Scan::new(StoreKind::Documents, partition, after.cloned(), limit);
+        let query = Scan { before: before.cloned(), reverse, ..unfiltered }.into();
+        let mut answers = self.read_on(vec![Read { store, query }], snapshot, deadline).await?;
+        let Answer::Documents(page) = answers.pop()? else { return None };
+        let weigh = move || filter.weigh(page.items.iter().map(|it| it.body.as_str()))?.problem();
+        self.encode_by(deadline, usize::MAX, weigh).await.ok()?
     }
 
     async fn read_on(
         &self,
-        request: ReadRequest,
+        reads: Vec<Read>,
+        snapshot: Timestamp,
         deadline: Instant,
-    ) -> Result<ReadResponse, Response> {
-        let plan = ReadPlan::new(&self.topology(), &request);
-        let plan = plan.map_err(|_| Response::Unavailable(Unavailable::Stalled))?;
+    ) -> Option<Vec<Answer>> {
+        let request = ReadRequest { snapshot: Some(snapshot), reads };
+        let plan = ReadPlan::new(&self.topology(), &request).ok()?;
         let delivery = self.node.exchange(Request::Read(plan), deadline - Instant::now()).await;
         let (bytes, _charge) = (delivery.bytes(), delivery.charge);
-        match self.encode_by(deadline, bytes, move || delivery.response.decoded()).await? {
-            Response::Read(response) => Ok(response),
-            other => Err(other),
+        match self.encode_by(deadline, bytes, move || delivery.response.decoded()).await {
+            Ok(Response::Read(response)) => Some(response.results),
+            _ => None,
         }
     }
 }

@@ -64,9 +64,7 @@ impl Api {
         let (Ok(mut response) | Err(mut response)) =
             self.encode_by(deadline, bytes, move || response.decoded()).await;
         let Response::Read(read) = &mut response else { return response };
-        if let Err(refusal) = self.settle(doubts, read, deadline).await {
-            return refusal;
-        }
+        read.warnings = self.warnings(doubts, read, deadline).await;
         let pages = read
             .results
             .iter_mut()

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use ledgerline_api::json;
+use ledgerline_local::note;
 use ledgerline_model::{
     Answer, Date, Page, Query, Read, ReadRequest, Scan, StoreKind, Text, Timestamp, Topology,
     Versioned, doc, kv, ledger, limits, timer,
@@ -103,6 +104,9 @@ pub fn run(args: Args) -> Result<()> {
             None => client.read(reads).await?,
         })
     })?;
+    for warning in &response.warnings {
+        note!("warning: {}", printable(warning));
+    }
     let text = if args.json {
         serde_json::to_string(&json::ReadResults::from(response))?
     } else {

@@ -137,6 +137,15 @@ pub struct ReadResponse {
     /// The request named a snapshot, and one of its reads would already answer differently:
     /// a transaction based on it is doomed.
     pub stale: bool,
+    /// About reads that found nothing, and may have asked the wrong thing. Only the API adds them, so no node sends any.
+    #[serde(skip)]
+    pub warnings: Vec<String>,
+}
+
+impl ReadResponse {
+    pub fn new(snapshot: Timestamp, results: Vec<Answer>, stale: bool) -> Self {
+        Self { snapshot, results, stale, warnings: Vec::new() }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -103,8 +103,13 @@ impl TryFrom<pb::Read> for Read {
 }
 
 impl From<ReadResponse> for pb::ReadResponse {
-    fn from(ReadResponse { snapshot, results, stale }: ReadResponse) -> Self {
-        Self { snapshot: snapshot.0, results: convert_all(results), stale }
+    fn from(ReadResponse { snapshot, results, stale, warnings }: ReadResponse) -> Self {
+        Self {
+            snapshot: snapshot.0,
+            results: convert_all(results),
+            stale,
+            warnings: convert_all(warnings),
+        }
     }
 }
 
@@ -112,8 +117,9 @@ impl TryFrom<pb::ReadResponse> for ReadResponse {
     type Error = Invalid;
 
     fn try_from(response: pb::ReadResponse) -> Result<Self, Invalid> {
-        let results = try_all("results", response.results)?;
-        Ok(Self { snapshot: Timestamp(response.snapshot), results, stale: response.stale })
+        let pb::ReadResponse { snapshot, results, stale, warnings } = response;
+        let results = try_all("results", results)?;
+        Ok(Self { snapshot: Timestamp(snapshot), results, stale, warnings: convert_all(warnings) })
     }
 }
 

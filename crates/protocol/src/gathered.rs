@@ -64,7 +64,7 @@ impl Gathered {
     pub fn decode(self) -> Option<ReadResponse> {
         let (snapshot, stale) = (self.snapshot, self.stale);
         let results = self.results(|bytes| codec::decode_first::<Answer>(bytes).ok())?;
-        Some(ReadResponse { snapshot, results, stale })
+        Some(ReadResponse::new(snapshot, results, stale))
     }
 
     /// The answers in the order of their queries. `split` reads one, and returns what follows it.
@@ -108,7 +108,7 @@ mod tests {
         gathered.add(vec![1], readings(std::slice::from_ref(&document), true));
         gathered.add(vec![0, 2], readings(&[value.clone(), value.clone()], false));
         let results = vec![value.clone(), document, value];
-        let expected = ReadResponse { snapshot: Timestamp(7), results, stale: true };
+        let expected = ReadResponse::new(Timestamp(7), results, true);
         assert_eq!(gathered.decode(), Some(expected));
     }
 

@@ -2401,7 +2401,9 @@ type ReadResponse struct {
 	// One for each read, in order.
 	Results []*Answer `protobuf:"bytes,2,rep,name=results,proto3" json:"results,omitempty"`
 	// The request named a snapshot, and one of its reads would already answer differently.
-	Stale         bool `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"`
+	Stale bool `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"`
+	// About reads that found nothing, and may have asked the wrong thing. They are for people to read.
+	Warnings      []string `protobuf:"bytes,4,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2455,6 +2457,13 @@ func (x *ReadResponse) GetStale() bool {
 		return x.Stale
 	}
 	return false
+}
+
+func (x *ReadResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
 }
 
 type Answer struct {
@@ -4050,11 +4059,12 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\areverse\x18\x05 \x01(\bR\areverseB\b\n" +
 	"\x06_afterB\b\n" +
 	"\x06_limitB\t\n" +
-	"\a_before\"q\n" +
+	"\a_before\"\x8d\x01\n" +
 	"\fReadResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x06R\bsnapshot\x12/\n" +
 	"\aresults\x18\x02 \x03(\v2\x15.ledgerline.v1.AnswerR\aresults\x12\x14\n" +
-	"\x05stale\x18\x03 \x01(\bR\x05stale\"\xa9\x03\n" +
+	"\x05stale\x18\x03 \x01(\bR\x05stale\x12\x1a\n" +
+	"\bwarnings\x18\x04 \x03(\tR\bwarnings\"\xa9\x03\n" +
 	"\x06Answer\x12,\n" +
 	"\x06kv_get\x18\x01 \x01(\v2\x13.ledgerline.v1.ItemH\x00R\x05kvGet\x122\n" +
 	"\akv_scan\x18\x02 \x01(\v2\x17.ledgerline.v1.ItemPageH\x00R\x06kvScan\x12.\n" +

@@ -12,6 +12,7 @@ import {
   UnavailableError,
 } from "./outcome.js";
 import * as pb from "./schema.js";
+import { logWarnings } from "./warnings.js";
 
 export interface CallOptions {
   /** Ends the wait. A commit that has been sent by then throws an `OutcomeUnknownError`. */
@@ -97,6 +98,7 @@ export class Requests {
     const { response, cause } = await this.dispatcher.send(call, this.signal);
     if (response?.$case === "rejected") throw rejectedError(response.value);
     if (response?.$case !== "read") throw new UnavailableError(cause);
+    logWarnings(response.value.warnings);
     return response.value;
   }
 }

@@ -65,8 +65,11 @@ fn first_pages(history: &History) -> Vec<Read> {
             reads.push(match op.action.kind() {
                 StoreKind::Kv => Kv::new(store).scan(name).limit(PAGE_ITEMS).into(),
                 StoreKind::Documents => Documents::new(store).scan(name).limit(PAGE_ITEMS).into(),
-                StoreKind::Ledger => Ledger::new(store).balance(name),
+                StoreKind::Ledger => Ledger::new(store).entries(name).limit(PAGE_ITEMS).into(),
             });
+            if op.action.kind() == StoreKind::Ledger {
+                reads.push(Ledger::new(store).balance(name));
+            }
         }
     }
     reads
@@ -74,11 +77,6 @@ fn first_pages(history: &History) -> Vec<Read> {
 
 fn next_page(mut read: Read, answer: &Answer) -> Option<Read> {
     let cursor = match answer {
-        // To ask for the entries of an account that was never opened is rejected.
-        Answer::Balance(Some(_)) => {
-            let entries = Ledger::new(&read.store).entries(read.query.partition());
-            return Some(entries.limit(PAGE_ITEMS).into());
-        }
         Answer::Values(page) => page.next.clone(),
         Answer::Documents(page) => page.next.clone(),
         // The model knows only this form of cursor. No transaction here posts to an account twice.
@@ -87,7 +85,7 @@ fn next_page(mut read: Read, answer: &Answer) -> Option<Read> {
         }
         Answer::Value(_)
         | Answer::Document(_)
-        | Answer::Balance(None)
+        | Answer::Balance(_)
         | Answer::Timer(_)
         | Answer::Rows(_) => None,
     }?;

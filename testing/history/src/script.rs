@@ -24,7 +24,7 @@ impl Script {
 
     pub fn read(&mut self, snapshot: u64, answers: impl IntoIterator<Item = (Read, Answer)>) {
         let (reads, results) = answers.into_iter().unzip();
-        let response = ReadResponse { snapshot: Timestamp(snapshot), results, stale: false };
+        let response = ReadResponse::new(Timestamp(snapshot), results, false);
         self.call(Ask::Read(ReadRequest { snapshot: None, reads }), Response::Read(response));
     }
 }

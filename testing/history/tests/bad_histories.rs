@@ -263,7 +263,7 @@ fn broken_by_rereading(sells_again: bool, stale: bool) -> Option<String> {
         }
         let ((read, answer), snapshot) = (takings(10), Timestamp(2));
         let request = ReadRequest { snapshot: Some(snapshot), reads: vec![read] };
-        let response = ReadResponse { snapshot, results: vec![answer], stale };
+        let response = ReadResponse::new(snapshot, vec![answer], stale);
         script.call(Ask::Read(request), Response::Read(response));
     })
 }

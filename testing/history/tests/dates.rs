@@ -33,7 +33,7 @@ fn call(history: &mut History, second: u64, ask: Ask, response: Response) {
 /// In second 110.
 fn read(history: &mut History, read: Read, answer: Answer) {
     let ask = Ask::Read(ReadRequest { snapshot: None, reads: vec![read] });
-    let response = ReadResponse { snapshot: Timestamp(9), results: vec![answer], stale: false };
+    let response = ReadResponse::new(Timestamp(9), vec![answer], false);
     call(history, 110, ask, Response::Read(response));
 }
 

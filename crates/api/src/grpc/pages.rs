@@ -17,7 +17,8 @@ const ITEM_GROWTH: usize = 6;
 /// `None` wherever [`Gathered::decode`] gives that.
 pub fn read_response(gathered: Gathered) -> Option<pb::ReadResponse> {
     let (snapshot, stale) = (gathered.snapshot().0, gathered.is_stale());
-    Some(pb::ReadResponse { snapshot, results: gathered.results(split_answer)?, stale })
+    let results = gathered.results(split_answer)?;
+    Some(pb::ReadResponse { snapshot, results, stale, warnings: Vec::new() })
 }
 
 fn split_answer(bytes: &[u8]) -> Option<(pb::Answer, &[u8])> {

@@ -44,6 +44,10 @@ pub struct ReadResults {
     /// The request named a snapshot, and one of its reads would already answer differently:
     /// a transaction based on it is doomed.
     stale: bool,
+    /// About reads that found nothing, and may have asked the wrong thing. They are for people to read.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schema(required = false)]
+    warnings: Vec<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -154,8 +158,8 @@ pub enum KvValue {
 }
 
 impl From<ReadResponse> for ReadResults {
-    fn from(ReadResponse { snapshot, results, stale }: ReadResponse) -> Self {
-        Self { snapshot, results: results.into_iter().map(Into::into).collect(), stale }
+    fn from(ReadResponse { snapshot, results, stale, warnings }: ReadResponse) -> Self {
+        Self { snapshot, results: results.into_iter().map(Into::into).collect(), stale, warnings }
     }
 }
 

@@ -18,11 +18,9 @@ async fn a_page_comes_though_each_watermark_takes_longer_than_one_try_waits() {
     let answer = |request| {
         let now_ms = began.elapsed().as_millis() as u64 + 1;
         match request {
-            Asked::Read(_) => Response::Read(ReadResponse {
-                snapshot: Timestamp(now_ms),
-                results: Vec::new(),
-                stale: false,
-            }),
+            Asked::Read(_) => {
+                Response::Read(ReadResponse::new(Timestamp(now_ms), Vec::new(), false))
+            }
             Asked::Admin(_, Admin::Borrow(_, Borrow::Changes { until, .. })) => {
                 let page = Lent::Changes(ChangePage { through: until, ..ChangePage::default() });
                 Response::Lent(if now_ms > until.0 + 1_000 { page } else { Lent::NotYet })

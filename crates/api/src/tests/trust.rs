@@ -47,7 +47,7 @@ async fn status(api: &Api, token: &Token, path: &str, body: &'static str) -> u16
 fn reading(json: &str) -> Response {
     let found = Versioned { value: Json(json.into()), version: Timestamp(1) };
     let results = vec![Answer::Document(Some(found))];
-    Response::Read(ReadResponse { snapshot: Timestamp(1), results, stale: false })
+    Response::Read(ReadResponse::new(Timestamp(1), results, false))
 }
 
 #[tokio::test(start_paused = true)]

@@ -24,7 +24,7 @@ fn coordinator() -> Router {
     let answer = move |request| match request {
         Asked::Read(_) => {
             let snapshot = Timestamp(began.elapsed().as_millis() as u64 + 1);
-            Response::Read(ReadResponse { snapshot, results: Vec::new(), stale: false })
+            Response::Read(ReadResponse::new(snapshot, Vec::new(), false))
         }
         Asked::Admin(_, Admin::Borrow(_, Borrow::Changes { until, .. })) => {
             Response::Lent(Lent::Changes(ChangePage { through: until, ..ChangePage::default() }))

@@ -315,7 +315,7 @@ fn tell(beginning: Beginning, topology: &Topology) -> Response {
         }
         _ => {
             let snapshot = beginning.at_the_latest();
-            return Response::Read(ReadResponse { snapshot, results: Vec::new(), stale: false });
+            return Response::Read(ReadResponse::new(snapshot, Vec::new(), false));
         }
     };
     let problem = format!("has no timestamp, since the cluster recorded no dates {when}");

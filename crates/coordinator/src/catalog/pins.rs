@@ -149,8 +149,7 @@ impl Pinning {
     ) -> Pins {
         let mut pins = pins.clone();
         pins.0.retain(|_, (_, until_s)| *until_s >= present.unix_s);
-        let done =
-            |snapshot| Response::Read(ReadResponse { snapshot, results: Vec::new(), stale: false });
+        let done = |snapshot| Response::Read(ReadResponse::new(snapshot, Vec::new(), false));
         for (ticket, order) in self.orders.0.drain(..) {
             let is_release = order.ttl_s == 0;
             let latest = |subject| {

@@ -1,7 +1,7 @@
 //! Filters that look as if they were written in another database's language.
 //!
 //! A [`Filter`](super::Filter) has neither paths nor operators: `{"card.ref": {"$gt": 5}}` asks for a member that is
-//! called `card.ref`, and that is equal to that object. Documents may really be like that, so only they can show a
+//! called `card.ref`, and that is equal to that object. Documents may really be like that, so only they can suggest a
 //! mistake. It takes one that would match in the other language, and none that has such a name or such an object.
 
 use std::{cell::Cell, cmp::Ordering};

@@ -96,6 +96,7 @@ async fn perform(client: &Client, request: &Value) -> Result<Value> {
 async fn scan(client: &Client, request: &Value) -> Result<Value> {
     let (step, mut items) = (&request["reads"][0], Vec::new());
     let mut response = client.read(vec![read(step, None)]).await?;
+    response.warnings.iter().for_each(|it| eprintln!("ledgerline: {it}"));
     if !ops(request).is_empty() {
         let _ = client.commit(ops(request)).await?;
     }

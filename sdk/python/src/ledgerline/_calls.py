@@ -24,6 +24,7 @@ from ._lookout import Lookout
 from ._outcomes import Aborted, Committed, OutcomeUnknown, Rejected, Unavailable, Unresolvable
 from ._sends import COMMIT_PATH, READS_PATH, Answer, Kind, Pending, Send, Silence, Start, Step, Wait
 from ._stores import Op, Page, Read
+from ._warnings import Warnings
 
 T = TypeVar("T")
 
@@ -209,6 +210,7 @@ class Cluster:
         self._deciding = ""
         self._clock, self._is_date_hopeless = Clock(), False
         self._readers: set[object] = set()
+        self._warnings = Warnings()
         self.timeout = timeout
 
     def new_id(self) -> str:
@@ -313,12 +315,10 @@ class Cluster:
         is_small = 0 < len(reads) <= MOST_READS_EACH and all(
             (read.json.get("limit") or 0) in range(SHARED_PAGE + 1) for read in reads
         )
-        # Another call's read of the balance would keep a misspelt account from being rejected.
-        can_share = is_small and all(read.json["op"] != "ledger.entries" for read in reads)
         has_time = wait < min(PATIENCE, self.timeout / 4)
         self._readers.add(reader := object())
         try:
-            if snapshot is None and can_share and has_time and len(self._readers) > CROWD:
+            if snapshot is None and is_small and has_time and len(self._readers) > CROWD:
                 if (exchange := (yield from self._share(reads, wait))).status == 200:
                     return self._results(reads, exchange)
             return (yield from self.read(reads, snapshot, time.monotonic() - began))
@@ -349,10 +349,10 @@ class Cluster:
         exchange = yield from self._exchange("POST", READS_PATH, body, None, len(reads), spent)
         return self._results(reads, exchange)
 
-    @staticmethod
-    def _results(reads: Sequence[Read[Any]], exchange: Exchange) -> Results:
+    def _results(self, reads: Sequence[Read[Any]], exchange: Exchange) -> Results:
         if exchange.status != 200:
             raise exchange.rejection() or Unavailable(exchange.failure)
+        self._warnings.log(exchange.body.get("warnings", ()))
         answers = zip(reads, exchange.body["results"], strict=True)
         results = Results(read.decode(answer) for read, answer in answers)
         results.snapshot, results.stale = exchange.body["snapshot"], exchange.body["stale"]

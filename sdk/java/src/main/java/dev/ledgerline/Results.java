@@ -13,6 +13,7 @@ public final class Results {
 
   Results(List<Read<?>> reads, ReadResponse response) {
     this.response = response;
+    Warnings.log(response.getWarningsList());
     for (int index = 0; index < reads.size(); index++) {
       answers.put(reads.get(index).message(), response.getResults(index));
     }
