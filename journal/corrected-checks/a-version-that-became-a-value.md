@@ -8,4 +8,4 @@ In `undone-line-keeps-a-dead-version.py`, the control's put is now `if` absent, 
 
 **As strict?** Yes: the marks are compared exactly, and the new test demands an unmarked purchase after a hold `if` absent.
 
-**Review.** It awaits review.
+**Review.** As strict, says a model that did not write it. Both lists of marks are compared exactly, and the script still demands that its control commits unmarked.

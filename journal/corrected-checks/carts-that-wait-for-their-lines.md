@@ -11,4 +11,6 @@
 
 **As strict?** Yes: each still compares the final data exactly.
 
-**Review.** It awaits review.
+**Review.** As strict, says a model that did not write it. The script is stricter, and the audit is unchanged, with no resending to hide an aborted payment.
+`test_mass_deletion.py` no longer restores without `--for-replay`. It passed that way too, once, and `test_undone_commits.py` has such restores.
+No check now demands that an abandoned cart lapses by itself after a replay. It does not, which is [the fix's cost](../bugs/resent-cart-drops-its-changes.md).
