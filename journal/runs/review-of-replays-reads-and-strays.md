@@ -13,6 +13,7 @@ A model that wrote none of them read 6e168b9c, 4a5db4ef, 5ebac8b6, 4d82cc17, c3b
 | Whether the root token's pins pass for ownerless | No, by reading: it has an application of its own. |
 | The mirror and the shop | Nothing, by reading alone. |
 
-The tests of the ownerless pin and of a restore's marked runs fail on `c05bddb9`, as they should.
+The tests of the ownerless pin, of a restore's marked runs and of four marks on undone lines fail on `c05bddb9`, as they should.
+Those of a late `upgrade finish` and of unmarked `damaged-*` files fail when their fixes are switched off.
 
 Not tried: a half-upgraded cluster, `testing/promises`, the benchmark's audit and the earlier clients. Their reads get the earlier answers again, with one more field.
