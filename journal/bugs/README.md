@@ -272,6 +272,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [guides-queue-jams-in-silence](guides-queue-jams-in-silence.md): The guide's queues jammed in silence
 - [halted-group-makes-a-gap](halted-group-makes-a-gap.md): A halted group made a gap in the archive
 - [halted-group-spoils-the-archive](halted-group-spoils-the-archive.md): A halted group spoiled the archive
+- [hand-back-doubles-a-wait](hand-back-doubles-a-wait.md): A hand-back doubled an odd group's wait for dead stores
 - [hollow-vouch-gives-up-too-much](hollow-vouch-gives-up-too-much.md): A vouch for the last table gave up commits that another replica had
 - [host-added-during-a-rekey-is-shut-out](host-added-during-a-rekey-is-shut-out.md): A host that was added during a `rekey` was shut out
 - [host-remove-says-unchanged](host-remove-says-unchanged.md): A refused removal was made after all
@@ -302,6 +303,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [new-shard-spoils-the-archive](new-shard-spoils-the-archive.md): A new shard spoiled the archive
 - [next-backup-gives-up-while-it-copies](next-backup-gives-up-while-it-copies.md): The next backup gave up while it copied
 - [nul-in-one-order-breaks-the-mirrors-reports](nul-in-one-order-breaks-the-mirrors-reports.md): A NUL in one order broke the mirror's reports
+- [objection-is-outrun](objection-is-outrun.md): A leader that had heard of its loss told an outcome on another shard's word
 - [old-id-lapses-a-cart-at-once](old-id-lapses-a-cart-at-once.md): A cart under an old id lapsed at once
 - [old-root-token-outlasts-a-rolling-rekey](old-root-token-outlasts-a-rolling-rekey.md): The old root token outlasted a rolling rekey
 - [one-lost-and-the-rest-rebooted](one-lost-and-the-rest-rebooted.md): A power cut that cost one disk needed an operator
@@ -333,6 +335,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [python-stays-with-the-old-cluster](python-stays-with-the-old-cluster.md): The Python client went on selling in a cluster that its address had left
 - [python-waits-for-unreachable-coordinators](python-waits-for-unreachable-coordinators.md): The Python client left its coordinator for learnt ones that it could not reach
 - [read-aborts-on-a-store-scan](read-aborts-on-a-store-scan.md): `read` aborted on a scan of a whole store
+- [rebooted-group-withholds-told-commits](rebooted-group-withholds-told-commits.md): A rebooted group withheld commits that it had told
 - [refusal-closes-its-connection](refusal-closes-its-connection.md): A refusal closed its connection without notice
 - [removal-opens-a-stores-own-host](removal-opens-a-stores-own-host.md): Removing a node opened its store's own host
 - [removed-node-runs-on](removed-node-runs-on.md): A node that was removed while it was down ran on

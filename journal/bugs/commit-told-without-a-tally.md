@@ -15,6 +15,6 @@ Its disks were then put back from a backup, nothing exposed them, and the id was
 **The other ways to a client.** The leader waited only for a list of responses. That left out an administrator's refusal that says "committed by another application", and the answer for an id that is cancelled after a restore.
 Now every response waits but "undecided" and "unavailable". Timers fire through the leader, and gateways keep no outcomes. A read or the change feed [can still show a commit](unnoticed-old-majority.md#what-remains) a moment before its tally is logged.
 
-**Cost.** While a rebooted group waits for a shard, commits from the last third of a second before the reboot wait too, as do those that a shard had yet to log because it was down.
+**Cost.** While a rebooted group waits for a shard, commits that a shard had yet to log waited too. Now they do [only if no shard names their tally](rebooted-group-withholds-told-commits.md).
 
 **Tests.** `tallies::a_rebooted_group_tells_no_commit_that_no_shard_knows_of` and `applications::an_administrator_hears_of_anothers_commit_no_sooner_than_a_shard_does`. Both failed without the fix.

@@ -7,7 +7,7 @@ With the default groups, which have the same members as the catalog, the second 
 
 **Cause.** Only the shards can show that [a rebooted decision group](restored-group-answers-too-soon.md) has forgotten no commit, and only the decision groups can for the catalog. Each waits for all of them.
 
-**What is fixed.** A commit that [its shards had logged](commit-told-without-a-tally.md) before the reboot is told at once, by any member of its group that the client asks. It is the same whether or not the disks are old. It needs no tally, since those shards would expose its loss.
+**What is fixed.** A commit that [its shards had logged](commit-told-without-a-tally.md) before the reboot is told at once, by any member of its group that the client asks. It is the same whether or not the disks are old. It needs no tally, since those shards would expose its loss. A second later, so is [one whose tally some shard has named](rebooted-group-withholds-told-commits.md).
 The last moments' commits are not, since a backup can hold an entry that the group later gave up. Nor are aborts, which have no timestamp by which to tell the two kinds apart.
 
 **Why the rest waits.** In each row, every node that is up holds the same bytes as after a mere reboot.

@@ -21,7 +21,7 @@ The other shards get the count in turn, one every 100 ms. So the group had to st
 Now the parcel that has the seal has the parent's tallies too, and the heir logs them in the same entry. After a merge it has the higher of its parents'.
 
 That alone leaves a gap, as `testing/models/inherited_tallies.py` shows: the parent acknowledged tallies until it heard that it was replaced. Now it stops at its seal.
-Nor does a parent's new leader acknowledge any before it serves, since it may not have heard of the seal, and only its fence cancels that. A leader that has heard nothing of the whole split still would.
+Nor does a parent's new leader acknowledge any before it serves, since it may not have heard of the seal, and only its fence cancels that. A leader that has heard nothing of the whole split [still does](unnoticed-old-majority.md#what-remains).
 
 The other option was to keep the parent until some other shard has each group's tally. A split would then wait for links that it does not need, so that was not built.
 The cost is that answers wait for another shard while the parent is sealed, 20 to 60 ms once, or for the heirs if there is no other.

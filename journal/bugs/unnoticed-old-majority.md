@@ -23,10 +23,18 @@ Then only the group has heard of that outcome, and this is the first case. To wa
 and a cluster of one shard would no longer have said `unavailable` while that was down.
 Expected to fail: `tallies::nor_one_that_was_aborted_while_every_store_was_down`.
 
-**The count is made up again** by the very leader that gave the first outcomes, once it is resumed from a snapshot of its memory with a majority of its group. Receipts expose it unless the stores have restarted. This is from reading, and has no test.
+**The count is made up again** by the very leader that gave the first outcomes, once it is resumed from a snapshot of its memory with a majority of its group. Receipts expose it unless the stores have restarted. It must reach the count before it first asks that shard, or ask only shards that are behind.
+Expected to fail: `tallies::a_group_that_is_resumed_from_snapshots_denies_no_sale`. Left to try: ask each shard's new leader for its tally before giving it one.
 Other leaders [no longer can](../tallies.md#who-gave-each-outcome), from cluster version 18.
+
+**A parent's new leader has had no layout since before its split.** It acknowledges tallies until its takeover, though the heirs may have had their last parcel. If the split then commits, and no other shard gets that count, the evidence goes with the parent.
+To acknowledge none before a takeover would leave outcomes without a tally whenever the shards elect leaders while the catalog is down.
+Expected to fail: `tallies::no_outcome_rests_on_a_parent_whose_new_leader_has_not_heard_of_the_split`.
+
+**The count had run out under c05bddb9,** after [a vouch for a store's false tally](false-tally-disables-tallies.md). That group's tallies expose nothing until the cluster is restored from a backup. This is from reading. It has no test, since this build cannot get there.
 
 **Half of an even group goes back, with the stores,** and the one member that knows better is off, or over half a second late. That is the price of [doing without a dead machine](twelve-wait-for-a-dead-machine.md).
 Expected to fail: `power_cuts::half_of_the_disks_and_the_stores_may_be_old_while_the_last_member_is_off`.
 
-**A commit that nobody was told of** can be read, or reach the change feed, in the moment before its count is logged.
+**A commit that nobody was told of** can be read, or reach the change feed, in the moment before its count is logged. To prevent that, keys would have to stay held for one more replicated write.
+Expected to fail, for a read: `tallies::no_read_shows_a_sale_before_its_tally`.

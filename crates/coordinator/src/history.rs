@@ -110,6 +110,7 @@ pub fn facts_in(entry: &AppliedEntry) -> Result<Vec<Fact>, Malformed> {
             | Record::Probe(_)
             | Record::CountFrom(_)
             | Record::Author(_)
+            | Record::Tallied(_)
             | Record::Watermark(_)
             | Record::Hold(_) => continue,
         });

@@ -292,6 +292,13 @@ impl Coordinator {
         self.decision_replicas.iter().any(|it| it.replica.group() == group && it.is_held_up(now))
     }
 
+    /// The decision groups that this node leads, and will serve once their roll calls run out of patience.
+    pub fn groups_about_to_serve(&self) -> impl Iterator<Item = GroupId> {
+        let now = self.shared.clock.now;
+        let waiting = self.decision_replicas.iter().filter(move |it| it.is_about_to_serve(now));
+        waiting.map(|it| it.replica.group())
+    }
+
     /// Whether this node leads the catalog, and has silent members yet to replace. A successor would wait for them afresh.
     pub fn is_healing(&self) -> bool {
         self.catalog.as_ref().is_some_and(|it| it.is_healing(&self.shared))

@@ -40,6 +40,8 @@ impl ClusterVersion {
     pub const TALLY_AUTHORS: Self = Self(18);
     /// A timer [names](crate::timer::Change::SetByToken) the token that set it.
     pub const TIMERS_TOKENS: Self = Self(18);
+    /// A rebooted decision group that waits for a shard logs the highest tally that the others have named.
+    pub const NAMED_TALLIES: Self = Self(18);
     /// An archive's segment says in which second it was read.
     pub const DATED_SEGMENTS: Self = Self(18);
     /// A shard that is split or merged passes its tallies on to its heirs.

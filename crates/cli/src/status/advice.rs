@@ -256,7 +256,8 @@ impl View<'_> {
                 name(shard)
             ),
             Halt::FewerOutcomes { shard } => format!(
-                "it has forgotten outcomes: {} has counted more than it knows of, and clients may                  have been told them. Put back newer disks",
+                "it has forgotten outcomes: {} has counted more than it knows of, and clients may \
+                 have been told them. Put back newer disks",
                 name(shard)
             ),
             Halt::Diverged { transaction } => format!(

@@ -74,6 +74,8 @@ struct Listed {
     place: FeedOffset,
     txn: TxnId,
     at: Timestamp,
+    /// A [tally](ledgerline_protocol::tally) of this count covers it. A checkpoint does not say, so its own count stands in.
+    count: u64,
     writes: WritesHash,
     /// Within its entry.
     body: Range<u32>,
@@ -200,9 +202,18 @@ impl Feeds {
         }
     }
 
-    /// Whether some shard has yet to log the commit with this timestamp.
-    pub fn keep(&self, at: Timestamp) -> bool {
-        self.0.values().any(|feed| feed.commits.binary_search_by_key(&at, |it| it.at).is_ok())
+    /// Likewise, with the checkpoint's count of outcomes.
+    pub fn count_all_as(&mut self, count: u64) {
+        self.0.values_mut().flat_map(|feed| &mut feed.commits).for_each(|it| it.count = count);
+    }
+
+    /// The count of a tally that covers the commit with this timestamp. `None` if its shards have logged it.
+    ///
+    /// Only format 11 logged commits out of order. Those may be missed, but no tally counts them.
+    pub fn count_of(&self, at: Timestamp) -> Option<u64> {
+        self.0.values().find_map(|feed| {
+            Some(feed.commits[feed.commits.binary_search_by_key(&at, |it| it.at).ok()?].count)
+        })
     }
 
     pub fn commits(&self) -> usize {
@@ -221,14 +232,14 @@ impl Feed {
         &mut self,
         (term, sequence): (Term, u64),
         txn: TxnId,
-        at: Timestamp,
+        (at, count): (Timestamp, u64),
         (entry, body): (&Bytes, &[u8]),
         writes: WritesHash,
     ) {
         self.end = self.end.next();
         let start = (body.as_ptr().addr() - entry.as_ptr().addr()) as u32;
         let body = start..start + body.len() as u32;
-        self.list(Listed { term, sequence, place: self.end, txn, at, writes, body }, entry);
+        self.list(Listed { term, sequence, place: self.end, txn, at, count, writes, body }, entry);
         let index = self.index.get_mut();
         if self.commits.len() >= index.covered + UNINDEXED {
             index.cover(&self.commits);
@@ -239,7 +250,7 @@ impl Feed {
     fn restore(&mut self, Kept { term, sequence, commit }: Kept) {
         let Commit { place, txn, at, body: entry, writes } = commit;
         let body = 0..entry.len() as u32;
-        self.list(Listed { term, sequence, place, txn, at, writes, body }, &entry);
+        self.list(Listed { term, sequence, place, txn, at, count: u64::MAX, writes, body }, &entry);
     }
 
     #[inline]
@@ -349,7 +360,7 @@ mod tests {
             body: Bytes,
             writes: WritesHash,
         ) {
-            self.append((term, sequence), txn, at, (&body, &body), writes);
+            self.append((term, sequence), txn, (at, 0), (&body, &body), writes);
         }
     }
 
@@ -361,7 +372,7 @@ mod tests {
                 feed.append(
                     (Term(1), feed.end.0 as u64),
                     txn,
-                    Timestamp(1),
+                    (Timestamp(1), 0),
                     (&entry, body),
                     WritesHash([0; 8]),
                 );

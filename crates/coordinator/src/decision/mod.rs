@@ -157,6 +157,7 @@ impl DecisionReplica {
         self.believe_accepted_leap();
         self.heed_a_shortfall(shared.clock.now);
         self.overrule_false_tallies(shared);
+        self.share_named_tallies(shared);
         if self.roll_call.as_ref().is_none_or(RollCall::may_step_down)
             && !self.is_behind_a_tally()
             && let Some(term) = self.later_term.take()

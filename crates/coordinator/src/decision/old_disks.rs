@@ -1,5 +1,6 @@
 //! Whether the group may have gone back to old disks: what feeds its [roll call](super::roll_call), and the catalog's.
 
+use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::loss::Cause;
 use ledgerline_model::status::Halt;
 use ledgerline_model::{GroupId, NodeId, Outcome, Term, Timestamp, Topology};
@@ -27,8 +28,12 @@ impl DecisionReplica {
             || self.state.restored_ms == State::UNDATED
     }
 
-    /// The answer, if the id has committed and no roll call could undo that. It waits for no tally, so the commit's own
-    /// shards must have logged it: they would then expose disks that lack it.
+    pub fn is_about_to_serve(&self, now: Moment) -> bool {
+        self.roll_call.as_ref().is_some_and(|it| it.is_being_patient(now))
+    }
+
+    /// The answer, if the id has committed and no roll call could undo that. It waits for nothing, so the commit's own
+    /// shards must have logged it, or some shard a tally of it: they would then expose disks that lack it.
     pub fn settled_commit(&self, request: &Request) -> Option<Response> {
         let is_fit = self.replica.leader().is_some()
             && self.replica.has_whole_table()
@@ -37,9 +42,20 @@ impl DecisionReplica {
         let txn = request.txn().filter(|_| is_fit)?;
         // After a miss or a fault the request takes its usual way, to the leader.
         let response = leader::known(txn, request, &self.state, self.replica.table()).ok()??;
-        let is_settled = |at| at <= self.settled && !self.state.feeds.keep(at);
+        let is_known = |at| self.state.feeds.count_of(at).is_none_or(|it| it <= self.state.tallied);
+        let is_settled = |at| at <= self.settled && is_known(at);
         matches!(response, Response::Decided(Outcome::Committed(at)) if is_settled(at))
             .then_some(response)
+    }
+
+    /// So that every member can tell the commits that the shards' tallies cover. A roll call that ends in time logs nothing.
+    pub(super) fn share_named_tallies(&mut self, shared: &Shared) {
+        if let (Some(leader), Some(roll_call)) = (&mut self.decision_leader, &self.roll_call)
+            && roll_call.is_stuck(shared.clock.now)
+            && shared.topology.layout().versions.active >= ClusterVersion::NAMED_TALLIES
+        {
+            leader.log_named_tally();
+        }
     }
 
     pub fn vouch(&mut self) {

@@ -69,6 +69,8 @@ pub enum Record<'a> {
     CountFrom(u64),
     /// The outcomes that follow are this leader's.
     Author(Nonce),
+    /// Some shard has named a tally of this count in a roll call.
+    Tallied(u64),
 }
 
 impl Record<'_> {
@@ -142,6 +144,9 @@ pub struct State {
     pub count: u64,
     #[serde(skip)]
     pub authors: Authors,
+    /// The highest [`Record::Tallied`]. No checkpoint has it, since each roll call that waits logs it again.
+    #[serde(skip)]
+    pub tallied: u64,
 }
 
 /// Any number of these follow a [`State`]. Format 11 has none.
@@ -160,9 +165,21 @@ impl State {
     pub const UNDATED: u64 = u64::MAX;
 
     pub fn new(topology: &Topology) -> Self {
-        let (newest, holds, breaks, restored_ms, built_ms, count, authors) = Default::default();
+        let (newest, holds, breaks, restored_ms, built_ms, count, authors, tallied) =
+            Default::default();
         let (horizon, feeds) = (Horizon::new(), Feeds::new(topology));
-        Self { horizon, feeds, newest, holds, breaks, restored_ms, built_ms, count, authors }
+        Self {
+            horizon,
+            feeds,
+            newest,
+            holds,
+            breaks,
+            restored_ms,
+            built_ms,
+            count,
+            authors,
+            tallied,
+        }
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -191,6 +208,7 @@ impl State {
                 Tail::Restored(it) => (state.built_ms, state.restored_ms) = (state.restored_ms, it),
             }
         }
+        state.feeds.count_all_as(state.count);
         Ok(state)
     }
 
@@ -244,7 +262,13 @@ impl State {
                     self.newest = self.newest.max(at);
                     for (shard, body, writes) in branches {
                         let feed = self.feeds.of_mut(shard);
-                        feed.append((term, sequence), txn.id, at, (entry, body), writes);
+                        feed.append(
+                            (term, sequence),
+                            txn.id,
+                            (at, self.count),
+                            (entry, body),
+                            writes,
+                        );
                     }
                 }
                 return Applied::Decided(txn, Some(decided));
@@ -295,6 +319,10 @@ impl State {
             }
             Record::Author(leader) => {
                 self.authors.push(self.count, leader);
+                return Applied::Followed;
+            }
+            Record::Tallied(count) => {
+                self.tallied = self.tallied.max(count);
                 return Applied::Followed;
             }
             Record::Probe(id) => return Applied::Probed(id),

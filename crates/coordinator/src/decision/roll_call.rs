@@ -74,6 +74,8 @@ pub struct RollCall {
     asking: Every,
     /// The shards whose leaders have not answered, and what their replicas have said.
     silent: BTreeMap<GroupId, Tally>,
+    /// The shards that have since named a tally which the log lacks, and how long it waits for each to confirm that.
+    objectors: BTreeMap<GroupId, Moment>,
     by_replica: BTreeMap<(GroupId, NodeId), FeedOffset>,
     finding: Option<Finding>,
     /// The shards' terms that it has heard of, and that are not yet fences in the log.
@@ -143,6 +145,7 @@ impl RollCall {
             is_excused: replica.is_excused(),
             asking: Every::new(ASK_AGAIN_AFTER),
             silent: BTreeMap::new(),
+            objectors: BTreeMap::new(),
             layout: Timestamp::default(),
             later_layouts: BTreeMap::new(),
             spares: BTreeMap::new(),
@@ -218,8 +221,14 @@ impl RollCall {
         self.silent.contains_key(&shard)
     }
 
-    pub fn ask_again(&mut self, shard: GroupId) {
+    /// Meanwhile it tells nothing, or another shard would log the tally that this one has refused.
+    pub fn ask_again(&mut self, shard: GroupId, now: Moment) {
         self.silent.entry(shard).or_insert(Tally::TooFew);
+        self.objectors.insert(shard, now + PATIENCE);
+    }
+
+    fn awaits_an_objector(&self, now: Moment) -> bool {
+        !self.is_vouched && self.objectors.iter().any(|(&it, &end)| now < end && self.is_asking(it))
     }
 
     /// Unless it has found something else.
@@ -252,7 +261,21 @@ impl RollCall {
             || !self.is_in_use && !self.is_vouched && self.is_listening
             || !self.is_in_use && now < self.waits_until && self.silent_spares().next().is_some()
             || self.is_contradicted()
+            || self.awaits_an_objector(now)
             || lacks_an_answer && self.waits_on(Tally::TooFew, now)
+    }
+
+    /// Whether the group is in use, and waits its moment for some shard.
+    pub fn is_being_patient(&self, now: Moment) -> bool {
+        self.is_in_use && now < self.waits_until && self.holds_up_service(now)
+    }
+
+    /// Whether it waits without limit for a shard that is overdue, and has found nothing amiss.
+    pub fn is_stuck(&self, now: Moment) -> bool {
+        !self.is_in_use
+            && now >= self.waits_until
+            && self.has_found_nothing()
+            && self.silent.values().any(|&it| it == Tally::TooFew && self.waits_on(it, now))
     }
 
     pub fn accept_loss(&mut self) {

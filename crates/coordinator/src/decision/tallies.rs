@@ -87,7 +87,7 @@ impl DecisionReplica {
                 probe!("a shard has a tally that the leader lacks");
                 let term = self.replica.applied_term();
                 let begin = || RollCall::begin(self.trust, term, &self.replica, shared);
-                self.roll_call.get_or_insert_with(begin).ask_again(shard);
+                self.roll_call.get_or_insert_with(begin).ask_again(shard, shared.clock.now);
             }
             AboutTallies::SurveyedByLeader { nonce, .. }
             | AboutTallies::SurveyedAlone { nonce, .. } => {

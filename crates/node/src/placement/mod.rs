@@ -228,6 +228,10 @@ impl Placement {
             if matches!(role, Role::Coordinator(it) if it.is_healing()) {
                 self.watched(Topology::CATALOG).policy.miss_preferred();
             }
+            // The preferred leader would wait afresh, so a stand-in must have its time to give outcomes.
+            if let Role::Coordinator(it) = role {
+                it.groups_about_to_serve().for_each(|it| self.watched(it).policy.miss_preferred());
+            }
             role.replicas()
                 .for_each(|replica| self.begin_round(replica, is_fetching, is_overtasked));
         }

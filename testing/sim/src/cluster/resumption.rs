@@ -147,6 +147,13 @@ impl Cluster {
         self.resume(node, Time::ZERO);
     }
 
+    /// The machines go back together, so none has a receipt from another's later life. That would keep them apart for good.
+    pub fn thaw_together(&mut self, machines: Vec<Frozen>, clock: WallClock) {
+        let is_one = |node| machines.iter().any(|it| it.node == node);
+        self.resumptions.heard.retain(|&(from, to), _| !(is_one(from) && is_one(to)));
+        machines.into_iter().for_each(|it| self.thaw(it, clock));
+    }
+
     /// The machine is saved and goes on from there, under a new generation id. It has lost nothing.
     pub fn save_and_restore(&mut self, node: NodeId) {
         self.tell_of_resumption(node, Caught { is_mid_step: false, sleeps_for: Time::ZERO });

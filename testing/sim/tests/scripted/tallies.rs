@@ -10,7 +10,7 @@ use ledgerline_protocol::{Nonce, Response, ToShard, codec};
 use ledgerline_sim::cluster::{Cluster, resumption::WallClock::Behind};
 use ledgerline_sim::{Setup, Shape, Time, clients::ops, ms};
 
-use crate::{C0, C1, C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script};
+use crate::{C0, C1, C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script, Sent};
 
 const GROUP: GroupId = GroupId(1);
 const SHARD: GroupId = GroupId(2);
@@ -278,24 +278,39 @@ fn nor_does_one_that_was_never_told() {
 }
 
 /// The stores have restarted, so no receipt exposes it, and it has no reason to hold a roll call.
-#[test]
-fn a_group_that_is_resumed_from_snapshots_denies_no_sale() -> Result<()> {
+fn resumed_group_denies_no_sale(later_outcomes: usize) -> Result<()> {
     let before = || {
         let mut script = Script::new();
         script.sell_seat("0").map(|_| script)
     };
     let (mut script, mut snapshot) = (before()?, before()?);
     let sale = script.sell_in_secret()?;
+    for _ in 0..later_outcomes {
+        script.cancel_a_sale()?;
+    }
     script.cut(&[C0, C1, C2], &[stores(), vec![C0, C1, C2]].concat());
     script.run_for(ms(5));
     script.restart(&stores());
     script.run_for(ms(2_000));
     script.cluster.has_lost_data = true;
-    [C0, C1, C2]
-        .into_iter()
-        .for_each(|it| script.cluster.thaw(snapshot.cluster.freeze(it), Behind));
+    script.cluster.thaw_together([C0, C1, C2].map(|it| snapshot.cluster.freeze(it)).into(), Behind);
     script.cluster.network.heal();
-    script.denies_no_sale(sale)
+    script.denies_no_sale(sale)?;
+    ensure!(script.halt_of(GROUP).is_some(), "the group has not found its loss");
+    Ok(())
+}
+
+#[test]
+fn a_group_that_is_resumed_from_snapshots_halts_for_a_higher_tally() -> Result<()> {
+    resumed_group_denies_no_sale(1)
+}
+
+/// Its leader goes on in its term, so the denial has the count and the author of the sale.
+// Known issue: unnoticed-old-majority
+#[test]
+#[should_panic(expected = "it was told Some(Decided(Aborted")]
+fn a_group_that_is_resumed_from_snapshots_denies_no_sale() {
+    resumed_group_denies_no_sale(0).unwrap();
 }
 
 #[test]
@@ -442,6 +457,93 @@ fn a_rebooted_group_tells_no_commit_that_no_shard_knows_of() -> Result<()> {
     }
 }
 
+impl Script {
+    fn each_member_tells(&mut self, sale: TxnId) -> Result<()> {
+        self.run_for(ms(4_000));
+        for via in [C0, C1, C2] {
+            let told = self.call(via, Ask::Lookup(sale), ms(300));
+            ensure!(matches!(told, Some(Response::Decided(Outcome::Committed(_)))), "{told:?}");
+        }
+        Ok(())
+    }
+}
+
+/// Its store dies before logging it. The others have its tally, though not that of a later outcome.
+#[test]
+fn a_rebooted_group_tells_an_earlier_sale_of_the_store_that_it_waits_for() -> Result<()> {
+    let mut script = Script::new();
+    let sale = script.sell_in_secret()?;
+    SEATS.into_iter().for_each(|node| script.cluster.crash(node));
+    script.run_for(ms(3_000));
+    script.hold(|_, sent| sent.is_tally());
+    let untold = Ask::Resolve(script.new_id(0));
+    script.call(C2, untold, ms(200));
+    [C0, C1, C2].into_iter().for_each(|node| script.cluster.cut_power(node));
+    script.lose_held();
+    [C0, C1, C2].into_iter().for_each(|node| script.cluster.start(node));
+    script.each_member_tells(sale)
+}
+
+#[test]
+fn and_one_from_just_before_a_power_cut_that_kills_another_store() -> Result<()> {
+    let mut script = Script::new();
+    script.favour_the_seats()?;
+    let sale = script.sell_in_secret()?;
+    script.run_for(ms(150));
+    [stores(), vec![C0, C1, C2]].concat().into_iter().for_each(|it| script.cluster.cut_power(it));
+    [[C0, C1, C2], SEATS, PAYMENTS].concat().into_iter().for_each(|it| script.cluster.start(it));
+    script.each_member_tells(sale)
+}
+
+/// The buyer has had no answer, but a reader has seen the seat.
+// Known issue: unnoticed-old-majority
+#[test]
+#[should_panic(expected = "a sale that was read is gone")]
+fn no_read_shows_a_sale_before_its_tally() {
+    let mut script = Script::new();
+    script.sell_seat("0").unwrap();
+    let backup = script.back_up(GROUP);
+    script.hold(|_, sent| sent.is_tally());
+    let sale = script.transaction(vec![ops::take("block", "1", "ann")]);
+    let id = sale.id().unwrap();
+    script.send(C2, sale, ms(400));
+    script.run_for(ms(20));
+    script.finds_sold(&["1"]).expect(LOST_TRACK);
+    script.reboot_the_stores();
+    script.lose_held();
+    script.swap(GROUP, backup, Cluster::cut_power);
+    script.does_not_deny(C0, id).expect("a sale that was read is gone");
+}
+
+/// One member of the parent gets no layout throughout, and leads once the heirs have had their last parcel.
+// Known issue: unnoticed-old-majority
+#[test]
+#[should_panic(expected = "only the parent has its tally")]
+fn no_outcome_rests_on_a_parent_whose_new_leader_has_not_heard_of_the_split() {
+    let mut script = Script::with(Setup::steady(Shape::default()).with_room_to_grow(9));
+    script.sell_seat("0").unwrap();
+    script.favour_the_seats().unwrap();
+    let is_news = |to, sent: &Sent| to == SEATS[1] && sent.contains("Layout(");
+    script.hold(move |(_, to), sent| is_news(to, sent) || sent.contains("Report(Sealed"));
+    script.ask_to_replace(&[SHARD], false);
+    script.run_for(ms(10));
+    let began = script.cluster.held.len();
+    let is_sealed = |it: &mut Script| it.cluster.held[began..].iter().any(|it| it.0.1 != SEATS[1]);
+    script.until(script.now() + ms(15_000), "an heir has the seal", is_sealed).unwrap();
+    script.run_for(ms(20));
+    script.hold(move |(_, to), sent| {
+        is_news(to, sent)
+            || sent.contains("Report(Sealed")
+            || sent.is_tally() && !SEATS.contains(&to)
+            || sent.is_fence()
+    });
+    script.cluster.crash(SEATS[0]);
+    script.run_for(ms(1_000));
+    let id = script.new_id(0);
+    let told = script.call(C2, Ask::Resolve(id), ms(500));
+    assert!(!matches!(told, Some(Response::Decided(_))), "only the parent has its tally");
+}
+
 /// Returns a request that was cancelled since the backup. The witnesses go back too, so nothing shows a reboot.
 fn go_back_unnoticed(script: &mut Script) -> Result<Ask> {
     let backup = script.back_up(GROUP);
@@ -523,5 +625,23 @@ fn a_dead_store_slows_a_failover_only_in_a_group_of_odd_size_and_by_a_second() -
         let took = failover(size, dead_stores)?;
         ensure!(took < ms(limit), "{size} members took {took:?} with {dead_stores} stores dead");
     }
+    Ok(())
+}
+
+/// The stand-in waits a second for the roll call and another for a tally. A hand-back would begin both again.
+#[test]
+fn a_stand_in_gives_an_outcome_before_it_hands_back_though_every_store_is_dead() -> Result<()> {
+    let mut script = Script::new();
+    script.sell_seat("0")?;
+    stores().into_iter().for_each(|node| script.cluster.crash(node));
+    script.run_for(ms(2_000));
+    script.cluster.pause(C2);
+    script.run_for(ms(600));
+    script.restart(&[C2]);
+    // Late in the stand-in's roll call, or just after it.
+    script.run_for(ms(1_000));
+    let id = script.new_id(0);
+    let told = script.call(C0, Ask::Resolve(id), ms(1_500));
+    ensure!(matches!(told, Some(Response::Decided(_))), "it was told {told:?}");
     Ok(())
 }

@@ -43,6 +43,8 @@ pub struct Telling {
     /// The highest count that each shard is known to have logged, and that any is.
     logged_by: ByGroup<u64>,
     logged: u64,
+    /// The highest that a shard's leader has named in the roll call, until that is proposed.
+    named: Option<u64>,
     /// Each with the count that it waits for.
     waiting: VecDeque<(u64, Caller, Response)>,
     quickest: GroupId,
@@ -65,6 +67,7 @@ impl Telling {
             to_ask_again: BTreeSet::new(),
             logged_by: ByGroup::default(),
             logged: 0,
+            named: None,
             waiting: VecDeque::new(),
             quickest: first,
             sent: 0,
@@ -119,8 +122,12 @@ impl Telling {
             self.to_ask_again.insert(shard);
         }
         self.checked[shard] = tally.count.max(self.checked[shard]);
-        if matches!(about, AboutTallies::Logged) {
-            self.note_logged(shard, tally.count);
+        match about {
+            AboutTallies::Logged => self.note_logged(shard, tally.count),
+            AboutTallies::SurveyedByLeader { .. } if tally.count > state.tallied => {
+                self.named = self.named.max(Some(tally.count));
+            }
+            _ => {}
         }
     }
 
@@ -211,6 +218,12 @@ impl DecisionLeader {
         if version >= ClusterVersion::TALLY_AUTHORS || cx.state.authors.start().is_some() {
             self.telling.has_signed = true;
             self.proposals.push(&Record::Author(self.telling.nonce), cost::VISIT);
+        }
+    }
+
+    pub fn log_named_tally(&mut self) {
+        if let Some(count) = self.telling.named.take() {
+            self.proposals.push(&Record::Tallied(count), cost::VISIT);
         }
     }
 
