@@ -9,4 +9,5 @@
 **Is it as strict?** Only that one choice of fault is gone, and only after a move. The seed passes on the nodes of `8d7ad85c`.
 `allowances::an_old_disk_gets_its_witness_unless_a_former_holder_would_believe_it` shows that the witness still comes back otherwise, and that the disk must be found out in both cases.
 
-**Review.** This awaits review.
+**Review**, by a model that wrote none of this, from the code. Every check is as strict as before. The faults are narrower, and a little more than they must be: a former holder that has heard of its replacement, but still has a log, also withholds the witness.
+The nodes would still form that second catalog. It is a case of the open bug, and has no expected failure of its own.

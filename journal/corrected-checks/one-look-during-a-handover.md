@@ -9,4 +9,5 @@ A stand-in must have been seen serving within 700 ms, which is one inspection an
 **Is it as strict?** A run that passed takes the same course. A key of another shard can gain those 300 ms, but only during such a handover. The seed passes on the nodes of `8d7ad85c`.
 In `allowances.rs` the proof fails if the stand-in has died, or if the shard has been without a leader for a second. Those scripts call the proof directly. None has leftovers that take five seconds.
 
-**Review.** This awaits review.
+**Review**, by a model that wrote none of this. It was less strict than this page said, and has been mended. The shards were asked in turn, so each could add 300 ms, and one that found any leader during another's handover owed no proof.
+Now those without a leader are listed at the look, and share one 300 ms. If none is listed no time passes, so a held key fails as before. That mend has had no second reader, and no script reaches the proof through the full check.

@@ -23,4 +23,5 @@ It allows a little more than it must:
 - A member's move counts as a lost disk, unless its node is leaving and running.
 - Of a gap beyond every member's last file, only the first entry is judged.
 
-**Review.** This awaits review.
+**Review**, by a model that wrote none of this, from the code. It is as strict for what is promised. An excuse needs one more harmed disk than a minority, the first hold is dated no later than it was made, and each later gap is judged by itself.
+Two more things pass. Before an allowed gap the members' logs are not compared, as with a full disk before. And a harmed disk counts as lost until it has the file, however long that takes, so a member that never fetches is caught only while another still has the entries.

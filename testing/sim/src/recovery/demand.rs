@@ -18,7 +18,7 @@ use ledgerline_storage::Lane;
 
 use super::refusals::may_be_refused;
 use super::tries::Tries;
-use super::{await_hand_back, awaiting_a_vouch};
+use super::{await_hand_backs, awaiting_a_vouch};
 use crate::clients::{self, ops};
 use crate::cluster::Doubt;
 use crate::{Sim, Time, ms};
@@ -139,13 +139,13 @@ impl Demand {
 
     /// The leftovers have used up the time, so the keys get one look. A planned handover must not spoil that.
     fn await_hand_backs(&mut self, sim: &mut Sim) -> Result<()> {
-        let shards = self.holdings.keys().filter(|it| !self.stuck.contains(it));
-        for &shard in shards {
-            if sim.cluster.leader(shard).is_none() && !has_heirs(&sim.cluster.topology, shard) {
-                await_hand_back(sim, shard)?;
-            }
-        }
-        Ok(())
+        let mut shards = Vec::from_iter(self.holdings.keys().copied());
+        shards.retain(|&it| {
+            !self.stuck.contains(&it)
+                && sim.cluster.leader(it).is_none()
+                && !has_heirs(&sim.cluster.topology, it)
+        });
+        await_hand_backs(sim, &shards)
     }
 
     /// Keeps asking until the demand is met in full, or else until the deadline.

@@ -7,23 +7,28 @@ use super::demand::HANDOVER;
 use crate::cluster::INSPECT_EVERY;
 use crate::{Sim, ms};
 
-/// For a shard that has no leader. A stand-in must have served it at the last inspection before a handover
-/// could have begun, and the preferred leader must serve within the time of one.
-pub fn await_hand_back(sim: &mut Sim, shard: GroupId) -> Result<()> {
-    let (group, began) = (sim.setup.topology.group(shard).clone(), sim.now());
-    let (name, preferred) = (&group.name, group.members[0]);
-    let seen = sim.cluster.last_served.get(&shard).copied();
-    let (leader, seen_at) = seen.with_context(|| format!("{name} has never served"))?;
-    ensure!(
-        leader != preferred && began <= seen_at + INSPECT_EVERY + HANDOVER,
-        "{name} has had no leader since {leader} served at {seen_at:?}"
-    );
-    while sim.cluster.leader(shard) != Some(preferred) {
+/// For the shards that have no leader. A stand-in must have served each at the last inspection before a handover
+/// could have begun, and their preferred leaders must all serve within the time of one.
+pub fn await_hand_backs(sim: &mut Sim, shards: &[GroupId]) -> Result<()> {
+    let (topology, began) = (sim.setup.topology.clone(), sim.now());
+    let groups = shards.iter().map(|&it| topology.group(it));
+    for group in groups.clone() {
+        let (name, seen) = (&group.name, sim.cluster.last_served.get(&group.id).copied());
+        let (leader, seen_at) = seen.with_context(|| format!("{name} has never served"))?;
         ensure!(
-            sim.now() < began + HANDOVER,
-            "{name} lost its leader, and not to the preferred one"
+            leader != group.members[0] && began <= seen_at + INSPECT_EVERY + HANDOVER,
+            "{name} has had no leader since {leader} served at {seen_at:?}"
         );
-        sim.run_for(ms(10));
+    }
+    for group in groups {
+        while sim.cluster.leader(group.id) != Some(group.members[0]) {
+            ensure!(
+                sim.now() < began + HANDOVER,
+                "{} lost its leader, and not to the preferred one",
+                group.name
+            );
+            sim.run_for(ms(10));
+        }
     }
     Ok(())
 }

@@ -17,7 +17,7 @@ use ledgerline_storage::Lane;
 
 pub use self::demand::{BOUND, write_everywhere};
 use self::demand::{Demand, Verdict};
-pub use self::handover::await_hand_back;
+pub use self::handover::await_hand_backs;
 pub use self::under_load::{keys_keep_clearing, within_five_seconds_under_load};
 pub use self::waiting::tells_the_truth_while_waiting;
 use crate::clients::Clients;

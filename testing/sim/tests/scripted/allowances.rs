@@ -7,11 +7,11 @@ use ledgerline_model::{GroupId, NodeId, Timestamp, Topology};
 use ledgerline_sim::cluster::platter::Directory;
 use ledgerline_sim::healing::is_whole_without;
 use ledgerline_sim::readers::{check_trails, check_trails_held_from};
-use ledgerline_sim::recovery::await_hand_back;
+use ledgerline_sim::recovery::await_hand_backs;
 use ledgerline_sim::{Setup, Shape, ms};
 use ledgerline_storage::directory::TRAIL;
 
-use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
+use crate::{C0, C1, C2, LOST_TRACK, ORDERS, SEATS, Script};
 
 fn says(result: Result<()>, words: &str) -> Result<()> {
     let verdict = result.map_err(|it| format!("{it:#}"));
@@ -146,14 +146,14 @@ fn a_shard_may_be_without_a_leader_while_it_is_handed_back() -> Result<()> {
     script.until(script.now() + ms(20_000), "it is handed back", |script| {
         script.cluster.leader(seats).is_none()
     })?;
-    await_hand_back(&mut script, seats)
+    await_hand_backs(&mut script, &[seats])
 }
 
 #[test]
 fn but_not_because_its_stand_in_has_died() -> Result<()> {
     let (mut script, seats, leader) = Script::with_a_stand_in()?;
     script.cluster.crash(leader);
-    says(await_hand_back(&mut script, seats), "not to the preferred one")
+    says(await_hand_backs(&mut script, &[seats]), "not to the preferred one")
 }
 
 #[test]
@@ -162,5 +162,17 @@ fn nor_for_longer_than_a_handover_though_the_preferred_leader_is_about_to_serve(
     script.cluster.crash(leader);
     script.run_for(ms(1_000));
     script.cluster.start(SEATS[0]);
-    says(await_hand_back(&mut script, seats), "has had no leader since")
+    says(await_hand_backs(&mut script, &[seats]), "has had no leader since")
+}
+
+#[test]
+fn one_shards_handover_excuses_no_other_that_has_lost_its_leader() -> Result<()> {
+    let (mut script, seats, _) = Script::with_a_stand_in()?;
+    let orders = script.group_of(ORDERS[0]);
+    script.cluster.start(SEATS[0]);
+    script.until(script.now() + ms(20_000), "it is handed back", |script| {
+        script.cluster.leader(seats).is_none()
+    })?;
+    script.cluster.crash(ORDERS[0]);
+    says(await_hand_backs(&mut script, &[seats, orders]), "orders-0 has had no leader since")
 }
