@@ -54,5 +54,5 @@ Sales come first, so a debt is forgiven for lack of room or of any source. [The 
 ## Tests
 
 `testing/models/custody.py` holds for three members in 53,387 states and for four in 463,798, and breaks five near misses. It has no full disks. Five members did not finish in 20 minutes.
-The simulator has `custody.rs`, which catches five planted mistakes. The fourth to eighth paths have only unit tests. The bug was not staged on real processes.
+The simulator has `custody.rs`, which catches five planted mistakes. The fourth to eighth paths have only unit tests. [`copied-table-costs-the-feed.py`](../../testing/defects/copied-table-costs-the-feed.py) stages the first path on real processes: `c05bddb9` loses all ten sales from the feed and the archive.
 With the fix and [the corrected checks](../corrected-checks/trails-that-nothing-promised.md), 1,623 fresh runs passed: 540 of `archive`, 339 each of `split` and `heal`, 202 of `split-alone` and 203 of `limits`.
