@@ -23,12 +23,16 @@ It does not help if nobody knows either entry to be replicated. Of 24 such histo
 Only the side with the longer log can see that the two differ, and a replica that rejoins takes that log for its floor. Not built: a replica that sees half of the group without its entry gives it up, and floors name entries by checksum.
 The first makes several disks empty at once, and the second changes the rule for rejoining, so both want the model first.
 
-**A candidate also counts such a vote** if half of the group, not counting the former leader, has its own entry there. The other can then have had no majority. The test is `resumed_even::and_elects_a_leader`.
+**Tried, and reverted:** [a candidate also counts such a vote](resumed-leader-leaves-no-leader.patch) if half of the group, not counting the former leader, has its own entry there. If no other disk has gone back, the other can then have had no majority. With it `resumed_even::and_elects_a_leader` passes.
 `testing/models/remainders.py` lists every placing of the two entries in groups of three, five, six and eight, and breaks if the former leader counts. The 600 random resumptions were not repeated with it.
 
 **The first patch for that gave up an acknowledged entry,** though it had passed the model, every script and 200 seeds. It counted a peer by the last entry that any of its messages had named, and the model assumed that this was on its disk.
-But a follower can name the first life's entry before its sync, crash, and then give the second life its majority. Now a vote counts only by what peers said in answer to this candidate's requests for votes.
+But a follower can name the first life's entry before its sync, crash, and then give the second life its majority. In the second patch a vote counts only by what peers said in answer to this candidate's requests for votes.
 Those answers wait for the disk, and end the former leader's term for that peer. A pre-vote still goes by any word. If the other life's voters answer first, the election fails, and the next one has what it needs.
-The model now has that follower. The test is `resumed_even::but_not_on_the_word_of_a_follower_that_had_yet_to_sync`, and the planted bug is `unsynced-word-refutes-a-voter`.
+The model now has that follower. The test is `resumed_even::but_not_on_the_word_of_a_follower_that_had_yet_to_sync`.
 
-**Expected to fail:** `resumed::a_group_elects_a_leader_though_each_follower_has_entries_of_another_life`.
+**The second gave one up too,** if one follower also came back on an old or empty disk. That follower gives the first life its majority, forgets it, and rejoins through the second. It then truly has the second life's entry, and completes the half.
+Of 48 such histories in a group of six, 33 forgot an outcome with the patch and 25 without. In the other eight both lives had told outcomes, and the group rightly waits. The patch cures only a stoppage, so it was taken out.
+The model has that disk now, and the test is `resumed_even::nor_if_one_of_that_half_has_come_back_on_an_old_disk`. The 25 belong to [`unseen-snapshot`](unseen-snapshot.md#what-remains).
+
+**Expected to fail:** `resumed::a_group_elects_a_leader_though_each_follower_has_entries_of_another_life` and `resumed_even::and_elects_a_leader`.

@@ -93,6 +93,9 @@ If A returns, B and C [stop](unnoticed-old-majority.md), so that its disk is not
 **Notaries and receipts are in memory.** If every node that two majorities share has restarted in between, or is on the resumed machine, nothing is left to show. That takes one in an odd group, and two in an even one.
 A notary that counted only once it had learnt the chains again could not do so in a bare majority, and the table below has what came of takeovers there.
 
+An empty or old disk counts as such a restart. A follower and a resumed leader can thus both forget an outcome in a group of six, if no shard has its tally. When both rejoin, they take the longer log for their floor, whichever life wrote it.
+Expected to fail: `resumed_even::a_group_forgets_no_outcome_if_the_resumed_leader_rejoins_beside_an_empty_disk`.
+
 **By reading, with no test:**
 
 - A leader takes a link on trust once it has made 65,536 more.

@@ -15,18 +15,19 @@ History = tuple[Hashable, str, str]
 
 
 def refuted_voters(
-    size: int, *, author_counts: bool = False, any_word_counts: bool = False
+    size: int, *, author_counts: bool = False, any_word_counts: bool = False, old_disks: int = 0
 ) -> Iterator[History]:
     """A candidate counts a vote from the other life if half of the group has its own entry.
 
     A follower has "a" or "b" on its disk, or neither. Or it is "c": it said that it had "a",
     crashed before the sync, and then took "b". Only its answer to the candidate waits for the disk.
+    So many of those with "a" may have acknowledged "b" first, and then come back on old disks.
     """
     for *followers, author in product("abc-", repeat=size):
         holders = followers.count("a") + (author_counts and author == "a")
         holders += followers.count("c") * any_word_counts
         if size - holders <= size // 2:
-            is_told = followers.count("b") + followers.count("c") + 1 > size // 2
+            is_told = followers.count("b") + followers.count("c") + old_disks + 1 > size // 2
             yield "half", "wait" if is_told else "elect", "".join([*followers, author])
 
 
@@ -61,6 +62,7 @@ HOLDS = [
     *((f"voters of {size}", refuted_voters(size), True) for size in (3, 5, 6, 8)),
     ("voters, with the author", refuted_voters(6, author_counts=True), False),
     ("voters, by any word", refuted_voters(6, any_word_counts=True), False),
+    ("voters, with an old disk", refuted_voters(6, old_disks=1), False),
     ("marks in messages", marks(in_the_log=False), False),
     ("marks in the log", marks(in_the_log=True), False),
     ("clients that remember", added_store(clients_restart=False), True),

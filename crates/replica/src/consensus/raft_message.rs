@@ -79,11 +79,6 @@ impl RaftMessage {
         matches!(self.kind, Kind::MsgRequestPreVoteResponse | Kind::MsgRequestVoteResponse)
     }
 
-    /// With a vote or a refusal, and not about a pre-vote.
-    pub fn answers_a_candidate(&self) -> bool {
-        matches!(self.kind, Kind::MsgRequestVoteResponse)
-    }
-
     pub fn is_about_votes(&self) -> bool {
         use Kind::*;
         matches!(

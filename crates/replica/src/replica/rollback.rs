@@ -9,7 +9,6 @@ use ledgerline_storage::{Disk, Fault, Job, Lane, directory};
 use super::Replica;
 use crate::basics::{EntryId, Member, TICK};
 use crate::consensus::election::LEASE_TICKS;
-use crate::consensus::raft_message::RaftMessage;
 use crate::job::Finished;
 use crate::link::Link;
 use crate::message::Message;
@@ -84,27 +83,9 @@ impl Replica {
             Message::Announce(it) => (&it.append, Some(it.entry)),
             _ => return false,
         };
-        if raft.answers_a_candidate() {
-            self.links[from.0].last_at_vote = last;
-        }
-        let last = last.filter(|&it| !self.cannot_have_been_replicated(it, raft));
         let finding =
             self.detector.judge_message(from, raft, announced, marks, last, self.own_log());
         self.act_on_word_of(from, marks, finding)
-    }
-
-    /// Whether a voter's last entry is another than this candidate's, which too many have for it to matter.
-    ///
-    /// A peer may say that it has an entry, lose it in a crash, and then acknowledge the other. Its answer to a request
-    /// for votes waits for the disk, and shuts out that leader. A pre-vote decides nothing, so any word will do for it.
-    fn cannot_have_been_replicated(&self, last: EntryId, message: &RaftMessage) -> bool {
-        let end_of =
-            |link: &Link| if message.answers_a_candidate() { link.last_at_vote } else { link.last };
-        let ends = self.peers().filter_map(|peer| Some((peer, end_of(&self.links[peer.0])?)));
-        let log = self.own_log();
-        message.is_from_a_voter()
-            && log.differs_from(last)
-            && log.leaves_no_majority_for_another(last.position.index, ends, &self.group.members)
     }
 
     /// Another replica's log ends in this entry. A leader has every entry of its own term.

@@ -93,23 +93,6 @@ impl OwnLog<'_> {
         })
     }
 
-    /// Whether so many have this log's entry at that index that no other can have had a majority. Its author does not
-    /// count, since it may have helped both. `ends` gives the last entry of each peer's log.
-    pub fn leaves_no_majority_for_another(
-        &self,
-        index: u64,
-        ends: impl Iterator<Item = (Member, EntryId)>,
-        members: &Membership,
-    ) -> bool {
-        let store = self.raft.store();
-        let Some(tag) = store.entry(index).and_then(|it| Tag::of(&it.data)) else { return false };
-        let has_it = |end: EntryId| {
-            end.position.index >= index && store.entry_id(end.position.index) == Some(end)
-        };
-        let holders = ends.filter(|it| has_it(it.1)).map(|it| it.0).chain([self.me]);
-        members.quorums().meets_every_quorum(holders.filter(|&it| it != tag.leader()).count())
-    }
-
     /// Whether it made that entry of its log itself, as the leader, in this life or an earlier one.
     fn has_written(&self, index: u64) -> bool {
         let tag = self.raft.store().entry(index).and_then(|it| Tag::of(&it.data));

@@ -8,6 +8,7 @@ use ledgerline_model::{GroupId, NodeId, Outcome, ReadRequest, Topology, TxnId};
 use ledgerline_protocol::{RequestId, Response};
 use ledgerline_sim::clients::{Clients, Everyday, ops};
 use ledgerline_sim::cluster::network::both_ways;
+use ledgerline_sim::cluster::platter::Directory;
 use ledgerline_sim::cluster::resumption::WallClock::Behind;
 use ledgerline_sim::{Dice, Setup, Shape, ms};
 use ledgerline_storage::Lane;
@@ -164,7 +165,9 @@ fn a_group_forgets_no_outcome_though_its_followers_have_entries_of_two_lives() -
 }
 
 /// Only the first life's followers can see that the two differ, and they are too few to elect one of themselves.
+// Known issue: resumed-leader-leaves-no-leader
 #[test]
+#[should_panic(expected = "nobody leads")]
 fn and_elects_a_leader() {
     crate::untallied::begin();
     assert!(outlasts_two_lives(6, [4, 1], [2, 1]).unwrap(), "{LOST_TRACK}");
@@ -207,6 +210,56 @@ fn but_not_on_the_word_of_a_follower_that_had_yet_to_sync() -> Result<()> {
     let again = script.call(second[0], Ask::Lookup(told[0]), ms(500));
     ensure!(!matches!(again, Some(Response::Undecided)), "an outcome is forgotten");
     Ok(())
+}
+
+/// One follower gives the first life a majority, and comes back on this disk. It has so many milliseconds to rejoin
+/// through the second life, which then finds out. Returns the members, and an outcome that the first life told.
+fn with_an_old_disk_too(is_empty: bool, rejoins_ms: u64) -> (Script, Vec<NodeId>, TxnId) {
+    crate::untallied::begin();
+    let (mut script, members) = settled(6);
+    let (leader, fickle) = (members[0], members[3]);
+    script.cluster.has_lost_data = true;
+    script.expect_exposure(&members, GROUP);
+    let old = script.cluster.host(fickle).drive.state().directory(GROUP).copy();
+    let told = *live(&mut script, leader, &members[3..], 1).first().expect(LOST_TRACK);
+    script.cluster.cut_power(fickle);
+    script.cluster.swap_files(fickle, GROUP, if is_empty { Directory::default() } else { old });
+    script.cluster.start(fickle);
+
+    script.cluster.thaw(settled(6).0.cluster.freeze(leader), Behind);
+    script.cluster.network.heal();
+    let rest =
+        Vec::from_iter(script.setup.topology.nodes().filter(|it| !members[..4].contains(it)));
+    script.cut(&members[..3], &rest);
+    script.run_for(ms(rejoins_ms));
+    live(&mut script, leader, &members[1..4], 2);
+    script.cluster.expose(leader);
+    script.cluster.network.heal();
+    (script, members, told)
+}
+
+/// Half of the group has the second life's entries, though the first had a majority.
+#[test]
+fn nor_if_one_of_that_half_has_come_back_on_an_old_disk() {
+    for is_empty in [true, false] {
+        let (mut script, members, told) = with_an_old_disk_too(is_empty, 700);
+        let all = Vec::from_iter(script.setup.topology.nodes());
+        script.cut(&members[..1], &all);
+        script.run_for(ms(5_000));
+        let again = script.call(members[1], Ask::Lookup(told), ms(500));
+        assert!(!matches!(again, Some(Response::Undecided)), "an outcome is forgotten");
+    }
+}
+
+/// The two that have gone back take the longer log for their floor, and elect it.
+// Known issue: unseen-snapshot
+#[test]
+#[should_panic(expected = "an outcome is forgotten")]
+fn a_group_forgets_no_outcome_if_the_resumed_leader_rejoins_beside_an_empty_disk() {
+    let (mut script, members, told) = with_an_old_disk_too(true, 0);
+    script.run_for(ms(5_000));
+    let again = script.call(members[1], Ask::Lookup(told), ms(500));
+    assert!(!matches!(again, Some(Response::Undecided)), "an outcome is forgotten");
 }
 
 #[test]
