@@ -35,7 +35,8 @@ An earlier build writes no stamp. Its witness is believed if no echo exists, or 
 
 **Cost.** Nothing for a runtime directory in memory, as with the default, the unit and the chart. Otherwise one more write to memory after each sync, and a page for each replica. Starts remove the echoes of witnesses that are gone.
 Without a writable `/dev/shm` in memory, such a node warns, and each restart counts as a reboot.
+At first a full one gave no warning, and a quota there would have been an error of the witness. So the echo now takes its room when it is opened.
 
 **Where it ends.** A witness of an earlier build has no echo until this build has written it once. And a node that takes turns between two `/dev/shm`, with one mount of its runtime directory, can find a stale echo in either.
 
-**Tests.** `a_witness_on_a_disk_that_is_rolled_back_in_place_counts_as_a_copy` and the two after it. They put the old bytes back within the slack. No real file system was rolled back.
+**Tests.** `a_witness_on_a_disk_that_is_rolled_back_in_place_counts_as_a_copy` and the two after it. They put the old bytes back within the slack. [A review](../runs/breaking-the-fixes-for-disks.md) did the same to real processes. No file system was rolled back while it stayed mounted.

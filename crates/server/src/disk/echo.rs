@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::{ffi::OsStr, fs, io, time::Duration};
 
 use anyhow::{Result, ensure};
+use rustix::fs::FallocateFlags;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{held_path::HeldPath, private_file, witness::create_directory};
@@ -65,11 +66,7 @@ impl Echo {
         self.stamp = stamp;
         let Some(held) = &self.held else { return Ok(()) };
         let content = [&stamp.to_le_bytes(), self.witness.as_os_str().as_bytes()].concat();
-        match held.file.write_all_at(&content, 0) {
-            // Only the first write needs room, so no earlier stamp is left.
-            Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(()),
-            result => result,
-        }
+        held.file.write_all_at(&content, 0)
     }
 
     /// Writes the file anew if it has been removed.
@@ -86,6 +83,9 @@ impl Echo {
         create_directory(self.directory())?;
         let held = HeldPath::open(&self.path, private_file().create(true))?;
         ensure!(is_in_memory(&held.file)?, "it is on a disk too");
+        // So no write can fail for lack of room or quota.
+        let bytes = size_of::<u64>() + self.witness.as_os_str().len();
+        rustix::fs::fallocate(&held.file, FallocateFlags::KEEP_SIZE, 0, bytes as u64)?;
         self.held = Some(held);
         Ok(())
     }
@@ -135,6 +135,14 @@ mod tests {
         fs::remove_file(&gone.witness).unwrap();
         [&kept, &gone].into_iter().for_each(Echo::remove_some_orphans);
         assert_eq!([kept.read(), gone.read()], [Some(7), None]);
+    }
+
+    #[test]
+    fn an_echo_has_its_room_before_its_first_stamp() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let echo = Echo::of(file.path()).unwrap();
+        assert!(std::os::unix::fs::MetadataExt::blocks(&fs::metadata(&echo.path).unwrap()) > 0);
+        assert_eq!(echo.read(), None);
     }
 
     #[test]
