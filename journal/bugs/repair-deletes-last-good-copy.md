@@ -66,4 +66,8 @@ The catalog then asks the spares and coordinators for their room (`crates/coordi
 
 **It still deletes** if no node has room, if another member of its group is not sound, or if every fitting host is already making a copy, and that lasts until its source has checked the offer. The expected failure has no spare.
 
-**Tests.** `testing/sim/tests/scripted/moved_for_room.rs`, and the planted bug `cramped-replica-stays`. They move a shard's replica. A coordinator's takes the same path, and has no test. None ran on real processes.
+**Tests.** `testing/sim/tests/scripted/moved_for_room.rs`, and the planted bug `cramped-replica-stays`. They move a shard's replica. A coordinator's takes the same path, and has no test. [A review](../runs/breaking-the-fixes-for-disks.md) also moved one between real processes, and found two faults.
+
+- **The spare's room could go** between its answer and its copy. The group then stayed on two tables, though another spare had room and a repair in place would have ended by itself. Now a newcomer whose copy has not fitted for two seconds says that it is cramped too, and is moved on.
+  If no other node has room, it waits and logs an error, as after any move. To give the member back to its former holder was not tried. The test is `it_moves_on_from_a_spare_whose_room_has_gone_meanwhile`.
+- **A lying store could say that it was cramped before `upgrade finish`.** The catalog then sent its question to nodes that may be unable to read it. It now ignores that word until version 18 is active.

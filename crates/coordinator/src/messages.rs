@@ -1,6 +1,6 @@
 //! Hands each message from another node to the part that it is for, if its sender may say such a thing.
 
-use ledgerline_model::{GroupId, NodeId, Timestamp, Topology};
+use ledgerline_model::{GroupId, NodeId, Timestamp, Topology, layout::ClusterVersion};
 use ledgerline_protocol::closing::AboutClosing;
 use ledgerline_protocol::{
     CatalogsCall, CensusRound, HeirReport, Inquiry, LayoutMark, Leader, NodeReport, Nonce,
@@ -204,6 +204,8 @@ impl Coordinator {
 
     pub fn handle_cramped(&mut self, from: NodeId, round: CensusRound, group: GroupId, bytes: u64) {
         if let Some(census) = self.catalog.as_mut().and_then(Catalog::census)
+            // Or a lying store could have it ask nodes that cannot read the question.
+            && self.shared.topology.layout().versions.active >= ClusterVersion::CRAMPED_REPLICAS
             && self.shared.topology.find_group(group).is_some_and(|it| it.members.contains(&from))
         {
             census.rooms.note_need(from, round, group, bytes);

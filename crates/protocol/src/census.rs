@@ -16,8 +16,8 @@ pub enum AboutCensus {
     /// Goes with the answer while anything is pinned: the sender's replica of this shard has no earlier snapshot.
     /// It needs cluster version 16.
     Horizon(GroupId, Timestamp),
-    /// Goes with the answer: the sender's replica of this group is about to delete its files for a copy, unless it
-    /// is moved to a node with room for so many bytes. It and the next two need cluster version 18.
+    /// Goes with the answer: the sender's replica of this group lacks room for a copy, and would rather
+    /// be moved to a node with room for so many bytes. It and the next two need cluster version 18.
     Cramped(CensusRound, GroupId, u64),
     AskRoom(CensusRound),
     /// How many bytes a new replica could have on the sender's disk.

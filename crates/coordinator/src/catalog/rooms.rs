@@ -1,7 +1,8 @@
 //! Which replicas are *cramped*, and which nodes have room for them.
 //!
-//! A cramped replica must delete its table to copy another, so it would rather be moved. The other nodes are asked
-//! for their room only while there is one. All of it goes by the [census](super::census)'s rounds, and soon expires.
+//! A cramped replica must delete its table to copy another, or is new and has no room for one, so it would rather be
+//! moved. The other nodes are asked for their room only while there is one.
+//! All of it goes by the [census](super::census)'s rounds, and soon expires.
 
 use std::collections::BTreeMap;
 

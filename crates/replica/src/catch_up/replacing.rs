@@ -10,6 +10,7 @@
 //!
 //! The others may still lose their disks during the copy. So where the layout has another node for it, it first gives the
 //! catalog's planner a while to *move* it there. A former holder keeps its files until its successor is whole.
+//! A successor whose copy does not fit at all asks to be moved on.
 //!
 //! Nor does it delete anything for a copy that would not fit even then. While it waits it goes on logging,
 //! and *declines* each offer, so that its source is free to merge.
@@ -38,6 +39,8 @@ pub struct Replacing {
     has_table: [bool; Membership::MOST],
     /// By the layout, which does not say whether that node is up or has room.
     pub has_another_home: bool,
+    /// Its old files, if any, are from an earlier tenure, and not worth another move.
+    pub is_newcomer: bool,
     /// How long it has waited to be moved, for the present copy.
     ticks_unmoved: u64,
     reconsidered_at: u64,
@@ -91,9 +94,15 @@ impl Replacing {
         matches!(self.plan, Plan::AwaitKeepers | Plan::AwaitMove | Plan::AwaitRoom)
     }
 
-    /// A large table takes long to check, and a move is still the better way.
-    pub fn wants_to_move(&self) -> bool {
-        self.has_another_home && matches!(self.plan, Plan::AwaitMove | Plan::AwaitCheck { .. })
+    pub fn wants_to_move(&self, tick: u64) -> bool {
+        self.has_another_home
+            && match self.plan {
+                // A large table takes long to check, and a move is still the better way.
+                Plan::AwaitMove | Plan::AwaitCheck { .. } => !self.is_newcomer,
+                // The room that it was moved for may have gone since.
+                Plan::AwaitRoom => self.is_newcomer && self.has_waited(tick),
+                Plan::Fetch | Plan::AwaitKeepers => false,
+            }
     }
 
     pub fn note_no_copy(&mut self) {
@@ -192,7 +201,9 @@ impl Replacing {
             _ if shortage.lacks_keepers && fits_as_it_is => Plan::Fetch,
             _ if shortage.lacks_keepers => Plan::AwaitKeepers,
             same @ Plan::AwaitCheck { source: asked, .. } if asked == source => same,
-            _ if self.has_another_home && self.ticks_unmoved < MOVE_TICKS => Plan::AwaitMove,
+            _ if self.has_another_home && !self.is_newcomer && self.ticks_unmoved < MOVE_TICKS => {
+                Plan::AwaitMove
+            }
             _ => Plan::AwaitCheck { source, request: CheckRequest { nonce: rng.u64(..), index } },
         }
     }
@@ -236,7 +247,7 @@ mod tests {
             let gave_up = (0..2 * MOVE_TICKS).find(|tick| {
                 let shortage = shortage(600, false).filter(|_| tick % 10 > 0);
                 replacing.reconsider(shortage, &room, start + tick, rng);
-                assert_eq!(replacing.wants_to_move(), shortage.is_some());
+                assert_eq!(replacing.wants_to_move(start + tick), shortage.is_some());
                 replacing.awaited_check().is_some()
             });
             assert!(gave_up > Some(MOVE_TICKS));

@@ -14,18 +14,19 @@ use crate::job::Finished;
 use crate::message::Message;
 
 impl Replica {
-    /// To be called for each layout. A newcomer's old files are from an earlier tenure, and not worth another move.
+    /// To be called for each layout.
     pub fn look_for_another_home(&mut self, topology: &Topology) {
         let homes = || Homes::new(topology, |_| true);
+        self.replacing.is_newcomer = self.group.tenure(self.me.0).is_new;
         self.replacing.has_another_home = topology.layout().versions.active
             >= ClusterVersion::CRAMPED_REPLICAS
-            && !self.group.tenure(self.me.0).is_new
             && !homes().best_first(&self.group, self.me.0, Zones::NoWorse).is_empty();
     }
 
-    /// The room that a successor would need, if this replica is about to delete its files for a copy.
+    /// The room that a successor would need, if this replica would rather be moved than copy a table here.
     pub fn cramped_bytes(&self) -> Option<u64> {
-        let offered = self.download.offered_bytes().filter(|_| self.replacing.wants_to_move())?;
+        let offered =
+            self.download.offered_bytes().filter(|_| self.replacing.wants_to_move(self.ticks))?;
         Some(offered + self.log_bytes_for(0))
     }
 

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use ledgerline_model::{NodeId, layout::ClusterVersion};
+use ledgerline_node::Message;
+use ledgerline_protocol::{AboutCensus, Message::Census, codec};
 use ledgerline_sim::cluster::platter::Directory;
 use ledgerline_sim::healing::{has_no_leftovers, is_whole_without};
 use ledgerline_sim::{Setup, Shape, ms};
@@ -95,6 +97,52 @@ fn it_is_repaired_in_place_if_nothing_can_move_it() -> Result<()> {
             it.cluster.replica(AWAY, seats).is_some_and(|it| it.storage.snapshots_installed > 0)
         })?;
         script.await_all_sound()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn it_moves_on_from_a_spare_whose_room_has_gone_meanwhile() -> Result<()> {
+    let (mut script, spares, _) =
+        with_spares_of(&[DISK_BYTES, DISK_BYTES / 2], ClusterVersion::NEWEST)?;
+    let seats = script.group_of(AWAY);
+    let holds = |script: &Script, node| script.cluster.topology.group(seats).members.contains(node);
+    script.cluster.stall(AWAY, &[]);
+    script.hold(|_, message| message.contains("Fetch {"));
+    script.cluster.start(AWAY);
+    script.run_for(ms(5_000));
+    ensure!(holds(&script, &spares[0]), "{LOST_TRACK}");
+    script.limit_disks(&spares[..1], DISK_BYTES / 2);
+    script.run_for(ms(1_000));
+    script.release();
+    script.run_for(ms(10_000));
+    ensure!(holds(&script, &spares[0]), "it has gone to a spare that is no larger");
+    script.limit_disks(&spares[1..], DISK_BYTES);
+    script.wait(ms(15_000), |sim| is_whole_without(&sim.cluster.topology, &[AWAY, spares[0]]))?;
+    script.wait(ms(5_000), |sim| has_no_leftovers(&mut sim.cluster))?;
+    script.finish()
+}
+
+/// A node of the earlier build could not read the question.
+#[test]
+fn a_lying_store_has_nobody_asked_for_room_before_the_upgrade_is_finished() -> Result<()> {
+    for version in [ClusterVersion::NEWEST, ClusterVersion::OLDEST] {
+        let mut script = Script::with(Setup::steady(Shape::default()).with_first_version(version));
+        script.hold(|(_, to), it| to == AWAY && it.contains("Census(Ask("));
+        script.run_for(ms(1_500));
+        let ((leader, _), bytes) = script.lose_held().pop().context(LOST_TRACK)?;
+        let Ok(Message::Protocol(Census(AboutCensus::Ask(round, _)))) = codec::decode(&bytes)
+        else {
+            panic!("{LOST_TRACK}");
+        };
+        script.hold(|_, message| message.contains("AskRoom("));
+        let lie = Census(AboutCensus::Cramped(round, script.group_of(AWAY), 1));
+        script.cluster.release((AWAY, leader), codec::encode(&Message::Protocol(lie)));
+        script.run_for(ms(1_500));
+        ensure!(
+            script.cluster.held.is_empty() == (version < ClusterVersion::NEWEST),
+            "{version:?}"
+        );
     }
     Ok(())
 }

@@ -26,7 +26,7 @@ const HANDOVER_WAIT: Duration = Duration::from_secs(10);
 enum Reason {
     Silent,
     Leaving,
-    /// It must delete its table to copy another, and waits only some seconds.
+    /// It must delete its table to copy another, and waits only some seconds. Or it is new, and its copy does not fit.
     Cramped,
     /// An earlier move has left its zone with more than the group can spare.
     Zone,
@@ -212,6 +212,12 @@ fn reason(view: View, group: &Group, member: usize) -> Option<Reason> {
                 && group.members.iter().any(|&it| !topology.is_leaving(it)) =>
         {
             false
+        }
+        // It may be a newcomer itself.
+        Reason::Cramped => {
+            sound == others.clone().count()
+                && !{ others }.any(|it| group.tenure(it).is_new)
+                && !is_needed
         }
         _ => sound == others.count() && !group.has_newcomer() && !is_needed,
     };
