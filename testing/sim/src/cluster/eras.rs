@@ -10,7 +10,7 @@ use ledgerline_model::{Group, GroupId, NodeId, Term};
 #[derive(Default)]
 pub(super) struct Eras {
     latest: BTreeMap<GroupId, Term>,
-    /// The latest in which any replica has been seen to have a leader.
+    /// The term of the first leader that any replica has been seen to have, in the latest era that has had one.
     founded: BTreeMap<GroupId, Term>,
     /// The replicas that may have more than the founder of that era had. Each with what it had applied when it was
     /// first seen to follow a leader in it.
@@ -31,7 +31,7 @@ impl Eras {
         self.latest.insert(group, era.max(self.latest(group)));
         if replica.leader.is_some() {
             let founded = self.founded.entry(group).or_default();
-            *founded = era.max(*founded);
+            *founded = if era > founded.era() { replica.term } else { *founded };
         }
         let follows = replica.standing == Standing::Sound && replica.leader.is_some();
         if let Some((risky, applied)) = self.at_risk.get_mut(&(node, group))
@@ -50,6 +50,11 @@ impl Eras {
     /// Whether a founder has set out for the latest era, and nobody has led in it yet.
     pub fn is_being_founded(&self, group: GroupId) -> bool {
         self.founded.get(&group).copied().unwrap_or_default() < self.latest(group)
+    }
+
+    /// Whether the latest era's first leader led in the founder's own term, for which nobody is elected.
+    pub fn has_its_founder_led(&self, group: GroupId) -> bool {
+        self.founded.get(&group) == Some(&Term(self.latest(group).0.saturating_add(1)))
     }
 
     /// Returns whether it has that reason.

@@ -109,9 +109,10 @@ pub fn waits_with_two_disks_lost(
     }
     clients.run_until(sim, end);
     (sim.cluster.hold, sim.cluster.held) = Default::default();
+    let is_founded = was_being_founded && sim.cluster.has_its_founder_led(group.id);
     let has_joined = |(node, ..): &(NodeId, _, _)| {
         sim.cluster.replica(*node, group.id).is_some_and(|it| {
-            it.term.era() > era || was_being_founded && it.term.era() == era && it.leader.is_some()
+            it.term.era() > era || is_founded && it.term.era() == era && it.leader.is_some()
         })
     };
     if taken.iter().any(has_joined) {
