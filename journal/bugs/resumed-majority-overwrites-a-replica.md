@@ -39,7 +39,8 @@ Two cases are still open, under [a hypervisor that does not tell](unseen-snapsho
 
 - It went down before it heard that any entry after the fork was replicated, which takes one heartbeat. Its disk is then what it would be if a resumed leader had sent it an entry that nobody was told of.
   Expected to fail: `resumed_majority::a_third_is_kept_though_it_never_heard_that_its_sale_was_replicated`.
-- It was over 2,048 entries behind at the snapshot, and caught up, and then went less than a 127th of that distance beyond the fork. No script is that long.
+- It was over 2,048 entries behind at the snapshot, and caught up, and then went less than a 127th of that distance beyond the fork.
+  Expected to fail: `resumed_majority::and_one_that_was_over_two_thousand_entries_behind`.
 
 If the returning replica has the longer history and has trimmed it, the samples may not meet. The others are then behind their marks, so they wait for a vouch as old disks do, and keep their files.
 The chain begins anew in each term. So, by reading, they could still take its entries on top of their own if its term ended at exactly their last index. A search of 108 short histories did not show that.

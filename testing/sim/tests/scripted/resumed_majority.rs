@@ -2,6 +2,7 @@
 //! Runs are deterministic, so a second one is such a snapshot.
 
 use anyhow::{Context, Result, bail, ensure};
+use ledgerline_history::Ask;
 use ledgerline_model::status::Standing;
 use ledgerline_model::{GroupId, NodeId};
 use ledgerline_protocol::Admin;
@@ -17,6 +18,16 @@ impl Script {
     fn sell_in_turn(&mut self, name: &str, count: usize) -> Result<()> {
         (0..count).try_for_each(|it| self.sell_seat(&format!("{name}{it}")).map(drop))?;
         self.run_for(ms(500));
+        Ok(())
+    }
+
+    /// The quickest way to so many entries of a decision group.
+    fn cancel_in_turn(&mut self, group: GroupId, count: usize) -> Result<()> {
+        for _ in 0..count {
+            let leader = self.cluster.leader(group).context(LOST_TRACK)?;
+            let id = self.id_led_by(leader);
+            self.call(leader, Ask::Resolve(id), ms(1_000)).context(LOST_TRACK)?;
+        }
         Ok(())
     }
 
@@ -176,6 +187,14 @@ fn so_is_one_that_was_further_behind_though_the_others_have_restarted() {
     keep_a_third_that_was_behind_by(300, &SEATS[..2]);
 }
 
+/// The others keep only every 16th checksum that far beyond its mark.
+// Known issue: resumed-majority-overwrites-a-replica
+#[test]
+#[should_panic(expected = "the seat is sold twice")]
+fn and_one_that_was_over_two_thousand_entries_behind() {
+    keep_a_third_that_was_behind_by(2_100, &[]);
+}
+
 fn keep_a_third_that_was_behind_by(sales: usize, restarted: &[NodeId]) {
     let [mut first, mut resumed] = [(); 2].map(|()| {
         let mut script = Script::forgetful(3_600);
@@ -223,6 +242,17 @@ fn a_third_that_was_far_behind_at_the_snapshot_is_kept_if_the_hypervisors_tell()
 /// The laggard has no entry from after the snapshot, but has heard how far the fifth went.
 #[test]
 fn a_fifth_is_kept_though_a_laggard_has_brought_its_later_mark_first() -> Result<()> {
+    keep_a_fifth_that_went_on_for([0, 0])
+}
+
+/// The others pass a 256th entry beyond it, or the last sample of that scale would show the fork.
+#[test]
+fn also_if_that_mark_lies_where_the_samples_are_sparse() -> Result<()> {
+    keep_a_fifth_that_went_on_for([2_050, 2_300])
+}
+
+/// Each history has so many entries besides its sales.
+fn keep_a_fifth_that_went_on_for(entries: [usize; 2]) -> Result<()> {
     const GROUP: GroupId = GroupId(1);
     let [laggard, fifth] = [NodeId(3), NodeId(4)];
     let [mut first, mut resumed] = [(); 2].map(|()| {
@@ -234,11 +264,13 @@ fn a_fifth_is_kept_though_a_laggard_has_brought_its_later_mark_first() -> Result
         to == laggard && message.is_within(GROUP) && brings_entries
     });
     first.sell_in_turn("ann", 70)?;
+    first.cancel_in_turn(GROUP, entries[0])?;
     first.sell_until_a_16th_entry(fifth, GROUP)?;
     first.sell_in_turn("dee", 1)?;
 
     [laggard, fifth].into_iter().for_each(|node| resumed.cluster.cut_power(node));
     resumed.sell_in_turn("bob", 120)?;
+    resumed.cancel_in_turn(GROUP, entries[1])?;
     resumed.cluster.has_lost_data = true;
     for node in [laggard, fifth] {
         let files = first.cluster.host(node).drive.state().directory(GROUP).copy();
