@@ -38,6 +38,7 @@ Each page records runs as they went, failures included, with the commit and the 
 - [Groups of twelve on one machine: where the peak's rate went](twelve-on-one-machine.md)
 - [A review of the fixes for replays, empty reads and stray files](review-of-replays-reads-and-strays.md)
 - [Tallies on real processes](tallies-on-real-processes.md)
+- [An attempt to break five fixes for disks and elections](breaking-the-fixes-for-disks.md)
 
 Three of their results have not been explained or cured:
 
