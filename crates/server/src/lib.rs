@@ -125,6 +125,10 @@ pub fn run(config: Config) -> Result<()> {
     let (most_files, hypervisor) = (files.stored, config.hypervisor);
     let replace_after = config.replace_after;
     let settings = Settings { me, data_dir, most_files, budget_bytes, replace_after, hypervisor };
+    let required = version_file.required.max(topology.layout().versions.required);
+    if required < ClusterVersion::OLDEST && !topology.is_coordinator(me) {
+        network::scouting::outwait_earlier_coordinators(&topology, tls.as_ref());
+    }
     let site = Site::claim(settings, topology.clone(), version_file)?;
     let peers = listen(&listen_peer)?;
     let clients = listen(&listen_api)?;

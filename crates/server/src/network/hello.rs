@@ -63,6 +63,12 @@ impl Hello {
         ClusterVersion(self.version + PROTOCOL_LAG)
     }
 
+    /// What the sender of any release's hello requires, if it is of that cluster.
+    pub fn required_in(payload: &[u8], cluster_id: &str) -> Option<ClusterVersion> {
+        let (version, id) = codec::decode::<(u32, &str)>(payload).ok()?;
+        (id == cluster_id).then(|| ClusterVersion(version.saturating_add(PROTOCOL_LAG)))
+    }
+
     /// `newest` is this build's.
     pub fn decode(payload: &[u8], newest: ClusterVersion) -> Result<Self, String> {
         let [oldest, newest] = [ClusterVersion::OLDEST, newest].map(|it| it.0 - PROTOCOL_LAG);

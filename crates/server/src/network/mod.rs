@@ -22,6 +22,7 @@ pub mod listen;
 mod outsider;
 mod peer;
 mod receipts;
+pub mod scouting;
 mod stream;
 #[cfg(test)]
 mod tests;

@@ -268,6 +268,20 @@ fn a_node_below_the_oldest_version_is_refused_with_advice() {
 }
 
 #[test]
+fn a_store_node_waits_only_while_all_coordinators_that_answer_are_below_the_oldest_version() {
+    let (file, [a, others @ ..]) = cluster();
+    drop(others);
+    let (mut a, topology) = (End::new(&file, A, a), Topology::new(file).unwrap());
+    a.network.required = ClusterVersion(ClusterVersion::OLDEST.0 - 1);
+    let scout = std::thread::spawn(move || scouting::outwait_earlier_coordinators(&topology, None));
+    let started = Instant::now();
+    run_until([&mut a], |_| started.elapsed() > Duration::from_millis(500));
+    assert!(!scout.is_finished());
+    a.network.required = ClusterVersion::OLDEST;
+    run_until([&mut a], |_| scout.is_finished());
+}
+
+#[test]
 fn a_hello_with_an_address_that_no_host_has_is_refused() {
     let (mut file, [a, b, _]) = cluster();
     let mut b = End::new(&file, B, b);
