@@ -26,7 +26,7 @@ So an upgrade from 372662da or f7c2f21 stops the whole cluster.
 ## A cluster of c05bddb9 whose last upgrade was never finished
 
 The changelog says to finish it first. If that is forgotten, the first upgraded coordinator's hello makes the nodes of c05bddb9 require 17, as it does those on empty disks. They are then accepted.
-Until the catalog has a new leader the builds disagree on the active version, as nodes do while a layout spreads. An upgraded store node stays out until some coordinator is upgraded too.
+Until the catalog has a new leader the builds disagree on the active version, as nodes do while a layout spreads. An upgraded store node [waits, unchanged](bugs/store-goes-first-and-cannot-go-back.md), until some coordinator is upgraded too.
 
 ## Options
 
@@ -36,7 +36,7 @@ Only the chosen ones were built.
 |---|---|---|
 | The catalog logs the version | Raising each layout as it is read | c05bddb9 would go back to version 12 on data of 17, and archives would name the wrong version. |
 | Registrations wait for that entry | Making them always | That was the first plan. By reading, it is wrong beside nodes of c05bddb9 at version 12, which make none under the same layout. |
-| A break for every loss that has none | Waiving those that were cleared long ago | Without the old version, only a clock could tell an old loss from a new one, and a wrong waiver hides lost commits from the feed. The price is that cursors expire once. |
+| A break for every loss that has none | Waiving those that were cleared long ago | Without the old version, only a clock could tell an old loss from a new one, and a wrong waiver hides lost commits from the feed. The price was that cursors expired once, so [this was reversed](bugs/raise-takes-an-old-loss-for-new.md). |
 | A field of `Tuning` lets tests hold the old layout | Deleting those tests | Unregistered timers and bases without losses are still in users' data. |
 
 ## Measured

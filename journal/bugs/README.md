@@ -334,6 +334,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [python-sale-ends-in-runtime-error](python-sale-ends-in-runtime-error.md): A sale in Python ended in a `RuntimeError`
 - [python-stays-with-the-old-cluster](python-stays-with-the-old-cluster.md): The Python client went on selling in a cluster that its address had left
 - [python-waits-for-unreachable-coordinators](python-waits-for-unreachable-coordinators.md): The Python client left its coordinator for learnt ones that it could not reach
+- [raise-takes-an-old-loss-for-new](raise-takes-an-old-loss-for-new.md): The raise to version 17 took an old loss for new
 - [read-aborts-on-a-store-scan](read-aborts-on-a-store-scan.md): `read` aborted on a scan of a whole store
 - [rebooted-group-withholds-told-commits](rebooted-group-withholds-told-commits.md): A rebooted group withheld commits that it had told
 - [refusal-closes-its-connection](refusal-closes-its-connection.md): A refusal closed its connection without notice
@@ -384,6 +385,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [status-forgets-the-former-holder](status-forgets-the-former-holder.md): `status` advised a loss where starting a node would have done
 - [step-ahead-makes-new-carts-late](step-ahead-makes-new-carts-late.md): A step ahead made new carts late
 - [stolen-tokens-timers-fire](stolen-tokens-timers-fire.md): A stolen token's timers fired while its application had another token
+- [store-goes-first-and-cannot-go-back](store-goes-first-and-cannot-go-back.md): A store node that was upgraded first could not go back
 - [store-node-poses-as-coordinator](store-node-poses-as-coordinator.md): A store node's certificate was good for a coordinator's URL
 - [store-scan-is-never-stale](store-scan-is-never-stale.md): A page of a whole store was never stale
 - [stray-task-commits-part-of-a-body](stray-task-commits-part-of-a-body.md): A body that left a task running committed only some of its writes

@@ -14,4 +14,4 @@
 
 **Tests.** `archived_losses::a_cursor_from_before_a_lost_log_expires_though_the_upgrade_is_unfinished`, and the two after it.
 
-**Since [17 became the oldest version that runs](../the-oldest-version-that-runs.md),** the stopgap is gone, and the first leader logs a break for every such loss.
+**Since [17 became the oldest version that runs](../the-oldest-version-that-runs.md),** the stopgap is gone, and the first leader logs a break for every such loss that [is not cleared and two days old](raise-takes-an-old-loss-for-new.md).

@@ -12,4 +12,4 @@
 
 **Test.** `archived_losses::finishing_an_upgrade_expires_cursors_only_for_a_loss_that_stands`. The script is `testing/defects/upgrade-takes-an-old-loss-for-new.py`.
 
-**Since [17 became the oldest version that runs](../the-oldest-version-that-runs.md),** no loss is waived. An upgrade straight from 372662da logs a break for a cleared loss, and the changelog says so. One by way of c05bddb9 does not. The test is now `raising_the_version_expires_no_cursor_again_for_a_loss_that_has_its_break`.
+**Since [17 became the oldest version that runs](../the-oldest-version-that-runs.md),** [the waiver goes by the log and the loss's age](raise-takes-an-old-loss-for-new.md). The test above is now `raising_the_version_expires_no_cursor_again_for_a_loss_that_has_its_break`.

@@ -5,7 +5,7 @@
 //! until it has both records.
 //!
 //! Nothing shows where a loss from before cluster version 15 was. So one that has no record yet gets its
-//! break now, like a new one.
+//! break now, like a new one, unless it has been cleared and is older than any cursor.
 
 use std::collections::BTreeSet;
 
@@ -26,7 +26,7 @@ pub enum Break {
     Begins(u32),
     /// No lost commit is above this.
     Ends(Timestamp),
-    /// This loss needs none: it was cleared before the log could have any. Only earlier builds log this.
+    /// This loss needs none: it was cleared before the log could have any.
     Waived(u32),
 }
 

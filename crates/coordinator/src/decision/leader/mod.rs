@@ -167,7 +167,7 @@ impl DecisionLeader {
             stamping: Stamping::new(state.newest),
             collector: collect::Collector::new(last_tick, &state.feeds, shared),
             following: following::Following::new(state.newest),
-            breaking: breaking::Breaking::new(&state.breaks),
+            breaking: breaking::Breaking::new(state, &shared.topology),
             chores: Every::new(Duration::from_millis(20)),
         }
     }
