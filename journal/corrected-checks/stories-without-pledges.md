@@ -1,6 +1,7 @@
 # Stories that are told without pledges
 
-**This awaits review.**
+**Reviewed by a model that did not write the change: as strict.** The eleven stories' bodies are untouched, and the network only takes defences away.
+The demand about bytes of log is now made of simulated nodes, with the same buyers, and of each replica where it was of their sum. The review read the change, and did not run the thirteen planted bugs again.
 
 Thirteen planted bugs are caught only by `unpledged.rs`, which told eleven stories again at cluster version 15. [No build runs that version now](../the-oldest-version-that-runs.md).
 The same stories, with the same assertions, limits and seeds, now run at the newest version, while the simulated network does this:

@@ -1,6 +1,6 @@
 # Tests that ran below cluster version 17
 
-**This awaits review.**
+**Reviewed by a model that did not write the change: one test was weaker, and the nodes have been mended.** See [the review](#the-review).
 
 [No build imitates those versions now](../the-oldest-version-that-runs.md). What they stored must still be handled, so most of these tests keep an old layout: `with_obsolete_version` stops the catalog from raising it.
 
@@ -22,3 +22,11 @@ The scripts in `testing/defects`:
 | `second-upgrade-counts-as-a-reboot`, `upgrade-takes-an-old-loss-for-new`, `seals-slow-a-recovery` | They test a rolling upgrade, so their earlier build is c05bddb9. Their own causes lay in the upgrade from 372662da, so they now guard only against the like. |
 | `upgrade-fails-open-carts`, `witness-of-the-release-passes-for-an-original` | They test what 372662da stored. They keep that build, and restart all nodes at once. |
 | `upgrade-changes-told-dates` | The same, and its rollback is to c05bddb9. |
+
+## The review
+
+- **The waiver was a real loss of behaviour,** for a loss that was cleared and two days old. [It is back](../bugs/raise-takes-an-old-loss-for-new.md). For the recent loss of the old test, both builds expire a cursor once.
+- **The three tests about a loss before the upgrade no longer make one that has no record,** since a break is logged at once. `raise-takes-an-old-loss-for-new.py` has c05bddb9 make one, and demands that a cursor from before it expires. CI does not run that script.
+- **The failure of `nor_does_an_archiver…` was no loss.** The restore was refused, not wrong, and only while the layout stayed old. The test now also lets the archiver read across the loss before the raise, and demands the same restore afterwards.
+  That state can last while c05bddb9 leads the catalog of a cluster whose upgrade was never finished.
+- The other changes are as strict, by reading.

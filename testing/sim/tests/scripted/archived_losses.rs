@@ -358,18 +358,24 @@ fn it_stays_expired_though_the_loss_is_cleared_before_restarts_and_the_upgrade()
 
 #[test]
 fn nor_does_an_archiver_that_was_behind_read_across_such_a_loss() -> Result<()> {
-    let mut script = Script::with_an_obsolete_layout();
-    let shelf = Shelf::new(script.tasks().world.clone());
-    script.archive_to(&shelf)?;
-    script.run_for(ms(1_000));
-    let old = script.back_up(DECISIONS);
-    script.sale_of("1")?;
-    script.go_on_from(DECISIONS, old);
-    script.cluster.tuning.raises_obsolete_layouts = true;
-    script.restart(&[C0, C1, C2]);
-    script.run_for(ms(3_000));
-    script.archive_to(&shelf)?;
-    script.restored_from(&shelf, Instant::Latest, 1)?.finds_sold(&["1"])
+    for returns_before_the_raise in [false, true] {
+        let mut script = Script::with_an_obsolete_layout();
+        let shelf = Shelf::new(script.tasks().world.clone());
+        script.archive_to(&shelf)?;
+        script.run_for(ms(1_000));
+        let old = script.back_up(DECISIONS);
+        script.sale_of("1")?;
+        script.go_on_from(DECISIONS, old);
+        if returns_before_the_raise {
+            script.archive_to(&shelf)?;
+        }
+        script.cluster.tuning.raises_obsolete_layouts = true;
+        script.restart(&[C0, C1, C2]);
+        script.run_for(ms(3_000));
+        script.archive_to(&shelf)?;
+        script.restored_from(&shelf, Instant::Latest, 1)?.finds_sold(&["1"])?;
+    }
+    Ok(())
 }
 
 #[test]
