@@ -33,5 +33,5 @@ A model that wrote none of them read `b35b5e05`, `1d4db5ca`, `738311f2`, `73a61f
 - The unit and the chart keep witnesses in memory, and the image defaults to `/dev/shm`, so they make no stamp. Neither systemd nor a container was run.
 - A stamp is named after its witness's whole path, which has the cluster's id, so two clusters share none. Each start on a disk clears a sixteenth of the orphans for each replica.
 - A store that lies about its room can draw a replica, as any spare can once a holder is silent.
-- No coordinator's replica was moved for room. A script for that spent 400 s on filling its table, and was dropped.
+- A coordinator's replica was moved for room only in the simulator. It needed a copy of 83 KB, with eleven amounts of free space up to 900 KiB. It moved with 30 KiB, and copied in place with the others. Every run passed the checks, but that window is too narrow for a lasting test.
 - No file system was rolled back while it stayed mounted, and no real disk lost a synced write.
