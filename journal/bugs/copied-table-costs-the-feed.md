@@ -40,6 +40,18 @@ Only the last was built. The model has the third as `secured-is-enough`.
 - The third option was the first design. Asking what a skip drops showed the second path, and a script then confirmed it on the old nodes.
 - Members first answered "not yet" for any gap. `a_backup_does_not_wait_for_a_member_that_is_cut_off` failed: its log had been released on purpose. Nothing now waits for entries that were once wanted by nobody.
 
+## Debts that were forgiven too soon
+
+[A later review](../runs/breaking-the-feeds-custody.md) found that the first fix still lost sales to one disk. After ten seconds without a piece, a copier forgave its debt though no sale was waiting. It then announced its checkpoint, so the entries passed for filed.
+
+| when | now |
+|---|---|
+| Its disk was over 80% full. It then never fetched those entries, for lack of room, and nothing said so. | It waits until its disk is 90% full, where every debt ends. |
+| Any peer was short of disk, even one that the group did without, or that was dead. | Only if full disks are stopping the sales. |
+| The log was over half of its bound, and the only holder was restarting. | Time without a leader does not count. |
+
+A debt that is forgiven for lack of progress is now logged. To forgive none would let one hung read stop the sales for good.
+
 ## Cost
 
 Nothing changes while no trail has a recent gap, but for a look at the newest stretches with each message. That was not timed.

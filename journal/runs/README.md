@@ -40,6 +40,7 @@ Each page records runs as they went, failures included, with the commit and the 
 - [Tallies on real processes](tallies-on-real-processes.md)
 - [An attempt to break five fixes for disks and elections](breaking-the-fixes-for-disks.md)
 - [Upgrades under faults](upgrades-under-faults.md)
+- [Trying to break the fix for the feed's lost commits](breaking-the-feeds-custody.md)
 
 Three of their results have not been explained or cured:
 

@@ -22,9 +22,10 @@ pub struct Custody {
     /// The latest of its own checkpoints that the others may know of.
     announced_index: u64,
     filed_index: u64,
-    /// The end of the trail's latest gap, and for how long nothing of it has arrived.
+    /// The end of the trail's latest gap, and for how long nothing of it has arrived while the group had a leader.
     gap: Option<u64>,
     fruitless_ticks: u32,
+    forgiven_gap: Option<u64>,
 }
 
 impl Custody {
@@ -53,6 +54,11 @@ impl Custody {
 
     pub fn note_piece(&mut self) {
         self.fruitless_ticks = 0;
+    }
+
+    /// Returns whether that is news.
+    pub fn note_forgiven(&mut self, gap: u64) -> bool {
+        self.forgiven_gap.replace(gap) != Some(gap)
     }
 
     /// Whether the members that may have the gap's entries are to be taken for gone, if the log cannot wait.

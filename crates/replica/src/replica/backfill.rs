@@ -32,25 +32,39 @@ impl Replica {
         })
     }
 
-    /// This comes well before a leader would refuse work.
+    /// The first comes well before a leader would refuse work. Its own disk ends the debt before it is short.
     fn needs_log_cut(&self) -> bool {
-        self.raft.store().bytes() > self.tuning.log_bytes / 2
-            || !self.room.is_ample()
-            || self.peers().any(|peer| self.room.is_peer_short(peer))
+        self.raft.store().bytes() > self.tuning.log_bytes / 2 || self.is_group_refusing()
     }
 
     pub(super) fn tick_backfill(&mut self) {
         if self.group.store().is_some() {
             return;
         }
-        self.lender.custody.tick(self.gap_in_trail());
+        // Without a leader no sale waits for the log, and whoever has the entries may only be restarting.
+        if self.raft.leader().is_some() {
+            self.lender.custody.tick(self.gap_in_trail());
+        }
         let checkpointed = self.archiving.checkpointed();
         if !self.is_indebted() {
+            self.warn_of_forgiven_debt();
             self.lender.custody.note_announced(checkpointed[self.me.0]);
         }
         let others = self.peers().map(|peer| checkpointed[peer.0]);
         self.lender.custody.count_checkpoints(self.group.members.quorums().majority(), others);
         self.ask_for_trail();
+    }
+
+    fn warn_of_forgiven_debt(&mut self) {
+        let gap = self.unfiled_gap().filter(|&gap| self.backfill.has_hope(gap, self.peers()));
+        if let Some(index) = gap.filter(|&gap| self.lender.custody.note_forgiven(gap)) {
+            tracing::warn!(
+                group = self.group.name,
+                index,
+                "no member has sent the change feed up to this entry, and the log can wait no longer: \
+                 one lost disk may take some of it"
+            );
+        }
     }
 
     fn ask_for_trail(&mut self) {

@@ -37,6 +37,8 @@ pub struct DriveState {
     pub capacity_bytes: Option<u64>,
     /// Another program takes every byte of that capacity as soon as it is free.
     pub has_greedy_neighbour: bool,
+    /// What other programs' files take.
+    pub foreign_bytes: u64,
     /// While a job runs: whether it has had to wait for room, as a server's would. A simulated job cannot
     /// block. So its write goes beyond the capacity, and the job ends only once that has been made up for.
     pub(super) has_job_waited: Option<bool>,
@@ -124,7 +126,7 @@ impl DriveState {
     }
 
     pub(crate) fn used_bytes(&self) -> u64 {
-        self.directories.values().map(|it| it.bytes() as u64).sum()
+        self.foreign_bytes + self.directories.values().map(|it| it.bytes() as u64).sum::<u64>()
     }
 
     fn make_room(&mut self) -> io::Result<()> {

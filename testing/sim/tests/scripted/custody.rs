@@ -66,6 +66,14 @@ impl Story {
         self.script.cluster.replica(node, self.group).expect(LOST_TRACK)
     }
 
+    /// With files of somebody else's.
+    fn fill_disk(&mut self, node: NodeId, percent: u64) {
+        const DISK_BYTES: u64 = 1 << 30;
+        self.script.limit_disks(&[node], DISK_BYTES);
+        let mut drive = self.script.cluster.host(node).drive.state();
+        drive.foreign_bytes = drive.space().free_bytes - DISK_BYTES / 100 * (100 - percent);
+    }
+
     /// The copiers miss more than the log keeps.
     fn leave_the_copiers_behind(&mut self) -> Result<()> {
         self.crash(|it| &it.copiers);
@@ -246,6 +254,49 @@ fn a_copier_whose_disk_is_full_holds_up_no_log() -> Result<()> {
     story.script.cluster.host(story.copiers[0]).drive.state().has_greedy_neighbour = true;
     story.script.run_for(ms(2_000));
     let left = story.replica(story.holders[0]).storage.log_memory_bytes;
+    ensure!(left < kept / 3, "{left} bytes of {kept} are left");
+    Ok(())
+}
+
+/// A copier that had let the logs be cut would not fetch those sales later either, for lack of room.
+#[test]
+fn a_copier_whose_disk_is_85_percent_full_outwaits_a_holder_that_is_slow_to_send() -> Result<()> {
+    let mut story = Story::new(3)?;
+    story.sell_during_a_copy()?;
+    story.fill_disk(story.copiers[0], 85);
+    story.script.run_for(ms(15_000));
+    story.sell(100)?;
+    story.lose_the_holders_disks()?;
+    story.check_the_readers()
+}
+
+/// No sale is waiting for room in the log meanwhile, since nobody leads.
+#[test]
+fn a_copier_with_a_long_log_outwaits_a_holder_that_reboots() -> Result<()> {
+    const LOG_BYTES: u64 = 24 << 10;
+    let mut story = Story::with_log_of(3, LOG_BYTES as usize)?;
+    story.sell_during_a_copy()?;
+    let kept = story.replica(story.copiers[0]).storage.log_memory_bytes;
+    ensure!(kept > LOG_BYTES / 2, "the log has only {kept} bytes");
+    story.crash(|it| &it.holders);
+    story.script.run_for(ms(15_000));
+    story.start(|it| &it.holders);
+    story.script.await_leader(story.group)?;
+    story.script.run_for(ms(1_000));
+    story.lose_the_holders_disks()?;
+    story.check_the_readers()
+}
+
+#[test]
+fn a_copier_holds_up_no_log_that_the_holders_full_disk_needs_cut() -> Result<()> {
+    let mut story = Story::new(3)?;
+    story.sell_during_a_copy()?;
+    story.sell(100)?;
+    story.script.run_for(ms(15_000));
+    let kept = story.replica(story.copiers[0]).storage.log_memory_bytes;
+    story.fill_disk(story.holders[0], 96);
+    story.script.run_for(ms(2_000));
+    let left = story.replica(story.copiers[0]).storage.log_memory_bytes;
     ensure!(left < kept / 3, "{left} bytes of {kept} are left");
     Ok(())
 }
