@@ -386,6 +386,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [step-ahead-makes-new-carts-late](step-ahead-makes-new-carts-late.md): A step ahead made new carts late
 - [stolen-tokens-timers-fire](stolen-tokens-timers-fire.md): A stolen token's timers fired while its application had another token
 - [store-goes-first-and-cannot-go-back](store-goes-first-and-cannot-go-back.md): A store node that was upgraded first could not go back
+- [one-store-holds-up-the-catalog](one-store-holds-up-the-catalog.md): One store's word stopped every read while a decision group was down
 - [store-node-poses-as-coordinator](store-node-poses-as-coordinator.md): A store node's certificate was good for a coordinator's URL
 - [store-scan-is-never-stale](store-scan-is-never-stale.md): A page of a whole store was never stale
 - [stray-task-commits-part-of-a-body](stray-task-commits-part-of-a-body.md): A body that left a task running committed only some of its writes

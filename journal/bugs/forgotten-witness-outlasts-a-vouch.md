@@ -53,7 +53,7 @@ The first draft also held the roll call in the first term, where it can find not
 | 1 | 37 ms | 109 ms |
 | 5 | 240 ms | 289 ms |
 
-Commits wait for nothing more. A store that lies can make each new leader wait for every decision group, and can depose each coordinator once, for 4,096 terms.
+Commits wait for nothing more. A store that lies can hold up each new leader [for 250 ms](one-store-holds-up-the-catalog.md), and can depose each coordinator once, for 4,096 terms.
 
 **Tests.** The scripts in `old_catalog`, and the planted bugs `catalog-asks-no-node`, `catalog-awaits-no-node`, `catalog-judges-by-its-term` and `catalog-believes-a-store-again`.
 
@@ -62,6 +62,7 @@ Commits wait for nothing more. A store that lies can make each new leader wait f
 - No shard's leader that has heard of the term answers within the roll call's second, because all are down or cut off.
 - Two vouches that know nothing of each other reach the same term, about once in 2,000.
 - For the catalog: every node that recalls the term is silent for all of the short roll call, or the old majority holds 65 elections or more and so has that term too.
+  A shard that returns later answers reads from before its sales for up to 250 ms, until it is asked. That is expected to fail: `old_catalog::nor_if_the_stores_return_only_after_the_roll_call`.
 
 **No rule within the group can close it.** Take a second history, in which M and W are merely killed and started again, and A dies. Their disks, witnesses and messages are the same in both, and in the second they are promised to go on.
 So only a node outside the group can tell the two apart. If the leader waited for such nodes without end, one dead shard would stop every outcome after a plain restart.

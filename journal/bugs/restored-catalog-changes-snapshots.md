@@ -57,14 +57,30 @@ While a node's later layout differs in more than that list, the catalog makes no
 
 **Tests.** `old_catalog::a_revocation_outlasts_a_restored_catalog_and_a_power_cut_of_everything` and the two after it. On real processes, `a_token_stays_revoked_though_every_coordinator_goes_back_to_a_backup`.
 
+## Stolen tokens
+
+**How it showed.** By reading: the layout listed a revocation, but not that the token was stolen. After a restore the thief's timers fired again.
+
+**Fix** (`catalog/thefts.rs`). The layout lists the stolen tokens' ids too. A leader enters those that its registry lacks, before it gives that out.
+
+| whose word is taken | verdict |
+|---|---|
+| Any node's, as for a revocation | Run as a planted bug. A store sees its timers' tokens, so it could cancel their timers in every store. |
+| Any node's, about a token that has just been revoked again | Not built. It misses a token that was made after the backup. |
+| A coordinator's, or two stores' | **Built.** |
+
+**Cost.** One more layout for each theft, and 19 bytes in it.
+
+**Tests.** `old_catalog::a_theft_outlasts_a_restored_catalog` and `one_store_cannot_call_a_token_stolen`.
+
 ## What remains
 
 - More than 64 terms that no decision group could log, if every node that heard of them has restarted. The model also shows a second restore that comes before any group has logged the first one's skip.
 - A shard that returns can answer reads for up to 250 ms before the catalog has asked it. And stores are believed only for about 8,000 terms.
 - A token works again if 2,048 others were revoked after it, or if every node with the later layout has gone back too. While all those are down it works until one answers.
-- That a token was stolen is not listed, so its timers can fire again.
+- While only one store with the later layout is up, a theft is forgotten.
 - A revocation from before `upgrade finish` is listed only if the catalog's leader has applied it since it started. Nor is one listed in the moment before the next layout is saved.
 
 [Recovery](../../docs/recovery.md#a-whole-group-on-old-disks) has the steps to take by hand.
 
-**Expected to fail:** `forgotten::and_one_that_was_read_after_more_terms_than_the_catalog_allows_for`.
+**Expected to fail:** `forgotten::and_one_that_was_read_after_more_terms_than_the_catalog_allows_for`, and `old_catalog::a_revocation_outlasts_a_restored_catalog_however_many_follow_it`.

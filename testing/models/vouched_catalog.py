@@ -76,6 +76,7 @@ class Rules(NamedTuple):
             else:
                 yield "it is answered, and serves", serving
         if it.leader == "contradicted":
+            # The node's word is all that these steps use, so they hold if no group answers in time.
             beyond = max(1, it.remembered + 1 - term)
             repaired = elected(it._replace(owes=False), beyond)
             if it.remembered >= term:

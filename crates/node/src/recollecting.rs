@@ -27,6 +27,7 @@ impl CatalogsTerm {
         let later_layout = (layout.version > call.layout).then(|| LaterLayout {
             arrangement: layout.arrangement(),
             revoked: layout.revoked.clone(),
+            stolen: layout.stolen.clone(),
         });
         Recollection { term, later_layout }
     }

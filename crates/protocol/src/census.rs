@@ -50,6 +50,7 @@ pub struct LaterLayout {
     /// As in [`Layout::arrangement`](ledgerline_model::layout::Layout::arrangement).
     pub arrangement: u64,
     pub revoked: Vec<String>,
+    pub stolen: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

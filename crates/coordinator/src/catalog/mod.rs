@@ -6,6 +6,7 @@
 //! So a read can tell whether a leader has every commit in its snapshot, and nobody need ask the
 //! shard's followers.
 
+mod accord;
 pub mod calendar;
 pub mod census;
 mod closing;
@@ -24,6 +25,7 @@ pub mod roll_call;
 mod rooms;
 mod short_roll_call;
 pub mod successions;
+mod thefts;
 mod withheld;
 mod wrong_clocks;
 
@@ -100,7 +102,9 @@ struct Reign {
     roll_call: ShortRollCall,
     /// While the log may be old.
     confirmation: Option<Confirmation>,
+    contradiction: opening::Contradiction,
     revocations: revocations::Recalled,
+    thefts: thefts::Thefts,
     reshaping: Reshaping,
     successions: Successions,
     census: Census,
@@ -328,7 +332,8 @@ impl Catalog {
         let confirmed = self.replica.confirmed();
         // Outcomes must be had while a decision group is down, so tokens wait for no confirmation.
         let has_revived_entries = reign.revocations.has_revived_entries(&self.state.registry);
-        let is_current = !reign.roll_call.is_waiting() && !has_revived_entries;
+        let lacks_thefts = reign.thefts.are_any_forgotten(&self.state.registry);
+        let is_current = !reign.roll_call.is_waiting() && !has_revived_entries && !lacks_thefts;
         while let Some((_, caller)) =
             reign.readers.pop_front_if(|next| is_current && next.0 <= confirmed)
         {
@@ -343,10 +348,12 @@ impl Catalog {
             || reign.closer.has_news()
             || !reign.changes.0.is_empty()
             || has_revived_entries
+            || lacks_thefts
             || !reign.new_fences.is_empty()
             || reign.recalled.values().len() > 0;
         if has_news && reign.proposed.is_none() && self.replica.can_propose() {
             let (tickets, mut changes): (_, Vec<_>) = reign.changes.0.drain(..).unzip();
+            changes.extend(reign.thefts.entries(&self.state.registry));
             changes.extend(reign.revocations.removals());
             let fences = mem::take(&mut reign.new_fences).into_values().collect();
             let recalled = mem::take(&mut reign.recalled);
@@ -450,10 +457,11 @@ impl Catalog {
                 let layout = reshaping::raised(shared)
                     .or_else(|| reign.successions.next(view, shared.clock.now))
                     .or_else(|| {
-                        reign
-                            .revocations
-                            .may_list()
-                            .then(|| self.unlisted.next_layout(topology.layout()))?
+                        let layout = reign.revocations.may_list().then(|| topology.layout())?;
+                        let registry = &self.state.registry;
+                        let is_whole = !reign.thefts.are_any_forgotten(registry);
+                        let listed = is_whole.then(|| thefts::next_layout(layout, registry));
+                        listed.flatten().or_else(|| self.unlisted.next_layout(layout))
                     })
                     .or_else(|| {
                         reign.reshaping.next(view, &mut reign.orders, &self.precedents, shared)

@@ -1,11 +1,12 @@
 //! When a leader may act on its log: after its [short roll call](super::short_roll_call), and if the log may be old,
 //! once the [decision groups](super::roll_call) have answered too, and it has made up for what it lacks.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use ledgerline_model::{ByGroup, GroupId, NodeId, Term, Timestamp};
-use ledgerline_protocol::{CatalogsCall, Nonce, Recollection, probe};
+use ledgerline_model::{ByGroup, GroupId, NodeId, Term, Timestamp, Topology};
+use ledgerline_protocol::{CatalogsCall, Moment, Nonce, Recollection, probe};
 
+use super::accord::Accord;
 use super::roll_call::{self, Confirmation};
 use super::short_roll_call::Informant;
 use super::{Catalog, Reign};
@@ -17,6 +18,31 @@ const BELIEVED_TERMS: u64 = 4_096;
 /// Those on whose word this replica has left a term. Each is believed only once, or one that lies could depose every leader.
 #[derive(Default)]
 pub struct Believed(BTreeSet<Informant>);
+
+/// How long the decision groups are awaited on the word of one store. Those that serve need a round trip.
+const PATIENCE_FOR_ONE_STORE: Duration = Duration::from_millis(250);
+
+/// Who has named a term that the log lacks, and since when.
+///
+/// One store may lie, and can halt a decision group too. So on its word alone the leader waits only a moment. It
+/// still moves beyond that term, so that its reads miss no commit if the word is true.
+#[derive(Default)]
+pub struct Contradiction {
+    by: Accord,
+    since: Option<Moment>,
+}
+
+impl Contradiction {
+    fn note(&mut self, from: NodeId, now: Moment) {
+        self.by.note(from);
+        self.since.get_or_insert(now);
+    }
+
+    fn has_lapsed(&self, topology: &Topology, now: Moment) -> bool {
+        self.since.is_some_and(|it| now >= it + PATIENCE_FOR_ONE_STORE)
+            && !self.by.is_reached(topology)
+    }
+}
 
 impl Reign {
     pub(super) fn is_held_up(&self) -> bool {
@@ -43,12 +69,14 @@ impl Catalog {
         }
         if let Some(later) = &recollection.later_layout {
             reign.revocations.hear_of(later, call.layout, &shared.topology, &self.state.registry);
+            reign.thefts.hear_of(from, &later.stolen, &shared.topology);
         }
         if term >= reign.roll_call.first_foreign_term(reign.term) || self.replica.lacks_term(term) {
             probe!("a node contradicts the catalog's leader");
             tracing::warn!(%from, ?term, "the catalog has served in a term that this log lacks");
             let confirmation = || Confirmation::new(shared.nonce(reign.term), &shared.topology);
             reign.confirmation.get_or_insert_with(confirmation).is_contradicted = true;
+            reign.contradiction.note(from, shared.clock.now);
             reign.closer.lift_all();
         }
     }
@@ -90,6 +118,7 @@ impl Catalog {
         if let Some(reign) = &mut self.reign {
             reign.roll_call.ask(serves, shared);
             reign.revocations.follow(&shared.topology, &self.state.registry);
+            reign.thefts.follow(&shared.topology);
         }
     }
 
@@ -101,7 +130,11 @@ impl Catalog {
         if self.replica.is_excused() {
             confirmation.excuse_the_silent(shared.clock.now);
         }
-        let Some((newest, fences)) = confirmation.findings(shared.clock.now) else {
+        let now = shared.clock.now;
+        let gives_up =
+            self.replica.is_in_use() && reign.contradiction.has_lapsed(&shared.topology, now);
+        let findings = confirmation.findings(now).or(gives_up.then(|| confirmation.so_far()));
+        let Some((newest, fences)) = findings else {
             return confirmation.ask(shared);
         };
         let is_logged = fences.iter().all(|(shard, &fence)| self.state.fences[shard] >= fence);

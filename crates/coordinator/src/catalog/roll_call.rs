@@ -86,7 +86,12 @@ impl Confirmation {
         let is_excused =
             self.excused_from.is_some_and(|it| now >= it) && self.fences.values().len() > 0;
         let is_known = self.halted.is_empty() && (self.unheard.is_empty() || is_excused);
-        is_known.then_some((self.newest, &self.fences))
+        is_known.then(|| self.so_far())
+    }
+
+    /// The same, from those that have answered.
+    pub fn so_far(&self) -> (Timestamp, &ByGroup<Term>) {
+        (self.newest, &self.fences)
     }
 }
 

@@ -3,7 +3,8 @@
 //! A machine that was replaced under a vouch can come back, and form a majority with members that missed the vouch.
 //! Nothing in the group shows that their log is old. But after such a vouch the catalog skips many terms, and
 //! a leader that serves tells every node its term. So a new leader first asks them all. If one names a term that the
-//! log lacks, the leader is *contradicted*, and [waits for the decision groups](super::roll_call) as after a reboot.
+//! log lacks, the leader is *contradicted*, and [waits for the decision groups](super::roll_call) as after a reboot,
+//! but only for a moment if that is one store's word alone.
 //!
 //! A shard that is down must not stop the others. So the wait is short, and later answers still count.
 //! Only a node's first answer does, or one that lies could keep interrupting.

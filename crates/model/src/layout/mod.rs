@@ -57,6 +57,9 @@ pub struct Layout {
     /// Digests of the latest tokens to be revoked, oldest first. Every node keeps them for a catalog that goes back to old disks.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub revoked: Vec<String>,
+    /// The ids of the stolen tokens, in order, likewise.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stolen: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -151,9 +154,10 @@ impl Layout {
         serde_json::to_string(self).expect("plain data")
     }
 
-    /// A hash of all but its version and its revocations.
+    /// A hash of all but its version and its lists of tokens.
     pub fn arrangement(&self) -> u64 {
-        let bare = Self { version: Timestamp::default(), revoked: Vec::new(), ..self.clone() };
+        let (version, revoked, stolen) = Default::default();
+        let bare = Self { version, revoked, stolen, ..self.clone() };
         crate::partition_hash(&bare.to_json())
     }
 

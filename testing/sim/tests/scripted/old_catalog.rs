@@ -2,9 +2,14 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_history::Ask;
-use ledgerline_model::{Answer, GroupId, NodeId, ReadRequest, Term, Timestamp, Topology};
+use ledgerline_model::layout::{Change, OldHost};
+use ledgerline_model::limits::REGISTRY_ENTRIES;
+use ledgerline_model::{Answer, Group, GroupId, NodeId, ReadRequest, Term, Timestamp, Topology};
 use ledgerline_node::Message;
-use ledgerline_protocol::{self as protocol, AboutCensus, Admin, Response, ToCoordinator, codec};
+use ledgerline_protocol::{
+    self as protocol, AboutCensus, Admin, LaterLayout, Recollection, Request, Response,
+    ToCoordinator, codec,
+};
 use ledgerline_sim::cluster::Cluster;
 use ledgerline_sim::{Setup, Shape, clients::ops, ms, probes};
 
@@ -100,6 +105,26 @@ fn a_machine_that_was_replaced_under_a_vouch_hides_no_sale_from_a_read() -> Resu
         no_read_finds_the_seat_free(&mut script)?;
     }
     probes::demand("a node contradicts the catalog's leader")
+}
+
+/// The decision group waits for good, and so the catalog gives up on it.
+#[test]
+fn nor_if_only_one_store_is_left_to_say_so() -> Result<()> {
+    let mut script = return_to_the_first_machine(&[CATALOG, DECISION], &[])?;
+    [PAYMENTS, ORDERS].concat().into_iter().for_each(|node| script.cluster.crash(node));
+    no_read_finds_the_seat_free(&mut script)?;
+    script.finds_sold(&["1"])
+}
+
+// Known issue: forgotten-witness-outlasts-a-vouch
+#[test]
+#[should_panic(expected = "a read misses the sale")]
+fn nor_if_the_stores_return_only_after_the_roll_call() {
+    let mut script = return_to_the_first_machine(&[CATALOG, DECISION], &[]).unwrap();
+    script.cut(&COORDINATORS, &stores());
+    script.run_for(ms(3_000));
+    script.cluster.heal();
+    no_read_finds_the_seat_free(&mut script).unwrap();
 }
 
 /// The catalog has a leader long before the stores' answers come.
@@ -256,11 +281,10 @@ fn a_failover_stays_short_with_five_of_twelve_dead_and_with_dead_shards() -> Res
     Ok(())
 }
 
-/// Each answer comes just after the leader has begun to serve.
-#[test]
-fn a_store_that_keeps_naming_later_terms_deposes_each_leader_only_once() -> Result<()> {
-    let mut script = Script::new();
-    script.hold(|(from, _), message| ORDERS.contains(&from) && message.is_recollection());
+/// The orders' nodes alter their answers for ten seconds, from an election on. Each comes just after the leader has begun to serve.
+fn hear_lies(script: &mut Script, lie: impl Fn(&mut Recollection)) -> Result<()> {
+    let liars = script.setup.topology.shards().last().context(LOST_TRACK)?.members;
+    script.hold(move |(from, _), message| liars.contains(&from) && message.is_recollection());
     script.restart(&[C0]);
     for _ in 0..50 {
         for (link, bytes) in std::mem::take(&mut script.cluster.held) {
@@ -270,15 +294,113 @@ fn a_store_that_keeps_naming_later_terms_deposes_each_leader_only_once() -> Resu
             else {
                 bail!(LOST_TRACK)
             };
-            it.term = Term(u64::MAX);
+            lie(it);
             script.cluster.release(link, codec::encode(&answer));
         }
         script.run_for(ms(200));
     }
+    Ok(())
+}
+
+#[test]
+fn a_store_that_keeps_naming_later_terms_deposes_each_leader_only_once() -> Result<()> {
+    let mut script = Script::new();
+    hear_lies(&mut script, |it| it.term = Term(u64::MAX))?;
     script.sell_seat("1")?;
     let leader = script.await_leader(CATALOG)?;
     let term = script.cluster.replica(leader, CATALOG).context(LOST_TRACK)?.term;
     ensure!((1..=COORDINATORS.len() as u64).contains(&(term.0 / 4_000)), "it is in {term:?}");
     script.cluster.hold = None;
     script.finish()
+}
+
+#[test]
+fn and_stops_no_read_or_sale_though_a_decision_group_is_down() -> Result<()> {
+    let shape = Shape { coordinators: 8, decision_groups: 4, ..Shape::default() };
+    let mut script = Script::with(Setup::steady(shape));
+    let topology = script.setup.topology.clone();
+    let is_apart = |it: &&Group| it.members.iter().all(|node| !COORDINATORS.contains(node));
+    let dead = topology.decision_groups().iter().find(is_apart).context(LOST_TRACK)?;
+    dead.members[1..].iter().for_each(|&node| script.cluster.crash(node));
+    hear_lies(&mut script, |it| it.term = Term(u64::MAX))?;
+    let leader = script.await_leader(DECISION)?;
+    let sale = script.led_by(leader, vec![ops::take("block", "1", "ann")]);
+    script.decide(C0, sale)?;
+    script.finds_sold(&["1"])
+}
+
+const THEFT: &str = "stolen/00000000000000aa";
+
+/// The token was made after the backup, so the catalog has nothing to revoke.
+#[test]
+fn a_theft_outlasts_a_restored_catalog() -> Result<()> {
+    for forgets_layouts in [false, true] {
+        let mut script = Script::new();
+        let backup = script.back_up(CATALOG);
+        register(&mut script, THEFT, Some(""))?;
+        script.run_for(ms(1_000));
+        if forgets_layouts {
+            script.restore_with_layout(CATALOG, backup);
+        } else {
+            stores().into_iter().for_each(|node| script.cluster.crash(node));
+            script.swap(CATALOG, backup, Cluster::cut_power);
+        }
+        COORDINATORS.into_iter().for_each(|node| script.cluster.start(node));
+        ensure!(registry(&mut script)?.contains_key(THEFT), "the theft is forgotten");
+    }
+    Ok(())
+}
+
+#[test]
+fn one_store_cannot_call_a_token_stolen() -> Result<()> {
+    let mut script = Script::new();
+    let stolen = vec![THEFT.replace("stolen/", "")];
+    let later = LaterLayout { arrangement: 0, revoked: Vec::new(), stolen };
+    hear_lies(&mut script, |it| it.later_layout = Some(later.clone()))?;
+    ensure!(!registry(&mut script)?.contains_key(THEFT), "the store was believed");
+    Ok(())
+}
+
+/// The list has the token, but a new version would take the place of the layout that the operator has yet to copy.
+#[test]
+fn a_revocation_replaces_no_layout_that_the_coordinators_have_missed() -> Result<()> {
+    let mut script = Script::with(Setup::steady(Shape::default()).with_spares(1, 0));
+    make_tokens(&mut script)?;
+    let backup = script.back_up(CATALOG);
+    revoke(&mut script)?;
+    let change = Change::RemoveHost(OldHost { host: "spare-0".into(), cancel: false });
+    script.cluster.ask(C0, Request::Reshape(change.into()));
+    script.run_for(ms(2_000));
+    let kept = |it: &mut Script| it.cluster.host(SEATS[0]).layout.as_ref().map(|it| it.version());
+    let later = kept(&mut script);
+    script.restore_with_layout(CATALOG, backup);
+    COORDINATORS.into_iter().for_each(|node| script.cluster.start(node));
+    script.run_for(ms(3_000));
+    has_only_the_kept_token(&mut script)?;
+    ensure!(script.cluster.leader(CATALOG).is_some(), LOST_TRACK);
+    ensure!(kept(&mut script) == later, "the later layout is gone");
+    Ok(())
+}
+
+// Known issue: restored-catalog-changes-snapshots
+#[test]
+#[should_panic(expected = "the revoked token is back")]
+fn a_revocation_outlasts_a_restored_catalog_however_many_follow_it() {
+    let mut script = Script::new();
+    make_tokens(&mut script).unwrap();
+    let backup = script.back_up(CATALOG);
+    revoke(&mut script).unwrap();
+    for batch in 0..REGISTRY_ENTRIES / 64 {
+        for value in [Some(Default::default()), None] {
+            let removals = protocol::removals(&registry(&mut script).unwrap());
+            for token in 0..64 {
+                let (name, value) = (format!("token/{batch}-{token}"), value.clone());
+                script.cluster.ask(C0, Request::Register { name, value, removals, by: None });
+            }
+            script.run_for(ms(100));
+        }
+    }
+    script.restore_with_layout(CATALOG, backup);
+    script.start_all_for(2_000);
+    has_only_the_kept_token(&mut script).unwrap();
 }
