@@ -21,26 +21,39 @@ cp "$3" "$scratch/bin/new"
 cd "$scratch"
 cat > bin/ledgerline <<END
 #!/bin/sh
-if [ "\$1" = dev ]; then exec "$scratch/bin/new" "\$@"; else exec "$scratch/bin/old" "\$@"; fi
+if [ "\$1" = dev ]; then exec "$scratch/bin/upgraded" "\$@"; else exec "$scratch/bin/old" "\$@"; fi
 END
-# As the changelog says, an earlier program gets a copy of the cluster file without `first_version`.
-cat > bin/earlier <<'END'
+# As the changelog says, an earlier command cannot use a cluster that this build has formed.
+# So `dev` runs one that the earlier release has formed, and this build has upgraded.
+cat > bin/upgraded <<'END'
 #!/usr/bin/env bash
-copy() { grep -v '^first_version' "$1" > "$1.$$" && echo "$1.$$"; }
-if [ -f "${LEDGERLINE_CLUSTER-}" ]; then LEDGERLINE_CLUSTER=$(copy "$LEDGERLINE_CLUSTER"); fi
+set -eu
+bin=$(dirname "$0") directory=dev-cluster last=
 for word; do
-    if [[ $word = *cluster.toml && -f $word ]]; then word=$(copy "$word"); fi
-    words+=("$word")
+    if [ "$last" = --dir ]; then directory=$word; fi
+    last=$word
 done
-exec "${words[@]}"
+if [ ! -e "$directory/cluster.toml" ]; then
+    for build in released new; do
+        exec 3< <(exec "$bin/$build" "$@")
+        dev=$!
+        trap 'kill "$dev" && wait "$dev" || true' EXIT
+        read -r -u 3 _
+        if [ "$build" = new ]; then (source "$directory/env" && "$bin/new" upgrade finish >&2); fi
+        kill "$dev"
+        wait "$dev"
+        trap - EXIT
+    done
+fi
+exec "$bin/new" "$@" 3<&-
 END
-# It also says that earlier commands need `nodes-ca.crt`, to call store nodes that have new keys.
+# The changelog also says that earlier commands need `nodes-ca.crt`, to call store nodes that have new keys.
 cat > bin/old <<END
 #!/bin/sh
 case "\${LEDGERLINE_CA-}" in */keys/ca.crt) LEDGERLINE_CA="\${LEDGERLINE_CA%ca.crt}nodes-ca.crt" ;; esac
-exec "$scratch/bin/earlier" "$scratch/bin/released" "\$@"
+exec "$scratch/bin/released" "\$@"
 END
-chmod +x bin/ledgerline bin/earlier bin/old
+chmod +x bin/ledgerline bin/upgraded bin/old
 unset "${!LEDGERLINE_@}"
 export PATH="$scratch/bin:$PATH" LEDGERLINE_RUNTIME_DIR="$scratch" LEDGERLINE_REQUIRE_TOOLS=1
 export PYTHONPATH="$checkout/sdk/python/src" PYTHONDONTWRITEBYTECODE=1
@@ -62,7 +75,7 @@ CARGO_TARGET_DIR="$root/target/earlier-client" cargo build --quiet
 
 sell() {
     echo "== $1: the Rust client, the Python shop and the commands"
-    earlier "$root/target/earlier-client/debug/earlier-client" "$1"
+    "$root/target/earlier-client/debug/earlier-client" "$1"
     "$python" "$checkout/sdk/python/examples/ticket_shop.py"
     id=$(new id)
     put='{"op": "kv.put", "store": "seats", "partition": "cli", "key": "'$1'", "value": "'$id'"}'
@@ -74,7 +87,7 @@ sell() {
 }
 
 for options in "" "--secure"; do
-    exec 3< <(exec new dev --dir "cluster$options" $options)
+    exec 3< <(exec upgraded dev --dir "cluster$options" $options)
     dev=$!
     trap 'kill "$dev" && wait "$dev" || true; rm -rf "$scratch"' EXIT
     read -r -u 3 ready
