@@ -7,7 +7,8 @@ import uuid
 import pytest
 
 from harness import PATIENCE, seats
-from ledgerline import AsyncClient, Client, new_id
+from ledgerline import AsyncClient, Client, Rejected, new_id
+from ledgerline._clock import DATE_HEADER, Clock
 
 HOUR_S = 3_600
 
@@ -49,3 +50,31 @@ def test_a_crowd_of_first_commits_are_each_made_once_under_a_right_date(cluster,
     with Client(cluster.urls, timeout=PATIENCE) as client:
         assert hours_ahead(client.new_id()) == 0
         assert client.read(seats.get("p", "n")).value == 51
+
+
+def test_a_first_commit_is_dated_rightly_though_another_call_hears_the_date_first(
+    cluster, set_clock
+):
+    async def sell(turns):
+        async with AsyncClient(cluster.urls, timeout=PATIENCE) as it:
+            sale = asyncio.create_task(it.commit(seats.add("p", "n", 1)))
+            for _ in range(turns):
+                await asyncio.sleep(0)
+            it.new_id()
+            return (await sale).id
+
+    set_clock(HOUR_S)
+    assert [hours_ahead(asyncio.run(sell(turns))) for turns in range(6)] == [0] * 6
+
+
+def test_a_clock_that_is_a_day_ahead_has_its_first_commit_rejected(cluster, set_clock):
+    set_clock(24 * HOUR_S)
+    with Client(cluster.urls) as client, pytest.raises(Rejected):
+        client.commit(seats.add("p", "n", 1))
+
+
+def test_a_slow_cluster_does_not_date_the_ids_that_are_for_another(client):
+    client.new_id()
+    slow = Clock()
+    slow.hear({DATE_HEADER: f"{int(1000 * (time.time() - 5 * HOUR_S))}"}, time.monotonic())
+    assert hours_ahead(new_id()) == 0

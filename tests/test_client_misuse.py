@@ -4,6 +4,7 @@ import asyncio
 import threading
 import time
 from concurrent.futures import Future, ThreadPoolExecutor, wait
+from dataclasses import dataclass
 from functools import partial
 
 import pytest
@@ -177,3 +178,28 @@ def test_a_conflict_that_fails_a_returned_job_runs_the_body_again(client):
     runs = []
     with ThreadPoolExecutor() as pool:
         assert client.transact(body).result().value == "first"
+
+
+def test_a_body_may_keep_its_transaction_where_threads_are_greenlets(client, monkeypatch):
+    with monkeypatch.context() as patch:
+        # As gevent does.
+        patch.setattr(threading, "get_ident", lambda: -1)
+        kept = []
+        client.transact(kept.append)
+    assert len(kept) == 1
+
+
+def test_the_search_of_a_value_loads_no_lazy_field(client):
+    @dataclass(init=False)
+    class Order:
+        lines: list[str]
+
+        def __getattr__(self, name):
+            raise LookupError("the session is closed")
+
+    def body(txn):
+        txn.write(seats.put("p", "k", "v"))
+        return [Order()]
+
+    client.transact(body)
+    assert client.read(seats.get("p", "k"))

@@ -42,7 +42,7 @@ The lead counts from when the question was sent, so a slow answer or a paused cl
 
 | client | a commit that draws its id | an id to save |
 |---|---|---|
-| Go, Java | Waits for a probe's answer, which its send did anyway. | The same, for up to 2 s, or 5 s in Java. |
+| Go, Java | Waits for a probe's answer, which its send did anyway. | The same, for up to 2 s. Java waits up to its timeout, or until every connection has failed. |
 | TypeScript | The same. | `newId` cannot await, so a worker thread asks while it blocks. That took 0.24 s, once. |
 | Rust | Asks for the leaders. | `connect` has asked. After `new`, call `check_clock`. |
 | Python | Sends its date as `Sender-Clock-Ms`. If that is ahead it gets 429, and draws again. | Makes an empty read, and blocks. |
@@ -50,9 +50,12 @@ The lead counts from when the question was sent, so a slow answer or a paused cl
 **What failed.** Python first asked before its first commit too. That cost every short-lived process a round trip, and six tests that watch the first request failed.
 The header was first called `Ledgerline-Clock-Ms`, but nodes reject unknown names with that prefix, so `c05bddb9` would have refused every new client.
 
+Java first waited 5 s, and TypeScript 2 s with its worker's start. On a busy machine both used that up in loading their own code, and `test_restores.py` saw their saved ids run again.
+
 **What remains** are ids that were made without the cluster's date, which are as a caller's own:
 
 - While no coordinator answered, or by nodes of `c05bddb9`, which do not tell it. In Python that includes a first commit whose first send has no answer.
+- While too few right clocks were heard. With one coordinator of three an hour fast and another down, the date that was told was an hour ahead.
 - By `ledgerline id` with no cluster file, `TxnId::generate`, Python's plain `new_id()` before any client has had an answer, or a bundled TypeScript client's `newId` before its first answer.
 
 **Tests.** `sdk/conformance/test_restores.py`, whose twelve ids all ran again with `c05bddb9`'s nodes, and `tests/test_client_clocks.py`.

@@ -12,9 +12,9 @@
 |---|---|---|---|
 | A failed, cancelled or unfinished future in a list, tuple, set, map or record, or as another future's result | refused | refused | awaited, and refused if it fails or writes |
 | A `CompletionStage` that is no `Future`, or a minimal one | | the same | |
-| What `gather(return_exceptions=True)` or `allSettled` gave, with a failure in it | refused | | refused |
-| A generator, or a `map` over the transaction, in any of those | refused if it has the transaction | | refused |
-| Nothing, though a task that it started has failed and nobody has taken the error | refused if the task had the transaction | | refused |
+| What `gather(return_exceptions=True)` or `allSettled` gave, with a failure in it | refused if that task had the transaction | | refused |
+| A generator, or a `map` over the transaction, in any of those | refused if it has the transaction | | refused if the body has written |
+| Nothing, though a task that it started has failed and nobody has taken the error | refused if the task had the transaction | | |
 
 A Go body returns only an error, and a panic commits nothing. In Rust nothing that a body returns or spawns can borrow its transaction. Both passed as they were.
 
@@ -30,9 +30,8 @@ If a conflict has failed the work, the body runs again.
 | Also search the body's variables once it has returned | Built. It misses a task that a helper has started. |
 | **A task factory, which calls the loop's earlier one** | Chosen. An eager factory is left alone, since anyio knows it by its code. |
 
-**Not seen.** A future inside an object of the program's own class, other than a dataclass or a record: a walk through such objects reaches the program's unrelated futures.
-A failed thread or pool job whose future is dropped. A lazy Java `Stream`. TypeScript cannot see what a generator holds, so it refuses even one that is harmless.
+**Not seen** are [the failures that a body hides](hidden-failure-commits-the-rest.md). TypeScript cannot see what a generator holds, so after a write it refuses even one that is harmless.
 
-**Cost.** One walk over the value for each run.
+**Cost.** One walk over the value for each run, of [0.2 to 1 µs a row](../runs/clients-in-applications.md#cost).
 
 **Tests.** `sdk/conformance/test_bodies.py` and `tests/test_client_misuse.py`. The script is [`python-commits-a-failed-future.py`](../../testing/defects/python-commits-a-failed-future.py).

@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+from concurrent.futures import Future
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -11,6 +12,14 @@ from ledgerline import AsyncClient, AsyncTransaction, Op
 @dataclass
 class Receipt:
     payment: object
+
+
+class Till:
+    def __init__(self, held: object) -> None:
+        self.held = held
+
+    async def fail(self) -> None:
+        raise LookupError("no price")
 
 
 async def run_body(client: AsyncClient, way: str, seat: Op, payment: Op) -> dict[str, str]:
@@ -62,6 +71,14 @@ async def rest(
             return outer
         case "failed-and-gathered":
             return await asyncio.gather(pay(txn, payment, False), return_exceptions=True)
+        case "failed-in-object":
+            (job := Future[None]()).set_exception(LookupError("no price"))
+            return Till(job)
+        case "failed-in-a-method":
+            return await asyncio.gather(Till(txn).fail(), return_exceptions=True)
+        case "other-work-failed":
+            txn.write(payment)
+            return await asyncio.gather(Till("a text message").fail(), return_exceptions=True)
         case "failed-unseen":
             await ended(False)
             return None

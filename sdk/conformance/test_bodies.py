@@ -24,10 +24,12 @@ BROKEN = {
     "unfinished-in-list": WITH_FUTURES,
     "failed-stage": {"java"},
     "failed-and-gathered": {"python", "typescript"},
-    "failed-unseen": {"python", "typescript"},
+    "failed-unseen": {"python"},
+    "failed-in-a-method": {"python"},
     "generator": {"python", "typescript"},
-    "late": WITH_FUTURES,
-    "later-than-the-call": WITH_FUTURES,
+    "soon": {"typescript"},
+    "late": {"python"},
+    "later-than-the-call": {"python"},
 }
 WHOLE = {
     "finished": ALL,
@@ -35,7 +37,25 @@ WHOLE = {
     "handled": WITH_FUTURES,
     "leaves-other-work": ALL,
     "starts-a-worker": ALL,
+    "starts-a-log-writer": {"java", "typescript"},
+    "other-work-failed": {"python"},
+    "returns-a-lazy-list": {"java", "typescript"},
 }
+# The ways that still sell the seat without its payment.
+LATE = {
+    "late": {"go", "java", "typescript"},
+    "later-than-the-call": {"go", "java", "typescript"},
+    "pool-job": {"java"},
+}
+HIDDEN = {
+    "failed-in-object": WITH_FUTURES,
+    "failed-unseen": {"typescript"},
+    "lazy-stream": {"java"},
+}
+
+
+def cases(ways):
+    return [(language, way) for way, languages in ways.items() for language in sorted(languages)]
 
 
 def run(driver, auditor, name, ways, timeout_ms):
@@ -67,11 +87,20 @@ def test_a_body_whose_writes_are_all_made_commits(language, driver, auditor, nam
     assert run(driver, auditor, name, ways, 1000 * PATIENCE) == dict.fromkeys(ways, (True, 2))
 
 
-@known_issue("late-thread-misses-its-commit")
-@pytest.mark.parametrize("language", ["go"], indirect=True)
-def test_a_body_that_leaves_a_goroutine_waiting_commits_nothing(driver, auditor, name):
-    ways = ["late", "later-than-the-call"]
-    endings = run(driver, auditor, name, ways, 1000 * PATIENCE)
-    if (True, 1) in endings.values():
+def check_that_nothing_commits(driver, auditor, name, way):
+    ending = run(driver, auditor, name, [way], 1000 * PATIENCE)[way]
+    if ending == (True, 1):
         raise StillBroken("the seat is sold, and has no payment")
-    assert endings == dict.fromkeys(ways, (False, 0))
+    assert ending == (False, 0)
+
+
+@known_issue("late-thread-misses-its-commit")
+@pytest.mark.parametrize(("language", "way"), cases(LATE), indirect=["language"])
+def test_a_body_that_leaves_work_waiting_commits_nothing(driver, auditor, name, way):
+    check_that_nothing_commits(driver, auditor, name, way)
+
+
+@known_issue("hidden-failure-commits-the-rest")
+@pytest.mark.parametrize(("language", "way"), cases(HIDDEN), indirect=["language"])
+def test_a_body_that_hides_its_undone_work_commits_nothing(driver, auditor, name, way):
+    check_that_nothing_commits(driver, auditor, name, way)

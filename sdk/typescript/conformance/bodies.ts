@@ -9,6 +9,10 @@ process.on("unhandledRejection", (reason) => {
   if (reason !== NO_PRICE && !String(reason).includes("has ended")) throw reason;
 });
 
+class Till {
+  constructor(readonly payment: unknown) {}
+}
+
 export async function runBody(
   client: Client,
   way: string,
@@ -65,6 +69,23 @@ async function rest(
       return [Promise.resolve([pay(transaction, ops, NO_PRICE)])];
     case "failed-and-gathered":
       return Promise.allSettled([pay(transaction, ops, NO_PRICE)]);
+    case "failed-in-object": {
+      const paid = pay(transaction, ops, NO_PRICE);
+      await paid.catch(() => {});
+      return new Till(paid);
+    }
+    case "soon":
+      return void pay(transaction, ops, waitFor(waitFor(waitFor(Promise.resolve()))));
+    case "starts-a-log-writer":
+      transaction.write(...ops);
+      return void hasReturned.then(() => String(transaction));
+    case "returns-a-lazy-list":
+      transaction.write(...ops);
+      return new Proxy([0], {
+        get: (_, key) => {
+          if (key !== "then") throw NO_PRICE;
+        },
+      });
     case "failed-unseen":
       void pay(transaction, ops, NO_PRICE);
       return sleep(20);

@@ -19,7 +19,7 @@ import {
 import { itemsOf, type Reads, type Results, resultsOf } from "./reader.js";
 import { type CallOptions, Requests } from "./requests.js";
 import type { Op, Read, Scan } from "./stores.js";
-import { type Body, Run } from "./transaction.js";
+import { type Body, Transaction } from "./transaction.js";
 
 export interface CommitOptions extends CallOptions {
   /** An id from `newId` that you have saved. There is then one try, which is safe to repeat. */
@@ -52,10 +52,11 @@ export class Client implements Disposable {
    * A fresh id, of a decision group that was up when this client last heard.
    *
    * An id that is dated ahead can commit again in a restored cluster. So a client that has yet to hear
-   * the cluster's date first asks for it, and holds up the event loop for up to two seconds.
+   * the cluster's date first asks for it, and holds up the event loop while a thread starts and
+   * waits up to two seconds.
    */
   newId(): string {
-    if (!this.#life.signal.aborted) this.#dispatcher.clock.checkNow(this.#options);
+    if (!this.#life.signal.aborted) this.#dispatcher.clock.checkNow(this.#options, this.#timeoutMs);
     return this.#dispatcher.newId().toString();
   }
 
@@ -82,7 +83,7 @@ export class Client implements Disposable {
   async transact<T>(body: Body<T>, options: CommitOptions = {}): Promise<T | undefined> {
     const requests = this.#requests(options, "id");
     if (options.id !== undefined) return transactOnce(requests, body, Id.parse(options.id));
-    return (await retry(requests, () => Run.of(requests, body))).value;
+    return (await retry(requests, () => Transaction.run(requests, body))).value;
   }
 
   /** Reads at an instant after every commit that has been acknowledged so far. */
@@ -189,7 +190,7 @@ async function retry<T>(requests: Requests, attempt: (deadline: number) => Promi
 }
 
 async function transactOnce<T>(requests: Requests, body: Body<T>, id: Id): Promise<T | undefined> {
-  const [run] = await Promise.allSettled([Run.of(requests, body, id)]);
+  const [run] = await Promise.allSettled([Transaction.run(requests, body, id)]);
   if (run.status === "fulfilled" && run.value.hasWritten) return run.value.value;
   const failure: unknown = run.status === "rejected" ? run.reason : undefined;
   const isOutcome = failure instanceof AbortedError || failure instanceof OutcomeUnknownError;

@@ -13,7 +13,7 @@ import type { ClientOptions } from "./endpoint.js";
 const MOST_LEAD_MS = 6 * 3_600_000;
 /** If the wall clock has gained or lost this much on the steady one, it has been set. */
 const STEP_MS = 1_000;
-/** How long `checkNow` holds up the event loop. */
+/** How long the worker waits for an answer. On a busy machine it may take longer than that to start. */
 export const DATE_PATIENCE_MS = 2_000;
 
 /** What `clock-worker.ts` is given. It answers with a lead in milliseconds, or with `NO_ANSWER`. */
@@ -49,12 +49,12 @@ export class Clock {
   }
 
   /** For a caller that cannot await. Only another thread can ask while this one waits. */
-  checkNow(options: ClientOptions): void {
+  checkNow(options: ClientOptions, timeoutMs: number): void {
     if (this.isChecked || this.#isHopeless) return;
     this.#isHopeless = true;
     const answer = new Int32Array(new SharedArrayBuffer(4)).fill(UNASKED);
     const worker = startWorker({ options, answer });
-    if (worker) Atomics.wait(answer, 0, UNASKED, DATE_PATIENCE_MS);
+    if (worker) Atomics.wait(answer, 0, UNASKED, Math.max(timeoutMs, DATE_PATIENCE_MS));
     void worker?.terminate();
     const leadMs = Atomics.load(answer, 0);
     if (leadMs >= 0) this.#note(leadMs);

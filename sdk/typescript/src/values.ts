@@ -1,11 +1,14 @@
 /** The work that a body's value carries, alone or in arrays, sets, maps and plain objects. */
 
-import { isGeneratorObject, isNativeError, isPromise } from "node:util/types";
+import { isGeneratorObject, isNativeError, isPromise, isProxy } from "node:util/types";
 
 export class ReturnedWork {
   readonly #seen = new Set<object>();
   #unsettled = 0;
   #failure: { cause: unknown } | undefined;
+
+  /** Nothing shows whether one would write. */
+  hasGenerator = false;
 
   constructor(value: unknown) {
     this.#open(value);
@@ -19,18 +22,28 @@ export class ReturnedWork {
     if (this.#failure) throw this.#failure.cause;
   }
 
+  /** A proxy or an instance of a class stays closed, since it may lead anywhere. No getter is called. */
   #open(value: unknown): void {
-    for (const unopened = [value]; unopened.length > 0;) {
-      const it = unopened.pop();
-      if (typeof it !== "object" || it === null || this.#seen.has(it)) continue;
+    const unopened: object[] = [];
+    const add = (it: unknown): void => {
+      if (typeof it === "object" && it !== null) unopened.push(it);
+    };
+    add(value);
+    for (let it = unopened.pop(); it; it = unopened.pop()) {
+      if (this.#seen.has(it) || isProxy(it)) continue;
       this.#seen.add(it);
-      if (isPromise(it)) this.#await(it);
-      if (isGeneratorObject(it)) {
-        this.#fail(new TypeError("the body returned a generator, so nothing was written"));
-      }
-      for (const part of contentsOf(it)) {
-        if (Array.isArray(it) && isRejection(part)) this.#fail(part.reason);
-        unopened.push(part);
+      const prototype: unknown = Object.getPrototypeOf(it);
+      if (prototype === Object.prototype || prototype === null) {
+        for (const key in it) add(Object.getOwnPropertyDescriptor(it, key)?.value);
+      } else if (Array.isArray(it) || it instanceof Set || it instanceof Map) {
+        for (const part of it) {
+          if (isRejection(part)) this.#fail(part.reason);
+          add(part);
+        }
+      } else if (isPromise(it)) {
+        this.#await(it);
+      } else if (isGeneratorObject(it)) {
+        this.hasGenerator = true;
       }
     }
   }
@@ -48,19 +61,10 @@ export class ReturnedWork {
   }
 }
 
-/** An instance of a class stays closed, since it may lead anywhere. No getter is called. */
-function contentsOf(it: object): Iterable<unknown> {
-  if (Array.isArray(it) || it instanceof Set || it instanceof Map) return it;
-  const prototype: unknown = Object.getPrototypeOf(it);
-  if (prototype !== null && prototype !== Object.prototype) return [];
-  return Object.values(Object.getOwnPropertyDescriptors(it)).map((field) => field.value);
-}
-
 /** As `Promise.allSettled` gives it. An application's own record would have a text for its reason. */
 function isRejection(it: unknown): it is PromiseRejectedResult {
-  if (typeof it !== "object" || it === null || Object.keys(it).join() !== "status,reason") {
-    return false;
-  }
+  if (typeof it !== "object" || it === null || !("reason" in it)) return false;
+  if (Object.keys(it).join() !== "status,reason") return false;
   const { status, reason } = it as PromiseRejectedResult;
   return status === "rejected" && (isNativeError(reason) || reason instanceof Error);
 }

@@ -27,7 +27,7 @@ from ._tasks import (
     unseen_failure,
 )
 from ._threads import GRACE_S, POLL_S, has_busy_thread
-from ._values import parts_of
+from ._values import work_in
 
 T = TypeVar("T")
 
@@ -195,14 +195,15 @@ class AsyncTransaction(Interactive):
         references, threads, started = sys.getrefcount(self), threading.enumerate(), Started()
         try:
             value = await body(self)
-            returned = [it for it in parts_of(value) if isinstance(it, asyncio.Task)]
-            excused = [it for it in returned if not it.done() and it is not value]
+            work = work_in(value)
+            tasks = [it for it in work if isinstance(it, asyncio.Task)]
+            excused = [it for it in tasks if not it.done() and it is not value]
             if excused and not await end_by_cancellation(excused, self._cluster.timeout):
-                return self._end(value, has_stray_work=True)
+                self._end(work, has_stray_work=True)
             # There may be thousands of tasks, so they are searched only if something has this.
             while sys.getrefcount(self) > references and (strays := self._strays()):
                 if not await end_by_cancellation(strays, self._cluster.timeout):
-                    return self._end(value, has_stray_work=True)
+                    self._end(work, has_stray_work=True)
         finally:
             self._close()
         for task in started.tasks:
@@ -211,9 +212,11 @@ class AsyncTransaction(Interactive):
         is_reading, deadline = self._unanswered_reads > 0, time.monotonic() + GRACE_S
         while sys.getrefcount(self) > references and has_busy_thread(self, threads):
             if time.monotonic() > deadline:
-                return self._end(value, has_stray_work=True)
+                self._end(work, has_stray_work=True)
             await asyncio.sleep(POLL_S)
-        return self._end(value, is_reading, excused)
+        # A future may have got its result meanwhile.
+        self._end(work and work_in(work), is_reading, excused)
+        return value
 
     def _strays(self) -> list["asyncio.Task[Any]"]:
         """An older task, such as a queue's worker, may name this long after its work is done."""

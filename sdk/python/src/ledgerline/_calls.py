@@ -209,6 +209,8 @@ class Cluster:
         self._lookout = Lookout(self.coordinators)
         self._deciding = ""
         self._clock, self._is_date_hopeless = Clock(), False
+        # The dates of ids that were drawn before the clock was checked, and can be drawn again.
+        self._unchecked: dict[str, int] = {}
         self._readers: set[object] = set()
         self._warnings = Warnings()
         self.timeout = timeout
@@ -237,11 +239,12 @@ class Cluster:
     def http_options(self, url: str) -> dict[str, Any]:
         """A first commit needs no question beforehand, since it is turned away if it is ahead."""
         options = self.coordinators.http_options(url)
-        if self._clock.is_checked():
+        dates = list(self._unchecked.values())
+        if not self._clock.is_checked():
+            dates.append(self._clock.date_ms())
+        if not dates:
             return options
-        return options | {
-            "headers": options["headers"] | {CLOCK_HEADER: f"{self._clock.date_ms()}"}
-        }
+        return options | {"headers": options["headers"] | {CLOCK_HEADER: f"{max(dates)}"}}
 
     def commit(self, ops: Sequence[Op], id: str | None) -> Call[Committed]:
         if id is not None:
@@ -257,12 +260,19 @@ class Cluster:
     def commit_once(
         self, ops: Sequence[Op], basis: dict[str, Json], given_id: str | None = None
     ) -> Call[Committed]:
+        is_unchecked = given_id is None and not self._clock.is_checked()
         id = self.new_id() if given_id is None else given_id
         texts = ",".join([op.text for op in ops])
         body = f'{{"ops":[{texts}],' + encode({"id": id, **basis})[1:]
-        exchange = yield from self._exchange(
-            "POST", COMMIT_PATH, body, id, may_redraw=given_id is None
-        )
+        if is_unchecked:
+            # Another call may have the clock checked before this one is sent.
+            self._unchecked[id] = date_ms_of(id)
+        try:
+            exchange = yield from self._exchange(
+                "POST", COMMIT_PATH, body, id, may_redraw=given_id is None
+            )
+        finally:
+            self._unchecked.pop(id, None)
         if exchange.is_misdated:
             return (yield from self.commit_once(ops, basis))
         rejection = exchange.rejection()
@@ -465,12 +475,16 @@ class Cluster:
                         break
                     if reply.status == TURNED_AWAY and DATE_HEADER in reply.headers:
                         self._clock.hear(reply.headers, sent)
+                        self._unchecked.pop(id or "", None)
                         if may_redraw and id and not (exchange.unanswered or patient):
                             exchange.is_misdated = date_ms_of(id) > self._clock.date_ms()
                         if exchange.is_misdated:
                             break
                     reply = Silence(reply.body["detail"], is_taken)
                 exchange.unanswered |= reply.may_have_arrived
+                if id and (exchange.unanswered or patient):
+                    # It must now be sent as it is.
+                    self._unchecked.pop(id, None)
                 # A try that the deadline has cut short says less than the one before it.
                 if tries == 1 or not reply.timed_out or time.monotonic() < deadline:
                     exchange.failure = f"{url}: {reply.why}"

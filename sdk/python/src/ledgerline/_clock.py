@@ -21,7 +21,7 @@ PROMPT_S = 1.0
 
 
 class Clock:
-    _last_heard: "weakref.ref[Clock] | None" = None
+    _all: "weakref.WeakValueDictionary[int, Clock]" = weakref.WeakValueDictionary()
 
     def __init__(self) -> None:
         # The wall clock less the steady one when a coordinator last answered, and the lead then.
@@ -29,7 +29,9 @@ class Clock:
 
     @classmethod
     def of_any_client(cls) -> "Clock":
-        return (cls._last_heard and cls._last_heard()) or cls()
+        """The one with the latest date, so that a slow cluster makes no other's ids expire."""
+        heard = [it for ref in cls._all.valuerefs() if (it := ref()) and it.is_checked()]
+        return max(heard, key=cls.date_ms, default=None) or cls()
 
     def hear(self, headers: Mapping[str, str], asked: float) -> None:
         wall, steady, told = time.time(), time.monotonic(), headers.get(DATE_HEADER, "")
@@ -37,7 +39,7 @@ class Clock:
         if told.isdecimal() and (lead is None or steady - asked < PROMPT_S):
             lead = max(0, wall - (steady - asked) - int(told) / 1000)
         self._reading = wall - steady, lead if lead and lead <= MOST_LEAD_S else 0
-        Clock._last_heard = weakref.ref(self)
+        Clock._all.setdefault(id(self), self)
 
     def is_checked(self) -> bool:
         """Whether a coordinator has answered since this machine's clock was last set."""

@@ -10,7 +10,7 @@ from ._calls import EXPIRED, Call, Cluster, Results
 from ._json import Json
 from ._outcomes import Aborted, Rejected
 from ._stores import Op, Read
-from ._values import failure_of, has_not_run, is_unfinished, parts_of
+from ._values import failure_of, has_not_run, is_unfinished
 
 T = TypeVar("T")
 
@@ -69,15 +69,19 @@ class Interactive:
         with self._lock:
             self._has_ended = True
 
-    def _end(self, value: T, has_stray_work: bool = False, excused: Sequence[object] = ()) -> T:
-        """Takes the body's value. Refuses a body whose work has failed, or has more to do.
+    def _end(
+        self, work: Sequence[object], has_stray_work: bool, excused: Sequence[object] = ()
+    ) -> None:
+        """Refuses a body whose work has failed, or has more to do.
 
-        `excused` are tasks that the body has cancelled, since it no longer needs them.
+        `work` is what its value carries. `excused` are tasks that the body has cancelled.
         """
         with self._lock:
             self._has_ended = True
             has_stray_work = has_stray_work or self._unanswered_reads > 0
-        parts = [it for it in parts_of(value) if not any(it is task for task in excused)]
+        if not (work or has_stray_work or self._has_late_write):
+            return
+        parts = [it for it in work if not any(it is task for task in excused)]
         if unrun := [it for it in parts if has_not_run(it, self)]:
             for it in filter(inspect.iscoroutine, unrun):
                 if inspect.getcoroutinestate(it) == inspect.CORO_CREATED:
@@ -91,9 +95,8 @@ class Interactive:
                 "the body returned before its work had ended, so nothing was written"
             )
         for part in parts:
-            if (failure := failure_of(part)) is not None:
+            if (failure := failure_of(part, self)) is not None:
                 self._fail(failure)
-        return value
 
     def _fail(self, failure: BaseException) -> NoReturn:
         # A read that found a conflict has failed its task, and the body should run again.

@@ -19,6 +19,7 @@ from ._outcomes import Aborted, Committed, Rejected
 from ._sends import Step
 from ._stores import Op, Page, Read
 from ._threads import GRACE_S, POLL_S, has_busy_thread
+from ._values import work_in
 
 T = TypeVar("T")
 
@@ -52,6 +53,8 @@ class Client:
         An id that is dated ahead can commit again in a restored cluster. So a client that has had
         no answer yet first asks for the cluster's date, and waits for up to two seconds.
         """
+        if not self._cluster.awaits_date():
+            return self._cluster.new_id()
         return self._run(self._cluster.new_id_to_save())
 
     def commit(self, *ops: Op, id: str | None = None) -> Committed:
@@ -212,10 +215,12 @@ class Transaction(Interactive):
             value = body(self)
         finally:
             self._close()
-        is_reading, deadline = self._unanswered_reads > 0, time.monotonic() + GRACE_S
+        is_busy, deadline = self._unanswered_reads > 0, time.monotonic() + GRACE_S
         # Threads are searched only if something still has this.
         while sys.getrefcount(self) > references and has_busy_thread(self, threads):
             if time.monotonic() > deadline:
-                return self._end(value, has_stray_work=True)
+                is_busy = True
+                break
             time.sleep(POLL_S)
-        return self._end(value, has_stray_work=is_reading)
+        self._end(work_in(value), is_busy)
+        return value

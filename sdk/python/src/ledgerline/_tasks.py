@@ -3,13 +3,12 @@
 import asyncio
 import gc
 import sys
-import traceback
 import weakref
 from collections.abc import Sequence
 from contextvars import Context, ContextVar
 from typing import Any
 
-from ._values import reaches
+from ._values import has_stopped_work_on
 
 # A cancellation takes a turn of the loop to pass from a task to one that it waits for. Turns are
 # counted, and not seconds, in which a task's own timeout could cancel it with its work undone.
@@ -80,5 +79,5 @@ def unseen_failure(task: "asyncio.Task[Any]", owner: object) -> BaseException | 
     """The error that has ended a task which had the owner, if nobody has taken that error."""
     if not (task.done() and getattr(task, "_log_traceback", False)):
         return None
-    frames = traceback.walk_tb(getattr(task._exception, "__traceback__", None))
-    return task.exception() if any(reaches(frame, owner) for frame, _ in frames) else None
+    error = task._exception
+    return task.exception() if error and has_stopped_work_on(error, owner) else None

@@ -33,14 +33,14 @@ def has_busy_thread(transaction: object, older: Collection[threading.Thread]) ->
 def _open_jobs() -> Iterator[object]:
     # A pool has no public list of its jobs. A job passes from a queue to a worker's frame, so
     # they are searched in that order.
-    for queue in set(pools._threads_queues.copy().values()):  # type: ignore[attr-defined]
+    # Only the plain dict beneath can be copied while another pool starts a thread.
+    for queue in set(pools._threads_queues.data.copy().values()):  # type: ignore[attr-defined]
         for held in gc.get_referents(queue):
             yield from filter(_is_open_job, held[:] if isinstance(held, list) else [held])
-    tops = sys._current_frames()
-    # The body may itself be a pool's job, whose closure has come to name the transaction.
-    del tops[threading.get_ident()]
-    for top in tops.values():
-        frame: FrameType | None = top
+    for top in sys._current_frames().values():
+        # The body may itself be a pool's job, whose closure has come to name the transaction.
+        # Under gevent, `get_ident` does not say which thread this is.
+        frame: FrameType | None = None if top is sys._getframe() else top
         while frame:
             if frame.f_globals is vars(pools):
                 yield from filter(_is_open_job, list(frame.f_locals.values()))

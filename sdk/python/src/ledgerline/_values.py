@@ -11,7 +11,8 @@ import traceback
 import types
 from collections import UserDict, UserList, deque
 from collections.abc import Iterable, Iterator, MappingView
-from typing import Any, cast
+from itertools import compress
+from typing import Any
 
 FUTURES = asyncio.Future, concurrent.futures.Future
 # A generator expression reaches a transaction through its frame, a helper and the helper's cell.
@@ -19,46 +20,55 @@ REACH = 6
 
 _PLAIN = {str, int, float, bool, bytes, type(None)}
 _COLLECTIONS = list, tuple, set, frozenset, deque, UserList, MappingView
-_MAPS = dict, UserDict, types.MappingProxyType
+_CONTAINERS = *_COLLECTIONS, dict, UserDict, types.MappingProxyType, types.SimpleNamespace
+_WORK = *FUTURES, BaseException, Iterator, types.CoroutineType, types.AsyncGeneratorType
 _WRAPPERS = tuple, types.CellType, types.MethodType, Iterator
 
 
-def parts_of(value: object) -> list[object]:
-    """The value and all that it contains. Other objects stay closed: they may lead anywhere."""
-    parts: dict[int, object] = {}
-    unopened = [value]
-    while unopened:
-        it = unopened.pop()
-        if type(it) not in _PLAIN and id(it) not in parts:
-            parts[id(it)] = it
-            unopened += _contents(it)
-    return list(parts.values())
+def work_in(value: object) -> list[object]:
+    """The work that the value is or contains. Other objects stay closed: they may lead anywhere.
+
+    The collector says what a container holds. That is quick, and runs no lazy field's query.
+    """
+    work: list[object] = []
+    seen: dict[int, object] = {}
+    level = [value]
+    # The collector tracks nothing that is plain, such as a text or a dict of numbers.
+    while level := list(filter(gc.is_tracked, level)):
+        fresh = {key: it for it in level if (key := id(it)) not in seen}
+        seen |= fresh
+        parts, kinds = fresh.values(), list(map(type, fresh.values()))
+        containers, works = set(filter(_is_container, {*kinds})), set(filter(_is_work, {*kinds}))
+        level = gc.get_referents(*compress(parts, map(containers.__contains__, kinds)))
+        for it in compress(parts, map(works.__contains__, kinds)) if works else ():
+            work.append(it)
+            level += _results(it)
+    return work
 
 
-def _contents(it: Any) -> Iterable[object]:
-    if isinstance(it, _COLLECTIONS):
-        return cast(Iterable[object], it)
-    if isinstance(it, _MAPS):
-        return [*it, *it.values()]
-    if isinstance(it, FUTURES):
-        # Asking for the error would stop asyncio from reporting one that nobody has seen.
-        has_result = it.done() and not it.cancelled() and getattr(it, "_exception", None) is None
-        return [it.result()] if has_result else []
-    if isinstance(it, types.SimpleNamespace):
-        return vars(it).values()
-    if dataclasses.is_dataclass(type(it)):
-        return [getattr(it, field.name, None) for field in dataclasses.fields(it)]
-    return []
+def _is_container(kind: type) -> bool:
+    return issubclass(kind, _CONTAINERS) or dataclasses.is_dataclass(kind)
+
+
+def _is_work(kind: type) -> bool:
+    return issubclass(kind, _WORK)
+
+
+def _results(it: Any) -> Iterable[object]:
+    # Asking for the error would stop asyncio from reporting one that nobody has seen.
+    is_done = isinstance(it, FUTURES) and it.done() and not it.cancelled()
+    return [it.result()] if is_done and getattr(it, "_exception", None) is None else []
 
 
 def is_unfinished(part: object) -> bool:
     return isinstance(part, FUTURES) and not part.done()
 
 
-def failure_of(part: object) -> BaseException | None:
+def failure_of(part: object, transaction: object) -> BaseException | None:
     """An exception that the program has made or caught is a value like any other.
 
-    One that has ended a task is a failure. `gather(..., return_exceptions=True)` returns those.
+    One that has ended a task which had the transaction is a failure.
+    `gather(..., return_exceptions=True)` returns those.
     """
     if isinstance(part, FUTURES) and part.done():
         return concurrent.futures.CancelledError() if part.cancelled() else part.exception()
@@ -71,9 +81,21 @@ def failure_of(part: object) -> BaseException | None:
         has_gone_on = last.startswith(("RETURN", "YIELD", "RESUME")) or any(
             frame is running for running, _ in traceback.walk_stack(inspect.currentframe())
         )
-        if is_task and not has_gone_on:
+        if is_task and not has_gone_on and has_stopped_work_on(part, transaction):
             return part
     return None
+
+
+def has_stopped_work_on(error: BaseException, transaction: object) -> bool:
+    """Whether a function that it ended had the transaction, or an object that has."""
+    for frame, _ in traceback.walk_tb(error.__traceback__):
+        held = list(frame.f_locals.values())
+        fields = gc.get_referents(*[it for it in held if not inspect.ismodule(it)])
+        # An object's fields may be in a dict.
+        fields += gc.get_referents(*[it for it in fields if type(it) is dict])
+        if any(it is transaction for it in fields) or reaches(frame, transaction):
+            return True
+    return False
 
 
 def has_not_run(part: object, transaction: object) -> bool:

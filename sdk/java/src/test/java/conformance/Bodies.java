@@ -3,6 +3,7 @@ package conformance;
 import dev.ledgerline.LedgerlineClient;
 import dev.ledgerline.Op;
 import dev.ledgerline.OutcomeUnknownException;
+import java.util.AbstractList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,10 +12,37 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** The bodies of test_bodies.py. Each takes a seat, and leaves the payment to other work. */
 final class Bodies {
   private record Receipt(Object payment) {}
+
+  private static final class Till {
+    private final Object payment;
+
+    Till(Object payment) {
+      this.payment = payment;
+    }
+
+    @Override
+    public String toString() {
+      return "paid by " + payment;
+    }
+  }
+
+  /** As an ORM's is, once its session has closed. */
+  private static final class LazyList extends AbstractList<String> {
+    @Override
+    public String get(int index) {
+      throw new IllegalStateException("no session");
+    }
+
+    @Override
+    public int size() {
+      return 1;
+    }
+  }
 
   private final CompletableFuture<Void> hasReturned = new CompletableFuture<>();
   private final ExecutorService pool = Executors.newSingleThreadExecutor(job -> new Thread(job));
@@ -56,6 +84,20 @@ final class Bodies {
       case "unfinished-in-list" -> List.of(unfinished);
       case "late" -> start(after(100), pay);
       case "later-than-the-call" -> start(hasReturned, pay);
+      case "failed-in-object" -> new Till(failed);
+      case "lazy-stream" -> Stream.of(pay).peek(Runnable::run);
+      case "pool-job" -> {
+        var unused = hasReturned.thenRunAsync(pay, pool);
+        yield null;
+      }
+      case "starts-a-log-writer" -> {
+        pay.run();
+        yield start(hasReturned, () -> {});
+      }
+      case "returns-a-lazy-list" -> {
+        pay.run();
+        yield new LazyList();
+      }
       case "finished" -> {
         var paid = CompletableFuture.runAsync(pay, pool);
         paid.join();

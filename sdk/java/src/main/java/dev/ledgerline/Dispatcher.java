@@ -312,6 +312,7 @@ final class Dispatcher {
               @Override
               public void onEnd(String failure, Optional<Rejection> rejection) {
                 link.closed(failure, rejection);
+                clock.hasEveryLinkFailed = links.all.stream().allMatch(Link::hasEverFailed);
                 routes = new Routes(links.inService);
                 for (PendingCall call : calls.values()) {
                   if (call.link == link && call.isInFlight()) {

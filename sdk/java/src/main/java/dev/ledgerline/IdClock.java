@@ -25,6 +25,8 @@ final class IdClock {
   /** A caller has waited in vain since the last reading. */
   volatile boolean isHopeless;
 
+  volatile boolean hasEveryLinkFailed;
+
   /** Takes the answer to a question that was sent at that time. Zero stands for no date. */
   void hear(long latestMs, long askedNanos) {
     long wallMs = System.currentTimeMillis();

@@ -25,8 +25,8 @@ import java.util.function.Function;
  * batches.
  */
 public final class LedgerlineClient extends Reader implements AutoCloseable {
-  /** A first connection has many classes to load. */
-  private static final Duration DATE_PATIENCE = Duration.ofSeconds(5);
+  /** How often a wait for the cluster's date looks whether it is in vain. */
+  private static final Duration DATE_WAIT = Duration.ofSeconds(1);
 
   private final Dispatcher dispatcher;
   private final Duration timeout;
@@ -60,15 +60,22 @@ public final class LedgerlineClient extends Reader implements AutoCloseable {
    * Returns a fresh id, of a decision group that was up when this client last heard.
    *
    * <p>An id that is dated ahead can commit again in a restored cluster. So a new client first
-   * waits up to five seconds for the cluster's date.
+   * waits for the cluster's date, up to its timeout, unless every connection has failed.
    */
   public UUID newId() {
-    if (!dispatcher.clock.isChecked() && !dispatcher.clock.isHopeless) {
+    IdClock clock = dispatcher.clock;
+    // No shorter time will do, since a busy machine takes seconds to load a connection's classes.
+    for (Duration left = timeout; !clock.isChecked() && !clock.isHopeless; ) {
+      Duration wait = left.compareTo(DATE_WAIT) < 0 ? left : DATE_WAIT;
+      long began = System.nanoTime();
       try {
-        Duration patience = timeout.compareTo(DATE_PATIENCE) < 0 ? timeout : DATE_PATIENCE;
-        var unused = withTimeout(patience).blocking().await(Requests::checkClock);
+        var unused = withTimeout(wait).blocking().await(Requests::checkClock);
       } catch (LedgerlineException failure) {
-        dispatcher.clock.isHopeless = true;
+        long tookNanos = System.nanoTime() - began;
+        left = left.minusNanos(tookNanos);
+        // As when the client is closed, the token is bad or the thread is interrupted.
+        boolean wasCutShort = tookNanos < wait.toNanos() / 2;
+        clock.isHopeless = wasCutShort || clock.hasEveryLinkFailed || left.toMillis() < 1;
       }
     }
     return Ids.uuid(dispatcher.newId());
@@ -170,7 +177,7 @@ public final class LedgerlineClient extends Reader implements AutoCloseable {
     while (true) {
       try {
         Transaction transaction = new Transaction(this);
-        T value = transaction.run(body, timeout);
+        T value = transaction.run(body);
         transaction.commit(Optional.empty());
         return value;
       } catch (AbortedException abort) {
@@ -190,7 +197,7 @@ public final class LedgerlineClient extends Reader implements AutoCloseable {
     Transaction transaction = new Transaction(this);
     T value;
     try {
-      value = transaction.run(body, timeout);
+      value = transaction.run(body);
       transaction.commit(Optional.of(id));
     } catch (Exception failure) {
       boolean isOutcome =

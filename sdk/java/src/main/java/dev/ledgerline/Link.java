@@ -104,8 +104,14 @@ final class Link {
   /** Those of them that the probe's answer will confirm. */
   private long beforeProbe;
 
+  private boolean hasEverFailed;
+
   Link(Endpoint endpoint) {
     this.endpoint = endpoint;
+  }
+
+  boolean hasEverFailed() {
+    return hasEverFailed;
   }
 
   long probeSent() {
@@ -137,6 +143,7 @@ final class Link {
 
   void closed(String failure, Optional<Rejection> rejection) {
     this.failure = failure;
+    hasEverFailed = true;
     this.rejection = rejection;
     stream = Optional.empty();
     health = Health.DOWN;

@@ -17,12 +17,24 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 
 /**
  * The work that a body's value carries: futures and stages, alone or in collections, maps, arrays,
- * optionals and records. Other objects stay closed, since they may lead anywhere.
+ * optionals and records. Other objects stay closed, since they may lead anywhere. So do collections
+ * other than the JDK's and Guava's, which may fetch their elements from a database.
  */
 final class ReturnedWork {
+  private static final ClassValue<Function<Object, Collection<?>>> OPENERS =
+      new ClassValue<>() {
+        @Override
+        protected Function<Object, Collection<?>> computeValue(Class<?> type) {
+          return openerOf(type);
+        }
+      };
+
+  private static final Function<Object, Collection<?>> CLOSED = ReturnedWork::nothing;
+
   private ReturnedWork() {}
 
   /** Throws unless all of it has succeeded. */
@@ -31,8 +43,9 @@ final class ReturnedWork {
     List<Object> unopened = new ArrayList<>(Collections.singleton(value));
     while (!unopened.isEmpty()) {
       Object it = unopened.remove(unopened.size() - 1);
-      if (it != null && !(it instanceof String || it instanceof Number) && seen.add(it)) {
-        unopened.addAll(contents(it));
+      var opener = it == null ? CLOSED : OPENERS.get(it.getClass());
+      if (opener != CLOSED && seen.add(it)) {
+        unopened.addAll(opener.apply(it));
       }
     }
   }
@@ -42,25 +55,47 @@ final class ReturnedWork {
         "the body returned before its work had ended, so nothing was written");
   }
 
-  private static Collection<?> contents(Object it) {
-    if (it instanceof CompletionStage<?> stage) {
-      return Collections.singleton(result(futureOf(stage)));
-    } else if (it instanceof Future<?> future) {
-      return Collections.singleton(result(future));
-    } else if (it instanceof Collection<?> collection) {
-      return collection;
-    } else if (it instanceof Map<?, ?> map) {
-      return map.entrySet();
-    } else if (it instanceof Map.Entry<?, ?> entry) {
-      return Arrays.asList(entry.getKey(), entry.getValue());
-    } else if (it instanceof Object[] array) {
-      return Arrays.asList(array);
-    } else if (it instanceof Optional<?> optional) {
-      return optional.stream().toList();
-    } else if (it instanceof AtomicReference<?> reference) {
-      return Collections.singleton(reference.get());
+  private static Function<Object, Collection<?>> openerOf(Class<?> type) {
+    if (CompletionStage.class.isAssignableFrom(type)) {
+      return it -> Collections.singleton(result(futureOf((CompletionStage<?>) it)));
+    } else if (Future.class.isAssignableFrom(type)) {
+      return it -> Collections.singleton(result((Future<?>) it));
+    } else if (Object[].class.isAssignableFrom(type)) {
+      return it -> Arrays.asList((Object[]) it);
+    } else if (type.isRecord()) {
+      List<Field> fields = componentsOf(type);
+      return fields.isEmpty() ? CLOSED : it -> valuesOf(fields, it);
+    } else if (!isStandard(type)) {
+      return CLOSED;
+    } else if (Collection.class.isAssignableFrom(type)) {
+      return it -> (Collection<?>) it;
+    } else if (Map.class.isAssignableFrom(type)) {
+      return it ->
+          List.of(((Map<?, ?>) it).keySet().toArray(), ((Map<?, ?>) it).values().toArray());
+    } else if (Map.Entry.class.isAssignableFrom(type)) {
+      return it ->
+          Arrays.asList(((Map.Entry<?, ?>) it).getKey(), ((Map.Entry<?, ?>) it).getValue());
+    } else if (type == Optional.class) {
+      return it -> ((Optional<?>) it).stream().toList();
+    } else if (type == AtomicReference.class) {
+      return it -> Collections.singleton(((AtomicReference<?>) it).get());
     }
-    return it instanceof Record ? components(it) : List.of();
+    return CLOSED;
+  }
+
+  private static Collection<?> nothing(Object unused) {
+    return List.of();
+  }
+
+  /** A subclass of {@code ArrayList} is, but not one of {@code AbstractList}. */
+  private static boolean isStandard(Class<?> type) {
+    while (!type.getName().startsWith("java.")) {
+      if (type.getName().startsWith("com.google.common.collect.")) {
+        return true;
+      }
+      type = type.getSuperclass();
+    }
+    return type != Object.class && !Modifier.isAbstract(type.getModifiers());
   }
 
   /** A stage need not be a future, and a minimal one throws if it is asked whether it is done. */
@@ -93,17 +128,22 @@ final class ReturnedWork {
   }
 
   /** None of a record that its module keeps closed. */
-  private static List<Object> components(Object record) {
-    List<Object> components = new ArrayList<>();
-    for (Field field : record.getClass().getDeclaredFields()) {
-      if (!Modifier.isStatic(field.getModifiers()) && field.trySetAccessible()) {
-        try {
-          components.add(field.get(record));
-        } catch (IllegalAccessException impossible) {
-          throw new AssertionError("the field was made accessible", impossible);
-        }
+  private static List<Field> componentsOf(Class<?> record) {
+    return Arrays.stream(record.getDeclaredFields())
+        .filter(it -> !it.getType().isPrimitive() && it.getType() != String.class)
+        .filter(it -> !Modifier.isStatic(it.getModifiers()) && it.trySetAccessible())
+        .toList();
+  }
+
+  private static List<Object> valuesOf(List<Field> fields, Object record) {
+    List<Object> values = new ArrayList<>(fields.size());
+    for (Field field : fields) {
+      try {
+        values.add(field.get(record));
+      } catch (IllegalAccessException impossible) {
+        throw new AssertionError("the field was made accessible", impossible);
       }
     }
-    return components;
+    return values;
   }
 }

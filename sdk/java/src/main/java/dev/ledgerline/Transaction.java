@@ -4,12 +4,10 @@ import dev.ledgerline.v1.Aborted;
 import dev.ledgerline.v1.CommitRequest;
 import dev.ledgerline.v1.Reason;
 import dev.ledgerline.v1.Rejection;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /**
@@ -22,8 +20,6 @@ public final class Transaction extends Reader {
   public interface Body<T, E extends Exception> {
     T run(Transaction transaction) throws E;
   }
-
-  private static final Duration POLL = Duration.ofMillis(2);
 
   private final LedgerlineClient client;
   private final CommitRequest.Builder request = CommitRequest.newBuilder();
@@ -85,36 +81,23 @@ public final class Transaction extends Reader {
   }
 
   /** Refuses a body whose work has failed, or has more to do, since that may write. */
-  <T, E extends Exception> T run(Body<T, E> body, Duration timeout) throws E {
-    try (BodysThreads threads = new BodysThreads(body.getClass())) {
-      T value;
-      try {
-        value = body.run(this);
-      } finally {
-        hasEnded = true;
-      }
-      if (unansweredReads.get() > 0) {
-        throw ReturnedWork.unfinished();
-      }
-      // A read that found a conflict may have failed a future, and the body should run again.
-      stopIfDoomed();
-      ReturnedWork.check(value);
-      await(threads, System.nanoTime() + timeout.toNanos());
-      return value;
+  <T, E extends Exception> T run(Body<T, E> body) throws E {
+    T value;
+    try {
+      value = body.run(this);
+    } finally {
+      hasEnded = true;
     }
-  }
-
-  /** A thread that ends without another use of this transaction had done its part. */
-  private void await(BodysThreads threads, long deadline) {
-    while (!wasUsedLate && !threads.running().isEmpty()) {
-      if (System.nanoTime() - deadline > 0 || Thread.currentThread().isInterrupted()) {
-        throw ReturnedWork.unfinished();
-      }
-      LockSupport.parkNanos(POLL.toNanos());
+    if (unansweredReads.get() > 0) {
+      throw ReturnedWork.unfinished();
     }
+    // A read that found a conflict may have failed a future, and the body should run again.
+    stopIfDoomed();
+    ReturnedWork.check(value);
     if (wasUsedLate) {
       throw ReturnedWork.unfinished();
     }
+    return value;
   }
 
   private synchronized void stopIfDoomed() {
