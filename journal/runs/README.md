@@ -37,6 +37,7 @@ Each page records runs as they went, failures included, with the commit and the 
 - [Planted bugs and fresh seeds on `8d7ad85c`](plants-and-seeds-on-8d7ad85c.md)
 - [Groups of twelve on one machine: where the peak's rate went](twelve-on-one-machine.md)
 - [A review of the fixes for replays, empty reads and stray files](review-of-replays-reads-and-strays.md)
+- [An attempt to break the catalog's roll call](breaking-the-catalogs-roll-call.md)
 - [The clients' checks, in applications](clients-in-applications.md)
 - [Tallies on real processes](tallies-on-real-processes.md)
 - [An attempt to break five fixes for disks and elections](breaking-the-fixes-for-disks.md)
