@@ -1,7 +1,7 @@
 # The clients' checks, in applications
 
 A model that had written neither `64731e74` nor `a9cde41b` ran small programs against a real cluster: Node.js 20, Python 3.11, and Java 17 and 25.
-The machine was shared and busy, and each figure is from one run, so differences under a half mean little.
+The machine was shared and busy, and most figures are from one run, so differences under a half mean little.
 
 ## Cost
 
@@ -27,9 +27,14 @@ Processor time for each call, in microseconds. Java's is the calling thread's. A
 | | `commit` | 296 | 296 | 423 |
 | | `transact` | 436 | 509 | 610 |
 | | A large value | 2 | 3,800 | 1,900 |
+| Go | An id | 0.46 | | 0.66 |
+| | `Commit` | 750 | | 660 |
+| | `Transact` | 1,180 | | 940 |
+| Rust, a debug build | An id | 3.5 | | 3.0 |
+| | `commit` | 960 | | 860 |
 
-With no body open, those awaits took 4,700 in the run of `a9cde41b`. Java's last column was taken beside a build. Go and Rust search no value, and were not timed.
-A new client's first id took up to 20 ms in Python and 0.33 s in TypeScript. In Java it took 1.2 to 1.8 s, and beside that build its whole 5 s.
+With no body open, those awaits took 4,700 in the run of `a9cde41b`. Java's last column was taken beside a build. Go and Rust search no value, and their figures are means of two runs.
+A new client's first id took up to 20 ms in Python and Go, and 0.33 s in TypeScript. In Java it took 1.2 to 1.8 s, and beside that build its whole 5 s.
 
 ## Found and fixed
 
