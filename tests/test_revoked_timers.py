@@ -2,9 +2,11 @@
 
 import os
 import pty
+import ssl
 import subprocess
 import time
 
+import httpx
 import pytest
 
 from harness import BINARY, PATIENCE, dev, eventually, orders, seats
@@ -122,3 +124,57 @@ def test_a_restore_to_before_the_theft_was_known_stops_only_the_thiefs_timer(tmp
         eventually("the last lapse", lambda: root.read(orders.get("kept", "1")))
         eventually("its failure", lambda: root.read(seats.timer("stolen", "t")).failure)
         assert not root.read(orders.get("stolen", "1"))
+
+
+def created(cluster):
+    """A new token's id and secret."""
+    result = run(cluster, "token", "create", "--app", "shop", *WRITES, check=True)
+    return result.stderr.split()[-1].rstrip(":"), result.stdout.strip()
+
+
+def test_a_mistyped_id_is_refused_and_a_revoked_one_is_taken(secure_cluster):
+    def revoke(id):
+        run(secure_cluster, "token", "revoke", id, check=True)
+        run(secure_cluster, "token", "revoke", "--stolen", id, check=True)
+
+    assert not outlasts_its_token(secure_cluster, WRITES, revoke=revoke)
+    mistyped = os.urandom(8).hex()
+    for command in (["stop-timers"], ["revoke", "--stolen"]):
+        refusal = run(secure_cluster, "token", *command, mistyped)
+        assert refusal.returncode and "not among the revoked" in refusal.stderr
+    run(secure_cluster, "token", "stop-timers", "--unlisted", mistyped, check=True)
+
+
+def test_the_answer_to_a_revocation_names_the_request_that_stops_its_timers(secure_cluster):
+    keys = secure_cluster.directory / "keys"
+    headers = {"Authorization": f"Bearer {(keys / 'root.token').read_text().strip()}"}
+    trust = ssl.create_default_context(cafile=keys / "ca.crt")
+
+    def delete(path):
+        url = secure_cluster.urls[0] + path
+        return httpx.delete(url, headers=headers, verify=trust, timeout=PATIENCE).raise_for_status()
+
+    def revoke(id):
+        delete(delete(f"/v1/tokens/{id}").json()["warning"].split()[-1])
+
+    assert not outlasts_its_token(secure_cluster, WRITES, revoke=revoke)
+
+
+def test_a_replay_does_not_set_a_thiefs_timer_again(tmp_path):
+    place, ids = str(tmp_path / "archive"), {}
+    with dev(tmp_path / "old", "--secure", "--archive", place) as old:
+        ca_file = old.directory / "keys/ca.crt"
+        for flag in ("stolen", "replaced"):
+            ids[flag], secret = created(old)
+            with Client(old.urls, token=secret, ca_file=ca_file, timeout=PATIENCE) as shop:
+                if flag == "stolen":
+                    instant = shop.commit(seats.put("gala", "1", "free")).timestamp
+                shop.commit(seats.set_timer(flag, "t", orders.put(flag, "1", {}), seconds=3_600))
+            run(old, "token", "revoke", f"--{flag}", ids[flag], check=True)
+        run(old, "backup", "--to", place, check=True)
+    with dev(tmp_path / "new", "--secure", "--restore-from", place, "--at", instant) as new:
+        lines = (new.directory / "undone.jsonl").read_text().splitlines()
+        bodies = ['{"ops":' + line[line.index("[") :] for line in lines]
+        thiefs, honest = (run(new, "send", "-", input=body) for body in bodies)
+        assert thiefs.returncode == 1 and "stolen_token" in thiefs.stderr
+        assert ids["stolen"] in lines[0] and honest.returncode == 0

@@ -384,6 +384,8 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [statement-omits-entries-from-before-the-upgrade](statement-omits-entries-from-before-the-upgrade.md): A statement left out the entries from before an upgrade
 - [status-forgets-the-former-holder](status-forgets-the-former-holder.md): `status` advised a loss where starting a node would have done
 - [step-ahead-makes-new-carts-late](step-ahead-makes-new-carts-late.md): A step ahead made new carts late
+- [mistyped-id-stops-no-timer](mistyped-id-stops-no-timer.md): `token stop-timers` took a mistyped id
+- [replay-sets-a-thiefs-timer](replay-sets-a-thiefs-timer.md): A replay set a thief's timer again
 - [stolen-tokens-timers-fire](stolen-tokens-timers-fire.md): A stolen token's timers fired while its application had another token
 - [store-goes-first-and-cannot-go-back](store-goes-first-and-cannot-go-back.md): A store node that was upgraded first could not go back
 - [one-store-holds-up-the-catalog](one-store-holds-up-the-catalog.md): One store's word stopped every read while a decision group was down

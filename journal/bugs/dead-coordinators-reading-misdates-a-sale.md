@@ -26,6 +26,6 @@ Now, for a node's first half second, a reading that is within 0.25 s of its own 
 
 **Cost.** After a pause or a suspension, the date is known again within 0.5 s, where it took 0.25 s. A link that works only one way, or whose round trip is over 2 s, brings no readings.
 
-**Limit.** A machine whose clocks both stood still learns of that from the first stopwatch that it hears. Until then it goes by the readings from before, which agree with its own slow clock. That takes a reminder at most, unless those are lost while other messages pass.
+**Limit.** A machine whose clocks both stood still learns of that from the first stopwatch that it hears. Until then it goes by the readings from before, which agree with its own slow clock. That takes a reminder at most, unless those are lost while other messages pass. It [can shorten a cart](frozen-gateway-shortens-a-cart.md).
 
 **Tests.** All seven scripts of `late_readings` fail without the fix. The model is `testing/models/readings.py`, and the script on real processes is [`dead-coordinators-reading-misdates-a-sale.py`](../../testing/defects/dead-coordinators-reading-misdates-a-sale.py).

@@ -53,7 +53,7 @@ While a node's later layout differs in more than that list, the catalog makes no
 | Nodes keep the list in memory | Not built. The steps for old disks restart every node. |
 | The layout has the count of removals, and the tokens still in force | Not built. It has no limit of age, but a store that claimed a higher count could revoke every token. |
 
-**Cost.** Each revocation makes a layout, which grows by 19 bytes, up to 39 KB. After an election, tokens are fetched only once the short roll call is over.
+**Cost.** Each revocation makes a layout, which grows by 27 bytes, up to 55 KB. After an election, tokens are fetched only once the short roll call is over.
 
 **Tests.** `old_catalog::a_revocation_outlasts_a_restored_catalog_and_a_power_cut_of_everything` and the two after it. On real processes, `a_token_stays_revoked_though_every_coordinator_goes_back_to_a_backup`.
 

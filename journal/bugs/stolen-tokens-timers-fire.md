@@ -22,7 +22,7 @@ That command also serves for a theft that comes to light later.
 These were decided by argument.
 
 **Limits.** A timer from before `upgrade finish` names no token, and fires as it did. Only a new name for its application stops it. A stolen token's honest timers fail too, since nothing tells them from the thief's.
-Revoked tokens are not remembered, so `token stop-timers` cannot notice a mistyped id. `token revoke --stolen` does.
+A review then found that [a mistyped id was taken](mistyped-id-stops-no-timer.md), and that [a replay set a thief's timer again](replay-sets-a-thiefs-timer.md).
 
 **Cost.** Up to eleven bytes in each timer that a revocable token sets, and an entry of the registry for each theft, up to 512.
 

@@ -3,10 +3,10 @@
 use std::io::{self, IsTerminal, Write};
 
 use anyhow::{Context, Result};
-use ledgerline_client::Client;
+use ledgerline_client::{Client, Error};
 use ledgerline_local::{note, say};
 use ledgerline_model::access::{Grant, Permission, TokenEntry};
-use ledgerline_model::layout::ClusterVersion;
+use ledgerline_model::{Rejection, layout::ClusterVersion};
 
 use crate::cluster::ClusterArg;
 
@@ -53,8 +53,11 @@ enum Action {
     StopTimers {
         #[command(flatten)]
         cluster: ClusterArg,
-        /// As `revoke` was given it. Revoked tokens are not remembered, so a mistake goes unnoticed
+        /// As `revoke` was given it
         id: String,
+        /// Take the id unchecked, as for a token that was revoked before a restore, or 2,048 revocations ago
+        #[arg(long)]
+        unlisted: bool,
     },
 }
 
@@ -80,15 +83,23 @@ pub fn run(args: Args) -> Result<()> {
             Action::Revoke { cluster, id, stolen, replaced } => {
                 let client = cluster.client()?;
                 // No question may hold up the revocation itself.
-                client.revoke_token(&id).await?;
+                match client.revoke_token(&id).await {
+                    // An earlier try may have got only as far as the revocation.
+                    Err(Error::Rejected(Rejection::Invalid(_))) if stolen => {
+                        return stop_timers(&client, &id, false).await;
+                    }
+                    result => result?,
+                }
                 say!("Revoked {id}.");
                 if stolen || !replaced && is_said_to_be_stolen()? {
-                    stop_timers(&client, &id).await?;
+                    stop_timers(&client, &id, true).await?;
                 } else if !replaced {
                     note!("Its timers still fire. If it was stolen, run {}.", stopping(&id));
                 }
             }
-            Action::StopTimers { cluster, id } => stop_timers(&cluster.client()?, &id).await?,
+            Action::StopTimers { cluster, id, unlisted } => {
+                stop_timers(&cluster.client()?, &id, unlisted).await?
+            }
         }
         Ok(())
     })
@@ -110,9 +121,9 @@ fn is_said_to_be_stolen() -> Result<bool> {
     }
 }
 
-async fn stop_timers(client: &Client, id: &str) -> Result<()> {
+async fn stop_timers(client: &Client, id: &str, may_be_unlisted: bool) -> Result<()> {
     let failure = || format!("its timers can still fire, until {} succeeds", stopping(id));
-    client.stop_timers_of(id).await.with_context(failure)?;
+    client.stop_timers_of(id, may_be_unlisted).await.with_context(failure)?;
     say!("Each timer that {id} has set will fail when it is due.");
     if client.topology().file().first_version < ClusterVersion::TIMERS_TOKENS {
         note!("Those from before the upgrade to cluster version 18 name no token, and still fire.");

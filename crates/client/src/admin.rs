@@ -87,9 +87,10 @@ impl Client {
         self.delete_at_token(id, "").await
     }
 
-    /// Has every timer that this revoked token has set fail when it is due.
-    pub async fn stop_timers_of(&self, id: &str) -> Result<(), Error> {
-        self.delete_at_token(id, "/timers").await
+    /// Has every timer that this revoked token has set fail when it is due. An id that the cluster does not list as
+    /// revoked is refused, unless it `may_be_unlisted`.
+    pub async fn stop_timers_of(&self, id: &str, may_be_unlisted: bool) -> Result<(), Error> {
+        self.delete_at_token(id, &format!("/timers?unlisted={may_be_unlisted}")).await
     }
 
     async fn delete_at_token(&self, id: &str, rest: &str) -> Result<(), Error> {

@@ -27,6 +27,11 @@ impl TokenId {
         hash.get(..Self::DIGITS)?.parse().ok()
     }
 
+    /// How the layout's digest of this token ends, once it is revoked.
+    pub fn tag(self) -> String {
+        format!("{:08x}", crate::partition_hash(&self.to_string()) as u32)
+    }
+
     /// The token that this entry of the registry calls stolen, if it is such an entry.
     pub fn stolen_in(name: &str) -> Option<Self> {
         name.strip_prefix(STOLEN_PREFIX)?.parse().ok()

@@ -95,7 +95,8 @@ pub fn routes(api: &Api) -> Vec<Route> {
             Route::new(Monitor, "/v1/overview", get(console::overview)),
             Route::new(Admin, "/v1/tokens", get(tokens::list).post(tokens::create)).with_body(),
             Route::new(Admin, "/v1/tokens/{id}", delete(tokens::revoke)),
-            Route::new(Admin, "/v1/tokens/{id}/timers", delete(tokens::stop_timers)),
+            Route::new(Admin, "/v1/tokens/{id}/timers", delete(tokens::stop_timers))
+                .with_query(&["unlisted"]),
         ]);
     }
     routes

@@ -1,6 +1,6 @@
 //! Creating, listing and revoking tokens. The registry holds only their hashes.
 
-use axum::{Extension, Json};
+use axum::{Extension, Json, http::Uri};
 use ledgerline_model::access::{Grant, REGISTRY_PREFIX, STOLEN_PREFIX, TokenEntry, TokenId};
 use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::{Invalid, Rejection, Topology, limits};
@@ -11,7 +11,7 @@ use serde::Serialize;
 use tokio::time::{Instant, sleep};
 use utoipa::ToSchema;
 
-use super::decode::{self, Body, Segment};
+use super::decode::{self, Body, Segment, flag_in_query};
 use super::operate::{Done, done};
 use crate::Api;
 use crate::auth::caller::Caller;
@@ -96,6 +96,13 @@ pub async fn list(api: Api) -> Result<Json<Vec<TokenEntry>>, Problem> {
     Ok(Json(grants(&registry(&api).await?).map(entry).collect()))
 }
 
+/// The token is revoked.
+#[derive(Serialize, ToSchema)]
+pub struct Revoked {
+    /// What is left to do after a theft, in words that may change.
+    warning: String,
+}
+
 /// Revoke a token
 ///
 /// Every coordinator that can reach the catalog then refuses it, also on open streams. One that
@@ -104,36 +111,42 @@ pub async fn list(api: Api) -> Result<Json<Vec<TokenEntry>>, Problem> {
 /// **The timers that it has set still fire**, while another token of its application allows them. If it
 /// was stolen, go on to `DELETE /v1/tokens/{id}/timers`.
 #[utoipa::path(delete, path = "/v1/tokens/{id}", params(("id" = String, Path)),
-    responses((status = 200, description = "Done.", body = Done)),
+    responses((status = 200, description = "Done.", body = Revoked)),
 )]
 pub async fn revoke(
     api: Api,
     Extension(caller): Extension<Caller>,
     Segment(id): Segment,
-) -> Result<Json<Done>, Problem> {
+) -> Result<Json<Revoked>, Problem> {
     let registry = registry(&api).await?;
     let found = grants(&registry).find(|(hash, _)| hash[..ID_DIGITS] == id);
     let (hash, grant) =
         found.ok_or_else(|| Invalid::new("id", "is not that of a token in force"))?;
     remember(&api, registry.clone(), grant.app).await;
-    let done = done(register(&api, &caller, hash, None, &registry).await)?;
+    let _ = done(register(&api, &caller, hash, None, &registry).await)?;
     sleep(TOKEN_SETTLING).await;
-    Ok(done)
+    let warning =
+        format!("Its timers still fire. If it was stolen, send DELETE /v1/tokens/{id}/timers");
+    Ok(Json(Revoked { warning }))
 }
 
 /// Stop a stolen token's timers
 ///
 /// Each timer that this revoked token has set fails as `cancelled` when it is due. That cannot be undone.
-/// Revoked tokens are not remembered, so any id is taken that is not in force.
-#[utoipa::path(delete, path = "/v1/tokens/{id}/timers", params(("id" = String, Path)),
+/// It must be among this cluster's latest 2,048 revocations, unless `unlisted` is true. A restored cluster
+/// lists none of the old one's.
+#[utoipa::path(delete, path = "/v1/tokens/{id}/timers",
+    params(("id" = String, Path), ("unlisted" = Option<bool>, Query, nullable = false)),
     responses((status = 200, description = "Done.", body = Done)),
 )]
 pub async fn stop_timers(
     api: Api,
     Extension(caller): Extension<Caller>,
     Segment(id): Segment,
+    uri: Uri,
 ) -> Result<Json<Done>, Problem> {
     let (id, topology): (TokenId, _) = (id.parse()?, api.topology());
+    let may_be_unlisted = flag_in_query(&uri, "unlisted")?;
     check_secure(&topology)?;
     if topology.layout().versions.active < ClusterVersion::TIMERS_TOKENS {
         let problem = "names no token in its timers until `upgrade finish`: rename the application";
@@ -147,6 +160,9 @@ pub async fn stop_timers(
             return Err(Invalid::new("id", "is that of a token in force: revoke it first").into());
         }
         if !seen.contains_key(&name) {
+            if !may_be_unlisted {
+                check_revoked(&api, id).await?;
+            }
             check_room_for_a_theft(&seen, refused_at)?;
             let (name, value, removals) = (name.clone(), Some(Default::default()), removals(&seen));
             let request = Request::Register { name, value, removals, by: None };
@@ -161,6 +177,19 @@ pub async fn stop_timers(
         return Ok(Json(Done {}));
     }
     Err(Response::Unavailable(Unavailable::Overloaded).into())
+}
+
+/// A mistyped id would leave a thief's timers running, and take a place in the registry for good.
+async fn check_revoked(api: &Api, id: TokenId) -> Result<(), Invalid> {
+    let tag = id.tag();
+    let is_listed = || api.topology().layout().revoked.iter().any(|it| it.ends_with(&tag));
+    if !is_listed() {
+        // The layout that lists it may be on its way.
+        sleep(TOKEN_SETTLING).await;
+    }
+    let problem = "is not among the revoked tokens that this cluster lists. Check it. If it is right, as for one \
+        that was revoked before a restore, add `--unlisted`, or `?unlisted=true`";
+    is_listed().then_some(()).ok_or_else(|| Invalid::new("id", problem))
 }
 
 /// An entry is refused if some token was revoked meanwhile, or else if the registry is full.

@@ -6,7 +6,7 @@ use std::thread::{self, JoinHandle};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use ledgerline_coordinator::history::{self, Decision, RestoredCatalog};
-use ledgerline_model::{Group, GroupKind, Term, Timestamp, Topology, loss::Loss};
+use ledgerline_model::{Group, GroupKind, Term, Timestamp, Topology, access::TokenId, loss::Loss};
 use ledgerline_participant::restore::{self, RestoredShard, Schedule};
 use ledgerline_protocol::{Commit, Timer, lending::AppliedEntry};
 use ledgerline_replica::lending::inherit_loss;
@@ -81,11 +81,13 @@ pub struct Builder {
     batch: Vec<Item>,
     batch_bytes: usize,
     /// `None` once it has ended.
-    thread: Option<(Batches, JoinHandle<Result<()>>)>,
+    thread: Option<(Batches, JoinHandle<Result<Stolen>>)>,
     timers: mpsc::Receiver<Timer>,
 }
 
 type Batches = mpsc::SyncSender<Vec<Item>>;
+/// Only the catalog knows of any.
+type Stolen = Vec<TokenId>;
 
 impl Builder {
     pub fn start(order: Order) -> Self {
@@ -117,9 +119,9 @@ impl Builder {
         self.timers.iter()
     }
 
-    pub fn join(&mut self) -> Result<()> {
+    pub fn join(&mut self) -> Result<Stolen> {
         let thread = self.thread.take().map(|(_, thread)| thread);
-        thread.map_or(Ok(()), |it| it.join().expect("a panic ends the process"))
+        thread.map_or(Ok(Stolen::new()), |it| it.join().expect("a panic ends the process"))
     }
 }
 
@@ -170,7 +172,7 @@ fn build(
     order: Order,
     mut items: impl Iterator<Item = Item>,
     note_timer: impl Fn(Timer),
-) -> Result<()> {
+) -> Result<Stolen> {
     let Order {
         topology,
         group,
@@ -209,6 +211,7 @@ fn build(
             Some(item) => workshop.take(|table| owner.apply(item, through, table))?,
         }
     }
+    let stolen = if let Owner::Catalog(it) = &owner { it.stolen_tokens() } else { Stolen::new() };
     let (state, term) = match owner {
         Owner::Catalog(catalog) => (catalog.first_state(&topology), floor.term()),
         Owner::Decisions => (history::first_state(&topology, floor, unix_ms), Term(1)),
@@ -231,7 +234,7 @@ fn build(
             Ok(())
         })?;
     }
-    Ok(())
+    Ok(stolen)
 }
 
 #[cfg(test)]
@@ -244,7 +247,7 @@ mod tests {
     #[test]
     fn a_large_branch_fills_a_batch_and_a_small_one_waits_without_its_entry() {
         let (batches, sent) = mpsc::sync_channel(BATCHES);
-        let thread = Some((batches, thread::spawn(|| Ok(()))));
+        let thread = Some((batches, thread::spawn(|| Ok(Stolen::new()))));
         let timers = mpsc::channel().1;
         let mut builder = Builder { batch: Vec::new(), batch_bytes: 0, thread, timers };
         let (entry, txn) = (Bytes::from(vec![0; BATCH_BYTES]), TxnId::generate());

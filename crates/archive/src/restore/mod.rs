@@ -16,6 +16,7 @@ use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledgerline_coordinator::history;
+use ledgerline_model::access::TokenId;
 use ledgerline_model::cluster::ClusterFile;
 use ledgerline_model::layout::{Layout, StoreRecord};
 use ledgerline_model::{Group, GroupId, GroupKind, NodeId, Term, Timestamp, Topology};
@@ -51,6 +52,8 @@ pub trait Destination {
     fn note_undone(&mut self, commit: &LoggedCommit, layout: &Layout) -> io::Result<()>;
     /// A timer that is pending in the new cluster. They follow those commits.
     fn note_timer(&mut self, _store: &str, _timer: &Timer) {}
+    /// A token that had been declared stolen by the archive's end. They follow those commits too.
+    fn note_theft(&mut self, _token: TokenId) {}
     /// Some commits after this timestamp may be missing from those, up to `through` if that is known.
     /// It may be said of several.
     fn note_gap(&mut self, after: Timestamp, through: Option<Timestamp>);
@@ -146,7 +149,11 @@ impl<P: Place> Restore<'_, P> {
             let timers = store.shards.iter().flat_map(|shard| builders[shard].pending_timers());
             timers.for_each(|timer| destination.note_timer(&store.name, &timer));
         }
-        builders.values_mut().try_for_each(|it| it.join().map(|()| report(Progress::Done(1))))
+        for builder in builders.values_mut() {
+            builder.join()?.into_iter().for_each(|token| destination.note_theft(token));
+            report(Progress::Done(1));
+        }
+        Ok(())
     }
 
     fn shards_of(&self, StoreRecord { name, kind, .. }: &StoreRecord) -> Result<&[GroupId]> {

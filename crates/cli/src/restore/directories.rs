@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use ledgerline_archive::restore::Destination;
+use ledgerline_model::access::TokenId;
 use ledgerline_model::{Group, NodeId, Timestamp, Topology, layout::Layout};
 use ledgerline_protocol::{Timer, changes::LoggedCommit};
 use ledgerline_storage::{Access, Disk, File, Space};
@@ -111,6 +112,10 @@ impl Destination for Directories {
 
     fn note_timer(&mut self, store: &str, timer: &Timer) {
         self.spool.undone.firings.note_restored(store, timer);
+    }
+
+    fn note_theft(&mut self, token: TokenId) {
+        self.spool.stolen.insert(token);
     }
 
     fn note_gap(&mut self, after: Timestamp, through: Option<Timestamp>) {

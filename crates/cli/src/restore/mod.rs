@@ -193,7 +193,7 @@ async fn build_at(
     drop(narrator);
     directories.note_mark()?;
     cluster::save(topology.file(), file)?;
-    let (undone::Tally { count, unchecked, racing, postponed, gaps, loss, .. }, took) =
+    let (undone::Tally { count, unchecked, racing, stolen, postponed, gaps, loss, .. }, took) =
         (directories.finish()?, began.elapsed().unwrap_or_default());
     note!("Restored every commit up to {}, in {took:.1?}", point.through);
     note!("The log ends at {}. Any commit after that may be missing", point.resolved);
@@ -202,6 +202,9 @@ async fn build_at(
     }
     if unchecked > 0 {
         note!("{unchecked} of them are marked `unchecked`: what they read may differ now");
+    }
+    if stolen > 0 {
+        note!("{stolen} of them are marked `stolen_token`: a thief may have set their timers");
     }
     if racing > 0 {
         note!(

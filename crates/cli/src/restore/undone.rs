@@ -6,13 +6,14 @@
 //! That goes for every read after a gap or a loss, and for those whose checks would not fit in a request.
 //! It goes for a condition on an undone commit's version too, unless that commit was the only one to give the key a
 //! value: somebody else's may be equal. So it does for the end of a timer whose name was used before. The field
-//! `races_a_timer` stops a line likewise.
+//! `races_a_timer` stops a line likewise, and so does `stolen_token`: sent again, its timers would have the sender's rights.
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Write};
 
 use ledgerline_api::json::Change;
+use ledgerline_model::access::TokenId;
 use ledgerline_model::{
     Action, Committed, Condition, Json, Op, Query, Text, Timestamp, doc, kv, limits,
 };
@@ -38,6 +39,7 @@ pub struct Tally {
     pub count: u64,
     pub unchecked: u64,
     pub racing: u64,
+    pub stolen: u64,
     /// Timers, not lines.
     pub postponed: usize,
     /// The list is whole only up to here.
@@ -65,6 +67,8 @@ struct Line {
     unchecked: Vec<String>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     races_a_timer: Vec<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    stolen_token: Option<String>,
 }
 
 /// What the lines so far have left, by the hash of a store, a partition and perhaps a key.
@@ -96,7 +100,12 @@ impl<W: Write> Undone<W> {
         Self { lines, tally, firings, instant, written }
     }
 
-    pub fn write(&mut self, mut whole: Committed, reads: &[(&str, Query)]) -> io::Result<()> {
+    pub fn write(
+        &mut self,
+        mut whole: Committed,
+        reads: &[(&str, Query)],
+        stolen_token: Option<TokenId>,
+    ) -> io::Result<()> {
         let Hazards { races, namesakes, postponed } = self.firings.take(&mut whole, reads);
         let is_known =
             [self.tally.gap, self.tally.loss].iter().flatten().all(|&it| whole.timestamp <= it);
@@ -116,7 +125,9 @@ impl<W: Write> Undone<W> {
             (bare.into(), unchecked)
         });
         unchecked.extend(namesakes);
-        let line = Line { change, unchecked, races_a_timer: races };
+        let stolen_token = stolen_token.map(|it| it.to_string());
+        let line = Line { change, unchecked, races_a_timer: races, stolen_token };
+        self.tally.stolen += u64::from(line.stolen_token.is_some());
         self.tally.postponed += postponed;
         self.tally.count += 1;
         self.tally.unchecked += u64::from(!line.unchecked.is_empty());
@@ -308,9 +319,9 @@ mod tests {
         let get =
             |key: usize| kv::Query::Get { partition: "gala".into(), key: key.to_string().into() };
         let reads = Vec::from_iter((0..1_000).map(|key| ("seats", Query::Kv(get(key)))));
-        undone.write(commit(1, 1_000, kv::Change::Put(value.into())), &[]).unwrap();
+        undone.write(commit(1, 1_000, kv::Change::Put(value.into())), &[], None).unwrap();
         undone.lines.clear();
-        undone.write(commit(2, ops, kv::Change::Delete), &reads).unwrap();
+        undone.write(commit(2, ops, kv::Change::Delete), &reads, None).unwrap();
         let line: serde_json::Value = serde_json::from_slice(&undone.lines).unwrap();
         let count = |field: &str| line[field].as_array().map_or(0, Vec::len);
         (count("ops") - ops, count("unchecked"))

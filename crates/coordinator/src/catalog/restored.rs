@@ -63,6 +63,10 @@ impl RestoredCatalog {
         self.calendar.latest().unwrap_or_default().unix_s
     }
 
+    pub fn stolen_tokens(&self) -> Vec<TokenId> {
+        self.state.registry.keys().filter_map(|name| TokenId::stolen_in(name)).collect()
+    }
+
     /// For a calendar that may lack later marks. Its last would otherwise date all the commits up to `through`.
     pub fn end_dates_unless_they_reach(&mut self, through: Timestamp) {
         if self.calendar.latest().is_some_and(|it| it.after < through) {

@@ -8,19 +8,21 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use ledgerline_model::access::REGISTRY_PREFIX;
+use ledgerline_model::access::{REGISTRY_PREFIX, TokenId};
 use ledgerline_model::layout::{ClusterVersion, Layout};
 use ledgerline_model::{Timestamp, Topology, limits::REGISTRY_ENTRIES, timer::Seal};
 use ledgerline_protocol::{LaterLayout, Registry};
 
 use super::registry::Change;
 
-/// Enough for every token that can be in force at once. Each takes 19 bytes of a layout.
+/// Enough for every token that can be in force at once. Each takes 27 bytes of a layout.
 const LISTED: usize = REGISTRY_ENTRIES;
 
+/// Its tag lets an operator's id be checked. An id is no secret, so the tag alone revokes nothing.
 fn digest(name: &str) -> String {
     let Seal(hash) = Seal::of("revoked", name.as_bytes());
-    format!("{:016x}", u128::from_be_bytes(hash) as u64)
+    let tag = name.strip_prefix(REGISTRY_PREFIX).and_then(TokenId::of_hash).map(TokenId::tag);
+    format!("{:016x}{}", u128::from_be_bytes(hash) as u64, tag.unwrap_or_default())
 }
 
 /// The digests that a replica has applied removals for, and has yet to see in a layout. Oldest first.

@@ -159,3 +159,16 @@ fn nor_does_a_reading_that_a_link_has_held_up() -> Result<()> {
     script.run_for(ms(700));
     script.sets_no_cart_early(C0, "cart")
 }
+
+/// What was sent to it meanwhile is lost, so the cart comes before any stopwatch.
+// Known issue: frozen-gateway-shortens-a-cart
+#[test]
+#[should_panic(expected = "it is due 12000 ms early")]
+fn nor_is_a_cart_early_that_is_set_just_as_both_clocks_go_on() {
+    let mut script = Script::with_slow_clocks(three(), &[]).unwrap();
+    script.cut(&[C0], &[C1, C2]);
+    script.sleep_through_deaths(C0, &[], PAUSE);
+    script.cluster.network.heal();
+    script.cluster.resume_unaware(C0, PAUSE);
+    script.sets_no_cart_early(C0, "cart").unwrap();
+}
