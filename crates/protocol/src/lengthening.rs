@@ -1,5 +1,6 @@
 //! A stored timer counts from the date in its setter's id, which may be long before the transaction was sent.
 //! So the gateway adds the id's age to the delay. The digest stays, so every copy is still the same transaction.
+//! A gateway whose clocks stood still adds too little, and then it is done again.
 
 use std::collections::BTreeMap;
 
@@ -8,18 +9,56 @@ use ledgerline_model::{Action, GroupId, Topology, TxnId};
 
 use crate::replan::store_of;
 use crate::timing::TIMER_GRACE;
-use crate::{CommitPlan, Step, Timer, codec};
+use crate::{Branch, BranchBody, CommitPlan, Step, Timer, codec, work};
 
 /// After a step of the clocks a timer waits until its delay has elapsed. It may wait so much more, to save a step.
 const UNNOTED_MS: u64 = 1_000;
 
 impl CommitPlan {
-    /// Makes its timers count from no earlier than this date.
+    /// Makes its timers count from no earlier than this date, though they may have been started before.
     pub fn start_timers(&mut self, topology: &Topology, arrival_ms: u64) {
         self.has_timers_to_start = false;
         let (id, age_ms) = (self.key.id, arrival_ms.saturating_sub(self.key.id.unix_ms()));
-        if age_ms > TIMER_GRACE.as_millis() as u64 {
-            self.revise(topology, self.omitted(), |steps| lengthen(steps, topology, id, age_ms));
+        let is_too_little = |added_ms: u64| age_ms > added_ms + TIMER_GRACE.as_millis() as u64;
+        if is_too_little(0) && self.added_ms().is_some_and(is_too_little) {
+            self.revise(topology, self.omitted(), |steps| {
+                shorten(steps);
+                lengthen(steps, topology, id, age_ms);
+            });
+        }
+    }
+
+    pub fn sets_timers(&self) -> bool {
+        self.added_ms().is_some()
+    }
+
+    /// What its timers have been lengthened by. `None` if it sets none.
+    fn added_ms(&self) -> Option<u64> {
+        work::charge(self.bytes() as u64);
+        let decode = |it: &Branch| codec::decode(&it.body).expect("a coordinator encoded it");
+        let steps = self.branches.iter().map(decode).flat_map(|it: BranchBody| it.steps);
+        let added = steps.filter_map(|mut step| match *change_in(&mut step)? {
+            Change::Set { .. } => Some(0),
+            Change::Lengthened(by_ms) => Some(by_ms),
+            _ => None,
+        });
+        added.max()
+    }
+}
+
+/// Takes back any earlier [`lengthen`], but for its seals.
+fn shorten(steps: &mut Vec<(GroupId, Step)>) {
+    let mut added_ms = 0;
+    steps.retain_mut(|(_, step)| match change_in(step) {
+        Some(Change::Lengthened(by_ms)) => {
+            added_ms = *by_ms;
+            false
+        }
+        change => !matches!(change, Some(Change::Asked(..))),
+    });
+    for (_, step) in steps {
+        if let Some(Change::Set { after_ms, .. }) = change_in(step) {
+            *after_ms -= added_ms;
         }
     }
 }

@@ -162,7 +162,8 @@ impl Call {
         let wait = RESEND_AFTER + time_on_the_way(self.work.bytes_sent()) * self.sends;
         (self.resend_at, self.sent_after) = (Some(now + wait), elections);
         if let Work::Forward(Request::Commit(plan)) = &mut self.work
-            && plan.has_timers_to_start
+            && (plan.has_timers_to_start
+                || shared.dates.has_woken_since(self.began) && plan.sets_timers())
         {
             let Some(date_ms) =
                 shared.start_a_delay().filter(|_| !plan.is_ahead_of(&shared.topology))

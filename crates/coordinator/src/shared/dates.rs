@@ -173,6 +173,18 @@ impl Dates {
         self.sort();
     }
 
+    /// If so, a date that it has used since then may have been too early.
+    pub fn has_woken_since(&self, then: Moment) -> bool {
+        self.freshness.has_woken_since(then)
+    }
+
+    /// Otherwise it may have been suspended, and not know of that yet.
+    pub fn is_in_step_with(&self, coordinator: NodeId) -> bool {
+        let is_recent = |it: &Reading| (self.now - it.at).as_millis() as i64 <= JUMP_MS;
+        coordinator == self.me
+            || self.heard.get(&coordinator).is_some_and(|it| it.is_prompt() && is_recent(it))
+    }
+
     /// This node's own reminder is its own question.
     pub fn echo_in(&self, from: NodeId, links: &Links) -> Option<Echo> {
         if from == self.me { Some((links.sent, Duration::ZERO)) } else { links.echo }

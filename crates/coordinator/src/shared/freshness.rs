@@ -46,6 +46,10 @@ impl Freshness {
         self.wakings == 1 && now - self.woke <= FIRST_ANSWERS
     }
 
+    pub fn has_woken_since(&self, then: Moment) -> bool {
+        self.wakings > 1 && self.woke >= then
+    }
+
     pub fn last_jump(&self) -> Option<Moment> {
         self.last_jump
     }

@@ -161,14 +161,30 @@ fn nor_does_a_reading_that_a_link_has_held_up() -> Result<()> {
 }
 
 /// What was sent to it meanwhile is lost, so the cart comes before any stopwatch.
+fn frozen(via: NodeId, dead: &[NodeId], length: Time) -> Result<Script> {
+    let mut script = Script::with_slow_clocks(three(), &[])?;
+    script.cut(&[via], &Vec::from_iter([C0, C1, C2].into_iter().filter(|it| *it != via)));
+    script.sleep_through_deaths(via, dead, length);
+    script.cluster.network.heal();
+    script.cluster.resume_unaware(via, length);
+    Ok(script)
+}
+
+#[test]
+fn nor_is_a_cart_early_that_is_set_just_as_both_clocks_go_on() -> Result<()> {
+    for (via, dead) in [(C0, &[][..]), (C0, &[C2]), (C2, &[])] {
+        for (length, awake_ms) in [(PAUSE, 0), (PAUSE, 5), (PAUSE, 60), (ms(1_500), 0)] {
+            let mut script = frozen(via, dead, length)?;
+            script.run_for(ms(awake_ms));
+            script.sets_no_cart_early(via, "cart")?;
+        }
+    }
+    Ok(())
+}
+
 // Known issue: frozen-gateway-shortens-a-cart
 #[test]
-#[should_panic(expected = "it is due 12000 ms early")]
-fn nor_is_a_cart_early_that_is_set_just_as_both_clocks_go_on() {
-    let mut script = Script::with_slow_clocks(three(), &[]).unwrap();
-    script.cut(&[C0], &[C1, C2]);
-    script.sleep_through_deaths(C0, &[], PAUSE);
-    script.cluster.network.heal();
-    script.cluster.resume_unaware(C0, PAUSE);
-    script.sets_no_cart_early(C0, "cart").unwrap();
+#[should_panic(expected = "it is due 500 ms early")]
+fn nor_if_they_stood_still_for_half_a_second() {
+    frozen(C0, &[], ms(500)).unwrap().sets_no_cart_early(C0, "cart").unwrap();
 }

@@ -82,12 +82,18 @@ impl DecisionLeader {
     fn commit(
         &mut self,
         caller: Caller,
-        plan: CommitPlan,
+        mut plan: CommitPlan,
         timeout: Duration,
         cx: &mut Context,
     ) -> Result<(), Response> {
         let (txn, asker) = (plan.key, Some(Asker { caller, digest: Some(plan.digest) }));
         if !self.join(txn, asker) {
+            if !cx.shared.dates.is_in_step_with(caller.0)
+                && !plan.is_ahead_of(&cx.shared.topology)
+                && let Some(date_ms) = cx.shared.start_a_delay()
+            {
+                plan.start_timers(&cx.shared.topology, date_ms);
+            }
             let charge = self.load.enqueue(plan, timeout, cx)?;
             self.take_on(txn, asker, charge, cx.now);
         }
