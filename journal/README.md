@@ -10,8 +10,8 @@ Read in this order, they explain the system.
 
 1. [**One job, and one number.**](job-and-target.md) Everything is tuned for a checkout in a flash sale, and judged by its p99 latency at 80,000
    purchases a second. A run without a clean audit has no number.
-2. [**A checkout waits for one fsync, not two.**](one-forced-write.md) Shards vote from memory, and the commit record carries their writes. That
-   cut the median latency to about a third. The price is that a shard's new leader needs every decision group that has not been [closed](closing-a-decision-group.md).
+2. [**Votes are not written down.**](one-forced-write.md) Shards vote from memory, and the commit record carries their writes. That left one fsync of two, and
+   cut the median latency to about a third. [Sealed frames](sealed-frames.md) and [tallies](tallies.md) have since [added others](../docs/architecture.md#one-checkout). The price is that a shard's new leader needs every decision group that has not been [closed](closing-a-decision-group.md).
 3. [**Conflicts are found before the vote.**](early-validation.md) Stores are [asked all at once](prepare-at-once.md), except in a race. Then the contended
    store goes first, so a buyer who loses costs the others nothing. One who meets a lock [waits for its outcome](queueing.md) instead of retrying.
 4. [**An abort writes nothing.**](undo.md) Pending writes are kept beside the data and dropped, so no stale value can be restored over

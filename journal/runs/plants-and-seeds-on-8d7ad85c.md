@@ -21,6 +21,8 @@ Ten survivors are caught again, by [retold stories](../corrected-checks/ten-more
 **Ten still survive, so `cargo xtask plant` fails.** Neither retelling caught them. It is not known whether their rules are redundant, or their scripts no longer reach them:
 `exposed-disk-counts-as-empty`, `floor-kept-from-a-suspect`, `floor-lowered-on-two-answers`, `hold-before-segment`, `layout-from-a-store-node`, `reboot-hides-a-known-loss`, `rejoined-replica-takes-no-floor`, `restored-catalog-forgets-reads`, `roll-call-ignores-a-replica-that-is-ahead` and `roll-call-not-awaited`.
 
+They have since been caught: [seven with other scripts](../corrected-checks/eight-planted-bugs-get-other-scripts.md), [the two of the roll call](../corrected-checks/checks-of-the-roll-call.md), and `hold-before-segment` in `dad1247d`. The sweep has not been repeated.
+
 ## Seeds that fail
 
 These have since been traced. The first row and [one run of the last](../bugs/copied-table-costs-the-feed.md) were bugs of the nodes. The rest came from [the faults](../corrected-checks/a-witness-beside-a-former-holder.md), and from the checks of [leaders](../corrected-checks/one-look-during-a-handover.md) and of [trails](../corrected-checks/trails-that-nothing-promised.md). Replay one on `8d7ad85c` with `cargo xtask sim --seed N --story S --trace`.
