@@ -8,12 +8,13 @@ use ledgerline_protocol::changes::LoggedCommit;
 use ledgerline_protocol::codec::{self, Malformed};
 use ledgerline_protocol::lending::{AppliedEntry, ChangePage};
 use ledgerline_protocol::{Commit, FeedOffset, Fence, PageSize, TxnKey, WritesHash};
-use ledgerline_replica::lending::content_of;
+use ledgerline_replica::lending::{annex_of, content_of};
 use ledgerline_storage::Table;
 use ledgerline_storage::table::{Retention, Verdict};
 use smallvec::SmallVec;
 
 pub use crate::catalog::restored::{RestoredCatalog, dates_in};
+use crate::decision::bodies::Bodies;
 use crate::decision::breaks::Break;
 use crate::decision::outcomes::{self, Decided, Record, State};
 
@@ -86,14 +87,15 @@ pub fn decisions_in(entry: &AppliedEntry) -> Result<Vec<(Decision, Branches)>, M
 
 pub fn facts_in(entry: &AppliedEntry) -> Result<Vec<Fact>, Malformed> {
     let (content, mut facts) = (Bytes::from(content_of(entry).unwrap_or_default()), Vec::new());
+    let mut bodies = Bodies::of(&content, annex_of(entry));
     for (number, record) in (0..).zip(codec::decode_each(&content)) {
-        facts.push(match record? {
-            Record::Decide { .. } if entry.void.binary_search(&number).is_ok() => continue,
-            Record::Decide { txn, decided, branches, .. } => {
-                let branch = |&(to, it, hash): &(_, &serde_bytes::Bytes, _)| {
-                    (to, content.slice_ref(it), hash)
-                };
-                Fact::Decided(Decision { txn, decided }, branches.iter().map(branch).collect())
+        let record = record?;
+        let branches = bodies.locate(&record);
+        facts.push(match record {
+            _ if entry.void.binary_search(&number).is_ok() => continue,
+            Record::Decide { txn, decided, .. } | Record::Head { txn, decided, .. } => {
+                let branches = branches.iter().map(|it| (it.shard, it.body(), it.writes));
+                Fact::Decided(Decision { txn, decided }, branches.collect())
             }
             Record::Fence(Fence { shard, leader, after, size, .. }) => {
                 let is_a_takeover = matches!(size, PageSize::Small | PageSize::Full);

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use ledgerline_storage::table::Written;
 use ledgerline_storage::{Excerpt, Fault, Segment};
 
+use crate::annex::Proposal;
 use crate::basics::Member;
 use crate::catch_up::check::Check;
 use crate::catch_up::transfer::Stored;
@@ -30,7 +31,7 @@ impl Done {
 
 pub(crate) enum Finished {
     Frame,
-    Packed { term: u64, entry: Vec<u8>, draft: Draft },
+    Packed { term: u64, entry: Proposal, draft: Draft },
     Segment(Segment),
     Flush(Written),
     Merge(Written),

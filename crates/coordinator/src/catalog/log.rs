@@ -59,7 +59,7 @@ impl Catalog {
                     shared.dates.logged_errors.clear();
                     self.state = self.decode(&state, shared);
                 }
-                Event::Apply(_, entry) => self.apply(&entry, shared),
+                Event::Apply(_, entry, _) => self.apply(&entry, shared),
                 Event::Lead(term) => {
                     let fences = self.state.fences.clone().into();
                     let confirmation = (!self.replica.is_in_use())

@@ -3,10 +3,11 @@
 use bytes::Bytes;
 use ledgerline_model::{Outcome, Term};
 use ledgerline_protocol::codec;
-use ledgerline_replica::Event;
+use ledgerline_replica::{Annex, Event};
 
 use super::DecisionReplica;
 use crate::Shared;
+use crate::decision::bodies::Bodies;
 use crate::decision::outcomes::{Applied, Decided};
 use crate::decision::questions::Question;
 
@@ -14,7 +15,7 @@ impl DecisionReplica {
     pub(super) fn follow_log(&mut self, shared: &mut Shared) {
         while let Some(event) = self.replica.poll() {
             match event {
-                Event::Apply(term, entry) => self.apply(term, &entry, shared),
+                Event::Apply(term, entry, annex) => self.apply(term, &entry, annex, shared),
                 Event::Lead(term) => self.lead(term, shared),
                 Event::Yield => self.stop_leading(),
                 Event::CheckpointDue => self.begin_checkpoint(),
@@ -26,12 +27,14 @@ impl DecisionReplica {
         }
     }
 
-    fn apply(&mut self, term: Term, entry: &Bytes, shared: &mut Shared) {
+    fn apply(&mut self, term: Term, entry: &Bytes, annex: Option<Annex>, shared: &mut Shared) {
+        let mut bodies = Bodies::of(entry, annex);
         // For archives and the change feed, which read the same entry: the records that had no effect.
         let (mut void, mut is_sorted) = (Vec::new(), true);
         for (number, record) in (0..).zip(codec::decode_each(entry)) {
             let (record, mark) = (record.expect("checksummed"), self.state.newest);
-            let applied = self.state.apply(record, term, entry, self.replica.table_mut());
+            let branches = bodies.locate(&record);
+            let applied = self.state.apply(record, term, &branches, self.replica.table_mut());
             self.new_outcomes += usize::from(matches!(applied, Applied::Decided(..)));
             match applied {
                 Applied::Ticked => self.last_tick = Some(shared.clock.now),

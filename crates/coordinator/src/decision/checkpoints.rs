@@ -1,5 +1,7 @@
 //! Saves the state beside each checkpoint of the table, and takes it back after a restart or a copy.
 
+use ledgerline_protocol::work::{Allowance, Work};
+
 use super::DecisionReplica;
 use crate::decision::outcomes::State;
 use crate::decision::roll_call::Trust;
@@ -33,12 +35,15 @@ impl DecisionReplica {
 
     /// The feeds hold megabytes at any instant, and writing those again would hold up the log. But
     /// a moment later the shards have logged them, and the checkpoint can leave them out.
-    pub(super) fn complete_checkpoint(&mut self) {
+    pub(super) fn complete_checkpoint(&mut self, turn_work: Work) {
         if self.replica.lender.trail.awaits_reader() && self.replica.can_checkpoint_wait() {
             return;
         }
         let is_time = |outline: &mut State| {
-            self.state.feeds.have_passed(&outline.feeds) || !self.replica.can_checkpoint_wait()
+            let feeds = &self.state.feeds;
+            feeds.have_passed(&outline.feeds)
+                || !self.replica.can_checkpoint_wait()
+                    && feeds.unpack_for(&outline.feeds, Allowance::of(turn_work))
         };
         if let Some(mut state) = self.outline.take_if(is_time) {
             self.state.feeds.fill(&mut state.feeds);

@@ -7,19 +7,23 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use bytes::Bytes;
 use ledgerline_model::{ByGroup, GroupId, Term, Timestamp, Topology, TxnId};
+use ledgerline_protocol::work::{Allowance, Work};
 use ledgerline_protocol::{
     Commit, Extent, FeedOffset, Fence, KnownLeader, Nonce, PageSize, ToShard, WritesHash, work,
 };
+use ledgerline_replica::Annex;
 use serde::{Deserialize, Serialize};
 
+use crate::decision::bodies::Located;
 use crate::shared::budget::cost;
 
 /// At least what a commit takes besides its body.
 const COMMIT_BYTES: usize = 96;
 /// A new leader that hears nothing can have sixty of these a second sent over one link: 1 Mbit/s.
 const SMALL_PAGE_BYTES: usize = 2 << 10;
+/// To find one shard's bodies, a follower unpacks every shard's. So a page ends after this much work, full or not.
+const PAGE_WORK: Work = 4 * work::MILLISECOND;
 /// A feed's index may be this many commits behind, so that catching up is a small part of a turn.
 const UNINDEXED: usize = 1_024;
 
@@ -35,8 +39,8 @@ pub struct Feed {
     pub fenced_by: Option<Nonce>,
     pub end: FeedOffset,
     commits: VecDeque<Listed>,
-    /// The log's entries in which their bodies lie, each with the place of the first that does.
-    entries: VecDeque<(FeedOffset, Bytes)>,
+    /// The parts of the log's entries in which their bodies lie, each with the place of the first that does.
+    entries: VecDeque<(FeedOffset, Annex)>,
     bytes: usize,
     index: RefCell<Index>,
 }
@@ -68,12 +72,12 @@ impl From<SavedFeed> for Feed {
 
 /// A [`Kept`] that owns nothing. Every replica lists every branch, and nearly all are dropped unread.
 #[derive(Clone)]
-struct Listed {
+pub struct Listed {
     term: Term,
     sequence: u64,
-    place: FeedOffset,
+    pub place: FeedOffset,
     txn: TxnId,
-    at: Timestamp,
+    pub at: Timestamp,
     /// A [tally](ledgerline_protocol::tally) of this count covers it. A checkpoint does not say, so its own count stands in.
     count: u64,
     writes: WritesHash,
@@ -190,9 +194,23 @@ impl Feeds {
     /// shards' logs, and are not missed.
     pub fn fill(&self, outline: &mut Self) {
         for (feed, then) in self.0.values().zip(outline.0.values_mut()) {
-            let owed = feed.commits().take_while(|kept| kept.commit.place <= then.end);
-            Vec::from_iter(owed).into_iter().for_each(|kept| then.restore(kept));
+            let end = then.end;
+            let owed = feed.commits.iter().take_while(|listed| listed.place <= end);
+            owed.for_each(|listed| then.restore(feed.kept(listed)));
         }
+    }
+
+    /// Unpacks the bodies that [`Self::fill`] needs, for as long as it may. Returns whether it has them all.
+    pub fn unpack_for(&self, outline: &Self, allowance: Allowance) -> bool {
+        let owed = self.0.values().zip(outline.0.values()).flat_map(|(feed, then)| {
+            feed.entries.iter().take_while(|it| it.0 <= then.end).map(|it| &it.1)
+        });
+        let mut packed = owed.filter(|it| it.is_packed());
+        while !allowance.is_spent() {
+            let Some(next) = packed.next() else { return true };
+            next.bytes();
+        }
+        false
     }
 
     /// After they have been decoded.
@@ -227,19 +245,16 @@ impl Feed {
         term < self.fence || term == self.fence && self.fenced_by.is_some()
     }
 
-    /// `body` is a part of `entry`.
     pub fn append(
         &mut self,
         (term, sequence): (Term, u64),
         txn: TxnId,
         (at, count): (Timestamp, u64),
-        (entry, body): (&Bytes, &[u8]),
-        writes: WritesHash,
+        &Located { writes, source, ref range, .. }: &Located,
     ) {
         self.end = self.end.next();
-        let start = (body.as_ptr().addr() - entry.as_ptr().addr()) as u32;
-        let body = start..start + body.len() as u32;
-        self.list(Listed { term, sequence, place: self.end, txn, at, count, writes, body }, entry);
+        let body = range.clone();
+        self.list(Listed { term, sequence, place: self.end, txn, at, count, writes, body }, source);
         let index = self.index.get_mut();
         if self.commits.len() >= index.covered + UNINDEXED {
             index.cover(&self.commits);
@@ -250,12 +265,15 @@ impl Feed {
     fn restore(&mut self, Kept { term, sequence, commit }: Kept) {
         let Commit { place, txn, at, body: entry, writes } = commit;
         let body = 0..entry.len() as u32;
-        self.list(Listed { term, sequence, place, txn, at, count: u64::MAX, writes, body }, &entry);
+        self.list(
+            Listed { term, sequence, place, txn, at, count: u64::MAX, writes, body },
+            &entry.into(),
+        );
     }
 
     #[inline]
-    fn list(&mut self, commit: Listed, entry: &Bytes) {
-        if self.entries.back().is_none_or(|(_, last)| last.as_ptr_range() != entry.as_ptr_range()) {
+    fn list(&mut self, commit: Listed, entry: &Annex) {
+        if self.entries.back().is_none_or(|(_, last)| !last.is(entry)) {
             self.entries.push_back((commit.place, entry.clone()));
         }
         self.bytes += commit.size();
@@ -264,7 +282,12 @@ impl Feed {
 
     fn commit_of(&self, &Listed { place, txn, at, writes, ref body, .. }: &Listed) -> Commit {
         let (_, entry) = &self.entries[self.entries.partition_point(|it| it.0 <= place) - 1];
-        Commit { place, txn, at, body: entry.slice(body.start as usize..body.end as usize), writes }
+        let body = entry.bytes().slice(body.start as usize..body.end as usize);
+        Commit { place, txn, at, body, writes }
+    }
+
+    fn kept(&self, listed: &Listed) -> Kept {
+        Kept { term: listed.term, sequence: listed.sequence, commit: self.commit_of(listed) }
     }
 
     /// Returns how much room that makes.
@@ -281,25 +304,23 @@ impl Feed {
     }
 
     pub fn commits(&self) -> impl Iterator<Item = Kept> {
-        let kept =
-            |it: &Listed| Kept { term: it.term, sequence: it.sequence, commit: self.commit_of(it) };
-        self.commits.iter().map(kept)
+        self.commits.iter().map(|it| self.kept(it))
     }
 
     /// The commit that the attempt became, if that is kept.
-    pub fn find(&self, term: Term, sequence: u64) -> Option<Commit> {
+    pub fn find(&self, term: Term, sequence: u64) -> Option<&Listed> {
         work::charge(cost::VISIT);
         let mut index = self.index.borrow_mut();
         index.cover(&self.commits);
         let place = index.find((term, sequence))?;
-        Some(self.commit_of(&self.commits[place.0.checked_sub(self.start()?.0)? as usize]))
+        Some(&self.commits[place.0.checked_sub(self.start()?.0)? as usize])
     }
 
-    /// The place of the oldest commit that is kept.
     pub fn bytes(&self) -> usize {
         self.bytes
     }
 
+    /// The place of the oldest commit that is kept.
     pub fn start(&self) -> Option<FeedOffset> {
         self.commits.front().map(|kept| kept.place)
     }
@@ -327,8 +348,9 @@ impl Feed {
         let first = self.commits.partition_point(|kept| kept.place <= fence.after);
         let is_small = fence.size == PageSize::Small;
         let mut room = if is_small { most_bytes.min(SMALL_PAGE_BYTES) } else { most_bytes };
+        let allowance = Allowance::of(PAGE_WORK);
         let commits = self.commits.range(first..).map_while(|commit| {
-            if room == 0 || is_small && room < commit.size() {
+            if room == 0 || allowance.is_spent() || is_small && room < commit.size() {
                 return None;
             }
             work::charge(cost::VISIT + commit.body.len() as u64 / 4);
@@ -344,6 +366,7 @@ impl Feed {
 
 #[cfg(test)]
 mod tests {
+    use bytes::Bytes;
     use ledgerline_protocol::codec;
 
     use super::*;
@@ -360,7 +383,13 @@ mod tests {
             body: Bytes,
             writes: WritesHash,
         ) {
-            self.append((term, sequence), txn, (at, 0), (&body, &body), writes);
+            let (range, source) = (0..body.len() as u32, &body.into());
+            self.append(
+                (term, sequence),
+                txn,
+                (at, 0),
+                &Located { shard: GroupId(0), writes, source, range },
+            );
         }
     }
 
@@ -368,14 +397,12 @@ mod tests {
     fn each_body_is_found_in_its_own_entry_and_an_entry_goes_with_its_last_commit() {
         let (mut feed, txn) = (Feed::default(), TxnId::from_bytes(&ID).unwrap());
         for entry in ["ann,bob", "eve", "joe,,sue"].map(Bytes::from) {
+            let (source, mut start) = (&Annex::from(entry.clone()), 0);
             for body in entry.split(|&byte| byte == b',') {
-                feed.append(
-                    (Term(1), feed.end.0 as u64),
-                    txn,
-                    (Timestamp(1), 0),
-                    (&entry, body),
-                    WritesHash([0; 8]),
-                );
+                let (writes, range) = (WritesHash([0; 8]), start..start + body.len() as u32);
+                start = range.end + 1;
+                let branch = Located { shard: GroupId(0), writes, source, range };
+                feed.append((Term(1), feed.end.0 as u64), txn, (Timestamp(1), 0), &branch);
             }
         }
         for (logged, entries) in [3, 3, 2, 1, 1, 1, 0].into_iter().enumerate() {

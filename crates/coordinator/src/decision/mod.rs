@@ -4,6 +4,7 @@
 mod answering;
 mod applying;
 mod authors;
+pub mod bodies;
 pub mod breaks;
 mod checkpoints;
 pub mod feeds;
@@ -186,7 +187,7 @@ impl DecisionReplica {
         }
         self.pass_on_holds();
         self.pass_on_breaks();
-        self.complete_checkpoint();
+        self.complete_checkpoint(shared.tuning.turn_work);
         if let Some(roll_call) = &mut self.roll_call {
             roll_call.turn(&self.state.feeds, &self.replica, shared);
             if roll_call.has_outlived_its_vouch()

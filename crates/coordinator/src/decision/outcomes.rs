@@ -6,7 +6,6 @@
 
 use std::{ops::ControlFlow, sync::Arc};
 
-use bytes::Bytes;
 use ledgerline_model::{AppId, GroupId, Outcome, Term, Timestamp, Topology, TxnId, limits};
 use ledgerline_protocol::lending::Hold;
 use ledgerline_protocol::{
@@ -19,6 +18,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::decision::authors::Authors;
+use crate::decision::bodies::Located;
 use crate::decision::breaks::{Break, Breaks};
 use crate::decision::feeds::Feeds;
 use crate::decision::holds::Holds;
@@ -71,6 +71,13 @@ pub enum Record<'a> {
     Author(Nonce),
     /// Some shard has named a tally of this count in a roll call.
     Tallied(u64),
+    /// As [`Self::Decide`], with the length of each of its [`bodies`](super::bodies) in place of the body.
+    Head {
+        txn: TxnKey,
+        decided: Decided,
+        sequence: u64,
+        branches: SmallVec<[(GroupId, u32, WritesHash); 4]>,
+    },
 }
 
 impl Record<'_> {
@@ -78,6 +85,7 @@ impl Record<'_> {
     pub fn timestamp(&self) -> Option<Timestamp> {
         match self {
             Self::Decide { decided: Decided { outcome: Outcome::Committed(at), .. }, .. }
+            | Self::Head { decided: Decided { outcome: Outcome::Committed(at), .. }, .. }
             | Self::Watermark(at) => Some(*at),
             _ => None,
         }
@@ -235,21 +243,22 @@ impl State {
         self.restored_ms > 0 && ahead_ms <= limits::ID_AHEAD.as_millis() as u64
     }
 
-    /// `record` is part of `entry`, which the feeds then share, and was proposed in `term`.
+    /// `record` was proposed in `term`, and has these branches.
     pub fn apply(
         &mut self,
         record: Record,
         term: Term,
-        entry: &Bytes,
+        branches: &[Located],
         table: &mut Table,
     ) -> Applied {
         match record {
-            Record::Decide { txn, .. } if self.has_expired(txn) => {
+            Record::Decide { txn, .. } | Record::Head { txn, .. } if self.has_expired(txn) => {
                 probe!("an id expires on its way to the log");
                 return Applied::Decided(txn, None);
             }
             // A leader has applied every earlier term's entries, and proposes once for each id.
-            Record::Decide { txn, decided, sequence, branches } => {
+            Record::Decide { txn, decided, sequence, .. }
+            | Record::Head { txn, decided, sequence, .. } => {
                 work::charge(cost::STEP);
                 debug_assert!(
                     !matches!(work::unmetered(|| Miss::wait_out(|| find(table, txn))), Ok(Some(_))),
@@ -260,14 +269,12 @@ impl State {
                 self.horizon.note_outcome(txn.id.unix_ms());
                 if let Outcome::Committed(at) = decided.outcome {
                     self.newest = self.newest.max(at);
-                    for (shard, body, writes) in branches {
-                        let feed = self.feeds.of_mut(shard);
-                        feed.append(
+                    for branch in branches {
+                        self.feeds.of_mut(branch.shard).append(
                             (term, sequence),
                             txn.id,
                             (at, self.count),
-                            (entry, body),
-                            writes,
+                            branch,
                         );
                     }
                 }

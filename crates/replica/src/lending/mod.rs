@@ -88,6 +88,10 @@ pub fn content_of(entry: &AppliedEntry) -> Option<Vec<u8>> {
     content::owners(&entry.data)
 }
 
+pub fn annex_of(entry: &AppliedEntry) -> Option<crate::Annex> {
+    content::annex(&entry.data)
+}
+
 /// The place after so many of its entries.
 pub fn cursor_after(stretch: &Stretch, count: usize) -> LogCursor {
     stretch.entries[..count].last().map_or(stretch.after, |entry| LogCursor {

@@ -50,6 +50,7 @@ use self::own_sync::OwnSyncs;
 use self::persist::Persistence;
 use self::proposing::Drafting;
 use self::refounding::{Refounder, Refounding};
+use crate::annex::{Annex, Proposal};
 use crate::basics::{Chore, Member, Position};
 use crate::bundling::Bundling;
 use crate::catch_up::archiving::Archiving;
@@ -106,7 +107,7 @@ pub struct Replica {
     has_left_entries: bool,
     to_restore: Option<Bytes>,
     /// What the owner has proposed in this reign, by index, so that a leader need not unpack its own entries.
-    proposed: VecDeque<(u64, Vec<u8>)>,
+    proposed: VecDeque<(u64, Proposal)>,
     drafting: Option<Drafting>,
 
     /// By member. This replica's own is not used.
@@ -161,7 +162,7 @@ pub enum Event {
     /// The table is now a checkpoint's, and this is the state that was saved with it.
     Restore(Bytes),
     /// The next replicated entry, and the term of the leader that proposed it.
-    Apply(Term, Bytes),
+    Apply(Term, Bytes, Option<Annex>),
     /// This replica leads, and every entry of an earlier term has been applied.
     Lead(Term),
     /// It no longer does. Whatever the owner kept as leader must go.
@@ -264,7 +265,7 @@ impl Replica {
         self.unapplied_after(0).next()
     }
 
-    /// All such entries beyond that index, the last first.
+    /// All such entries beyond that index, the last first, without their annexes.
     pub fn unapplied_after(&self, index: u64) -> impl Iterator<Item = Vec<u8>> {
         let entries = self.raft.store();
         let unapplied = (self.applied.index.max(index) + 1..=entries.end().index).rev();

@@ -9,6 +9,7 @@ use ledgerline_protocol::work::Work;
 use ledgerline_storage::{Fault, Job, Lane, Packing};
 
 use super::{Replica, WINDOW};
+use crate::annex::Proposal;
 use crate::job::Finished;
 use crate::rollback::content::Draft;
 
@@ -19,7 +20,7 @@ const TURN_WORK_PER_BYTE: Work = 64;
 pub struct Drafting {
     /// A result that comes after this term's end is dropped.
     term: u64,
-    packed: Option<(Vec<u8>, Draft)>,
+    packed: Option<(Proposal, Draft)>,
 }
 
 impl Replica {
@@ -30,20 +31,20 @@ impl Replica {
     }
 
     /// The entry will come back as an [`Apply`](super::Event::Apply), unless a [`Yield`](super::Event::Yield) comes first.
-    pub fn propose(&mut self, entry: Vec<u8>) {
-        self.propose_with(entry, Packing::Tight);
+    pub fn propose(&mut self, entry: impl Into<Proposal>) {
+        self.propose_with(entry.into(), Packing::Tight);
     }
 
     /// The same. The entry's size, and the group's, may call for the other packing.
-    pub fn propose_with(&mut self, entry: Vec<u8>, packing: Packing) {
-        assert!(self.can_propose() && !entry.is_empty());
+    pub fn propose_with(&mut self, entry: Proposal, packing: Packing) {
+        assert!(self.can_propose() && !entry.main.is_empty());
         let draft = Draft::new(&entry, packing, self.group.members.len());
         self.append(entry, draft);
     }
 
     /// Like [`propose`](Self::propose), but the entry may reach the log only in a later turn.
-    pub fn propose_soon(&mut self, entry: Vec<u8>) {
-        if !self.is_long_work(&entry) {
+    pub fn propose_soon(&mut self, entry: Proposal) {
+        if !self.is_long_work(entry.bytes()) {
             return self.propose(entry);
         }
         assert!(self.can_propose());
@@ -55,11 +56,11 @@ impl Replica {
         self.spawn(Job::new(Lane::Pack, pack), finished);
     }
 
-    pub(super) fn is_long_work(&self, entry: &[u8]) -> bool {
-        entry.len() as Work * TURN_WORK_PER_BYTE > self.tuning.turn_work
+    pub(super) fn is_long_work(&self, entry_bytes: usize) -> bool {
+        entry_bytes as Work * TURN_WORK_PER_BYTE > self.tuning.turn_work
     }
 
-    pub(super) fn handle_packed(&mut self, term: u64, entry: Vec<u8>, draft: Draft) {
+    pub(super) fn handle_packed(&mut self, term: u64, entry: Proposal, draft: Draft) {
         if let Some(drafting) = self.drafting.as_mut().filter(|it| it.term == term) {
             drafting.packed = Some((entry, draft));
         }
@@ -80,10 +81,10 @@ impl Replica {
         self.proposed.clear();
     }
 
-    fn append(&mut self, entry: Vec<u8>, draft: Draft) {
+    fn append(&mut self, entry: Proposal, draft: Draft) {
         self.raft.propose(self.leadership.author.sign(draft));
         // The owner may keep what it is given for long, and counts only its length.
-        if entry.capacity() <= 3 * entry.len() {
+        if entry.main.capacity() + entry.annex.capacity() <= 3 * entry.bytes() {
             self.proposed.push_back((self.last_index(), entry));
         }
     }

@@ -140,9 +140,13 @@ impl Replica {
                 self.note_applied(position, &data);
                 self.lender.trail.push(position, &data);
                 let own = self.proposed.pop_front_if(|it| it.0 == position.index);
-                if let Some(entry) = own.map(|it| it.1).or_else(|| content::owners(&data)) {
-                    work::charge(entry.len() as u64 / 2);
-                    return Some(Event::Apply(Term(position.term), entry.into()));
+                let (main, annex) = match own {
+                    Some((_, own)) => (Some(own.main), Some(Bytes::from(own.annex).into())),
+                    None => (content::owners(&data), content::annex(&data)),
+                };
+                if let Some(main) = main {
+                    work::charge(main.len() as u64 / 2);
+                    return Some(Event::Apply(Term(position.term), main.into(), annex));
                 }
             } else if self.raft.has_ready() {
                 self.take_ready();
@@ -266,7 +270,7 @@ impl Replica {
     /// be written. So the turn ends first, and the entry is applied while the disk works. None is put off twice.
     fn writes_before_applying(&self, entry: &[u8]) -> bool {
         matches!(self.group.kind, GroupKind::Decision)
-            && self.is_long_work(entry)
+            && self.is_long_work(entry.len())
             && !self.is_leader()
             && !self.has_left_entries
             && self.log.has_records()

@@ -1,17 +1,23 @@
 //! What an entry holds: its leader's tag, the checksum of that leader's previous entry, and then the owner's
-//! bytes, if there are any.
+//! bytes, packed, if there are any. If they have an annex they are [`WITH_ANNEX`], the length of the packed main part in
+//! four bytes, that part, and the packed annex.
 //!
 //! The first entry of a term is Raft's, and is empty. So two leaders of one term that have logged
 //! nothing else have the same history, and neither need give way.
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use ledgerline_model::Membership;
 use ledgerline_protocol::codec;
 use ledgerline_storage::{Packing, checksum};
 use serde::{Deserialize, Serialize};
 
+use crate::annex::{Annex, Proposal};
 use crate::basics::Member;
+
+/// No packing begins so: see [`Packing::of`].
+const WITH_ANNEX: [u8; 4] = [0xff; 4];
 
 /// The sizes of entries that are packed tightly. A smaller one would seldom save a page of the log, and a larger
 /// one would make its leader's turn long.
@@ -66,7 +72,7 @@ impl Author {
 
     #[cfg(test)]
     pub fn entry_with(&mut self, owners: &[u8]) -> Vec<u8> {
-        self.sign(Draft::new(owners, Packing::Tight, 3))
+        self.sign(Draft::new(&owners.to_vec().into(), Packing::Tight, 3))
     }
 
     pub fn sign(&mut self, Draft(mut entry): Draft) -> Vec<u8> {
@@ -81,15 +87,23 @@ impl Author {
 pub struct Draft(Vec<u8>);
 
 impl Draft {
-    pub fn new(owners: &[u8], wanted: Packing, copies: usize) -> Self {
-        let packing = match owners.len() {
+    pub fn new(owners: &Proposal, wanted: Packing, copies: usize) -> Self {
+        let packing = match owners.bytes() {
             it if copies > FEW_COPIES && TIGHT_BYTES_OF_MANY_COPIES.contains(&it) => Packing::Tight,
             it if TIGHT_BYTES.contains(&it) => wanted,
             _ => Packing::Quick,
         };
-        let mut draft = Self::bare();
-        packing.pack(owners, &mut draft.0);
-        draft
+        let Self(mut draft) = Self::bare();
+        if owners.annex.is_empty() {
+            packing.pack(&owners.main, &mut draft);
+        } else {
+            let mut main = Vec::new();
+            packing.pack(&owners.main, &mut main);
+            draft.extend([WITH_ANNEX, (main.len() as u32).to_le_bytes()].as_flattened());
+            draft.extend(main);
+            packing.pack(&owners.annex, &mut draft);
+        }
+        Self(draft)
     }
 
     fn bare() -> Self {
@@ -102,9 +116,22 @@ pub fn previous(data: &[u8]) -> Option<u32> {
     Some(u32::from_le_bytes(*data.get(Tag::BYTES..)?.first_chunk()?)).filter(|&it| it != 0)
 }
 
-/// `None` for an entry that a replica has logged for its own purposes.
+/// Their main part. `None` for an entry that a replica has logged for its own purposes.
 pub fn owners(data: &[u8]) -> Option<Vec<u8>> {
-    data.get(Author::HEADER_BYTES..).filter(|it| !it.is_empty()).map(Packing::unpack)
+    parts(data).map(|(main, _)| Packing::unpack(main))
+}
+
+pub fn annex(data: &Bytes) -> Option<Annex> {
+    Some(Annex::packed(data.slice_ref(parts(data)?.1?)))
+}
+
+/// The main part and the annex, both packed.
+fn parts(data: &[u8]) -> Option<(&[u8], Option<&[u8]>)> {
+    let owners = data.get(Author::HEADER_BYTES..).filter(|it| !it.is_empty())?;
+    let Some(rest) = owners.strip_prefix(&WITH_ANNEX) else { return Some((owners, None)) };
+    let (length, rest) = rest.split_first_chunk().expect("checksummed");
+    let (main, annex) = rest.split_at(u32::from_le_bytes(*length) as usize);
+    Some((main, Some(annex)))
 }
 
 #[cfg(test)]
@@ -115,10 +142,27 @@ mod tests {
     fn a_group_of_twelve_packs_tightly_even_when_it_is_short_of_cores_or_its_disks_are_behind() {
         for (bytes, wanted) in [(100 << 10, Packing::Quick), (2 << 20, Packing::Tight)] {
             let packings = [5, 12].map(|copies| {
-                Packing::of(&Draft::new(&vec![7; bytes], wanted, copies).0[Author::HEADER_BYTES..])
+                Packing::of(
+                    &Draft::new(&vec![7; bytes].into(), wanted, copies).0[Author::HEADER_BYTES..],
+                )
             });
             assert_eq!(packings, [Packing::Quick, Packing::Tight]);
         }
+    }
+
+    #[test]
+    fn an_annex_comes_back_whole_and_costs_nothing_until_it_is_first_read() {
+        use ledgerline_protocol::work;
+
+        for bytes in [1, 100 << 10, 5 << 20] {
+            let proposal = Proposal { main: b"heads".into(), annex: vec![0xff; bytes] };
+            let data = Author::default().sign(Draft::new(&proposal, Packing::Tight, 12)).into();
+            let (annex, before) = (annex(&data).unwrap(), work::spent());
+            assert_eq!((owners(&data), annex.is_packed()), (Some(proposal.main), true));
+            assert_eq!([annex.clone().bytes(), annex.bytes()], [&proposal.annex[..]; 2]);
+            assert_eq!(work::spent() - before, bytes as u64 / 2);
+        }
+        assert!(annex(&Author::default().entry_with(&[0xff; 9]).into()).is_none());
     }
 
     #[test]

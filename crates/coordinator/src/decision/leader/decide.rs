@@ -1,7 +1,7 @@
 //! The decision: an attempt with every vote takes a timestamp and commits, and one that is refused aborts. Either
 //! outcome is proposed to the group's log. `finish` goes on once a majority has it on disk.
 
-use ledgerline_model::{Outcome, Reason};
+use ledgerline_model::{Outcome, Reason, layout::ClusterVersion};
 use ledgerline_protocol::{CommitPlan, ContentDigest, TxnKey, Unavailable, probe, work};
 use ledgerline_storage::Packing;
 use smallvec::SmallVec;
@@ -150,12 +150,19 @@ impl DecisionLeader {
         // Only an attempt that commits is still here.
         let Pending { sequence, is_outdated, .. } = *pending;
         let branches = self.attempts.get(sequence).into_iter().flat_map(|it| it.voted_branches());
-        let branches = branches.map(|(it, writes)| (it.shard, it.body[..].into(), writes));
-        let branches: SmallVec<_> = branches.collect();
+        let voted: SmallVec<[_; 4]> = branches.collect();
         // To apply it, the leader also tells each shard and the client.
-        let to_apply = cost::STEP + (1 + branches.len() as u64) * cost::MESSAGE;
+        let to_apply = cost::STEP + (1 + voted.len() as u64) * cost::MESSAGE;
         let decided = Decided { outcome, digest, is_outdated };
-        self.proposals.push(&Record::Decide { txn, decided, sequence, branches }, to_apply);
+        if cx.shared.topology.layout().versions.active >= ClusterVersion::HEADS {
+            let branches = voted.iter().map(|&(it, hash)| (it.shard, it.body.len() as u32, hash));
+            let head = Record::Head { txn, decided, sequence, branches: branches.collect() };
+            self.proposals.push_with(&head, voted.iter().map(|it| &it.0.body[..]), to_apply);
+        } else {
+            let branches = voted.iter().map(|&(it, hash)| (it.shard, it.body[..].into(), hash));
+            let whole = Record::Decide { txn, decided, sequence, branches: branches.collect() };
+            self.proposals.push(&whole, to_apply);
+        }
         work::charge(cost::STEP);
     }
 
@@ -168,7 +175,7 @@ impl DecisionLeader {
                 || cx.shared.waves.grant_entry(&mut self.last_entry, cx.now))
             && let Some(entry) = self.proposals.pop()
         {
-            work::charge(entry.len() as u64);
+            work::charge(entry.bytes() as u64);
             match cx.shared.cores {
                 Cores::Spare => cx.replica.propose_soon(entry),
                 Cores::Scarce => cx.replica.propose(entry),

@@ -15,6 +15,7 @@ use std::{collections::VecDeque, mem, time::Duration};
 
 use ledgerline_protocol::codec;
 use ledgerline_protocol::work::Work;
+use ledgerline_replica::Proposal;
 
 use crate::decision::outcomes::Record;
 
@@ -38,12 +39,12 @@ pub struct Proposals {
     /// Of all the entries.
     bytes: usize,
     /// Each entry, and the work of applying it. Only the last may still grow.
-    entries: VecDeque<(Vec<u8>, Work)>,
+    entries: VecDeque<(Proposal, Work)>,
     /// The work of all those entries, and the most that it has been since there were none.
     backlog: Work,
     peak_backlog: Work,
-    /// The next entry is likely to be much like the last.
-    last_bytes: usize,
+    /// The next entry is likely to be much like the last, whose main part and annex had these sizes.
+    last_bytes: [usize; 2],
     /// The work that has arrived since the last entry was taken, and how much that one could have.
     intake: Work,
     last_limit: Work,
@@ -69,17 +70,29 @@ impl Proposals {
 
     /// `work` is what applying the record takes, besides unpacking its bytes.
     pub fn push(&mut self, record: &Record, work: Work) {
-        let is_full = |(entry, work): &(Vec<u8>, Work)| {
-            *work >= self.entry_work || entry.len() >= self.entry_bytes
+        self.push_with(record, [], work);
+    }
+
+    /// The same, for a [`Record::Head`].
+    pub fn push_with<'a>(
+        &mut self,
+        record: &Record,
+        bodies: impl IntoIterator<Item = &'a [u8]>,
+        work: Work,
+    ) {
+        let is_full = |(entry, work): &(Proposal, Work)| {
+            *work >= self.entry_work || entry.bytes() >= self.entry_bytes
         };
         if self.entries.back().is_none_or(is_full) {
-            self.entries.push_back((Vec::with_capacity(2 * self.last_bytes), 0));
+            let [main, annex] = self.last_bytes.map(|it| Vec::with_capacity(2 * it));
+            self.entries.push_back((Proposal { main, annex }, 0));
         }
         let (entry, total) = self.entries.back_mut().expect("there is one by now");
-        let before = entry.len();
-        codec::encode_into(record, entry);
-        let work = work + (entry.len() - before) as Work;
-        self.bytes += entry.len() - before;
+        let before = entry.bytes();
+        codec::encode_into(record, &mut entry.main);
+        bodies.into_iter().for_each(|body| entry.annex.extend_from_slice(body));
+        let work = work + (entry.bytes() - before) as Work;
+        self.bytes += entry.bytes() - before;
         *total += work;
         self.backlog += work;
         self.peak_backlog = self.peak_backlog.max(self.backlog);
@@ -102,24 +115,24 @@ impl Proposals {
     /// The next entry. It takes in those after it to match what has arrived since the last, but it
     /// at most doubles each time, so one stall makes no large entry. In any case it takes its share
     /// of the backlog. That is a share of the peak: shares of what is left would dwindle.
-    pub fn pop(&mut self) -> Option<Vec<u8>> {
+    pub fn pop(&mut self) -> Option<Proposal> {
         let (mut entry, mut total) = self.entries.pop_front()?;
         let limit = mem::take(&mut self.intake).min(2 * self.last_limit);
         self.last_limit = limit.max(self.entry_work);
         let limit = limit.max(self.peak_backlog.div_ceil(MOST_ENTRIES));
-        while let Some((next, work)) = self
-            .entries
-            .pop_front_if(|(next, _)| total < limit && entry.len() + next.len() <= self.most_bytes)
-        {
-            entry.extend(next);
+        while let Some((next, work)) = self.entries.pop_front_if(|(next, _)| {
+            total < limit && entry.bytes() + next.bytes() <= self.most_bytes
+        }) {
+            entry.main.extend(next.main);
+            entry.annex.extend(next.annex);
             total += work;
         }
         self.backlog -= total;
-        self.bytes -= entry.len();
+        self.bytes -= entry.bytes();
         if self.is_empty() {
             self.peak_backlog = 0;
         }
-        self.last_bytes = entry.len();
+        self.last_bytes = [entry.main.len(), entry.annex.len()];
         Some(entry)
     }
 
@@ -144,9 +157,9 @@ mod tests {
     fn records_keep_their_order_in_entries_that_are_small_unless_work_keeps_coming() {
         let mut proposals = Proposals::new(5_000, 1 << 20);
         let mut numbers = 0..;
-        let places = |entry: Vec<u8>| {
+        let places = |entry: Proposal| {
             let place = |record| if let Ok(Record::Logged(_, it)) = record { it.0 } else { 99 };
-            Vec::from_iter(codec::decode_each(&entry).map(place))
+            Vec::from_iter(codec::decode_each(&entry.main).map(place))
         };
         let entries = [0, 999_999, 0, 999_999, 999_999].map(|intake| {
             while proposals.backlog < 70_000 {
@@ -165,7 +178,7 @@ mod tests {
             let mut proposals = Proposals::new(u32::MAX.into(), 300);
             (0..1_900).for_each(|_| proposals.push(&Record::Logged(GroupId(2), FeedOffset(1)), 1));
             proposals.note_sync(sync);
-            assert_eq!((proposals.is_behind(), proposals.pop().unwrap().len()), expected);
+            assert_eq!((proposals.is_behind(), proposals.pop().unwrap().bytes()), expected);
             while proposals.pop().is_some() {}
             assert_eq!(proposals.bytes, 0);
         }
