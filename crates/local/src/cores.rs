@@ -7,7 +7,7 @@
 //!
 //! Every checkout waits for its coordinator several times, and for the client. If those few threads
 //! have to queue for a core behind a hundred and fifty store nodes, that queue is most of the p99.
-//! So where store nodes far outnumber the cores, the coordinators get three in eight of the nodes' cores.
+//! So where store nodes far outnumber the cores, the coordinators get half of the nodes' cores.
 //! They are also kept to those, or the scheduler packs them in among the stores all the same.
 
 use std::io;
@@ -78,7 +78,7 @@ impl Cores {
     fn for_node(self, is_coordinator: bool, shards: usize) -> Range<usize> {
         let is_crowded = shards >= self.all && self.all >= 8;
         let first = self.for_generator();
-        let first_store = first + self.nodes * 3 / 8;
+        let first_store = first + self.nodes / 2;
         match (is_crowded, is_coordinator) {
             (false, _) => first..self.all,
             (true, true) => first..first_store,
@@ -140,9 +140,9 @@ mod tests {
     #[test]
     fn no_node_runs_on_the_generators_cores() {
         let nodes = |cores: Cores, shards| [true, false].map(|it| cores.for_node(it, shards));
-        assert_eq!(nodes(Cores::new(32, GeneratorShare::Threads(0)), 50), [0..12, 12..32]);
-        assert_eq!(nodes(Cores::new(32, GeneratorShare::Threads(4)), 50), [4..14, 14..32]);
-        assert_eq!(nodes(Cores::new(32, GeneratorShare::Threads(11)), 50), [8..17, 17..32]);
+        assert_eq!(nodes(Cores::new(32, GeneratorShare::Threads(0)), 50), [0..16, 16..32]);
+        assert_eq!(nodes(Cores::new(32, GeneratorShare::Threads(4)), 50), [4..18, 18..32]);
+        assert_eq!(nodes(Cores::new(32, GeneratorShare::Threads(11)), 50), [8..20, 20..32]);
         assert_eq!(nodes(Cores::new(4, GeneratorShare::Threads(5)), 3), [1..4, 1..4]);
         assert_eq!(nodes(Cores::new(2, GeneratorShare::Threads(5)), 3), [0..2, 0..2]);
         assert_eq!(nodes(Cores::new(6, GeneratorShare::Cores(3)), 3), [3..6, 3..6]);
