@@ -10,7 +10,8 @@ use std::ops::Range;
 use ledgerline_model::{ByGroup, GroupId, Term, Timestamp, Topology, TxnId};
 use ledgerline_protocol::work::{Allowance, Work};
 use ledgerline_protocol::{
-    Commit, Extent, FeedOffset, Fence, KnownLeader, Nonce, PageSize, ToShard, WritesHash, work,
+    Commit, Extent, FeedOffset, Fence, KnownLeader, Nonce, PageSize, ToShard, WritesHash, probe,
+    work,
 };
 use ledgerline_replica::Annex;
 use serde::{Deserialize, Serialize};
@@ -350,7 +351,10 @@ impl Feed {
         let mut room = if is_small { most_bytes.min(SMALL_PAGE_BYTES) } else { most_bytes };
         let allowance = Allowance::of(PAGE_WORK);
         let commits = self.commits.range(first..).map_while(|commit| {
-            if room == 0 || allowance.is_spent() || is_small && room < commit.size() {
+            if room == 0 || is_small && room < commit.size() {
+                return None;
+            } else if allowance.is_spent() {
+                probe!("a page ends because its bodies took long to unpack");
                 return None;
             }
             work::charge(cost::VISIT + commit.body.len() as u64 / 4);
