@@ -10,8 +10,8 @@ use ledgerline_model::cluster::{ClusterFile, StoreEntry};
 use ledgerline_model::{GroupId, NodeId, StoreKind, Term, Timestamp, Topology};
 use ledgerline_node::{Done, Message, Node, Output};
 use ledgerline_protocol::{
-    self as protocol, Admin, Clock, FeedOffset, Moment, Prepare, Reply, Request, RequestId,
-    Response, ToCoordinator, ToShard, Tuning, WritesHash, work,
+    self as protocol, AboutCensus, Admin, Clock, FeedOffset, Moment, Prepare, Recollection, Reply,
+    Request, RequestId, Response, ToCoordinator, ToShard, Tuning, WritesHash, work,
 };
 use ledgerline_storage::MemoryDisk;
 
@@ -165,6 +165,12 @@ impl Rig {
                     self.host(to).inputs.push_back(Input::Message(me, message));
                 }
                 Message::Protocol(protocol::Message::Shard(it)) => self.play_shard(me, to, it),
+                Message::Protocol(protocol::Message::Census(AboutCensus::RollCall(call))) => {
+                    let recollection = Recollection { term: Term(0), later_layout: None };
+                    let answer = AboutCensus::Present(call, recollection.into());
+                    let answer = Message::Protocol(protocol::Message::Census(answer));
+                    self.host(me).inputs.push_back(Input::Message(to, answer));
+                }
                 _ => {}
             }
         }
