@@ -176,6 +176,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [brief-lives-stop-a-group](brief-lives-stop-a-group.md): A follower that restarted every few round trips stopped its group
 - [slow-link-aborts-every-commit](../links-that-half-work.md): A slow link aborted every commit to a shard
 - [merges-take-the-logs-last-room](merges-take-the-logs-last-room.md): Merges took the last room of a log that could not be cut
+- [upkeep-takes-the-logs-last-room](upkeep-takes-the-logs-last-room.md): Tries at a compaction, and the scrub, took that room too
 - [laggard-speaks-for-restored-groups](laggard-speaks-for-restored-groups.md): A coordinator that had been cut off let a restored shard be refounded
 - [restarts-are-noticed-late](restarts-are-noticed-late.md): A decision leader noticed restarts late, and a shard waited
 - [idle-shard-returns-to-a-slow-disk](idle-shard-returns-to-a-slow-disk.md): An idle shard went back to a leader with a slow disk

@@ -237,7 +237,15 @@ impl Replica {
         taking.is_none()
             && !self.is_copying()
             && (is_needed && self.applied > latest.manifest.position
-                || *compaction == Compaction::AwaitsCheckpoint)
+                || *compaction == Compaction::AwaitsCheckpoint && !self.is_compaction_put_off())
+    }
+
+    /// No merge could follow its checkpoint, whose record would only take from the log's last room. The wish stays,
+    /// so that a record follows as soon as one can cut the log.
+    fn is_compaction_put_off(&self) -> bool {
+        self.checkpoints.compaction == Compaction::AwaitsCheckpoint
+            && self.checkpoints.taking.is_none()
+            && self.is_last_room_for_log()
     }
 
     /// A shard finishes transactions in memory, but a decision group only by logging their outcomes. So while its
@@ -257,6 +265,7 @@ impl Replica {
         let Checkpoints { taking, merged_frame, compaction, .. } = &self.checkpoints;
         (taking.is_some() || *compaction == Compaction::AwaitsCheckpoint)
             && !self.lacks_room_to_flush()
+            && !self.is_compaction_put_off()
             || self.table.is_merging()
             || merged_frame.is_some()
     }
@@ -264,6 +273,7 @@ impl Replica {
     /// Whether a compaction is wanted, or a merge or a checkpoint is unfinished.
     pub(super) fn has_merge_left(&self) -> bool {
         self.checkpoints.compaction == Compaction::Due
+            || self.is_compaction_put_off()
             || self.table.has_unfinished_merge()
             || self.lacks_room_to_flush()
     }

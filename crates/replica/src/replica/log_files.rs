@@ -64,7 +64,7 @@ impl Replica {
 
     /// The log can be neither cut nor written again, so no record gives any room back. What is left must last
     /// for the votes and entries that secure the checkpoint, and for the record that then cuts the log.
-    fn is_last_room_for_log(&self) -> bool {
+    pub(super) fn is_last_room_for_log(&self) -> bool {
         self.budget().room_for_log() < ballast::least_bytes(&self.tuning)
             && self.dispensable_index() < self.checkpoints.latest.manifest.position.index
             && !self.has_room_to_rewrite()

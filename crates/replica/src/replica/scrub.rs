@@ -36,7 +36,7 @@ impl Replica {
             tracing::error!(group, "the identity is damaged or missing: writing it again");
             self.spawn_chores([self.scrub.write_identity(self.disk.clone())]);
         }
-        if self.scrub.take_noteworthy(self.tuning.chunk_bytes) {
+        if !self.is_last_room_for_log() && self.scrub.take_noteworthy(self.tuning.chunk_bytes) {
             self.log_durable_state();
         }
         Ok(())

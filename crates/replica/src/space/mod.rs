@@ -11,7 +11,8 @@
 //! | a copy, and entries that a replica has missed | half of the reserve | `replacing` |
 //! | merges | half of the reserve. Once the replica has been short for a while, a quarter, or half of what is left | each of their steps |
 //! | entries that finish what has begun, and applying them | the *floor*: a quarter of the reserve, or two files of the log | the next checkpoint |
-//! | votes, empty entries, and the records of checkpoints | nothing | `log_files` |
+//! | the records of merges, of tries at a compaction, and of the scrub | a ballast's worth, while the log can be neither cut nor written again | `log_files` |
+//! | votes, empty entries, and the records of other checkpoints | nothing | `log_files` |
 //!
 //! Other programs keep to no line. So only the log ever waits for room. Any other job that finds the disk full
 //! gives up, and is tried again later. See also `ballast`.

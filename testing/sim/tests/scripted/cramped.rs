@@ -424,6 +424,33 @@ fn merges_do_not_fill_the_disk_with_their_own_records() -> Result<()> {
     script.finish_in_health()
 }
 
+/// Each try at a compaction logs a checkpoint, and the scrub logs its progress. The log cannot be cut, because the
+/// only other table is away, nor written again, because one of its files is larger than all the room that is left.
+#[test]
+fn upkeep_does_not_take_the_last_room_of_a_log() -> Result<()> {
+    let (mut script, leader) = (with_small_disks(1), SEATS[0]);
+    script.limit_disks(&SEATS[1..], 100 * DISK_BYTES);
+    let keys = script.fill(leader, 50, 0)?;
+    script.hold(|_, message| message.contains("Fetch {"));
+    script.condemn(SEATS[1]);
+    script.cluster.start(SEATS[1]);
+    script.run_for(ms(2_000));
+    script.cluster.crash(SEATS[2]);
+    script.commit(C0, (0..40).flat_map(|key| put(key, 1)).collect())?;
+    (0..40).try_for_each(|n| script.commit(C0, put(n % keys, 2)))?;
+    script.run_for(ms(500));
+    script.leave_free(leader, 16 << 10);
+    script.run_for(ms(10_000));
+    let free = script.storage(leader)?.disk_free_bytes;
+    ensure!(free < 64 << 10, "{LOST_TRACK}: {free} bytes are free");
+    script.run_for(ms(50_000));
+    let left = script.storage(leader)?.disk_free_bytes;
+    ensure!(left == free, "an idle replica has gone from {free} bytes free to {left}");
+    script.lose_held();
+    script.cluster.start(SEATS[2]);
+    script.finish_in_health()
+}
+
 /// Each change of leader costs a takeover, and on a tight disk such waits come several times a second.
 #[test]
 fn a_leader_hands_over_for_lack_of_room_only_if_that_lasts() -> Result<()> {
