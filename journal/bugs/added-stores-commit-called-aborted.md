@@ -1,5 +1,9 @@
 # An added store's commit is called aborted
 
+**What you would see.** If all the first nodes go back to disks from before a `store add`, that store's commits are called aborted while its nodes are silent.
+
+**What to do.** Start that store's nodes before the coordinators.
+
 **Open.** It was first filed under [unnoticed-old-majority](unnoticed-old-majority.md).
 
 **How it shows.** Every first node goes back to a disk from before a `store add`, while the added store's nodes are silent. `resolve` then calls that store's commits aborted.

@@ -1,5 +1,9 @@
 # Some instants within an archive cannot be restored
 
+**What you would see.** If the archiver stalls for a day, or until its log no longer fits on the coordinators' disks, the instants in between cannot be restored.
+
+**What to do.** Act on `LedgerlineArchiveStalled`. `archive verify` lists what can be restored.
+
 **Open, and narrowed.** The documents gave it as a shortfall, and a review of them against the promises counted it as a bug.
 
 **How it shows.** The archiver stalls for a day, for more log than a twentieth of a disk, or while the coordinators' disks stay over 90% full. It then takes a new base, and `restore --at` refuses the instants in between. `verify` and `restore` name each gap, and where the archive ends.

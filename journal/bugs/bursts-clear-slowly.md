@@ -1,5 +1,9 @@
 # A burst can take over five seconds to clear
 
+**What you would see.** After a burst of two to four times what a cluster can carry, calls can stay slow for over 5 s.
+
+**What to do.** Leave capacity to spare, and limit how many buyers are let in at once.
+
 **This is open.** It costs time, and has given no wrong answer.
 
 **How it shows.** [The search for collapses](../../docs/testing.md#collapses-cargo-xtask-search) offers a small cluster two to four times what it can carry, for a few seconds, and demands a p99 of 250 ms from five seconds afterwards.

@@ -1,5 +1,9 @@
 # Buyers gave up long after a pause at the peak
 
+**What you would see.** After every node was restarted and then paused at the peak, on one machine, thousands of buyers can still give up about 20 s later.
+
+**What to do.** Leave capacity to spare. Nothing is lost.
+
 **This is open, though [the jam](#a-jam-at-half-the-peak) is fixed, and the rest may be the test's own doing.** It has given no wrong answer. With that fix, [run 31 passed, but run 33 failed in this way again](../runs/promises-after-the-jam.md). On `fbbd0de3` its pause [passed once](../runs/promises-at-version-14.md#what-passed).
 
 **How it shows.** In run 33 of [the check of the promises](../runs/fault-tests.md#the-check-of-the-promises-on-6f9ad01), every node was paused at the full peak, on one machine. About 4,700 of the background load's buyers gave up 17 to 24 s afterwards, which fails `resumes`.

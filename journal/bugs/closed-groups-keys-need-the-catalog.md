@@ -1,5 +1,9 @@
 # A decision group that is back frees its keys only with the catalog
 
+**What you would see.** A decision group that is back frees its keys only once the catalog serves.
+
+**What to do.** Bring the catalog back.
+
 **Open.** An independent review of a changed check confirmed it.
 
 **How it shows.** A decision group is down for long enough to be closed. It returns while the catalog has no majority. It gives outcomes, but its keys stay held. Nothing could read or write them meanwhile.

@@ -1,5 +1,9 @@
 # A majority of the coordinators is not enough
 
+**What you would see.** In a cluster with smaller groups, such as the five that 372662da chose, losing three of twelve coordinators can stop a group. If it is the catalog, everything stops.
+
+**What to do.** [Restore it into a new cluster](../../docs/operations.md#how-many-coordinator-replicas), in which any seven of twelve suffice.
+
 **Fixed by default for new clusters. It is open in those with smaller groups,** and with more than twelve coordinators. It costs time, and has given no wrong answer.
 
 **How it shows.** Losing three of twelve coordinators can stop a group of five, and losing two a group of three. If it is the catalog, everything stops.

@@ -1,5 +1,9 @@
 # With a dead machine, slow disks miss the five seconds sooner
 
+**What you would see.** With syncs of about 120 ms or more, sales take over 5 s to resume after a power cut that kills a machine. If that machine has spares, as by default, twelve coordinators took over 5 s with syncs of 80 ms, counted from the processes' start.
+
+**What to do.** Use quicker disks.
+
 **Open.** Nothing is lost. **Found** by an independent check of [the fix for dead machines](twelve-wait-for-a-dead-machine.md), before which this cluster waited for a vouch.
 
 **How it shows.** Six coordinators lose power, and one stays dead with a shard's replica. With syncs of 120, 150 and 180 ms, sales resumed after 4.7 to 5.5 s, 5.0 to 5.3 s and 5.7 to 6.0 s. With all back it took 3.2 to 4.0 s. Other clusters shared the cores.

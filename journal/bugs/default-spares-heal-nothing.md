@@ -1,5 +1,9 @@
 # The default spares could not heal a small store
 
+**What you would see.** With `--coordinator-hosts`, if `init` happens to put stores on separate hosts, a lost host's replica may find no spare that it is allowed.
+
+**What to do.** `status` says so. Add a host with only spares.
+
 **Fixed in part.** It came with [the fix for spares](spare-gets-any-stores-data.md), which we kept since its bug gave one team another's data. **Found by** an independent check of the fixes for timers, keys and healing.
 
 **How it showed.** `init` had five hosts, three `--coordinator-hosts`, and a ledger of one shard. One of the ledger's hosts died, and none of sixteen spares got its replica.

@@ -1,5 +1,9 @@
 # A store holds up a decision leader with a false term
 
+**What you would see.** A store that has been taken over can hold up a new decision leader, by naming a term that only a vouch could have reached.
+
+**What to do.** Stop its nodes, and do what `status` says.
+
 **Open.** It is the cost of the fix for [forgotten-witness-outlasts-a-vouch](forgotten-witness-outlasts-a-vouch.md), and was found by reading that.
 
 **How it shows.** A shard answers a new leader's roll call with a term that is 1,500 or more ahead. The group then sells nothing.

@@ -1,5 +1,9 @@
 # The feed stops while one decision group is down
 
+**What you would see.** The change feed stops while any decision group is down, though the others go on selling.
+
+**What to do.** Bring that group back. Nothing is skipped.
+
 **Open.** The documents gave it as a shortfall, and a review of them against the promises counted it as a bug.
 
 **How it shows.** One decision group loses its majority and is closed. The others go on selling, and the feed has none of those sales until it is back.

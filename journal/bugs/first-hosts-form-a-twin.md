@@ -1,5 +1,9 @@
 # A rerun of the install script formed a second cluster
 
+**What you would see.** If the first hosts are installed afresh from files that predate the first `bootstrap`, while the real cluster is down, `bootstrap` forms a second, empty cluster.
+
+**What to do.** Keep `cluster.formed` with every copy of the cluster file, and take `bootstrap` out of install scripts after its first run.
+
 **Found by** an independent check of suspected losses, on 372662da.
 
 **How it showed.** The first three hosts were installed afresh with the first cluster file, while their successors ran. `bootstrap --if-new` formed an empty cluster with the same id and keys, which sold a paid seat again.

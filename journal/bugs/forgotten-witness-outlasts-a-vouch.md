@@ -1,5 +1,9 @@
 # A replaced machine passed for current after a vouch
 
+**What you would see.** A coordinator's disk is copied to a new machine and vouched for. If the old machine then runs again beside a member that missed this, and no shard that knows of it answers within a second, later commits are lost, and reads miss them until the catalog has asked such a shard.
+
+**What to do.** Wipe a machine that you have replaced.
+
 **Found by** an independent check of suspected losses, on 372662da. **Fixed in part.**
 
 **How it showed.** W was away while M's volume was copied to another machine, so M needed `vouch --rebooted`, which was true. M and A sold a seat. Then A died, and M started on its first machine, whose witness had never been cleared.

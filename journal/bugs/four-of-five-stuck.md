@@ -1,5 +1,9 @@
 # Four of five wait after a power cut
 
+**What you would see.** After a power cut, four replicas of five wait for the fifth, as does any group of odd size for its last member.
+
+**What to do.** Start it, or run `ledgerline vouch --rebooted --yes`. Groups of six, eight, ten or twelve do without one.
+
 Open, and it cannot be fixed safely. If all five replicas of a group reboot and one stays away, the four wait for it, or
 for `ledgerline vouch --rebooted --yes`. On `714682b` they went on by themselves, which is how
 [two old disks of five](two-old-disks-of-five.md) lost commits.

@@ -1,5 +1,9 @@
 # A coordinator whose clocks stood still shortens its first carts
 
+**What you would see.** If a coordinator's machine is suspended for up to about a second with both of its clocks, a timer that it takes in its next quarter second can be due so much early.
+
+**What to do.** Send timers under new ids of your own, as the clients do.
+
 **Fixed for suspensions of over a second, and open for shorter ones.** It is what remains of [dead-coordinators-reading-misdates-a-sale](dead-coordinators-reading-misdates-a-sale.md), and was found by staging that page's limit in the simulator.
 
 **How it showed.** One machine of three is suspended for 12 s, with both of its clocks, and what is sent to it meanwhile is lost. As it goes on, it makes an id and takes a cart. That was due 12 s early.

@@ -1,5 +1,9 @@
 # A damaged replica cannot start on a disk that stays full
 
+**What you would see.** A damaged replica cannot start on a disk that another program keeps full. One that missed a vouch needs room for two tables.
+
+**What to do.** Add space.
+
 **Open.** The documents gave it as a shortfall, and a review of them against the promises counted it as a bug.
 
 **How it shows.** A replica finds damage on a full disk, and another program takes the room of [its ballast](damage-on-a-full-disk-hangs.md) at once. Its start waits, though its damaged files take half of the disk.

@@ -1,5 +1,9 @@
 # A shard waits for a decision group that failed together with its leader
 
+**What you would see.** A shard stops if its leader fails within about 2 s of a decision group's loss of its majority, and [in rarer cases](../../docs/recovery.md#while-a-decision-group-is-down) later.
+
+**What to do.** Bring the decision group back. With the default groups, of all the coordinators, it cannot happen while a majority is up.
+
 **Open with groups of three or five.** It costs time, and gives no wrong answer.
 
 **How it shows.** A decision group loses its majority, and a shard's leader fails before it has [parked](../closing-a-decision-group.md) that group, which takes about two seconds. The shard then serves nobody until the group is back.

@@ -1,5 +1,9 @@
 # A body whose undone work is hidden commits the rest
 
+**What you would see.** A `transact` body commits its other writes if it drops a failed promise or job, returns one inside an object of its own class, or returns a lazy Java stream that would write.
+
+**What to do.** Take each result inside the body.
+
 **Open.** It is what remains of [python-commits-a-failed-future](python-commits-a-failed-future.md).
 
 **How it shows.** A `transact` body takes a seat, and never looks at the payment's work. The seat is committed unpaid if the body:

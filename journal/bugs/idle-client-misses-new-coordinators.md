@@ -1,5 +1,9 @@
 # An idle client misses its new coordinators
 
+**What you would see.** A Python client that makes no call while all the coordinators that it knows are replaced then reaches nobody. Nor does a Rust client that has never been used.
+
+**What to do.** Give it the new addresses.
+
 **Fixed for Rust, and open for Python.** It is what remains of [clients-outlive-their-coordinators](clients-outlive-their-coordinators.md).
 
 **How it shows.** A Python or Rust client makes no call while every coordinator that it knows is replaced. It then reaches nobody, as would a program that was started with those addresses.

@@ -1,5 +1,9 @@
 # A write that comes after its body has returned misses the commit
 
+**What you would see.** If a `transact` body returns while a goroutine, a Java thread or pool job, a JavaScript promise or callback, or an older worker has yet to write, it commits without those writes, which throw.
+
+**What to do.** Await all the work that the body starts or hands over.
+
 **Open.** It is what remains of [stray-task-commits-part-of-a-body](stray-task-commits-part-of-a-body.md).
 
 **How it shows.** A body hands its transaction to other work, and returns while that waits for something other than a read. The earlier writes commit. The late one throws, or in Go panics.

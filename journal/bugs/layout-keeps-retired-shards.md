@@ -1,5 +1,9 @@
 # The layout keeps every retired shard
 
+**What you would see.** Each split, merge and removed node stays in the layout. A coordinator grew from under 20 MB to 95 over 500 rounds, and to 242 over 1,000 hosts. By arithmetic, changes are refused after about 21,800 rounds.
+
+**What to do.** Restore into a new cluster.
+
 **This is open.** No fix has been tried yet.
 
 **Found** by a run of 500 splits and merges, after [their crash](splits-and-merges-overflow-the-feed.md) was fixed.

@@ -1,5 +1,9 @@
 # An idle spare can stop all sales
 
+**What you would see.** After the coordinators reboot, a spare that has been taken over can stop all sales, by claiming a later layout.
+
+**What to do.** Stop it, and [vouch](../../docs/recovery.md).
+
 **Open.** The documents gave it as a shortfall, and a review of them against the promises counted it as a bug.
 
 **How it shows.** The coordinators reboot. A spare that has been taken over answers their roll call with a layout that never was. The decision group waits until an operator vouches.

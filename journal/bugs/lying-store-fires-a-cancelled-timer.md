@@ -1,5 +1,9 @@
 # A store that lied could fire a timer that was cancelled
 
+**What you would see.** A shard that has been taken over can have a lapsed cart paid for, if the timer is older than its [registrar](../../docs/api.md#timers), and fired before cluster version 17.
+
+**What to do.** Finish the upgrade from f7c2f21 before you set timers.
+
 **Fixed, but for one case.** It took a store node that had been taken over. No crash, old disk or lost message caused it.
 
 **How it showed.** A cart is paid for, and its timer cancelled. The timer's shard never offers the cancellation for clearing, so [its pledges](../timers.md) stay. At the deadline it offers the timer, and votes for the firing.

@@ -1,5 +1,9 @@
 # A store that lies can halt every decision group
 
+**What you would see.** A store that has been taken over can halt every decision group, by claiming commits or terms that never were. To disbelieve it could call a paid order aborted, so the halt is a choice.
+
+**What to do.** `status` names the shard. Stop its nodes, and [vouch](../../docs/recovery.md) if you know that the group has not gone back.
+
 **Open, and no fix is safe while keys can be replaced.** A fix was built, and was taken out again because it let a paid order be called aborted. The lie costs time, never a right answer.
 
 **How it shows.** A shard claims more commits than a decision group has made. At its next election the group halts, for all stores, and `status` names the shard. A vouch ends that, for as long as that replica leads and the store keeps to its claim.

@@ -1,5 +1,9 @@
 # A majority of wrong clocks gives wrong answers
 
+**What you would see.** Timers fire early if every coordinator restarts and most of their clocks are then ahead. Commits are misdated if all the clocks step together. A cluster that is formed under fast clocks keeps outcomes for less.
+
+**What to do.** Have [the clocks](../../docs/operations.md#clocks) set before the nodes start.
+
 **Fixed where a running coordinator can tell, and open where none can.** The documents gave it as a shortfall, and a review of them against the promises counted it as a bug.
 
 **How it showed.** Two coordinators of three had their clocks stepped an hour ahead. A timer of ten minutes fired at once, pins lapsed, and sales were dated an hour late. Stepped four hours back, they called a rightly dated id invalid.

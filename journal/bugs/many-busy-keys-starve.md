@@ -1,5 +1,9 @@
 # A transaction on many busy keys starves
 
+**What you would see.** A commit that writes or scans many keys of a block can get `busy` on every try, for as long as some sale of one is always undecided.
+
+**What to do.** Use fewer keys in each commit, or stop that block's sale first.
+
 **Open. Found by** an independent check of the API. It is what remains of [two-busy-keys-starve](two-busy-keys-starve.md). No data is wrong.
 
 **How it shows.** Up to 1,000 sales a second each take one of a block's 1,000 seats, while two other stores pause in turn for 180 ms. A commit that writes all of those seats gets `busy` on every try. So does an interactive one whose

@@ -1,5 +1,9 @@
 # An id from a fast clock commits again in a restored cluster
 
+**What you would see.** An id that was made by a fast clock without asking the cluster, and committed after the archive's end, runs again if it is sent to the restored cluster.
+
+**What to do.** Take ids from a client. After a restore, resolve other old ids, and do not resend them.
+
 **Open** for ids that callers make, and fixed for [those that the clients make](#ids-that-the-clients-make). The documents gave it as a shortfall, and a review of them against the promises counted it as a bug.
 
 **How it shows.** A buyer's clock is ahead, and her purchase commits after the archive's end. She sends it again to the restored cluster, and it runs, where any other old id gets 410. For three hours `resolve` also says "expired" of new ids that have no outcome.

@@ -1,5 +1,9 @@
 # A pinned scan times out behind later keys
 
+**What you would see.** A scan at a pin gets 504 once its partition has about ten million later keys.
+
+**What to do.** Use `store.scan`, or a longer timeout.
+
 **Fixed in part.**
 
 **Found** by an independent check of a box office under stress.

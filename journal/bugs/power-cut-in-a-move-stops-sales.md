@@ -1,5 +1,9 @@
 # A power cut during a move stops all sales
 
+**What you would see.** With an odd number of coordinator replicas, if the power goes within a few syncs of the start of a move, that group can wait, though every node and disk is back.
+
+**What to do.** Run `ledgerline vouch --rebooted --yes`.
+
 **Fixed for coordinators' groups of even size. For the others it is narrowed, and open.** Nothing is lost. **Found** by an independent check of a record of calls.
 
 **How it showed.** Every host lost power 0.15 s after `host remove` had begun three moves. All 35 nodes came back with their disks, and nothing was read or committed until `vouch --rebooted --yes`.

@@ -1,5 +1,9 @@
 # A power cut that kills a machine stalls a split or a merge
 
+**What you would see.** A split or merge stands still if a power cut kills a node of one of its shards, or that node's disk. Sales go on.
+
+**What to do.** [Vouch](../../docs/recovery.md#after-a-power-cut) as `status` says.
+
 **Open.** The old shard sells, and nothing is lost. **Found** by an independent check of [the fix for dead machines](twelve-wait-for-a-dead-machine.md), which does not reach this case.
 
 **How it shows.** The power goes after the new shards have elected leaders, and before the handover. One of their nodes stays dead, or returns empty. The split makes no progress, and `status` asks for a vouch.

@@ -1,5 +1,9 @@
 # Under Python 3.10, `transact` refuses a body that has cancelled its task
 
+**What you would see.** Under Python 3.10, `transact` refuses a body whose cancelled task is slow to end, or swallows its cancellation. Nothing is written.
+
+**What to do.** Await the task after you cancel it, or use Python 3.11.
+
 **Open.** It is what remains of [python-refuses-a-finished-body](python-refuses-a-finished-body.md), and was found by reading that fix.
 
 **How it shows.** Under a real Python 3.10, two of the three cases of `test_a_body_that_has_cancelled_its_task_commits` raise "the body returned before its work had ended".

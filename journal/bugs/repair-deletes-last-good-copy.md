@@ -1,5 +1,9 @@
 # A repair deleted the last good copy
 
+**What you would see.** A replica without room for two tables deletes its old one for a copy, unless it can be moved to another node with room within ten seconds. If the others then lose their disks before that ends, the old one would have been the last.
+
+**What to do.** Keep spares, or keep disks under half full. Keep backups.
+
 **How it showed.** A shard's disks were 70% full. One replica had been away, with an intact table. Each of the other two had a flipped bit, and one had noticed.
 The first two both deleted their files to make room for a copy from the third. The copy then found the third's flipped bit, and what it hit was gone for good.
 

@@ -1,5 +1,9 @@
 # A client that only resent waited out a flood
 
+**What you would see.** A lookup of an interrupted commit can say "unknown" for ever, and an overloaded leader can turn away every resend.
+
+**What to do.** Call `resolve`.
+
 **How it showed.** An independent check flooded twelve coordinators with `resolve` calls. One client, which only sent its commit again with a timeout of 250 ms, timed out 19 times over 6.4 s, and
 committed as soon as the flood ended. `resolve` itself took 2.0 s at most.
 

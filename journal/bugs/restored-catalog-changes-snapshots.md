@@ -1,5 +1,9 @@
 # A catalog on old disks changes a snapshot that has been read
 
+**What you would see.** If the catalog is put back on old disks, a snapshot can change if it was read after 64 elections that no decision group could log and no node recalls. A token can work again if 2,048 others have been revoked after it.
+
+**What to do.** Follow [the steps for old disks](../../docs/recovery.md#a-whole-group-on-old-disks).
+
 **Fixed in part.** It was first filed under [unnoticed-old-majority](unnoticed-old-majority.md).
 
 **How it showed.** The catalog was put back on old disks. A later commit then appeared in a snapshot that had been read without it.

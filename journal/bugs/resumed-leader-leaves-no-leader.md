@@ -1,5 +1,9 @@
 # A resumed leader can leave its group without a leader
 
+**What you would see.** After an [`unseen-snapshot`](unseen-snapshot.md) of a leader, its group can stay without a leader, though every replica is up.
+
+**What to do.** Use a hypervisor that [tells](../../docs/recovery.md#resumed-virtual-machines), or resume nothing. [Choose between its two histories](../../docs/recovery.md#after-a-leader-was-resumed).
+
 **This is open** where the hypervisor says nothing, and [closed where it tells](../asking-the-hypervisor.md). It has lost no outcome in any test.
 
 **How it shows.** A leader is resumed from a snapshot of its memory. One follower has entries of its first life, and the other has entries of its second at the same positions. Nobody is then elected, and vouching does not help.

@@ -1,5 +1,9 @@
 # A resumed majority overwrote the replica that knew better
 
+**What you would see.** If a majority is resumed from snapshots, with no word from the hypervisor, a replica that returns with the lost sales should stop the group. It is overwritten instead if it never heard that they were replicated, or had been over 2,048 entries behind and went less than a hundredth of that beyond the snapshot.
+
+**What to do.** As for [`unseen-snapshot`](unseen-snapshot.md). Copy that replica's disk before you start it.
+
 **How it showed.** Every machine of a group but one is resumed from a snapshot of its memory, and no clock shows it. They go on, and trim their logs. The last replica returns with sales that they lack.
 It was sent a copy of their table, set nothing aside, and a seat was sold again. The same would happen to a replica that returned to old disks more than 1,024 terms after they had parted.
 

@@ -1,5 +1,9 @@
 # Overload outlasted a surge of clients that retry
 
+**What you would see.** If the ordinary load is close to what the cluster can carry, turning away a crowd that simply resends takes the rest. Sales can then still be 16% low, 20 s after a surge.
+
+**What to do.** Leave capacity to spare. Use one of [our clients](../../sdk/README.md), or back off between tries.
+
 **This is fixed, except for a cluster with almost no capacity to spare.** It costs time, and has given no wrong answer.
 
 **How it showed.** After a surge of clients that simply resend, sales stayed low for 20 s or more, though the surge was over.

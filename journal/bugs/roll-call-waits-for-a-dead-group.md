@@ -1,5 +1,9 @@
 # After a reboot, outcomes wait for a store that they never touched
 
+**What you would see.** After most of a decision group reboots at once, any shard without a majority stops its sales, and the outcomes of all but earlier commits. After most of the catalog does, any decision group that is down stops everything.
+
+**What to do.** Bring that group back, or [vouch](../../docs/recovery.md#after-a-power-cut).
+
 **Narrowed, and open.** The documents gave it as a shortfall, and a review of them against the promises counted it as a bug.
 
 **How it shows.** Most of a decision group reboots while one shard has no majority. It commits nothing, and resolves no id that is in doubt, even for another store. If most of the catalog reboots while one decision group is down, nothing is sold.

@@ -1,5 +1,9 @@
 # `transact` takes another purchase under a used id for a repeat
 
+**What you would see.** `transact` under an id that another purchase has used returns as if this one had committed earlier.
+
+**What to do.** Use each id for one purchase, or use `commit`, which gets 422.
+
 **Open.** The documents gave it as a shortfall, and a review of them against the promises counted it as a bug.
 
 **How it shows.** An application uses one id for two purchases by mistake. `commit` would get 422. `transact` returns as it does when an earlier call has committed, and the second purchase is never made.

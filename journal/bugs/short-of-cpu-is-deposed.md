@@ -1,5 +1,9 @@
 # A leader that is short of CPU can be deposed
 
+**What you would see.** A leader that gets no core for over 250 ms is replaced, which holds up commits for under a second.
+
+**What to do.** Leave cores to spare.
+
 **This is open.** It costs under a second, and has given no wrong answer.
 
 **How it shows.** A leader that gets no core for over 250 ms loses its group, though nothing else is wrong. One that is merely busy, or slow, [is excused](../a-late-leader.md).

@@ -1,5 +1,9 @@
 # A store that is taken over can hold up a decision group that has rebooted
 
+**What you would see.** After most of a decision group's machines have rebooted, a store that has been taken over can hold it up by silence.
+
+**What to do.** `status` names the shard. Stop its nodes, and [vouch](../../docs/recovery.md#after-a-power-cut) if you know that the group's disks are current.
+
 **Open, and it cannot be fixed safely.** It is the twin of [lying-store-halts-decisions](lying-store-halts-decisions.md).
 
 **How it shows.** All of a decision group's machines reboot. One shard does not answer the roll call. The group [tells of earlier commits](roll-call-waits-for-a-dead-group.md), but makes none in any store, until an operator vouches. `status` names the shard.

@@ -1,5 +1,9 @@
 # A takeover does not end over links of under 8 Mbit/s
 
+**What you would see.** On links of under 8 Mbit/s, a shard that fails over during a large commit can go on changing leader.
+
+**What to do.** Use faster links, or smaller commits.
+
 **Open.** The documents gave it as a shortfall, and a review of them against the promises counted it as a bug.
 
 **How it shows.** A shard restarts with one unlogged commit of 1 MB, on links of 2 Mbit/s. The commit takes 4 s to cross one. After 40 s it has not been logged, and the shard is in its 14th term. At 10 Mbit/s it is logged.

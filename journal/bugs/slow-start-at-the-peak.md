@@ -1,5 +1,9 @@
 # Nodes start slowly at the peak
 
+**What you would see.** After a power cut at the peak, with every node on one machine, outcomes can take 6 s from the restart, and 200,000 buyers can give up.
+
+**What to do.** Keep asking: nothing is lost.
+
 **This is open.** It costs time, and has given no wrong answer.
 
 **How it shows.** At the peak, with every node on one machine, nodes took up to 12 s to start, and outcomes 11.5 s after a power cut.

@@ -1,5 +1,9 @@
 # An emptied node with an old cluster file never rejoined
 
+**What you would see.** A node that knows only removed coordinators stays out if it is a coordinator itself, has missed an upgrade, or knows no living node of some store.
+
+**What to do.** `status` names it. Give it a coordinator's `layout` file.
+
 **Fixed in part.** [A check of the operator's commands](../runs/commands-in-sequence.md) found it.
 
 **How it showed.** Every coordinator in a host's cluster file had since been removed. The host lost its disk. A node that had been a spare never learned of its replica, though its peers knew where it was.

@@ -1,5 +1,9 @@
 # One store can keep a decision group changing leader
 
+**What you would see.** A store that has been taken over can have decision groups change leader once a second.
+
+**What to do.** Stop its nodes.
+
 **Open.** The documents gave it as a shortfall, and a review of them against the promises counted it as a bug.
 
 **How it shows.** A shard answers only the followers of a decision group. In the simulator the group changed leader 18 times in about 20 s, and each change holds up every store's commits.

@@ -1,5 +1,9 @@
 # Some files of another replica are still deleted
 
+**What you would see.** Another replica's log is deleted if you put it among a replica's own `damaged-*` files. So is a run of an earlier build, on a disk that is short of room.
+
+**What to do.** Keep rescued files outside the data directories.
+
 **Open.** It is what [an earlier fix](unnamed-directory-is-deleted.md) leaves, and was given its tests in a review of that.
 
 **How it shows.** An operator moves another replica's files into a data directory, without their identity. A start deletes a log that lies among the replica's own `damaged-*` files.

@@ -1,5 +1,9 @@
 # A client sells in an old cluster through addresses that it has learnt
 
+**What you would see.** A client can sell in an old cluster that is left running after a restore, if one of its given addresses was removed from that cluster, or was never in it.
+
+**What to do.** Stop the old cluster's coordinators before the restored one sells.
+
 **Open.** It is what remains of [python-stays-with-the-old-cluster](python-stays-with-the-old-cluster.md), and was found by reading that fix.
 
 **How it shows.** The cluster does not list one of a client's given addresses. The others fall silent as they pass to a restored cluster. The client sells through the old cluster's remaining coordinators, so the restored one can sell that seat again.

@@ -1,5 +1,9 @@
 # A large backlog of ids misses the five seconds
 
+**What you would see.** Outcomes take over 5 s if more ids are in doubt than a decision leader can log in that time: in the simulator, about half a minute of the peak on twelve coordinators.
+
+**What to do.** Keep asking. Make the cluster with more decision groups.
+
 **Open.** The documents gave it as a shortfall, and a review of them against the promises counted it as a bug.
 
 **How it shows.** On simulated machines that are 128 times too slow, one decision group is asked to resolve 18,750 ids, which stand for half a minute of the peak. About half are left after five seconds. A third as many are resolved in time.

@@ -1,5 +1,9 @@
 # A shard waits beside idle spares
 
+**What you would see.** A shard that loses two nodes at once waits beside idle spares.
+
+**What to do.** Bring one back, or [rebuild them](../../docs/recovery.md#rebuilding-a-machine-in-place).
+
 **Open for two losses at once, and fixed for a shard that has yet to form.** The documents gave it as a shortfall, and a review of them against the promises counted it as a bug.
 
 **How it shows.** A shard loses two nodes at once, and its survivor has every sale. Spares are idle, and none is used. So it was if a node of a new store died before its shard had formed.

@@ -1,5 +1,9 @@
 # A disk that loses a frame and its seal can cost a commit
 
+**What you would see.** If a disk loses its last two synced writes in a power cut, a vouch for it can lose a commit. If they left no trace, no flag warns of that, though as a rule the group then halts.
+
+**What to do.** Bring the absent machine back instead, if you can.
+
 **Open.** It is what remains of [erased-last-frame](erased-last-frame.md) and [torn-vouch-loses-commits](torn-vouch-loses-commits.md). An independent check showed it on real processes.
 
 **How it shows.** In a power cut a disk loses its last two writes, and the only other replica with their commit stays away. A vouch then gives that commit up. It needs `--even-if-torn` if they left a trace, and no flag if they did not. Where syncs take 300 ms or more, one sync that lies is enough.

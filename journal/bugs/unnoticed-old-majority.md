@@ -1,5 +1,9 @@
 # A majority of old disks that nothing contradicts
 
+**What you would see.** If a majority of a group is put back on copies of its disks, later outcomes can be silently gone. That takes the stores going back too, or being down or short of room when those outcomes were given. [Rarer cases](#what-remains) are a commit that had only been read, a group that is resumed from snapshots after the stores have restarted, a split that the shard's new leader has not heard of, and a false count that was vouched for under c05bddb9. In a group of even size, half is enough while the one machine that knows better is off, or starts over half a second after the rest.
+
+**What to do.** Repair a replica with an empty disk, never a copy. To go back in time, use [`restore`](../../docs/backup.md#restoring).
+
 **Mostly fixed.** This page used to call all of it impossible to fix. A review disputed that, and [a small model](../../testing/models/restored.py) bore the review out.
 
 **How it showed.** A majority of a decision group was restored from backups. If no shard had logged a commit since, those commits were silently gone.

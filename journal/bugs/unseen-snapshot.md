@@ -1,5 +1,9 @@
 # A snapshot that nobody present saw go further
 
+**What you would see.** A machine that is resumed from a snapshot of its memory, with no word from its hypervisor, can lose a commit, miss one in a read or sell a seat twice if two majorities of the coordinators share only that machine or nodes that have restarted. A new decision leader notices a lost commit if the store that counted it answers within a second. The resumed leader of a catalog of odd size can repeat a timestamp that no log has yet.
+
+**What to do.** Use six, eight, ten or twelve coordinator replicas. `init` makes six if the hosts and zones allow. Resume a machine only where [the drill](../../docs/recovery.md#a-drill-for-your-hypervisor) has passed, and run nodes there with `--require-generation-id`. Elsewhere, boot a single machine from its disk, or better from an empty one.
+
 One machine is resumed from a snapshot of its memory, [no hypervisor says so](../asking-the-hypervisor.md), and the nodes that it then talks to have no [receipt](brief-snapshot-forgets-a-vote.md) to expose it.
 **Mostly fixed. It is open where two majorities of the coordinators share only one member, and in the cases under [what remains](#what-remains).**
 

@@ -1,5 +1,9 @@
 # Wrong dates outlast an upgrade, and return with a rollback
 
+**What you would see.** Commits that 372662da dated too early stay so.
+
+**What to do.** Around an outage under that build, go by timestamps.
+
 **This is open.**
 
 **Found by** an independent check of the fixes for dates and orders.

@@ -1,5 +1,9 @@
 # Very slow syncs elected nobody, and two followers could split the vote twice
 
+**What you would see.** With syncs of 1.8 s, an election takes 4 to 7 s. With syncs of over about 240 ms, sales can take over 5 s to resume after a power cut.
+
+**What to do.** Use quicker disks.
+
 **How it showed.** With syncs of 1.8 s, a group that had been serving never elected another leader. Separately, a sick leader took 6.2 s to replace, because its two followers stood at the same moment twice running.
 
 **Cause.** An election is given 1.75 s at most. The candidate then begins its next pre-vote, and Raft drops the votes that come after that. And two that stand at once grant each other's pre-votes.

@@ -1,5 +1,9 @@
 # A waiter holds a key in another shard
 
+**What you would see.** A transaction that has been blocked twice keeps its keys in one shard while it waits in another. Their buyers wait too, for up to 2 s.
+
+**What to do.** Send again after `busy`, as the clients do.
+
 **Open. Found by** an independent check of the API. It costs up to two seconds, and no data is wrong.
 
 **How it shows.** A transaction needs a seat and an order. It meets a holder at the seat, and then a slow one at the order. It keeps the seat while it waits, and a buyer who wants only that seat waits 1.6 s.

@@ -1,5 +1,9 @@
 # Writes wait for a long copy, or for merges that are far behind
 
+**What you would see.** A group whose majority depends on a long copy refuses new transactions after 768 MiB of log. A shard whose merges are far behind takes writes in bursts, after each step of a merge, and aborts the rest as `busy`. Outcomes wait only if a decision group's merges stop altogether.
+
+**What to do.** Bring the third replica back. Use quicker disks, or more shards.
+
 **This is partly open.** What remains is back-pressure on new transactions. It costs time, and has given no wrong answer.
 
 **How it showed.**
