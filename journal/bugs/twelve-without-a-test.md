@@ -54,3 +54,8 @@ The systemd unit is not ordered after `time-sync.target`, so nodes can start on 
 ## hottest-names-accounts-that-do-not-exist
 
 The console's "Hottest partitions" shows the partitions of timers' [registrars](../../docs/api.md#timers) as ledger accounts, with names such as `4052`. Ignore those rows.
+
+## Two more, without a script
+
+- Too many reads at once were told that a part of the cluster "is behind or away", though every node was up. Send fewer.
+- By reading, the chart's 2,048 MiB give a coordinator with three replicas less than [the 832 for each](../../docs/operations.md#memory) below which it warns. Raise `memoryMib`.
