@@ -50,3 +50,4 @@ Three of their results have not been explained or cured:
 - After an outage that lasts for nearly as long as callers wait, [some give up](benchmarks.md#failures-at-the-peak).
 - With the load generator and every node on one overloaded machine, sales [twice did not resume](independent-check.md#the-runs) after a power cut. The generator ran 6 to 11 s late, which [can explain it](../bugs/late-generator-buys-nothing.md). Those runs have not been repeated.
 - At the peak on one machine with a busy host, buyers [can give up with no fault](benchmarks.md#its-peak-on-one-machine). The cause is not confirmed.
+- [Reading bodies back, on real processes](reading-bodies-back.md)
