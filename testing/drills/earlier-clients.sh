@@ -3,11 +3,16 @@
 #
 #     testing/drills/earlier-clients.sh OLD_CHECKOUT OLD_BINARY NEW_BINARY
 #
+# It does so twice, unless FORMED_BY is `released` or `new`: on upgraded clusters, and on those that this build forms.
 # It takes a few minutes, and needs cargo, curl and the .venv of `cargo xtask setup`.
 set -euo pipefail
 if [ $# != 3 ]; then
     echo "usage: $0 OLD_CHECKOUT OLD_BINARY NEW_BINARY" >&2
     exit 2
+fi
+if [ -z "${FORMED_BY-}" ]; then
+    FORMED_BY=released "$0" "$@"
+    FORMED_BY=new exec "$0" "$@"
 fi
 root=$(realpath "$(dirname "$0")/../..")
 checkout=$(realpath -e "$1")
@@ -18,6 +23,7 @@ trap 'rm -rf "$scratch"' EXIT
 mkdir "$scratch/bin"
 cp "$2" "$scratch/bin/released"
 cp "$3" "$scratch/bin/new"
+echo "$FORMED_BY" > "$scratch/bin/founder"
 cd "$scratch"
 cat > bin/ledgerline <<END
 #!/bin/sh
@@ -25,6 +31,7 @@ if [ "\$1" = dev ]; then exec "$scratch/bin/upgraded" "\$@"; else exec "$scratch
 END
 # As the changelog says, an earlier command cannot use a cluster that this build has formed.
 # So `dev` runs one that the earlier release has formed, and this build has upgraded.
+# With FORMED_BY=new, the commands are this build's, and only the libraries and examples are earlier.
 cat > bin/upgraded <<'END'
 #!/usr/bin/env bash
 set -eu
@@ -33,7 +40,7 @@ for word; do
     if [ "$last" = --dir ]; then directory=$word; fi
     last=$word
 done
-if [ ! -e "$directory/cluster.toml" ]; then
+if [ "$(cat "$bin/founder")" = released ] && [ ! -e "$directory/cluster.toml" ]; then
     for build in released new; do
         exec 3< <(exec "$bin/$build" "$@")
         dev=$!
@@ -50,6 +57,7 @@ END
 # The changelog also says that earlier commands need `nodes-ca.crt`, to call store nodes that have new keys.
 cat > bin/old <<END
 #!/bin/sh
+if [ "$FORMED_BY" = new ]; then exec "$scratch/bin/new" "\$@"; fi
 case "\${LEDGERLINE_CA-}" in */keys/ca.crt) LEDGERLINE_CA="\${LEDGERLINE_CA%ca.crt}nodes-ca.crt" ;; esac
 exec "$scratch/bin/released" "\$@"
 END
@@ -129,4 +137,4 @@ echo "== The earlier release's own tests of its Python client, its shop and its 
 cd "$checkout"
 LEDGERLINE_BINARY="$scratch/bin/ledgerline" "$python" -m pytest -q -p no:cacheprovider \
     --basetemp "$scratch/tests" tests/test_{client*,documents,ticket_shop,transact_with_id}.py
-echo "The earlier release's clients work."
+echo "The earlier release's clients work, with FORMED_BY=$FORMED_BY."
