@@ -72,9 +72,10 @@ def test_recorder(name, tmp_path):
 @pytest.mark.own_cores
 @known_issue("bursts-clear-slowly", always=False)
 def test_search():
-    if len(os.sched_getaffinity(0)) < 12:
+    jobs = min(4, len(os.sched_getaffinity(0)) // 6)
+    if jobs < 2:
         pytest.skip("each run needs six cores, and four in turn would take too long")
-    command = ["cargo", "xtask", "search", "--runs", "4"]
+    command = ["cargo", "xtask", "search", "--runs", "4", "--jobs", str(jobs)]
     ran = subprocess.run(command, cwd=ROOT, capture_output=True, text=True)
     print(ran.stdout, ran.stderr)
     assert "4 runs in" in ran.stdout and "A failed audit" not in ran.stdout

@@ -67,6 +67,15 @@ def test_a_filter_is_judged_by_the_documents_that_its_page_has_passed_over(clust
     assert [is_doubted(before="b"), is_doubted(after="b"), is_doubted()] == [True, False, False]
 
 
+def test_an_operator_gets_a_warning_unless_a_document_is_like_it(cluster, client):
+    scan = orders.scan("ann", where={"total": {"$gt": 5}})
+    assert warned_fields(cluster, scan) == []
+    client.commit(orders.put("ann", "a", ORDER))
+    assert warned_fields(cluster, scan) == ["reads[0].where"]
+    client.commit(orders.put("ann", "b", {"total": {"$gt": 6}}))
+    assert warned_fields(cluster, scan) == []
+
+
 def test_whoever_reads_the_balance_too_needs_no_warning(cluster, client):
     ann, bob, entries = payments.balance("ann"), payments.balance("bob"), payments.entries("ann")
     assert warned_fields(cluster, ann, entries) == []

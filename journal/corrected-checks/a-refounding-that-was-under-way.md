@@ -10,3 +10,6 @@ It invited an emptied replica to that same era 1.6 s after they were taken. That
 
 **Review,** by a model that did not write the change. It was less strict, as it says, and need not be. A founder leads in the second term of its era, for which nobody is elected.
 The check now accepts that era only if its first leader was seen in that term, so a leader that was wrongly elected there fails it again. The seed above was not replayed on its own commit.
+
+**Second reading** of that mend, `8694739c`, by another model. It is stricter: the excuse has one more condition. `found_if_followed` does seize the era's second term, and `is_being_founded` answers as before.
+One risk is on the strict side. If the founder is replaced between two inspections, the first leader that is seen has a later term, and a right run fails.

@@ -10,4 +10,7 @@ A stand-in must have been seen serving within 700 ms, which is one inspection an
 In `allowances.rs` the proof fails if the stand-in has died, or if the shard has been without a leader for a second. Those scripts call the proof directly. None has leftovers that take five seconds.
 
 **Review**, by a model that wrote none of this. It was less strict than this page said, and has been mended. The shards were asked in turn, so each could add 300 ms, and one that found any leader during another's handover owed no proof.
-Now those without a leader are listed at the look, and share one 300 ms. If none is listed no time passes, so a held key fails as before. That mend has had no second reader, and no script reaches the proof through the full check.
+Now those without a leader are listed at the look, and share one 300 ms. If none is listed no time passes, so a held key fails as before.
+
+**Second reading** of that mend, `cd10af3a`, by another model. It is stricter than what it replaced. Every listed shard must show its stand-in before any time passes, all share one deadline, and the extra look is granted once.
+A shard that has a leader can still free a key during those 300 ms, as said above. No script reaches the proof through the full check.

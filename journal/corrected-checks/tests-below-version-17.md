@@ -30,3 +30,6 @@ The scripts in `testing/defects`:
 - **The failure of `nor_does_an_archiver…` was no loss.** The restore was refused, not wrong, and only while the layout stayed old. The test now also lets the archiver read across the loss before the raise, and demands the same restore afterwards.
   That state can last while c05bddb9 leads the catalog of a cluster whose upgrade was never finished.
 - The other changes are as strict, by reading.
+
+**Second reading** of the addition to `nor_does_an_archiver…`, by another model. It is stricter. The first pass of its loop is the earlier test, line for line. The second adds one run of the archiver, and demands the same sale.
+Neither asks what a restore does before the raise, which is where it was refused.
