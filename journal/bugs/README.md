@@ -273,6 +273,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [guides-queue-jams-in-silence](guides-queue-jams-in-silence.md): The guide's queues jammed in silence
 - [halted-group-makes-a-gap](halted-group-makes-a-gap.md): A halted group made a gap in the archive
 - [halted-group-spoils-the-archive](halted-group-spoils-the-archive.md): A halted group spoiled the archive
+- [hand-back-called-off-after-its-farewell](hand-back-called-off-after-its-farewell.md): A hand-back was called off after its farewell
 - [hand-back-doubles-a-wait](hand-back-doubles-a-wait.md): A hand-back doubled an odd group's wait for dead stores
 - [hollow-vouch-gives-up-too-much](hollow-vouch-gives-up-too-much.md): A vouch for the last table gave up commits that another replica had
 - [host-added-during-a-rekey-is-shut-out](host-added-during-a-rekey-is-shut-out.md): A host that was added during a `rekey` was shut out

@@ -249,7 +249,7 @@ impl Placement {
         let (Some((heir, since)), Role::Store(shard)) = (self.shards_heir.take(), role) else {
             return Ok(());
         };
-        if shard.replica.heirs().is_some_and(|heirs| heirs.iter().any(|it| it.0 == heir)) {
+        if shard.replica.is_still_an_heir(heir) {
             let waited = (self.now - since).max(shard.replica.disk_wait());
             if shard.bid_farewell()? || waited >= FAREWELL_PATIENCE {
                 shard.replica.transfer_leadership(heir);

@@ -110,8 +110,13 @@ impl Raft {
     /// To be heard is not enough: one that does not answer may be deaf, and would never take over.
     pub fn keeps_up(&self, peer: Member) -> bool {
         let progress = self.progress(peer);
+        self.is_close_behind(peer) && progress.recent_active
+    }
+
+    /// Unlike [`keeps_up`](Self::keeps_up), this does not lapse for a round trip at each check for a majority.
+    pub fn is_close_behind(&self, peer: Member) -> bool {
+        let progress = self.progress(peer);
         progress.state == ProgressState::Replicate
-            && progress.recent_active
             && progress.matched + 64 >= self.log().committed()
     }
 

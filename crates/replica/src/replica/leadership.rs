@@ -188,6 +188,13 @@ impl Replica {
         Some(heirs.iter().map(|it| (self.group.members[it.0], self.links[it.0].fitness)).collect())
     }
 
+    /// Whether a follower that was one of the [`heirs`](Self::heirs) a moment ago could still take over.
+    pub fn is_still_an_heir(&self, heir: NodeId) -> bool {
+        self.is_leader()
+            && !self.raft.is_handing_over()
+            && self.member_of(heir).is_some_and(|it| self.raft.is_close_behind(it))
+    }
+
     /// Only a leader can tell: a follower does not know what it has missed.
     pub(super) fn lags(&self, peer: Member) -> bool {
         let due = self.leadership.replicated_lately[0].unwrap_or(u64::MAX);

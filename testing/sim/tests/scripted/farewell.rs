@@ -107,3 +107,32 @@ fn disks_that_are_restored_to_the_moment_of_a_farewell_wait_for_the_group() -> R
     ensure!(!script.sells_seat_to_eve("1"), "a seat is sold twice");
     Ok(())
 }
+
+/// Twice a second Raft checks for a majority, and forgets who has answered. One of these farewells waits through that.
+#[test]
+fn a_hand_back_goes_on_though_its_farewell_waits_through_a_check_for_a_majority() -> Result<()> {
+    for (delay_ms, late_ms) in (0..1_000).step_by(200).flat_map(|it| [(it, 10), (it, 60)]) {
+        let mut script = Script::new();
+        let seats = script.group_of(SEATS[0]);
+        script.cluster.crash(SEATS[0]);
+        script.run_for(ms(2_000 + delay_ms));
+        script.cluster.start(SEATS[0]);
+        script.hold(|_, message| message.contains("Accept(Offer"));
+        script.until(script.now() + ms(20_000), "the offer is accepted", |script| {
+            !script.cluster.held.is_empty()
+        })?;
+        script.run_for(ms(late_ms));
+        script.release();
+        script.hold(|(from, _), message| {
+            message.contains("Cleared(Pledge") || from == SEATS[0] && message.is_between_replicas()
+        });
+        let by = script.now() + ms(250);
+        script.run_for(ms(90));
+        script.release();
+        script.until(by, "the preferred leader serves", |script| {
+            script.cluster.leader(seats) == Some(SEATS[0])
+        })?;
+        script.finish()?;
+    }
+    Ok(())
+}
