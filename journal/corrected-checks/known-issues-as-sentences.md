@@ -13,4 +13,4 @@ The check of Rust's marks is unchanged. The new test failed with a link dropped,
 
 Each row's conditions and remedy are now at the top of its bug's page.
 
-**Review.** It awaits one.
+**Review,** by a model that did not write it, from reading: it is as strict. The listed and the marked names are still compared as sorted lists, so a bug that is missing or doubled fails, and two demands are new.
