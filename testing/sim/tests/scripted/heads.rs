@@ -7,7 +7,7 @@ use ledgerline_protocol::{Request, Response};
 use ledgerline_sim::{Setup, Shape, clients::ops, ms, probes};
 use ledgerline_storage::Lane;
 
-use crate::{C0, C1, C2, LOST_TRACK, Script};
+use crate::{C0, C1, C2, LOST_TRACK, Script, Sent};
 
 const DECISION: GroupId = GroupId(1);
 
@@ -68,14 +68,19 @@ fn a_commit_finds_its_bodies_behind_those_of_an_id_that_expired_in_the_same_entr
     let mut script = Script::forgetful(4);
     script.run_for(ms(10_000));
     script.stall_the_seats_logs();
-    script.hold(|_, message| message.is_vote());
+    // The horizon passes the id in the log, but the leader cannot apply that before the votes come.
+    let is_an_entry = |it: &Sent| it.is_within(DECISION) && it.contains("MsgAppend,");
+    script.hold(move |_, message| message.is_vote() || is_an_entry(message));
     let id = script.new_id(-3_900);
     let old = script.history.add(Transaction { id, ops: checkout(1, 50), basis: None });
     script.send(C2, old, ms(10_000));
-    script.run_for(ms(1_800));
     let new = script.begin(C2, checkout(2, 100));
+    script.run_for(ms(1_500));
+    script.lose_held();
+    script.hold(move |_, message| is_an_entry(message));
+    script.run_for(ms(600));
     script.release();
-    script.run_for(ms(100));
+    script.run_for(ms(400));
     probes::demand("an id expires on its way to the log")?;
     let response = script.response(new);
     ensure!(matches!(response, Some(Response::Decided(Outcome::Committed(_)))), "{LOST_TRACK}");
