@@ -159,6 +159,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [read-outlives-client](read-outlives-client.md): A read went on after its caller had left
 - [reads-take-no-detour](reads-take-no-detour.md): A coordinator that was cut off from one shard's leader could not read that shard
 - [reboot-waits-for-a-copy](reboot-waits-for-a-copy.md): A rebooted replica waited for another's whole copy
+- [refusals-delay-outcomes](refusals-delay-outcomes.md): Turning commits away delayed the outcomes of a backlog
 - [resent-commits-jam-a-link](resent-commits-jam-a-link.md): Copies of a large commit jammed a slow link
 - [resolve-flood](resolve-flood.md): A flood of `resolve` calls starved other callers
 - [short-pause-jams-commits](short-pause-jams-commits.md): A short pause of every node jammed commits

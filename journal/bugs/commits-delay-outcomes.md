@@ -19,6 +19,6 @@ gave 3.7 and 4.4 s, but would let a flood of `resolve` calls stop all sales.
 
 A later independent check sent 12,000 resolves and 2,000 commits of the same ids at once, four times, froze the followers for a moment, and twice killed the leader. No id had two outcomes, the store agreed with each, and 1,000 commits succeeded straight afterwards. It did not time the outcomes, or confirm that the limit was reached.
 
-**The margin is still thin.** Seed 5361106150316 failed again at `7a2703d3`, and passes on later code with about half a second to spare. Nothing was changed for it.
+**The margin is still thin.** Seed 5361106150316 failed again at `7a2703d3`, and passes on later code with about half a second to spare. Nothing was changed for it until it [failed a third time](refusals-delay-outcomes.md).
 Its decision leader's disk stalls at the healing, and the successor begins 0.9 s later. That one's thread is then 95% busy for 3.5 s, and cancels about 1,050 ids a second on a machine that is 128 times too slow.
 Five in six of the requests that it is sent end in a cancellation, so there is little left to shed. It would take a cheaper cancellation, such as many ids in one request and one record, which was not built.

@@ -146,6 +146,9 @@ impl Coordinator {
             }
             (ToCoordinator::Closing(message), _) => self.handle_closing(from, shard, message),
             (ToCoordinator::Echo { group, count }, None) => self.gateway.handle_echo(group, count),
+            (ToCoordinator::Flooded(group), None) if self.shared.topology.is_coordinator(from) => {
+                self.gateway.handle_flooded(group, self.shared.clock.now);
+            }
             (ToCoordinator::WantsOpen(count), None)
                 if usize::from(count) <= self.shared.topology.decision_groups().len() =>
             {

@@ -52,6 +52,8 @@ impl ClusterVersion {
     pub const RECOLLECTIONS: Self = Self(18);
     /// A decision log's entry has its commits' bodies packed apart from their heads.
     pub const HEADS: Self = Self(18);
+    /// A decision leader that is flooded with cancellations has the gateways turn new commits away.
+    pub const FLOOD_WARNINGS: Self = Self(18);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
     pub const NEWEST: Self = Self(18);

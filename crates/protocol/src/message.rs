@@ -257,6 +257,8 @@ pub enum ToCoordinator {
     /// Goes ahead of each reminder to another coordinator. It needs cluster version 17.
     Stopwatch(Box<crate::StopwatchReading>),
     Tallied(GroupId, Box<(Tally, AboutTallies)>),
+    /// To a gateway: the group's leader is busy cancelling ids, and turns commits away. It needs cluster version 18.
+    Flooded(GroupId),
 }
 
 /// What a reminder says of its sender's links to the other coordinators.

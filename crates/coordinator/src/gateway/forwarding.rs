@@ -11,6 +11,9 @@
 //! would stop all commits. An outcome is owed in five seconds however many others are wanted, so
 //! calls that are overdue have every second place, oldest first. That goes for lookups and commits too,
 //! since only the leader can tell whether a commit is a repeat that wants nothing but its outcome.
+//!
+//! A leader that is flooded with cancellations says so when it turns a commit away. For a moment the gateway then
+//! *spares* it the commits whose ids are new. A repeat is soon too old for that, so its outcome is not kept from it.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -29,6 +32,8 @@ const OTHERS_EVERY: u64 = 8;
 /// A caller who has waited for this long is patient enough for a late answer. To send the oldest
 /// sooner spends a slow leader's time on callers who are about to give up.
 const OVERDUE: Duration = Duration::from_millis(500);
+/// After the leader's last word that it is flooded. Measured: `journal/bugs/refusals-delay-outcomes.md`.
+pub const SPARES_FOR: Duration = Duration::from_millis(100);
 
 pub struct Forwarding {
     most: u64,
@@ -37,6 +42,7 @@ pub struct Forwarding {
     pinged: u64,
     read: u64,
     last_ping: Moment,
+    spares_until: Moment,
     /// When the first call began that was offered after the leader's last response.
     unanswered_since: Option<Moment>,
     /// The numbers of the calls that are held, by [`Kind`], and when each began.
@@ -52,8 +58,8 @@ pub enum Kind {
 impl Forwarding {
     pub fn new(tuning: &Tuning) -> Self {
         let most = (TURNS * tuning.turn_work / cost::STEP).max(LEAST);
-        let (sent, pinged, read, last_ping, held) = Default::default();
-        Self { most, sent, pinged, read, last_ping, unanswered_since: None, held }
+        let (sent, pinged, read, last_ping, spares_until, held) = Default::default();
+        Self { most, sent, pinged, read, last_ping, spares_until, unanswered_since: None, held }
     }
 
     /// Returns true if the call's request may be sent now. Otherwise it is held.
@@ -115,6 +121,15 @@ impl Forwarding {
         Some(self.sent)
     }
 
+    pub fn handle_flooded(&mut self, now: Moment) {
+        self.spares_until = now + SPARES_FOR;
+    }
+
+    /// Whether to turn a commit away here. `age` is how far its id is from the present date, either way.
+    pub fn spares(&self, age: Duration, now: Moment) -> bool {
+        now < self.spares_until && age < OVERDUE
+    }
+
     pub fn note_response(&mut self) {
         self.unanswered_since = None;
     }
@@ -160,6 +175,16 @@ mod tests {
         assert!(forwarding.has_just_stopped(later));
         forwarding.note_response();
         assert!(!forwarding.has_just_stopped(later));
+    }
+
+    #[test]
+    fn a_flooded_leader_is_spared_only_new_ids_and_only_for_a_moment() {
+        let mut forwarding = full();
+        assert!(!forwarding.spares(Duration::ZERO, NOW));
+        forwarding.handle_flooded(NOW);
+        assert!(forwarding.spares(Duration::ZERO, NOW));
+        assert!(!forwarding.spares(OVERDUE, NOW));
+        assert!(!forwarding.spares(Duration::ZERO, NOW + SPARES_FOR));
     }
 
     #[test]

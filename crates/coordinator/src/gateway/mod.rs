@@ -18,7 +18,8 @@ use std::{mem, time::Duration};
 use ledgerline_model::status::Histogram;
 use ledgerline_model::{ByGroup, GroupId, NodeId, Rejection, Topology, TxnId, limits};
 use ledgerline_protocol::{
-    Every, Order, Request, RequestId, Response, ToCoordinator, Tuning, Unavailable, probe, work,
+    Every, Moment, Order, Request, RequestId, Response, ToCoordinator, Tuning, Unavailable, probe,
+    work,
 };
 
 pub use self::call::group_for;
@@ -55,9 +56,13 @@ pub struct Gateway {
     pub read_times: Histogram,
 }
 
+fn date_ms(shared: &Shared) -> u64 {
+    shared.dates.believed_ms().unwrap_or(shared.clock.unix_ms)
+}
+
 fn is_oddly_dated(id: TxnId, shared: &Shared) -> bool {
     let half_retention_ms = shared.topology.file().retention.outcomes_s.saturating_mul(500);
-    let date_ms = shared.dates.believed_ms().unwrap_or(shared.clock.unix_ms);
+    let date_ms = date_ms(shared);
     date_ms.saturating_sub(id.unix_ms()) > half_retention_ms || dates::is_far_ahead(id, date_ms)
 }
 
@@ -109,7 +114,7 @@ impl Gateway {
             Request::Commit(plan) if is_oddly_dated(plan.key.id, shared) => Work::Vet(plan),
             request => Work::Forward(request),
         };
-        if let Err(cause) = self.check_room(&work, &shared.topology) {
+        if let Err(cause) = self.check_room(&work, shared) {
             return self.responses.push((client, Response::Unavailable(cause)));
         }
         let (now, places) = (shared.clock.now, occupancy::places_for(work.bytes()));
@@ -170,6 +175,10 @@ impl Gateway {
         self.forwarding.get_mut(&group).into_iter().for_each(|it| it.handle_echo(count));
     }
 
+    pub fn handle_flooded(&mut self, group: GroupId, now: Moment) {
+        self.forwarding.get_mut(&group).into_iter().for_each(|it| it.handle_flooded(now));
+    }
+
     pub fn turn(&mut self, shared: &mut Shared) {
         self.check_timers(shared);
         self.reroute(shared);
@@ -177,15 +186,23 @@ impl Gateway {
         self.forward(shared);
     }
 
-    fn check_room(&self, work: &Work, topology: &Topology) -> Result<(), Unavailable> {
+    fn spares_the_leader(&self, id: TxnId, shared: &Shared) -> bool {
+        let age = Duration::from_millis(date_ms(shared).abs_diff(id.unix_ms()));
+        self.forwarding[&shared.topology.decision_group_of(id)].spares(age, shared.clock.now)
+    }
+
+    fn check_room(&self, work: &Work, shared: &Shared) -> Result<(), Unavailable> {
         match work {
+            Work::Forward(Request::Commit(plan)) if self.spares_the_leader(plan.key.id, shared) => {
+                Err(Unavailable::Overloaded)
+            }
             // Tokens stop working unless it is fetched, so load must not crowd it out.
             Work::Forward(Request::Registry) if !self.occupancy.is_overfull() => Ok(()),
             Work::Stamp(plan) => {
                 let shards = plan.parts.iter().map(|part| part.shard);
                 self.occupancy.check(shards.chain([Topology::CATALOG]))
             }
-            _ => self.occupancy.check(work.groups(topology)),
+            _ => self.occupancy.check(work.groups(&shared.topology)),
         }
     }
 

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use ledgerline_history::Ask;
-use ledgerline_model::{NodeId, Outcome, doc};
+use ledgerline_model::{NodeId, Outcome, doc, status::Work};
 use ledgerline_protocol::{RequestId, Response};
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::{Setup, Shape, ms};
@@ -92,6 +92,43 @@ fn a_known_outcome_comes_as_promptly_to_a_resend_or_a_lookup_as_to_a_resolve() -
     }
     let untold = Vec::from_iter(calls.iter().filter(|&&call| !script.is_decided(call)));
     ensure!(untold.is_empty(), "of {calls:?}, {untold:?} were not told");
+    script.finish()
+}
+
+/// New buyers come far faster than a leader with such a backlog takes them on. To turn each away itself would use up its time.
+#[test]
+fn a_backlog_has_its_outcomes_in_time_though_new_buyers_keep_coming() -> Result<()> {
+    let mut setup = Setup::steady(Shape { coordinators: 5, ..Shape::default() });
+    setup.pace.slowdown = 128;
+    setup.tuning.turn_work /= 128;
+    setup.tuning.slice_work /= 128;
+    let mut script = Script::with(setup.in_proportion());
+    let mut calls = Vec::from_iter((0..6_000).map(|_| (script.new_id(0), None)));
+    let mut gateways = (0..5).map(NodeId).cycle();
+    let mut gateway = || gateways.next().expect("it is a cycle");
+    let (deadline, mut seats) = (script.now() + ms(5_000), 0..);
+    while !calls.is_empty() {
+        ensure!(script.now() < deadline, "{} ids have no outcome", calls.len());
+        for (id, call) in &mut calls {
+            if call.is_none_or(|call| script.response(call).is_some()) {
+                *call = Some(script.send(gateway(), Ask::Resolve(*id), ms(400)));
+            }
+        }
+        for seat in seats.by_ref().take(300) {
+            let sale = script.put(seat);
+            script.send(gateway(), sale, ms(400));
+            script.run_for(ms(100) / 300);
+        }
+        calls.retain(|(_, call)| !call.is_some_and(|call| script.is_decided(call)));
+    }
+    let group = script.setup.topology.decision_groups()[0].id;
+    let leader = script.await_leader(group)?;
+    let Some(Work::Decision(stats)) = script.cluster.replica(leader, group).map(|it| it.work)
+    else {
+        bail!("{LOST_TRACK}: the leader has no status")
+    };
+    let (refused, sold) = (stats.shed, stats.committed);
+    ensure!(refused < 2_000 && sold > 0, "the leader itself refused {refused}, and sold {sold}");
     script.finish()
 }
 

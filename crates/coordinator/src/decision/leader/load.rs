@@ -87,7 +87,7 @@ impl Load {
         // While many ids are being cancelled, commits must leave them the leader's time, since those
         // outcomes are owed in five seconds. With none at all, a flood of `resolve` would stop all sales.
         let room = cx.shared.tuning.transactions;
-        let is_flooded = self.cancelling >= room.div_ceil(16);
+        let is_flooded = self.is_flooded(&cx.shared.tuning);
         self.admission.narrow(is_flooded.then(|| room.div_ceil(128)));
         proposals.note_sync(cx.replica.recent_write());
         self.admission.hold(proposals.is_behind() && !is_flooded);
@@ -247,6 +247,10 @@ impl Load {
 
     pub fn throttled(&self) -> Vec<GroupId> {
         self.admission.shut().collect()
+    }
+
+    pub fn is_flooded(&self, tuning: &Tuning) -> bool {
+        self.cancelling >= tuning.transactions.div_ceil(16)
     }
 
     pub fn parked(&self) -> usize {

@@ -13,6 +13,7 @@
 //!
 //! Nothing else is needed to follow one. `load`, with its `admission` and `feed_budget`, is told of each step. It can delay a commit,
 //! turn it away, have a branch for an overdue shard go first, or have it aborted as busy if the feeds are full.
+//! In a flood of cancellations, `warnings` has the gateways turn commits away instead.
 //! `retries`, `resolving`, `recovery` and `reopening` are for after a failure. `cold` fetches old
 //! outcomes, `collect` lets old records go, `following` and `breaking` serve the log's readers, and `undo_timer` keeps a statistic.
 //!
@@ -42,6 +43,7 @@ mod retries;
 mod stamping;
 mod telling;
 mod undo_timer;
+mod warnings;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -88,6 +90,7 @@ pub struct DecisionLeader {
     lookups: VecDeque<(Round, Caller, Request)>,
     aborts: aborts::Aborts,
     cold: ColdRequests,
+    warnings: warnings::Warnings,
     undo_timer: UndoTimer,
     pub load: Load,
     pub telling: telling::Telling,
@@ -159,6 +162,7 @@ impl DecisionLeader {
             lookups: VecDeque::new(),
             aborts: <_>::default(),
             cold: ColdRequests::default(),
+            warnings: <_>::default(),
             undo_timer: UndoTimer::default(),
             load: Load::new(group, term, &state.feeds, shared),
             contention: Contention::default(),

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use ledgerline_model::{AppId, Invalid, Rejection};
-use ledgerline_protocol::{CommitPlan, Moment, Request, Response, TxnKey, work};
+use ledgerline_protocol::{CommitPlan, Moment, Request, Response, TxnKey, Unavailable, work};
 use ledgerline_storage::{Fault, Miss, Table};
 
 use super::{Asker, Context, DecisionLeader, Pending};
@@ -94,7 +94,14 @@ impl DecisionLeader {
             {
                 plan.start_timers(&cx.shared.topology, date_ms);
             }
-            let charge = self.load.enqueue(plan, timeout, cx)?;
+            let charge = self.load.enqueue(plan, timeout, cx).inspect_err(|refusal| {
+                // A shard that is stalled says nothing of the commits for other shards.
+                if matches!(refusal, Response::Unavailable(Unavailable::Overloaded))
+                    && self.load.is_flooded(&cx.shared.tuning)
+                {
+                    self.warnings.warn(caller.0, cx);
+                }
+            })?;
             self.take_on(txn, asker, charge, cx.now);
         }
         Ok(())
