@@ -9,7 +9,7 @@ use crate::{root, stages};
 
 const REQUIREMENTS: &str = "tests/requirements.txt";
 const CORES_PER_SCRIPT: usize = 3;
-const CORES_PER_TEST: usize = 5;
+const CORES_PER_TEST: usize = 4;
 
 pub fn set_up() -> Result<()> {
     run(&mut Command::new("python3"), "-m venv .venv")?;

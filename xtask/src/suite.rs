@@ -5,7 +5,7 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
-use crate::stages::{self, in_turn, side_by_side};
+use crate::stages::{self, side_by_side};
 use crate::{cargo, cargo_program, python, root, sdk};
 
 /// Any other choice of packages unifies other features, and replaces `ledgerline` under the tests that run it.
@@ -46,14 +46,12 @@ fn real() -> Result<()> {
         ("Python tests", &python::test_all),
         ("conformance", &|| sdk::build().and_then(|()| sdk::conform(&[]))),
     ]);
-    // These have the disk to themselves.
-    let small = side_by_side(&[
+    // These hold clusters to the five seconds under load, so nothing else may keep the disk busy.
+    shared.and(side_by_side(&[
         ("chaos", &|| rust("--test chaos")),
         ("chaos in groups of five", &|| rust("--test chaos_five")),
-    ]);
-    shared
-        .and(small)
-        .and(in_turn(&[("chaos in groups of twelve", &|| rust("--test chaos_twelve"))]))
+        ("chaos in groups of twelve", &|| rust("--test chaos_twelve")),
+    ]))
 }
 
 /// Cargo's options for the programs of tests that no other stage runs.

@@ -1,4 +1,4 @@
-//! A short run of `cargo xtask chaos`. It is a program of its own, so no other test runs beside it.
+//! A short run of `cargo xtask chaos`. It is a program of its own, so that only other chaos runs share the machine.
 
 use std::time::Duration;
 

@@ -1,5 +1,5 @@
 //! Twelve coordinators with the default groups, under load, and without five of them. It is a program of its
-//! own, so no other test runs beside it.
+//! own, so that only other chaos runs share the machine.
 
 use std::time::Duration;
 

@@ -17,7 +17,7 @@ pub const PATIENCE: Duration = Duration::from_secs(60);
 pub const PROMISED: Duration = Duration::from_secs(5);
 
 /// However many cores there are, the clusters share one disk.
-static CLUSTERS: Semaphore = Semaphore::const_new(4);
+static CLUSTERS: Semaphore = Semaphore::const_new(6);
 
 pub struct Cluster {
     nodes: LocalCluster,
