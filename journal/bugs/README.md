@@ -99,6 +99,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 
 **Fixed: crashes, and replicas that never recovered**
 
+- [hung-shard-fills-coordinators](hung-shard-fills-coordinators.md): A shard whose disks hung filled the coordinators' memory
 - [catch-up-aborts-follower](catch-up-aborts-follower.md): A follower that caught up aborted
 - [catch-up-overruns-memory](catch-up-overruns-memory.md): A follower that caught up overran its memory
 - [compaction-inflates-the-table](compaction-inflates-the-table.md): A compaction made the table larger

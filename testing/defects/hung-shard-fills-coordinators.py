@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """While a shard's disks hang, the coordinators must keep little more than that shard's own commits.
 
-They keep each whole entry of the log that has one, with every other shard's bodies. Here each sale
+They kept each whole entry of the log that had one, with every other shard's bodies. Here each sale
 has a seat of a few bytes and an order of 4 MB. It needs a C compiler.
 """
 

@@ -53,6 +53,12 @@ impl Annex {
         kept.bytes.clone()
     }
 
+    /// The length of its [`bytes`](Self::bytes), found without unpacking them.
+    pub fn size(&self) -> usize {
+        let kept = self.0.lock().expect("a panic stops the node");
+        if kept.is_packed { Packing::unpacked_bytes(&kept.bytes) } else { kept.bytes.len() }
+    }
+
     pub fn is_packed(&self) -> bool {
         self.0.lock().expect("a panic stops the node").is_packed
     }

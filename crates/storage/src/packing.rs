@@ -50,13 +50,21 @@ impl Packing {
         if is_tight { Self::Tight } else { Self::Quick }
     }
 
+    /// The length of what [`Self::unpack`] would return.
+    pub fn unpacked_bytes(packed: &[u8]) -> usize {
+        let bytes = match Self::of(packed) {
+            Self::Quick => packed.first_chunk().map(|&it| u32::from_le_bytes(it).into()),
+            Self::Tight => zstd_safe::get_frame_content_size(packed).ok().flatten(),
+        };
+        bytes.expect("checksummed") as usize
+    }
+
     /// The bytes must have passed a checksum.
     pub fn unpack(packed: &[u8]) -> Vec<u8> {
         if Self::of(packed) == Self::Quick {
             return lz4_flex::block::decompress_size_prepended(packed).expect("checksummed");
         }
-        let bytes = zstd_safe::get_frame_content_size(packed).ok().flatten();
-        let bytes = bytes.expect("checksummed") as usize;
+        let bytes = Self::unpacked_bytes(packed);
         DECOMPRESSOR.with_borrow_mut(|it| it.decompress(packed, bytes)).expect("checksummed")
     }
 }
@@ -74,6 +82,7 @@ mod tests {
                 let (bytes, mut output) = (piece.repeat(repeats), vec![7]);
                 packing.pack(&bytes, &mut output);
                 prop_assert_eq!((output[0], Packing::of(&output[1..])), (7, packing));
+                prop_assert_eq!(Packing::unpacked_bytes(&output[1..]), bytes.len());
                 prop_assert_eq!(Packing::unpack(&output[1..]), bytes);
             }
         }

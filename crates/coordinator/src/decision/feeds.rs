@@ -7,6 +7,7 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use bytes::Bytes;
 use ledgerline_model::{ByGroup, GroupId, Term, Timestamp, Topology, TxnId};
 use ledgerline_protocol::work::{Allowance, Work};
 use ledgerline_protocol::{
@@ -25,6 +26,8 @@ const COMMIT_BYTES: usize = 96;
 const SMALL_PAGE_BYTES: usize = 2 << 10;
 /// To find one shard's bodies, a follower unpacks every shard's. So a page ends after this much work, full or not.
 const PAGE_WORK: Work = 4 * work::MILLISECOND;
+/// A feed keeps whole entries, with other shards' bodies, for only so much of the log. From older ones it copies its own.
+const WHOLE_BYTES: usize = 32 << 20;
 /// A feed's index may be this many commits behind, so that catching up is a small part of a turn.
 const UNINDEXED: usize = 1_024;
 
@@ -42,6 +45,9 @@ pub struct Feed {
     commits: VecDeque<Listed>,
     /// The parts of the log's entries in which their bodies lie, each with the place of the first that does.
     entries: VecDeque<(FeedOffset, Annex)>,
+    /// The sizes of the last of those, which have not been [trimmed](Self::trim), and their sum.
+    whole: VecDeque<usize>,
+    whole_bytes: usize,
     bytes: usize,
     index: RefCell<Index>,
 }
@@ -275,10 +281,35 @@ impl Feed {
     #[inline]
     fn list(&mut self, commit: Listed, entry: &Annex) {
         if self.entries.back().is_none_or(|(_, last)| !last.is(entry)) {
+            let size = entry.size();
             self.entries.push_back((commit.place, entry.clone()));
+            self.whole.push_back(size);
+            self.whole_bytes += size;
+            while self.whole_bytes > WHOLE_BYTES && self.whole.len() > 1 {
+                self.trim(self.entries.len() - self.whole.len());
+                self.whole_bytes -= self.whole.pop_front().expect("there are two");
+            }
         }
         self.bytes += commit.size();
         self.commits.push_back(commit);
+    }
+
+    /// Keeps only this feed's bodies of an entry that is not the last, unless they are most of it.
+    fn trim(&mut self, number: usize) {
+        let index_of = |at: usize| self.commits.partition_point(|it| it.place < self.entries[at].0);
+        let own = index_of(number)..index_of(number + 1);
+        let size = self.commits.range(own.clone()).map(|it| it.body.len()).sum();
+        let entry = &mut self.entries[number].1;
+        if 2 * size < entry.size() {
+            let (all, mut bodies) = (entry.bytes(), Vec::with_capacity(size));
+            for Listed { body, .. } in self.commits.range_mut(own) {
+                let start = bodies.len() as u32;
+                bodies.extend_from_slice(&all[body.start as usize..body.end as usize]);
+                *body = start..bodies.len() as u32;
+                work::charge(cost::VISIT + body.len() as u64 / 4);
+            }
+            *entry = Bytes::from(bodies).into();
+        }
     }
 
     fn commit_of(&self, &Listed { place, txn, at, writes, ref body, .. }: &Listed) -> Commit {
@@ -301,6 +332,8 @@ impl Feed {
         }
         let unused = |start| self.entries.partition_point(|it| it.0 <= start) - 1;
         self.entries.drain(..self.start().map_or(self.entries.len(), unused));
+        let gone = self.whole.len().saturating_sub(self.entries.len());
+        self.whole_bytes -= self.whole.drain(..gone).sum::<usize>();
         before - self.bytes
     }
 
@@ -370,7 +403,6 @@ impl Feed {
 
 #[cfg(test)]
 mod tests {
-    use bytes::Bytes;
     use ledgerline_protocol::codec;
 
     use super::*;
@@ -421,6 +453,29 @@ mod tests {
                     (FeedOffset(6), bodies.iter().map(|it| size(it)).sum())
                 );
             }
+        }
+    }
+
+    #[test]
+    fn a_feed_that_nobody_drains_keeps_few_of_other_shards_bodies() {
+        let (mut feed, txn) = (Feed::default(), TxnId::from_bytes(&ID).unwrap());
+        for round in 0..2 {
+            for fill in 0..100 {
+                let source = &Annex::from(Bytes::from([vec![fill; 1 << 20], vec![7]].concat()));
+                for range in [5..8, 1 << 20..(1 << 20) + 1] {
+                    let writes = WritesHash([0; 8]);
+                    let branch = Located { shard: GroupId(0), writes, source, range };
+                    feed.append((Term(1), feed.end.0 as u64), txn, (Timestamp(1), 0), &branch);
+                }
+                // Half of an entry's commits go before it is trimmed.
+                feed.drop_through(FeedOffset(200 * round + 1));
+                let held: usize = feed.entries.iter().map(|it| it.1.size()).sum();
+                assert!(held <= WHOLE_BYTES + feed.bytes, "{held}");
+            }
+            let sent = (0..100).flat_map(|fill| [vec![fill; 3], vec![7]]).skip(1);
+            assert!(feed.commits().map(|it| it.commit.body).eq(sent));
+            feed.drop_through(feed.end);
+            assert_eq!((feed.entries.len(), feed.whole_bytes), (0, 0));
         }
     }
 
