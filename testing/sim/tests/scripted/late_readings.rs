@@ -7,7 +7,7 @@ use ledgerline_protocol::Response;
 use ledgerline_sim::{Setup, Shape, Time, clients::ops, ms, unix_ms};
 
 use crate::dates::{commit, dates_of};
-use crate::{C0, C1, C2, LOST_TRACK, Script};
+use crate::{C0, C1, C2, LOST_TRACK, Script, both_ways};
 
 const HOUR_MS: i64 = 3_600_000;
 const PAUSE: Time = Time::from_secs(12);
@@ -57,6 +57,10 @@ impl Script {
         let id = TxnId::from_parts(date_ms, random);
         let ask = self.history.add(Transaction { id, ops, basis: None });
         self.decide(via, ask)?;
+        self.has_no_early_cart(key, sent_ms)
+    }
+
+    fn has_no_early_cart(&mut self, key: &str, sent_ms: u64) -> Result<()> {
         let Answer::Timer(Some(timer)) = self.read_one(ops::get_timer("ann", key))? else {
             bail!("it is not set")
         };
@@ -182,9 +186,60 @@ fn nor_is_a_cart_early_that_is_set_just_as_both_clocks_go_on() -> Result<()> {
     Ok(())
 }
 
+/// The first copy of the commit is held up until the leader has heard the gateway's clock again, and so trusts it.
+fn cart_of_a_frozen_gateway(is_first_copy_lost: bool) -> Result<()> {
+    let mut script = frozen(C1, &[], PAUSE)?;
+    let sent_ms = unix_ms(script.now());
+    let Some(date_ms) = script.cluster.date_ms(C1) else { bail!(LOST_TRACK) };
+    let ops = vec![ops::set_timer("ann", "cart", 600_000, vec![], "cart")];
+    let id = TxnId::from_parts(date_ms, 1);
+    let ask = script.history.add(Transaction { id, ops, basis: None });
+    script.hold(|_, sent| sent.is_forwarded_commit());
+    let call = script.send(C1, ask, ms(10_000));
+    script.run_for(ms(1_500));
+    if is_first_copy_lost {
+        script.lose_held();
+    } else {
+        script.release();
+    }
+    script.until(script.now() + ms(5_000), "it is answered", |it| it.response(call).is_some())?;
+    script.has_no_early_cart("cart", sent_ms)
+}
+
+#[test]
+fn nor_if_the_gateway_has_to_send_it_again() -> Result<()> {
+    cart_of_a_frozen_gateway(true)
+}
+
+// Known issue: frozen-gateway-shortens-a-cart
+#[test]
+#[should_panic(expected = "it is due 1200")]
+fn nor_if_its_next_readings_overtake_it() {
+    cart_of_a_frozen_gateway(false).unwrap();
+}
+
 // Known issue: frozen-gateway-shortens-a-cart
 #[test]
 #[should_panic(expected = "it is due 500 ms early")]
 fn nor_if_they_stood_still_for_half_a_second() {
     frozen(C0, &[], ms(500)).unwrap().sets_no_cart_early(C0, "cart").unwrap();
+}
+
+/// They are a minority of the coordinators, and a majority of the catalog.
+// Known issue: distant-catalog-gives-no-dates
+#[test]
+#[should_panic(expected = "it has no date")]
+fn a_sale_is_dated_though_two_of_five_are_behind_slow_links() {
+    let setup = Setup::steady(Shape { coordinators: 5, ..Shape::default() });
+    let mut script = Script::with_slow_clocks(setup, &[]).unwrap();
+    script.cluster.network.delay(&both_ways(&[C0, C1], &[2, 3, 4].map(NodeId)), ms(1_200));
+    script.run_for(ms(8_000));
+    let ask = script.transaction(vec![ops::put("block", "late", "")]);
+    let Some(Response::Decided(Outcome::Committed(at))) = script.call(C2, ask, ms(20_000)) else {
+        panic!("it did not commit")
+    };
+    script.run_for(ms(3_000));
+    script.cluster.network.heal();
+    script.run_for(ms(6_000));
+    assert!(dates_of(&mut script, vec![at]).unwrap()[0].is_some(), "it has no date");
 }
