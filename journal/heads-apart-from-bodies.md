@@ -20,6 +20,8 @@ Every member still logs every body, so nothing changes about what is synced wher
 
 These were decided by argument. No rule of the protocol changed, so there is no new model. `testing/sim/tests/scripted/heads.rs` has the stories, and three mistakes are planted.
 
+Two things were wrong at first. The script of the expired id voided an abort, which has no bodies, so its planted mistake survived. And the guess that the feeds' limit bounds what a takeover unpacks was false: [a reader found](bugs/hung-shard-fills-coordinators.md) that it took 5.5 s after a long hang.
+
 ## What it gains
 
 `workloads/peak.toml --shape brambleway --accounts 3000000 --time-scale 0.4`, on 32 cores that ran nothing else, in turns. The baseline is `528dc5b6`.
@@ -40,3 +42,19 @@ The two bad runs on a quiet host had the slowest syncs, of 115 and 148 ms at the
 
 A flat profile of four followers, at a third of the peak on a busy machine, has no function of ours above 2% of their time. The kernel has over a third, and unpacking heads about 2%.
 So what is left is in [the bytes](fewer-bytes-in-the-decision-logs.md), and in the number of messages and syncs.
+
+## What fills next
+
+The same shortened peak on `f298a201`, in four settings that took turns. `brambleway` has four decision groups, and opens them all at the peak. The host took 2 to 6% in three of the first six runs, and nothing in the last six.
+
+| decision groups | generator's cores | median | p99 | servers' µs | syncs a second |
+|--:|--:|--:|--:|--:|--:|
+| 4 | 8 | 240, 68, 145 | 1,225, 498, 3,925 | 228, 234, 221 | 6,600, 10,100, 6,400 |
+| 4 | 4 | 102, 66, 64 | 906, 404, 248 | 224, 238, 236 | 7,700, 10,400, 10,600 |
+| 2 | 8 | 349, 67, 46 | 1,110, 456, 261 | 180, 184, 188 | 4,900, 6,300, 8,400 |
+| 2 | 4 | 67, 44, 42 | 579, 197, 156 | 184, 188, 187 | 6,500, 8,500, 8,800 |
+
+Two buyers gave up in one run with two groups, and every audit was clean. **Two groups take a fifth less CPU than four**, and the stores then queue about half as much. But each of their leaders takes two cores, and in the run with a median of 349 the wait was ahead of the log, on a quiet host with quick syncs.
+So a lighter leader, with which two groups are enough, should come before more groups do on one machine. That is an inference: no leader's thread was profiled.
+
+The generator uses two of its eight cores. With four, the waits were lower in all six pairs, though the ranges overlap. The default stays, because [under overload](fencing-the-generator.md) it needs more, and that was not measured.
