@@ -345,6 +345,34 @@ fn old_disks_do_not_overwrite_a_third_that_has_served_in_the_same_term() {
     assert!(sale.is_err(), "the seat is sold twice, though a replica that knew better is back");
 }
 
+/// All three have served on old disks, so they have kept no sample for an absent member, and their logs are
+/// trimmed. When the third's newer disk is put back, only the tag shows that it is not merely behind.
+#[test]
+fn a_newer_disk_is_not_overwritten_though_no_sample_reaches_back_to_its_sale() -> Result<()> {
+    crate::untallied::begin();
+    let (mut script, seats, c) = (Script::forgetful(3_600), GroupId(2), SEATS[2]);
+    let [decisions, backups] = script.sell_in_the_next_term(seats)?;
+    let term = script.cluster.replica(c, seats).map(|it| it.term);
+    SEATS.iter().for_each(|&node| script.cluster.cut_power(node));
+    script.swap(GroupId(1), decisions, Cluster::cut_power);
+    let [.., newer] = script.swap(seats, backups, Cluster::cut_power);
+    script.run_for(ms(3_000));
+    for seat in 10..50 {
+        script.sell_seat(&seat.to_string())?;
+        script.run_for(ms(100));
+    }
+    script.run_for(ms(2_000));
+    ensure!(script.cluster.replica(c, seats).map(|it| it.term) == term, "{LOST_TRACK}");
+
+    script.expect_exposure(&SEATS, seats);
+    script.boot_from(c, seats, newer);
+    script.run_for(ms(5_000));
+    let sale = script.commit_unlogged(C0, vec![ops::take("block", "2", "bob")]);
+    ensure!(sale.is_err(), "the seat is sold twice, though a disk that knew better is back");
+    script.expect_a_choice(c, seats);
+    Ok(())
+}
+
 /// With their logs whole, the checksums keep the histories apart. But nothing says why the group is stuck.
 #[test]
 fn two_histories_that_have_served_in_the_same_term_are_reported() {

@@ -74,6 +74,8 @@ fn a_commit_finds_its_bodies_behind_those_of_an_id_that_expired_in_the_same_entr
     let id = script.new_id(-3_900);
     let old = script.history.add(Transaction { id, ops: checkout(1, 50), basis: None });
     script.send(C2, old, ms(10_000));
+    // If both came at once, the new id would be prepared first, and its bodies would lie ahead.
+    script.run_for(ms(2));
     let new = script.begin(C2, checkout(2, 100));
     script.run_for(ms(1_500));
     script.lose_held();
