@@ -14,6 +14,7 @@ Groups of all five coordinators lost no date to slow or one-way links, since the
 
 **Cause.** A reading counts only if it answers a question within 2 s. So the catalog's leader hears too few clocks, and logs no seconds.
 
-**Not tried.** The later bound already allows for a reading's age, so a longer round trip might safely count. That would not help a link that works one way.
+**Tried.** The later bound already allows for a reading's age, so [a patch](distant-catalog-gives-no-dates.patch) lets round trips of 6 s count. With that limit the sale below is dated, and the other 1,093 scripts pass.
+It is not applied, because no random seeds, unit tests, planted mistakes or real processes have been run with it. It does not help a link that works one way.
 
 **Expected to fail:** `late_readings::a_sale_is_dated_though_two_of_five_are_behind_slow_links`, in the simulator.

@@ -58,7 +58,7 @@ But the new build [gives fewer dates](../bugs/distant-catalog-gives-no-dates.md)
 That model also read 0af7c0f6 and a0b73ce8. It found nothing in the second, which it did not stage. The first [misses a commit that is overtaken](../bugs/frozen-gateway-shortens-a-cart.md).
 
 The leader decodes a commit again only after a second without a reading of its gateway, or one that is 0.5 s late. Commits travel as bulk, so a backlog of them holds up no reading.
-A build with counters ran `surge.toml` with `--shape small --manners retry --time-scale 0.3` on four shared cores, where 1.3 million buyers gave up. **None of 565,000 commits was decoded again.**
+A build with counters ran `surge.toml` with `--shape small --manners retry --time-scale 0.3` on four shared cores, where 1.3 million buyers gave up. **None of 565,000 commits was decoded again.** The run was stopped during its audit.
 A sampled decoding took 6 µs. It comes before the check for room, so a leader whose links are slow as well pays that for the commits that it refuses too. That was not staged.
 
 ## Not staged
