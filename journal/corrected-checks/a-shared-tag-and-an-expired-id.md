@@ -23,4 +23,4 @@ The old script also showed which of two histories gives way. That is still asser
 
 **Is it as strict?** Stricter: with the bug, the shard now replays the wrong body and halts.
 
-This page awaits review.
+**Review,** by a model that wrote neither change, from reading: both are as strict. The old script of the tags is unchanged and still runs, and the new one demands that the seat is not sold twice. The other only orders two sends.
