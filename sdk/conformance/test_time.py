@@ -1,6 +1,5 @@
 """Timers, currencies, dates and ranges, in every client."""
 
-import subprocess
 import time
 import uuid
 
@@ -149,10 +148,10 @@ def test_a_token_charges_a_buyer_and_no_other_account(language, secure_cluster, 
 def test_new_ids_follow_a_clock_that_is_put_right(language, cluster, tmp_path, monkeypatch):
     clock = tmp_path / "clock"
     clock.write_text("+9h")
-    library = subprocess.check_output(
-        [tool("faketime"), "-m", "now", "printenv", "LD_PRELOAD"], text=True
-    )
-    faked = {"LD_PRELOAD": library.strip(), "FAKETIME_TIMESTAMP_FILE": str(clock)}
+    # Not the `faketime` command, which fails if a killed process with its id has left a semaphore.
+    tool("faketime")
+    library = "/usr/$LIB/faketime/libfaketimeMT.so.1"
+    faked = {"LD_PRELOAD": library, "FAKETIME_TIMESTAMP_FILE": str(clock)}
     faked |= {
         "FAKETIME_NO_CACHE": "1",
         "FAKETIME_DONT_FAKE_MONOTONIC": "1",
