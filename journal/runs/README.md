@@ -44,10 +44,11 @@ Each page records runs as they went, failures included, with the commit and the 
 - [An attempt to break five fixes for disks and elections](breaking-the-fixes-for-disks.md)
 - [Upgrades under faults](upgrades-under-faults.md)
 - [Trying to break the fix for the feed's lost commits](breaking-the-feeds-custody.md)
+- [Reading bodies back, on real processes](reading-bodies-back.md)
+- [The first fixes after c05bddb9, and what is worse](first-fixes-after-c05bddb9.md)
 
 Three of their results have not been explained or cured:
 
 - After an outage that lasts for nearly as long as callers wait, [some give up](benchmarks.md#failures-at-the-peak).
 - With the load generator and every node on one overloaded machine, sales [twice did not resume](independent-check.md#the-runs) after a power cut. The generator ran 6 to 11 s late, which [can explain it](../bugs/late-generator-buys-nothing.md). Those runs have not been repeated.
 - At the peak on one machine with a busy host, buyers [can give up with no fault](benchmarks.md#its-peak-on-one-machine). The cause is not confirmed.
-- [Reading bodies back, on real processes](reading-bodies-back.md)
