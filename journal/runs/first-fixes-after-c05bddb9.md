@@ -29,7 +29,7 @@ Others had weakened a promise: one lying store could stop the catalog, and earli
 
 | on | what | result |
 |---|---|---|
-| `132069c6` | 5,000 fresh seeds of the routine stories, from 27011000000 | 26,999 runs passed. In `slog` 27011002342 nothing commits again. |
+| `132069c6` | 5,000 fresh seeds of the routine stories, from 27011000000 | 26,999 runs passed. In `slog` 27011002342 [a shard waits for an operator](../bugs/overruled-voter-strands-its-shard.md), with nothing lost. That is not fixed. |
 | `132069c6` | Every planted bug but three that need builds of their own | 405 caught and two missed. [Both](../corrected-checks/a-shared-tag-and-an-expired-id.md) were then caught, and so were those three. No one run had them all. |
 | With heads, before they landed | The scripts, and the fixed seeds | Three failed, each for a bug that is now fixed: [a full disk](../bugs/upkeep-takes-the-logs-last-room.md), [a hand-back](../bugs/hand-back-called-off-after-its-farewell.md) and [a flooded leader](../bugs/refusals-delay-outcomes.md). |
 
