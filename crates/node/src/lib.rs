@@ -25,7 +25,7 @@ use std::{mem, sync::Arc, time::Duration};
 
 use ledgerline_coordinator::Coordinator;
 use ledgerline_model::layout::{ClusterVersion, Pool};
-use ledgerline_model::{Group, GroupId, Invalid, NodeId, Topology};
+use ledgerline_model::{Group, GroupId, Invalid, NodeId, Term, Topology};
 use ledgerline_protocol::{
     self as protocol, Clock, Moment, Outbox, Request, RequestId, Response, Tuning,
 };
@@ -345,6 +345,11 @@ impl Node {
     /// For so long after the start of this turn, nothing that arrives is worth another.
     pub fn turn_gap(&self) -> Duration {
         if let Role::Coordinator(it) = &self.role { it.turn_gap() } else { self.surf.turn_gap() }
+    }
+
+    /// That of the last entry in this node's log of the group.
+    pub fn last_term(&mut self, group: GroupId) -> Option<Term> {
+        Some(self.role.replica(group)?.last_term())
     }
 
     pub fn topology(&self) -> &Arc<Topology> {

@@ -17,8 +17,6 @@ pub(super) struct Eras {
     at_risk: BTreeMap<(NodeId, GroupId), (Term, Option<u64>)>,
     /// Those of them that have begun to give way. One that crashes then keeps its files, and begins again.
     giving_way: BTreeSet<(NodeId, GroupId)>,
-    /// The latest era in which each replica has been seen to be sound, with a leader.
-    followed: BTreeMap<(NodeId, GroupId), Term>,
 }
 
 impl Eras {
@@ -36,7 +34,6 @@ impl Eras {
             *founded = if era > founded.era() { replica.term } else { *founded };
         }
         let follows = replica.standing == Standing::Sound && replica.leader.is_some();
-        self.followed.extend(follows.then_some(((node, group), era)));
         if let Some((risky, applied)) = self.at_risk.get_mut(&(node, group))
             && follows
             && era >= *risky
@@ -53,11 +50,6 @@ impl Eras {
     /// Whether a founder has set out for the latest era, and nobody has led in it yet.
     pub fn is_being_founded(&self, group: GroupId) -> bool {
         self.founded.get(&group).copied().unwrap_or_default() < self.latest(group)
-    }
-
-    /// Whether it has accepted an era in which it has yet to follow a leader.
-    pub fn is_a_guest(&self, node: NodeId, replica: &ReplicaStatus) -> bool {
-        replica.term.era() > self.followed.get(&(node, replica.group)).copied().unwrap_or_default()
     }
 
     /// Whether the latest era's first leader led in the founder's own term, for which nobody is elected.

@@ -57,13 +57,6 @@ impl Cluster {
         since(&self.topology_of(node)).is_some_and(|own| Some(own) == since(&self.topology))
     }
 
-    /// Whether the node's own layout still has it as a newcomer to the group.
-    pub(super) fn is_new(&mut self, node: NodeId, group: GroupId) -> bool {
-        let topology = self.topology_of(node);
-        let group = topology.group(group);
-        group.member_of(node).is_some_and(|member| group.tenure(member).is_new)
-    }
-
     pub(super) fn schedule_chores(&mut self, node: NodeId, count: usize) {
         for _ in 0..count {
             let at = self.now + self.dice.within(self.pace.background) + self.host(node).disk_delay;
