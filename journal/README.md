@@ -205,6 +205,7 @@ The code of a design that lost is often a patch beside its page.
 - [Why the simulator missed two wrong answers, and what it does now](limits-in-the-simulator.md)
 - [Does each run that waits for an operator need one?](operators-in-the-simulator.md)
 - [One build for the planted bugs](one-build-for-the-planted-bugs.md)
+- [A quicker CI](a-quicker-ci.md)
 - [What the clients say under faults](clients-under-faults.md)
 - [Were the corrected checks as strict?](corrected-checks/README.md)
 
