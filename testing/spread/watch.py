@@ -32,27 +32,36 @@ def answer(echoes: socket.socket, round_trips_ms: list[float]) -> None:
             echoes.sendto(ECHO.pack(True, sent), sender)
 
 
-def machine(interface: str) -> dict[str, float]:
-    """Seconds of CPU time, and packets sent, since the machine started."""
+def machine(interface: str, data: Path) -> dict[str, float]:
+    """What it has used since it started. Times are in seconds, and the disk is that of `data`."""
     user, nice, system, _, _, irq, soft, stolen = map(
         int, Path("/proc/stat").read_text().split()[1:9]
     )
+    sent = Path("/sys/class/net", interface, "statistics")
+    device = data.stat().st_dev
+    disk = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split()
     return {
         "busy": (user + nice + system + irq + soft) / TICKS,
         "stolen": stolen / TICKS,
-        "packets": int(Path("/sys/class/net", interface, "statistics/tx_packets").read_text()),
+        "packets": int((sent / "tx_packets").read_text()),
+        "sent_mb": int((sent / "tx_bytes").read_text()) / 1e6,
+        "written_mb": int(disk[6]) * 512 / 1e6,
+        "disk_busy": int(disk[9]) / 1000,
     }
 
 
-def threads(data: Path) -> dict[str, float]:
-    """Seconds of CPU time for each thread of each node."""
-    used = {}
+def threads(data: Path) -> dict[str, dict[str, float]]:
+    """For each thread of each node: seconds on a core, in the kernel, and queueing for a core."""
+    used: dict[str, dict[str, float]] = {"threads": {}, "kernel": {}, "queued": {}}
     for node, pid in running(data).items():
         with suppress(FileNotFoundError, ProcessLookupError):
             for task in Path(f"/proc/{pid}/task").iterdir():
                 head, fields = (task / "stat").read_text().rsplit(") ", 1)
-                ticks = sum(map(int, fields.split()[11:13]))
-                used[f"{node} {head.split('(', 1)[1]} {task.name}"] = ticks / TICKS
+                user, kernel = map(int, fields.split()[11:13])
+                name = f"{node} {head.split('(', 1)[1]} {task.name}"
+                used["threads"][name] = (user + kernel) / TICKS
+                used["kernel"][name] = kernel / TICKS
+                used["queued"][name] = int((task / "schedstat").read_text().split()[1]) / 1e9
     return used
 
 
@@ -77,17 +86,20 @@ def main() -> None:
     round_trips_ms: list[float] = []
     threading.Thread(target=answer, args=(echoes, round_trips_ms), daemon=True).start()
 
-    then, machine_then, threads_then = time.monotonic(), machine(args.interface), threads(data)
+    then, threads_then = time.monotonic(), threads(data)
+    machine_then = machine(args.interface, data)
     for _ in range(args.seconds):
         for _ in range(ECHOES_A_SECOND):
             echoes.sendto(ECHO.pack(False, time.monotonic()), (random.choice(peers), args.port))
             time.sleep(1 / ECHOES_A_SECOND)
-        now, machine_now, threads_now = time.monotonic(), machine(args.interface), threads(data)
-        used = rates(threads_then, threads_now, now - then)
+        now, threads_now = time.monotonic(), threads(data)
+        machine_now = machine(args.interface, data)
+        used = {key: rates(threads_then[key], threads_now[key], now - then) for key in threads_now}
         line = {
             "at": round(time.time(), 1),
             **rates(machine_then, machine_now, now - then),
-            "threads": {name: share for name, share in used.items() if share},
+            "cores": os.cpu_count(),
+            **{key: {name: it for name, it in used[key].items() if it} for key in used},
             "round_trips_ms": [round_trips_ms.pop() for _ in range(len(round_trips_ms))],
         }
         print(json.dumps(line), flush=True)

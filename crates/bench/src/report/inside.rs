@@ -9,6 +9,8 @@ use ledgerline_model::status::{
 };
 use serde::Serialize;
 
+use super::tail::Tail;
+
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Inside {
     /// The coordinators' steps, then each store's.
@@ -49,6 +51,7 @@ pub struct Step {
     pub mean_ms: f64,
     pub p50_ms: f64,
     pub p99_ms: f64,
+    pub tail: Option<Tail>,
 }
 
 pub const COORDINATORS: &str = "coordinators";
@@ -56,7 +59,10 @@ pub const COORDINATORS: &str = "coordinators";
 #[derive(Default)]
 struct Sums {
     totals: Inside,
-    histograms: Vec<(String, &'static str, Histogram)>,
+    /// For each place and step, by node.
+    histograms: Vec<(String, &'static str, BTreeMap<String, Histogram>)>,
+    /// The one that is being added.
+    node: String,
 }
 
 impl Inside {
@@ -67,15 +73,17 @@ impl Inside {
             sums.add_node(&after.groups, &node.name, now, before.status.as_ref());
         }
 
-        let Sums { mut totals, histograms } = sums;
+        let Sums { mut totals, histograms, .. } = sums;
         totals.commits_per_s /= seconds;
         totals.syncs_per_s /= seconds;
         totals.log_bytes_per_s /= seconds;
-        let step = |(place, name, histogram): (String, _, Histogram)| {
+        let step = |(place, name, by_node): (String, _, BTreeMap<_, _>)| {
+            let (mut histogram, tail) = (Histogram::default(), Tail::of(&by_node));
+            by_node.values().for_each(|it| histogram.merge(it));
             let ms = |quantile| Some(histogram.quantile(quantile)?.as_secs_f64() * 1e3);
             let count = histogram.count();
             let mean_ms = histogram.sum().as_secs_f64() * 1e3 / count as f64;
-            Some(Step { place, name, count, mean_ms, p50_ms: ms(0.5)?, p99_ms: ms(0.99)? })
+            Some(Step { place, name, count, mean_ms, p50_ms: ms(0.5)?, p99_ms: ms(0.99)?, tail })
         };
         totals.steps = histograms.into_iter().filter_map(step).collect();
         totals
@@ -105,6 +113,7 @@ impl Sums {
         now: &NodeStatus,
         then: Option<&NodeStatus>,
     ) {
+        self.node = name.into();
         // Counters that went back belong to a node that was restarted, and count from zero.
         let syncs = |replica: &ReplicaStatus| replica.storage.log_syncs.count();
         let then = then.filter(|then| {
@@ -181,9 +190,11 @@ impl Sums {
     }
 
     fn add(&mut self, place: &str, name: &'static str, now: &Histogram, then: &Histogram) {
-        match self.histograms.iter_mut().find(|(p, n, _)| p == place && *n == name) {
-            Some((_, _, sum)) => sum.merge(&now.since(then)),
-            None => self.histograms.push((place.into(), name, now.since(then))),
-        }
+        let known = self.histograms.iter().position(|(p, n, _)| p == place && *n == name);
+        let at = known.unwrap_or_else(|| {
+            self.histograms.push((place.into(), name, BTreeMap::new()));
+            self.histograms.len() - 1
+        });
+        self.histograms[at].2.entry(self.node.clone()).or_default().merge(&now.since(then));
     }
 }

@@ -9,6 +9,7 @@ mod quantiles;
 mod recovery;
 mod summary;
 mod table;
+mod tail;
 mod waits;
 
 use std::collections::BTreeMap;
@@ -23,6 +24,7 @@ pub use self::cost::Cost;
 pub use self::inside::{Inside, Step, Turn};
 pub use self::quantiles::INFINITE_MS;
 pub use self::recovery::Recovery;
+pub use self::tail::Tail;
 pub use self::waits::{Class, Second, Waits};
 use crate::findings::ByRule;
 use crate::meter::{Machine, Usage};
