@@ -3,12 +3,13 @@
 //! A figure that a node's JSON lacks reads as zero, so that one build can survey another's nodes.
 
 mod histogram;
+mod waits;
 
 use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-pub use self::histogram::Histogram;
+pub use self::{histogram::Histogram, waits::Waits};
 use crate::layout::ClusterVersion;
 use crate::loss::Loss;
 use crate::{GroupId, NodeId, Reason, Term, Timestamp, Topology, TxnId};
@@ -314,6 +315,8 @@ pub struct DecisionStats {
     pub total: Histogram,
     /// From learning that an attempt must abort until a shard reports its keys free (sampled).
     pub undo: Histogram,
+    #[serde(with = "waits")]
+    pub waits: Waits,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -240,3 +240,23 @@ impl MissingStore {
         Ok(Request::MissingStore(Box::new(Self { layout: topology.version(), invalid })))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use ledgerline_model::status::DecisionStats;
+
+    use crate::codec;
+
+    #[test]
+    fn a_status_between_nodes_is_as_it_was_before_it_had_waits() {
+        let mut stats = DecisionStats::default();
+        stats.undo.record(Duration::from_millis(3));
+        let without = stats.clone();
+        stats.waits.tally.record(Duration::from_millis(5));
+        let bytes = codec::encode(&stats);
+        assert!(bytes.ends_with(&codec::encode(&stats.undo)));
+        assert_eq!(codec::decode::<DecisionStats>(&bytes), Ok(without));
+    }
+}

@@ -178,6 +178,9 @@ impl Labelled<'_> {
         ] {
             self.with("phase", phase).histogram("phase_seconds", "Phases of commit", histogram);
         }
+        for (wait, histogram) in stats.waits.by_name() {
+            self.with("for", wait).histogram("wait_seconds", "What a commit waits for", histogram);
+        }
     }
 
     fn shard(&mut self, stats: &ShardStats) {

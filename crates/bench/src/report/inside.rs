@@ -168,6 +168,9 @@ impl Sums {
         self.add(COORDINATORS, "decide", &now.decide, &then.decide);
         self.add(COORDINATORS, "total", &now.total, &then.total);
         self.add(COORDINATORS, "undo", &now.undo, &then.undo);
+        for ((name, now), (_, then)) in now.waits.by_name().into_iter().zip(then.waits.by_name()) {
+            self.add(COORDINATORS, name, now, then);
+        }
     }
 
     fn add_shard(&mut self, store: &str, now: &ShardStats, then: &ShardStats) {

@@ -279,6 +279,10 @@ impl Waves {
         self.early.clear();
     }
 
+    pub fn last_wave(&self) -> Moment {
+        self.tick_began
+    }
+
     /// When the next wave leaves, if there is anything for it.
     pub fn next_wave(&self) -> Option<Moment> {
         (!self.recipients.is_empty()).then_some(self.tick_ends)

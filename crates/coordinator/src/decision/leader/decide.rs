@@ -176,6 +176,7 @@ impl DecisionLeader {
             && let Some(entry) = self.proposals.pop()
         {
             work::charge(entry.bytes() as u64);
+            self.wait_timer.note_entry(cx);
             match cx.shared.cores {
                 Cores::Spare => cx.replica.propose_soon(entry),
                 Cores::Scarce => cx.replica.propose(entry),

@@ -38,7 +38,9 @@ impl DecisionLeader {
             }
             None => {}
         }
-        cx.stats.decide.record(cx.now - pending.proposed.expect("it was proposed"));
+        let proposed = pending.proposed.expect("it was proposed");
+        self.wait_timer.note_decided(proposed, cx);
+        cx.stats.decide.record(cx.now - proposed);
         cx.stats.total.record(cx.now - pending.arrived);
     }
 

@@ -15,7 +15,7 @@
 //! turn it away, have a branch for an overdue shard go first, or have it aborted as busy if the feeds are full.
 //! In a flood of cancellations, `warnings` has the gateways turn commits away instead.
 //! `retries`, `resolving`, `recovery` and `reopening` are for after a failure. `cold` fetches old
-//! outcomes, `collect` lets old records go, `following` and `breaking` serve the log's readers, and `undo_timer` keeps a statistic.
+//! outcomes, `collect` lets old records go, `following` and `breaking` serve the log's readers, and `undo_timer` and `wait_timer` keep statistics.
 //!
 //! Nobody hears an outcome, commit or abort, before it has come back from the log. A leader that is
 //! deposed just vanishes: its clients ask again, and its shards ask what happened.
@@ -43,6 +43,7 @@ mod retries;
 mod stamping;
 mod telling;
 mod undo_timer;
+mod wait_timer;
 mod warnings;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -92,6 +93,7 @@ pub struct DecisionLeader {
     cold: ColdRequests,
     warnings: warnings::Warnings,
     undo_timer: UndoTimer,
+    wait_timer: wait_timer::WaitTimer,
     pub load: Load,
     pub telling: telling::Telling,
     contention: Contention,
@@ -164,6 +166,7 @@ impl DecisionLeader {
             cold: ColdRequests::default(),
             warnings: <_>::default(),
             undo_timer: UndoTimer::default(),
+            wait_timer: <_>::default(),
             load: Load::new(group, term, &state.feeds, shared),
             contention: Contention::default(),
             telling: telling::Telling::new(shared.nonce(term), state, first),
@@ -191,6 +194,7 @@ impl DecisionLeader {
             self.survey(cx);
             self.load.send_probes(&mut self.proposals, cx);
         }
+        self.wait_timer.look_for_a_wave(cx);
         self.log_breaks(cx);
         self.ask_to_reopen(cx);
         self.send_aborts(cx);

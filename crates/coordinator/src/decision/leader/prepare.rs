@@ -50,7 +50,9 @@ impl DecisionLeader {
         let header = (self.attempt_id(sequence), self.attempts.floor());
         attempt.send_prepares(header, false, &mut self.load, cx);
         let pending = self.pending.get_mut(&attempt.plan.key).expect("it was taken on");
-        pending.sequence = sequence;
+        if std::mem::replace(&mut pending.sequence, sequence) == 0 {
+            self.wait_timer.note_started(pending.arrived);
+        }
         pending.charge.note_attempt(sequence);
         self.attempts.push(attempt);
     }

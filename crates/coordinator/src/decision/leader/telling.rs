@@ -45,8 +45,8 @@ pub struct Telling {
     logged: u64,
     /// The highest that a shard's leader has named in the roll call, until that is proposed.
     named: Option<u64>,
-    /// Each with the count that it waits for.
-    waiting: VecDeque<(u64, Caller, Response)>,
+    /// Each with the count that it waits for, and since when.
+    waiting: VecDeque<(u64, Moment, Caller, Response)>,
     quickest: GroupId,
     /// What that one was last sent.
     sent: u64,
@@ -111,7 +111,7 @@ impl Telling {
         if !shows_an_outcome || count <= self.logged {
             cx.shared.respond(caller, response);
         } else if self.waiting.len() < MOST_WAITING {
-            self.waiting.push_back((count, caller, response));
+            self.waiting.push_back((count, cx.now, caller, response));
         }
     }
 
@@ -152,8 +152,9 @@ impl Telling {
         let has_given_up = self.times_late == GIVES_UP_AFTER;
         while self.waiting.front().is_some_and(|it| it.0 <= self.logged || has_given_up)
             && cx.shared.budget.allows(slice)
-            && let Some((_, caller, response)) = self.waiting.pop_front()
+            && let Some((_, since, caller, response)) = self.waiting.pop_front()
         {
+            cx.stats.waits.tally.record(cx.now - since);
             cx.shared.respond(caller, response);
         }
         if self.turns.is_due(cx.now) {
