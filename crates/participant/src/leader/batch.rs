@@ -11,7 +11,7 @@ use super::{Context, Keys};
 use crate::branch::effect::Intent;
 use crate::state::{Entry, Progress, Tail};
 
-/// A batch is closed when it is this old, or this large. The log compresses it within one turn.
+/// A batch is closed when it is this old, or this large. It is compressed all at once.
 const BATCH_AGE: Duration = Duration::from_millis(80);
 const BATCH_BYTES: usize = 512 << 10;
 /// One that has so many commits by then is part of a stream. The next would follow at once, so it stays open longer.
@@ -132,14 +132,28 @@ impl Batches {
         self.closed.is_empty() && cx.replica.can_propose()
     }
 
+    /// A large entry is packed by another thread. That takes milliseconds, for which no vote should wait.
     pub fn propose(&mut self, cx: &mut Context) {
+        if let Some(entry) = self.take_due_entry(cx) {
+            cx.replica.propose_soon(entry.into());
+        }
+    }
+
+    /// For a leader that is about to hand over, and may have no later turn.
+    pub fn propose_at_once(&mut self, cx: &mut Context) {
+        if let Some(entry) = self.take_due_entry(cx) {
+            cx.replica.propose(entry);
+        }
+    }
+
+    fn take_due_entry(&mut self, cx: &Context) -> Option<Vec<u8>> {
         let is_due = |since: Moment| {
             let has_its_turn = cx.now >= next_turn_at_the_disk(cx.replica.group(), since);
             cx.now - since >= BATCH_AGE && (self.open_commits < STREAM_COMMITS || has_its_turn)
         };
         let is_old = self.open_since.is_some_and(|since| is_due(since) || cx.is_sealed());
         let has_news = is_old || !self.closed.is_empty() || !self.tallies.is_empty();
-        if has_news && cx.replica.can_propose() {
+        (has_news && cx.replica.can_propose()).then(|| {
             if is_old && self.closed.is_empty() {
                 self.close(cx);
             }
@@ -149,8 +163,8 @@ impl Batches {
             for (group, tally) in mem::take(&mut self.tallies) {
                 codec::encode_into(&Tail::Tally(group, tally), &mut entry);
             }
-            cx.replica.propose(entry);
-        }
+            entry
+        })
     }
 
     /// Ends the batch here, so that the log has the tail right after all that has been committed so far.

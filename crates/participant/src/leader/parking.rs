@@ -107,7 +107,7 @@ impl Leader {
             self.leave(cx);
         }
         self.log_cleared_parkings(cx);
-        self.batches.propose(cx);
+        self.batches.propose_at_once(cx);
         !self.has_left || self.parked.unlogged.is_empty()
     }
 

@@ -1,4 +1,4 @@
-//! A decision leader whose entry is with another thread, to be packed.
+//! A leader whose entry is with another thread, to be packed.
 
 use anyhow::{Result, ensure};
 use ledgerline_model::{GroupId, Outcome};
@@ -6,7 +6,7 @@ use ledgerline_protocol::{Admin, RequestId, Response};
 use ledgerline_sim::{clients::ops, ms};
 use ledgerline_storage::Lane;
 
-use crate::{C0, C1, C2, LOST_TRACK, Script};
+use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
 
 const DECISION: GroupId = GroupId(1);
 
@@ -60,5 +60,62 @@ fn an_entry_that_is_packed_only_in_its_leaders_next_term_is_dropped() -> Result<
     let next = script.begin(C2, vec![ops::put("block", "3", &"z".repeat(40_000))]);
     script.cluster.stall(C2, &[]);
     await_commits(&mut script, &[next])?;
+    script.finish()
+}
+
+/// The leader of the seats has a batch with seat 1 that is being packed, and has sold seat 2 since.
+fn a_batch_held_up() -> Result<Script> {
+    let mut script = Script::new();
+    script.cluster.stall(SEATS[0], &[Lane::Pack]);
+    let large = ops::put("block", "plan", &"x".repeat(40_000));
+    script.commit_unlogged(C0, vec![large, ops::take("block", "1", "ann")])?;
+    script.run_for(ms(400));
+    script.commit_unlogged(C0, vec![ops::take("block", "2", "bob")])?;
+    script.run_for(ms(400));
+    ensure!(script.kept() == Some(2), "a batch was packed on the core thread, or went ahead");
+    Ok(script)
+}
+
+fn check_that_both_seats_stay_sold(mut script: Script) -> Result<()> {
+    script.run_for(ms(2_000));
+    for (seat, is_free) in [("1", false), ("2", false), ("3", true)] {
+        let is_sold = script.is_committed_in(C2, ops::take("block", seat, "eve"));
+        ensure!(is_sold == is_free, "seat {seat} is sold twice, or not at all");
+    }
+    script.finish()
+}
+
+#[test]
+fn a_shard_votes_while_its_batch_is_packed_and_then_logs_in_order() -> Result<()> {
+    let mut script = a_batch_held_up()?;
+    script.cluster.stall(SEATS[0], &[]);
+    script.until(script.now() + ms(1_000), "both are logged", |it| it.kept() == Some(0))?;
+    script.cluster.crash(SEATS[0]);
+    check_that_both_seats_stay_sold(script)
+}
+
+#[test]
+fn a_shard_that_is_handed_over_without_its_batch_runs_those_commits_again() -> Result<()> {
+    let mut script = a_batch_held_up()?;
+    script.cluster.drain(SEATS[0]);
+    script.until(script.now() + ms(1_000), "a successor has run both again", |script| {
+        SEATS[1..].iter().any(|&it| script.shard_stats(it).is_some_and(|it| it.replayed == 2))
+    })?;
+    script.cluster.stall(SEATS[0], &[]);
+    check_that_both_seats_stay_sold(script)
+}
+
+#[test]
+fn a_large_farewell_waits_for_no_other_thread() -> Result<()> {
+    let mut script = Script::new();
+    script.cluster.stall(SEATS[0], &[Lane::Pack]);
+    script.commit_unlogged(C0, vec![ops::put("block", "plan", &"x".repeat(40_000))])?;
+    script.cluster.drain(SEATS[0]);
+    script.run_for(ms(1_000));
+    let successor = script.await_leader(script.group_of(SEATS[0]))?;
+    ensure!(successor != SEATS[0], "{LOST_TRACK}");
+    let replayed = script.shard_stats(successor).map(|it| it.replayed);
+    ensure!(replayed == Some(0), "the last batch has not reached the log");
+    script.cluster.stall(SEATS[0], &[]);
     script.finish()
 }
