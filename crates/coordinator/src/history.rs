@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 pub use crate::catalog::restored::{RestoredCatalog, dates_in};
 use crate::decision::bodies::Bodies;
 use crate::decision::breaks::Break;
+use crate::decision::heads::Records;
 use crate::decision::outcomes::{self, Decided, Record, State};
 
 /// An id and its outcome.
@@ -88,7 +89,7 @@ pub fn decisions_in(entry: &AppliedEntry) -> Result<Vec<(Decision, Branches)>, M
 pub fn facts_in(entry: &AppliedEntry) -> Result<Vec<Fact>, Malformed> {
     let (content, mut facts) = (Bytes::from(content_of(entry).unwrap_or_default()), Vec::new());
     let mut bodies = Bodies::of(&content, annex_of(entry));
-    for (number, record) in (0..).zip(codec::decode_each(&content)) {
+    for (number, record) in (0..).zip(Records::of(&content)) {
         let record = record?;
         let branches = bodies.locate(&record);
         facts.push(match record {
@@ -114,6 +115,7 @@ pub fn facts_in(entry: &AppliedEntry) -> Result<Vec<Fact>, Malformed> {
             | Record::Author(_)
             | Record::Tallied(_)
             | Record::Watermark(_)
+            | Record::Newest(_)
             | Record::Hold(_) => continue,
         });
     }

@@ -193,6 +193,11 @@ impl TxnId {
         Self::checked(Uuid::from_slice(bytes).ok())
     }
 
+    /// Undoes [`to_bytes`](Self::to_bytes), with no check.
+    pub fn from_stored(bytes: [u8; 16]) -> Self {
+        Self(u128::from_be_bytes(bytes))
+    }
+
     pub fn to_bytes(self) -> [u8; 16] {
         self.0.to_be_bytes()
     }

@@ -2,12 +2,12 @@
 
 use bytes::Bytes;
 use ledgerline_model::{Outcome, Term};
-use ledgerline_protocol::codec;
 use ledgerline_replica::{Annex, Event};
 
 use super::DecisionReplica;
 use crate::Shared;
 use crate::decision::bodies::Bodies;
+use crate::decision::heads::Records;
 use crate::decision::outcomes::{Applied, Decided};
 use crate::decision::questions::Question;
 
@@ -31,7 +31,7 @@ impl DecisionReplica {
         let mut bodies = Bodies::of(entry, annex);
         // For archives and the change feed, which read the same entry: the records that had no effect.
         let (mut void, mut is_sorted) = (Vec::new(), true);
-        for (number, record) in (0..).zip(codec::decode_each(entry)) {
+        for (number, record) in (0..).zip(Records::of(entry)) {
             let (record, mark) = (record.expect("checksummed"), self.state.newest);
             let branches = bodies.locate(&record);
             let applied = self.state.apply(record, term, &branches, self.replica.table_mut());
@@ -46,6 +46,7 @@ impl DecisionReplica {
             }
             self.tell_the_leader(applied, shared);
         }
+        self.state.feeds.end_entry();
         self.replica.lender.trail.annotate(self.state.newest, void);
         // The first release logged commits in any order.
         if !is_sorted {

@@ -20,7 +20,7 @@ pub struct Breaks {
     last_end: Timestamp,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Break {
     /// With the id of the loss.
     Begins(u32),

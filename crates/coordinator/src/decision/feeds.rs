@@ -3,52 +3,49 @@
 //! Built from the log, alike on every replica. A commit is dropped only on its shard's word,
 //! however long that takes. So the leader commits only what there is room for.
 
-use std::cell::RefCell;
-use std::collections::VecDeque;
-use std::ops::Range;
+mod index;
+mod owed;
 
-use bytes::Bytes;
-use ledgerline_model::{ByGroup, GroupId, Term, Timestamp, Topology, TxnId};
+use std::{cell::RefCell, cmp::Ordering};
+
+use ledgerline_model::{ByGroup, GroupId, Term, Timestamp, Topology};
 use ledgerline_protocol::work::{Allowance, Work};
 use ledgerline_protocol::{
-    Commit, Extent, FeedOffset, Fence, KnownLeader, Nonce, PageSize, ToShard, WritesHash, probe,
-    work,
+    Commit, Extent, FeedOffset, Fence, KnownLeader, Nonce, PageSize, ToShard, probe, work,
 };
-use ledgerline_replica::Annex;
 use serde::{Deserialize, Serialize};
 
+use self::index::{Index, UNINDEXED};
+pub use self::owed::Head;
+use self::owed::{Batch, COMMIT_BYTES, Listed, Owed};
 use crate::decision::bodies::Located;
 use crate::shared::budget::cost;
 
-/// At least what a commit takes besides its body.
-const COMMIT_BYTES: usize = 96;
 /// A new leader that hears nothing can have sixty of these a second sent over one link: 1 Mbit/s.
 const SMALL_PAGE_BYTES: usize = 2 << 10;
 /// To find one shard's bodies, a follower unpacks every shard's. So a page ends after this much work, full or not.
 const PAGE_WORK: Work = 4 * work::MILLISECOND;
-/// A feed keeps whole entries, with other shards' bodies, for only so much of the log. From older ones it copies its own.
-const WHOLE_BYTES: usize = 32 << 20;
-/// A feed's index may be this many commits behind, so that catching up is a small part of a turn.
-const UNINDEXED: usize = 1_024;
 
 #[derive(Serialize, Deserialize)]
-pub struct Feeds(ByGroup<Feed>);
+pub struct Feeds {
+    by_shard: ByGroup<Feed>,
+    /// Of the entry that is being applied, and the feeds that have any of it, each with the first place that does.
+    #[serde(skip)]
+    batch: Batch,
+    #[serde(skip)]
+    sharers: Vec<(GroupId, FeedOffset)>,
+}
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-#[serde(from = "SavedFeed", into = "SavedFeed")]
+#[serde(try_from = "SavedFeed", into = "SavedFeed")]
 pub struct Feed {
     /// The shard's leaders before this term have no say.
     pub fence: Term,
     /// Of the takeover that set the fence. `None` if a roll call did, and that takeover may yet come.
     pub fenced_by: Option<Nonce>,
     pub end: FeedOffset,
-    commits: VecDeque<Listed>,
-    /// The parts of the log's entries in which their bodies lie, each with the place of the first that does.
-    entries: VecDeque<(FeedOffset, Annex)>,
-    /// The sizes of the last of those, which have not been [trimmed](Self::trim), and their sum.
-    whole: VecDeque<usize>,
-    whole_bytes: usize,
-    bytes: usize,
+    commits: Owed,
+    is_sharer: bool,
     index: RefCell<Index>,
 }
 
@@ -64,79 +61,23 @@ struct SavedFeed {
 
 impl From<Feed> for SavedFeed {
     fn from(feed: Feed) -> Self {
-        let Feed { fence, fenced_by, end, bytes, .. } = feed;
-        Self { fence, fenced_by, end, commits: feed.commits().collect(), bytes }
+        let Feed { fence, fenced_by, end, .. } = feed;
+        Self { fence, fenced_by, end, commits: feed.commits().collect(), bytes: feed.bytes() }
     }
 }
 
-impl From<SavedFeed> for Feed {
-    fn from(SavedFeed { fence, fenced_by, end, commits, .. }: SavedFeed) -> Self {
+impl TryFrom<SavedFeed> for Feed {
+    type Error = &'static str;
+
+    fn try_from(saved: SavedFeed) -> Result<Self, Self::Error> {
+        let SavedFeed { fence, fenced_by, end, commits, .. } = saved;
+        let places = commits.iter().map(|it| it.commit.place.0);
+        if !places.is_sorted_by(|one, next| one.checked_add(1) == Some(*next)) {
+            return Err("a feed has a gap");
+        }
         let mut feed = Self { fence, fenced_by, end, ..Self::default() };
         commits.into_iter().for_each(|kept| feed.restore(kept));
-        feed
-    }
-}
-
-/// A [`Kept`] that owns nothing. Every replica lists every branch, and nearly all are dropped unread.
-#[derive(Clone)]
-pub struct Listed {
-    term: Term,
-    sequence: u64,
-    pub place: FeedOffset,
-    txn: TxnId,
-    pub at: Timestamp,
-    /// A [tally](ledgerline_protocol::tally) of this count covers it. A checkpoint does not say, so its own count stands in.
-    count: u64,
-    writes: WritesHash,
-    /// Within its entry.
-    body: Range<u32>,
-}
-
-impl Listed {
-    fn size(&self) -> usize {
-        COMMIT_BYTES + self.body.len()
-    }
-}
-
-/// Where a feed's oldest commits are, by their attempts' terms and sequence numbers. Under a backlog,
-/// attempts commit far out of that order. Most commits are dropped before anybody asks about one, and
-/// are never indexed.
-#[derive(Clone, Default)]
-struct Index {
-    /// Each *run* covers the commits that follow the last run's, and is sorted.
-    places: VecDeque<Vec<((Term, u64), FeedOffset)>>,
-    /// How many of the feed's commits it covers, and how many of the first run's have been dropped.
-    covered: usize,
-    dropped: usize,
-}
-
-impl Index {
-    fn cover(&mut self, commits: &VecDeque<Listed>) {
-        while self.covered < commits.len() {
-            let mut run = self.places.pop_back_if(|it| it.len() < UNINDEXED).unwrap_or_default();
-            let next = commits.range(self.covered..).take(UNINDEXED - run.len());
-            self.covered += next.len();
-            run.extend(next.map(|it| ((it.term, it.sequence), it.place)));
-            run.sort();
-            work::charge(run.len() as u64 * cost::VISIT / 4);
-            self.places.push_back(run);
-        }
-    }
-
-    fn find(&self, attempt: (Term, u64)) -> Option<FeedOffset> {
-        work::charge(self.places.len() as u64);
-        let mut runs =
-            self.places.iter().filter(|it| (it[0].0..=it[it.len() - 1].0).contains(&attempt));
-        runs.find_map(|run| Some(run[run.binary_search_by_key(&attempt, |it| it.0).ok()?].1))
-    }
-
-    fn drop_oldest(&mut self) {
-        if self.covered > 0 {
-            (self.covered, self.dropped) = (self.covered - 1, self.dropped + 1);
-            if self.places.pop_front_if(|run| run.len() == self.dropped).is_some() {
-                self.dropped = 0;
-            }
-        }
+        Ok(feed)
     }
 }
 
@@ -154,30 +95,62 @@ pub fn size(body: &[u8]) -> usize {
 
 impl Feeds {
     pub fn new(topology: &Topology) -> Self {
-        Self(topology.by_first_groups())
+        Self::with(topology.by_first_groups())
+    }
+
+    fn with(by_shard: ByGroup<Feed>) -> Self {
+        Self { by_shard, batch: Batch::default(), sharers: Vec::new() }
     }
 
     pub fn of(&self, shard: GroupId) -> &Feed {
-        &self.0[shard]
+        &self.by_shard[shard]
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (GroupId, &Feed)> + Clone {
-        self.0.iter()
+        self.by_shard.iter()
     }
 
     pub fn of_mut(&mut self, shard: GroupId) -> &mut Feed {
-        &mut self.0[shard]
+        &mut self.by_shard[shard]
+    }
+
+    /// Only the feeds' ends and sizes show the commit until its entry has [ended](Self::end_entry).
+    #[inline]
+    pub fn append(&mut self, head: Head, branches: &[Located]) {
+        self.batch.push_head(head);
+        for branch in branches {
+            let feed = &mut self.by_shard[branch.shard];
+            feed.end = feed.end.next();
+            feed.commits.push(feed.end, self.batch.push_part(branch));
+            if !std::mem::replace(&mut feed.is_sharer, true) {
+                self.sharers.push((branch.shard, feed.end));
+            }
+            work::charge(cost::VISIT);
+        }
+    }
+
+    pub fn end_entry(&mut self) {
+        let batch = self.batch.take();
+        for (shard, first) in self.sharers.drain(..) {
+            let Feed { commits, index, is_sharer, .. } = &mut self.by_shard[shard];
+            commits.share(first, &batch);
+            *is_sharer = false;
+            if commits.len() >= index.get_mut().covered + UNINDEXED {
+                index.get_mut().cover(commits);
+            }
+        }
     }
 
     /// Retires the parents, and has the heirs' feeds go on from theirs.
     pub fn succeed(&mut self, parents: &[GroupId], heirs: &[GroupId], wraps: bool) {
-        let start = FeedOffset::after(parents.iter().map(|&parent| self.0[parent].end), wraps);
-        parents.iter().for_each(|&parent| self.0[parent].fence = Term::RETIRED);
-        heirs.iter().for_each(|&heir| self.0[heir].end = self.0[heir].end.max(start));
+        let start =
+            FeedOffset::after(parents.iter().map(|&parent| self.by_shard[parent].end), wraps);
+        parents.iter().for_each(|&parent| self.by_shard[parent].fence = Term::RETIRED);
+        heirs.iter().for_each(|&heir| self.by_shard[heir].end = self.by_shard[heir].end.max(start));
     }
 
     pub fn end_of(&self, shard: GroupId, topology: &Topology) -> FeedOffset {
-        FeedOffset::end_of(shard, topology.lineage(), &|it| self.0[it].end)
+        FeedOffset::end_of(shard, topology.lineage(), &|it| self.by_shard[it].end)
     }
 
     /// Where each feed ends now, without its commits.
@@ -188,30 +161,32 @@ impl Feeds {
             end,
             ..Feed::default()
         };
-        Self(Vec::from_iter(self.0.values().map(outline)).into())
+        Self::with(Vec::from_iter(self.by_shard.values().map(outline)).into())
     }
 
     /// Whether the shards have logged every commit that an earlier outline left out.
     pub fn have_passed(&self, outline: &Self) -> bool {
-        let mut pairs = self.0.values().zip(outline.0.values());
+        let mut pairs = self.by_shard.values().zip(outline.by_shard.values());
         pairs.all(|(feed, then)| feed.start().is_none_or(|start| start > then.end))
     }
 
     /// Gives an earlier outline those of its commits that are still kept. The others are in their
     /// shards' logs, and are not missed.
     pub fn fill(&self, outline: &mut Self) {
-        for (feed, then) in self.0.values().zip(outline.0.values_mut()) {
-            let end = then.end;
-            let owed = feed.commits.iter().take_while(|listed| listed.place <= end);
-            owed.for_each(|listed| then.restore(feed.kept(listed)));
+        for (feed, then) in self.by_shard.values().zip(outline.by_shard.values_mut()) {
+            for number in 0..feed.commits.count_through(then.end) {
+                then.commits.restore(feed.commits.place(number), feed.commits.get(number));
+            }
         }
     }
 
     /// Unpacks the bodies that [`Self::fill`] needs, for as long as it may. Returns whether it has them all.
     pub fn unpack_for(&self, outline: &Self, allowance: Allowance) -> bool {
-        let owed = self.0.values().zip(outline.0.values()).flat_map(|(feed, then)| {
-            feed.entries.iter().take_while(|it| it.0 <= then.end).map(|it| &it.1)
-        });
+        let owed = self
+            .by_shard
+            .values()
+            .zip(outline.by_shard.values())
+            .flat_map(|(feed, then)| feed.commits.sources_through(then.end));
         let mut packed = owed.filter(|it| it.is_packed());
         while !allowance.is_spent() {
             let Some(next) = packed.next() else { return true };
@@ -222,27 +197,37 @@ impl Feeds {
 
     /// After they have been decoded.
     pub fn rebuild_indexes(&mut self) {
-        for feed in self.0.values_mut() {
+        for feed in self.by_shard.values_mut() {
             feed.index.get_mut().cover(&feed.commits);
         }
     }
 
     /// Likewise, with the checkpoint's count of outcomes.
     pub fn count_all_as(&mut self, count: u64) {
-        self.0.values_mut().flat_map(|feed| &mut feed.commits).for_each(|it| it.count = count);
+        self.by_shard.values_mut().for_each(|feed| feed.commits.count_listed_as(count));
     }
 
     /// The count of a tally that covers the commit with this timestamp. `None` if its shards have logged it.
     ///
     /// Only format 11 logged commits out of order. Those may be missed, but no tally counts them.
     pub fn count_of(&self, at: Timestamp) -> Option<u64> {
-        self.0.values().find_map(|feed| {
-            Some(feed.commits[feed.commits.binary_search_by_key(&at, |it| it.at).ok()?].count)
+        self.by_shard.values().find_map(|feed| {
+            let mut within = 0..feed.commits.len();
+            while !within.is_empty() {
+                let middle = within.start.midpoint(within.end);
+                let head = feed.commits.head(middle);
+                match head.at.cmp(&at) {
+                    Ordering::Less => within.start = middle + 1,
+                    Ordering::Equal => return Some(head.count),
+                    Ordering::Greater => within.end = middle,
+                }
+            }
+            None
         })
     }
 
     pub fn commits(&self) -> usize {
-        self.0.values().map(|feed| feed.commits.len()).sum()
+        self.by_shard.values().map(|feed| feed.commits.len()).sum()
     }
 }
 
@@ -252,111 +237,51 @@ impl Feed {
         term < self.fence || term == self.fence && self.fenced_by.is_some()
     }
 
-    pub fn append(
-        &mut self,
-        (term, sequence): (Term, u64),
-        txn: TxnId,
-        (at, count): (Timestamp, u64),
-        &Located { writes, source, ref range, .. }: &Located,
-    ) {
-        self.end = self.end.next();
-        let body = range.clone();
-        self.list(Listed { term, sequence, place: self.end, txn, at, count, writes, body }, source);
-        let index = self.index.get_mut();
-        if self.commits.len() >= index.covered + UNINDEXED {
-            index.cover(&self.commits);
-        }
-        work::charge(cost::VISIT);
-    }
-
     fn restore(&mut self, Kept { term, sequence, commit }: Kept) {
-        let Commit { place, txn, at, body: entry, writes } = commit;
-        let body = 0..entry.len() as u32;
-        self.list(
-            Listed { term, sequence, place, txn, at, count: u64::MAX, writes, body },
-            &entry.into(),
-        );
+        let Commit { place, txn, at, body, writes } = commit;
+        let head = Head { attempt: (term, sequence), txn, at, count: u64::MAX };
+        let range = 0..body.len() as u32;
+        self.commits.restore(place, Listed { head, writes, source: body.into(), range });
     }
 
-    #[inline]
-    fn list(&mut self, commit: Listed, entry: &Annex) {
-        if self.entries.back().is_none_or(|(_, last)| !last.is(entry)) {
-            let size = entry.size();
-            self.entries.push_back((commit.place, entry.clone()));
-            self.whole.push_back(size);
-            self.whole_bytes += size;
-            while self.whole_bytes > WHOLE_BYTES && self.whole.len() > 1 {
-                self.trim(self.entries.len() - self.whole.len());
-                self.whole_bytes -= self.whole.pop_front().expect("there are two");
-            }
-        }
-        self.bytes += commit.size();
-        self.commits.push_back(commit);
+    fn kept(&self, number: usize) -> Kept {
+        let (listed, place) = (self.commits.get(number), self.commits.place(number));
+        let Listed { head: Head { attempt: (term, sequence), txn, at, .. }, writes, .. } = listed;
+        Kept { term, sequence, commit: Commit { place, txn, at, body: listed.body(), writes } }
     }
 
-    /// Keeps only this feed's bodies of an entry that is not the last, unless they are most of it.
-    fn trim(&mut self, number: usize) {
-        let index_of = |at: usize| self.commits.partition_point(|it| it.place < self.entries[at].0);
-        let own = index_of(number)..index_of(number + 1);
-        let size = self.commits.range(own.clone()).map(|it| it.body.len()).sum();
-        let entry = &mut self.entries[number].1;
-        if 2 * size < entry.size() {
-            let (all, mut bodies) = (entry.bytes(), Vec::with_capacity(size));
-            for Listed { body, .. } in self.commits.range_mut(own) {
-                let start = bodies.len() as u32;
-                bodies.extend_from_slice(&all[body.start as usize..body.end as usize]);
-                *body = start..bodies.len() as u32;
-                work::charge(cost::VISIT + body.len() as u64 / 4);
-            }
-            *entry = Bytes::from(bodies).into();
-        }
-    }
-
-    fn commit_of(&self, &Listed { place, txn, at, writes, ref body, .. }: &Listed) -> Commit {
-        let (_, entry) = &self.entries[self.entries.partition_point(|it| it.0 <= place) - 1];
-        let body = entry.bytes().slice(body.start as usize..body.end as usize);
-        Commit { place, txn, at, body, writes }
-    }
-
-    fn kept(&self, listed: &Listed) -> Kept {
-        Kept { term: listed.term, sequence: listed.sequence, commit: self.commit_of(listed) }
+    fn size_of(&self, number: usize) -> usize {
+        COMMIT_BYTES + self.commits.get(number).range.len()
     }
 
     /// Returns how much room that makes.
     pub fn drop_through(&mut self, logged: FeedOffset) -> usize {
-        let before = self.bytes;
-        while let Some(kept) = self.commits.pop_front_if(|kept| kept.place <= logged) {
-            self.bytes -= kept.size();
-            self.index.get_mut().drop_oldest();
-            work::charge(cost::VISIT);
-        }
-        let unused = |start| self.entries.partition_point(|it| it.0 <= start) - 1;
-        self.entries.drain(..self.start().map_or(self.entries.len(), unused));
-        let gone = self.whole.len().saturating_sub(self.entries.len());
-        self.whole_bytes -= self.whole.drain(..gone).sum::<usize>();
-        before - self.bytes
+        let count = self.commits.count_through(logged);
+        work::charge(count as u64 * cost::VISIT);
+        self.index.get_mut().drop_oldest(count);
+        self.commits.drop_first(count)
     }
 
     pub fn commits(&self) -> impl Iterator<Item = Kept> {
-        self.commits.iter().map(|it| self.kept(it))
+        (0..self.commits.len()).map(|it| self.kept(it))
     }
 
-    /// The commit that the attempt became, if that is kept.
-    pub fn find(&self, term: Term, sequence: u64) -> Option<&Listed> {
+    /// The timestamp and place of the commit that the attempt became, if that is kept.
+    pub fn find(&self, term: Term, sequence: u64) -> Option<(Timestamp, FeedOffset)> {
         work::charge(cost::VISIT);
         let mut index = self.index.borrow_mut();
         index.cover(&self.commits);
         let place = index.find((term, sequence))?;
-        Some(&self.commits[place.0.checked_sub(self.start()?.0)? as usize])
+        Some((self.commits.head(place.0.checked_sub(self.start()?.0)? as usize).at, place))
     }
 
     pub fn bytes(&self) -> usize {
-        self.bytes
+        self.commits.bytes()
     }
 
     /// The place of the oldest commit that is kept.
     pub fn start(&self) -> Option<FeedOffset> {
-        self.commits.front().map(|kept| kept.place)
+        self.commits.start()
     }
 
     pub fn extent(&self, fence: Fence, has_known_a_leader: KnownLeader) -> Extent {
@@ -379,165 +304,28 @@ impl Feed {
             // for commits that this replica has yet to apply, so this one must log a fence of its own.
             return ToShard::Superseded(Term(self.fence.0.saturating_add(1)));
         }
-        let first = self.commits.partition_point(|kept| kept.place <= fence.after);
+        let first = self.commits.count_through(fence.after);
         let is_small = fence.size == PageSize::Small;
         let mut room = if is_small { most_bytes.min(SMALL_PAGE_BYTES) } else { most_bytes };
         let allowance = Allowance::of(PAGE_WORK);
-        let commits = self.commits.range(first..).map_while(|commit| {
-            if room == 0 || is_small && room < commit.size() {
+        let commits = (first..self.commits.len()).map_while(|number| {
+            let size = self.size_of(number);
+            if room == 0 || is_small && room < size {
                 return None;
             } else if allowance.is_spent() {
                 probe!("a page ends because its bodies took long to unpack");
                 return None;
             }
-            work::charge(cost::VISIT + commit.body.len() as u64 / 4);
-            room = room.saturating_sub(commit.size());
-            Some(self.commit_of(commit))
+            work::charge(cost::VISIT + (size - COMMIT_BYTES) as u64 / 4);
+            room = room.saturating_sub(size);
+            Some(self.kept(number).commit)
         });
         let commits = Vec::from_iter(commits);
-        let next = self.commits.get(first + commits.len());
-        let next_bytes = next.map_or(0, |it| it.size().max(most_bytes.min(self.bytes)));
+        let next = Some(first + commits.len()).filter(|&it| it < self.commits.len());
+        let next_bytes = next.map_or(0, |it| self.size_of(it).max(most_bytes.min(self.bytes())));
         fence.answer(self.fence, as_of, commits, next_bytes, self.end)
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use ledgerline_protocol::codec;
-
-    use super::*;
-
-    const ID: [u8; 16] = [1, 0, 0, 0, 0, 0, 0x70, 0, 0x80, 0, 0, 0, 0, 0, 0, 0];
-
-    impl Feed {
-        fn push(
-            &mut self,
-            term: Term,
-            sequence: u64,
-            txn: TxnId,
-            at: Timestamp,
-            body: Bytes,
-            writes: WritesHash,
-        ) {
-            let (range, source) = (0..body.len() as u32, &body.into());
-            self.append(
-                (term, sequence),
-                txn,
-                (at, 0),
-                &Located { shard: GroupId(0), writes, source, range },
-            );
-        }
-    }
-
-    #[test]
-    fn each_body_is_found_in_its_own_entry_and_an_entry_goes_with_its_last_commit() {
-        let (mut feed, txn) = (Feed::default(), TxnId::from_bytes(&ID).unwrap());
-        for entry in ["ann,bob", "eve", "joe,,sue"].map(Bytes::from) {
-            let (source, mut start) = (&Annex::from(entry.clone()), 0);
-            for body in entry.split(|&byte| byte == b',') {
-                let (writes, range) = (WritesHash([0; 8]), start..start + body.len() as u32);
-                start = range.end + 1;
-                let branch = Located { shard: GroupId(0), writes, source, range };
-                feed.append((Term(1), feed.end.0 as u64), txn, (Timestamp(1), 0), &branch);
-            }
-        }
-        for (logged, entries) in [3, 3, 2, 1, 1, 1, 0].into_iter().enumerate() {
-            feed.drop_through(FeedOffset(logged as u128));
-            assert_eq!(feed.entries.len(), entries);
-            let restored: Feed = codec::decode(&codec::encode(&feed)).unwrap();
-            for copy in [&feed, &restored] {
-                let bodies = Vec::from_iter(copy.commits().map(|it| it.commit.body));
-                assert_eq!(bodies, ["ann", "bob", "eve", "joe", "", "sue"][logged..]);
-                assert_eq!(
-                    (copy.end, copy.bytes),
-                    (FeedOffset(6), bodies.iter().map(|it| size(it)).sum())
-                );
-            }
-        }
-    }
-
-    #[test]
-    fn a_feed_that_nobody_drains_keeps_few_of_other_shards_bodies() {
-        let (mut feed, txn) = (Feed::default(), TxnId::from_bytes(&ID).unwrap());
-        for round in 0..2 {
-            for fill in 0..100 {
-                let source = &Annex::from(Bytes::from([vec![fill; 1 << 20], vec![7]].concat()));
-                for range in [5..8, 1 << 20..(1 << 20) + 1] {
-                    let writes = WritesHash([0; 8]);
-                    let branch = Located { shard: GroupId(0), writes, source, range };
-                    feed.append((Term(1), feed.end.0 as u64), txn, (Timestamp(1), 0), &branch);
-                }
-                // Half of an entry's commits go before it is trimmed.
-                feed.drop_through(FeedOffset(200 * round + 1));
-                let held: usize = feed.entries.iter().map(|it| it.1.size()).sum();
-                assert!(held <= WHOLE_BYTES + feed.bytes, "{held}");
-            }
-            let sent = (0..100).flat_map(|fill| [vec![fill; 3], vec![7]]).skip(1);
-            assert!(feed.commits().map(|it| it.commit.body).eq(sent));
-            feed.drop_through(feed.end);
-            assert_eq!((feed.entries.len(), feed.whole_bytes), (0, 0));
-        }
-    }
-
-    #[test]
-    fn a_commit_is_found_by_its_attempt_in_whatever_order_they_committed_until_it_is_dropped() {
-        let attempts = [(1, 5), (1, 7), (1, 6), (1, 2), (1, 9), (2, 3), (2, 1)];
-        let mut feeds = Feeds(ByGroup::default());
-        for (term, sequence) in attempts {
-            let (txn, at) = (TxnId::from_bytes(&ID).unwrap(), Timestamp(1));
-            feeds.0[GroupId(0)].push(
-                Term(term),
-                sequence,
-                txn,
-                at,
-                Bytes::new(),
-                WritesHash([0; 8]),
-            );
-        }
-        let mut restored: Feeds = codec::decode(&codec::encode(&feeds)).unwrap();
-        restored.rebuild_indexes();
-        for feed in feeds.0.values_mut().chain(restored.0.values_mut()) {
-            for logged in 0..=attempts.len() as u128 {
-                feed.drop_through(FeedOffset(logged));
-                for (place, (term, sequence)) in (1..).zip(attempts) {
-                    let found = feed.find(Term(term), sequence).map(|it| it.place.0);
-                    assert_eq!(found, (place > logged).then_some(place));
-                }
-                assert!(feed.find(Term(1), 3).is_none());
-            }
-            assert!(feed.index.borrow().places.is_empty());
-        }
-    }
-
-    #[test]
-    fn a_question_to_a_long_feed_finds_old_and_new_commits_with_bounded_work() {
-        let mut feed = Feed::default();
-        for sequence in 1..=30_000 {
-            let (txn, at) = (TxnId::from_bytes(&ID).unwrap(), Timestamp(1));
-            feed.push(Term(1), sequence, txn, at, Bytes::new(), WritesHash([0; 8]));
-            if sequence % 10_000 == 0 {
-                feed.drop_through(FeedOffset(u128::from(sequence / 2)));
-                let before = work::spent();
-                let asked = [sequence / 2, sequence / 2 + 1, sequence];
-                let found = asked.map(|it| feed.find(Term(1), it).map(|it| it.place.0 as u64));
-                assert_eq!(found, [None, Some(asked[1]), Some(sequence)]);
-                assert!(work::spent() - before <= (UNINDEXED as u64 + 3) * cost::VISIT);
-            }
-        }
-    }
-
-    /// After a pause, tens of thousands of attempts are under way, and their votes come in any order.
-    #[test]
-    fn a_backlog_costs_no_more_to_keep_for_committing_out_of_order() {
-        let work_of = |sequence: fn(u64) -> u64| {
-            let (mut feed, before) = (Feed::default(), work::spent());
-            for sequence in (0..20_000).map(sequence) {
-                let (txn, at) = (TxnId::from_bytes(&ID).unwrap(), Timestamp(1));
-                feed.push(Term(1), sequence, txn, at, Bytes::new(), WritesHash([0; 8]));
-            }
-            work::spent() - before
-        };
-        let (in_order, scattered) = (work_of(|it| it), work_of(|it| it * 7_919 % 20_000));
-        assert!(scattered <= 2 * in_order, "{scattered} against {in_order}");
-    }
-}
+mod tests;

@@ -45,7 +45,7 @@ struct Quarter {
 }
 
 /// A leader's word on the time.
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Tick {
     /// The bounds on the date, if it has heard enough clocks to know any.
     pub date_ms: Option<RangeInclusive<u64>>,

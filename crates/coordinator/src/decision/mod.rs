@@ -8,6 +8,7 @@ pub mod bodies;
 pub mod breaks;
 mod checkpoints;
 pub mod feeds;
+pub mod heads;
 pub mod holds;
 pub mod horizon;
 pub mod leader;

@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::decision::authors::Authors;
 use crate::decision::bodies::Located;
 use crate::decision::breaks::{Break, Breaks};
-use crate::decision::feeds::Feeds;
+use crate::decision::feeds::{Feeds, Head};
 use crate::decision::holds::Holds;
 use crate::decision::horizon::{Horizon, Tick};
 use crate::shared::budget::cost;
@@ -29,8 +29,8 @@ use crate::shared::budget::cost;
 /// one, which is nobody's. From then on a commit of that id is cancelled, whoever sends it. No lookup shows it.
 pub const ANY_APP: AppId = AppId(u64::MAX);
 
-/// An entry of a decision group's log is these, end to end.
-#[derive(Serialize, Deserialize)]
+/// An entry of a decision group's log is these, end to end, as [`heads`](super::heads) writes them.
+#[derive(Debug, Serialize, Deserialize)]
 pub enum Record<'a> {
     Decide {
         txn: TxnKey,
@@ -78,6 +78,8 @@ pub enum Record<'a> {
         sequence: u64,
         branches: SmallVec<[(GroupId, u32, WritesHash); 4]>,
     },
+    /// Changes nothing. It begins an entry with heads, and is the highest [timestamp](Self::timestamp) of the rest.
+    Newest(Timestamp),
 }
 
 impl Record<'_> {
@@ -92,7 +94,7 @@ impl Record<'_> {
     }
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Decided {
     pub outcome: Outcome,
     /// Of the transaction's content. `None` if the id was cancelled, whatever its content.
@@ -105,6 +107,19 @@ pub struct Decided {
 }
 
 impl Decided {
+    pub fn committed(at: Timestamp, digest: ContentDigest) -> Self {
+        Self { outcome: Outcome::Committed(at), digest: Some(digest), is_outdated: false }
+    }
+
+    /// As the table has it.
+    pub fn write_row(&self, row: &mut Vec<u8>) {
+        codec::encode_into(self, row);
+    }
+
+    pub fn from_row(row: &[u8]) -> Result<Self, codec::Malformed> {
+        codec::decode(row)
+    }
+
     /// Stands for a commit that came after the instant to which the cluster was restored.
     pub fn undone(self) -> Self {
         Self { digest: None, ..self }
@@ -269,14 +284,9 @@ impl State {
                 self.horizon.note_outcome(txn.id.unix_ms());
                 if let Outcome::Committed(at) = decided.outcome {
                     self.newest = self.newest.max(at);
-                    for branch in branches {
-                        self.feeds.of_mut(branch.shard).append(
-                            (term, sequence),
-                            txn.id,
-                            (at, self.count),
-                            branch,
-                        );
-                    }
+                    let attempt = (term, sequence);
+                    let head = Head { attempt, txn: txn.id, at, count: self.count };
+                    self.feeds.append(head, branches);
                 }
                 return Applied::Decided(txn, Some(decided));
             }
@@ -332,6 +342,7 @@ impl State {
                 self.tallied = self.tallied.max(count);
                 return Applied::Followed;
             }
+            Record::Newest(_) => return Applied::Followed,
             Record::Probe(id) => return Applied::Probed(id),
         }
         Applied::Ticked
@@ -354,13 +365,13 @@ impl State {
 }
 
 pub fn put(table: &mut Table, txn: TxnKey, decided: Decided) {
-    table.push(&key(txn), |row| codec::encode_into(&decided, row));
+    table.push(&key(txn), |row| decided.write_row(row));
 }
 
 /// An id that got its outcome before the cluster was secured may be any application's, so it has that
 /// outcome for all of them. No request can reach a secure cluster's log without an application.
 pub fn find(table: &Table, txn: TxnKey) -> Result<Option<Decided>, Fault> {
-    let decode = |row: &[u8]| ControlFlow::Break(codec::decode(row).expect("checksummed"));
+    let decode = |row: &[u8]| ControlFlow::Break(Decided::from_row(row).expect("checksummed"));
     let anonymous = TxnKey { app: AppId::default(), ..txn };
     match table.values(&key(txn), decode)? {
         None if txn != anonymous && txn.app != ANY_APP => table.values(&key(anonymous), decode),
@@ -373,7 +384,7 @@ pub fn is_committed_by_any(table: &Table, id: TxnId) -> Result<bool, Fault> {
     let first = key(TxnKey { id, app: AppId(0) });
     let mut cursor = table.seek(&first)?;
     while let Some((_, row)) = cursor.row().filter(|(key, _)| key.starts_with(&first[..18])) {
-        let decided: Decided = codec::decode(row).expect("checksummed");
+        let decided = Decided::from_row(row).expect("checksummed");
         if matches!(decided.outcome, Outcome::Committed(_)) && !decided.is_undone() {
             return Ok(true);
         }

@@ -2,10 +2,11 @@
 
 use ledgerline_model::Timestamp;
 use ledgerline_model::status::{DecisionStats, ReplicaStatus, Work};
-use ledgerline_protocol::{Moment, Tuning, codec, work};
+use ledgerline_protocol::{Moment, Tuning, work};
 use ledgerline_storage::{Fault, Job};
 
 use super::DecisionReplica;
+use crate::decision::heads::Records;
 use crate::decision::leader::DecisionLeader;
 use crate::decision::outcomes::Record;
 use crate::decision::roll_call::RollCall;
@@ -52,8 +53,11 @@ impl DecisionReplica {
         if !self.replica.is_serving() && end != (term, index) {
             let last_commit = |entry: Vec<u8>| {
                 work::charge(entry.len() as u64 / 2);
-                let records = codec::decode_each(&entry).map(|it| it.expect("checksummed"));
-                records.filter_map(|it: Record| it.timestamp()).max()
+                let mut records = Records::of(&entry).map(|it| it.expect("checksummed")).peekable();
+                match records.peek() {
+                    Some(&Record::Newest(at)) => Some(at),
+                    _ => records.filter_map(|it| it.timestamp()).max(),
+                }
             };
             let mut unread = self.replica.unapplied_after(if term == end.0 { index } else { 0 });
             self.unapplied = (end, newest.max(unread.find_map(last_commit).unwrap_or_default()));

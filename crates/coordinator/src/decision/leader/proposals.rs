@@ -13,10 +13,12 @@
 
 use std::{collections::VecDeque, mem, time::Duration};
 
+use ledgerline_model::Timestamp;
 use ledgerline_protocol::codec;
 use ledgerline_protocol::work::Work;
 use ledgerline_replica::Proposal;
 
+use crate::decision::heads::RecordWriter;
 use crate::decision::outcomes::Record;
 
 /// An entry may take this many turns' worth of work to apply, which is about 1,200 checkouts. Three
@@ -38,8 +40,8 @@ pub struct Proposals {
     most_bytes: usize,
     /// Of all the entries.
     bytes: usize,
-    /// Each entry, and the work of applying it. Only the last may still grow.
-    entries: VecDeque<(Proposal, Work)>,
+    /// Only the last may still grow.
+    entries: VecDeque<Waiting>,
     /// The work of all those entries, and the most that it has been since there were none.
     backlog: Work,
     peak_backlog: Work,
@@ -48,6 +50,16 @@ pub struct Proposals {
     /// The work that has arrived since the last entry was taken, and how much that one could have.
     intake: Work,
     last_limit: Work,
+}
+
+#[derive(Default)]
+struct Waiting {
+    entry: Proposal,
+    /// Of applying it.
+    work: Work,
+    writer: RecordWriter,
+    has_heads: bool,
+    newest: Option<Timestamp>,
 }
 
 impl Proposals {
@@ -80,16 +92,19 @@ impl Proposals {
         bodies: impl IntoIterator<Item = &'a [u8]>,
         work: Work,
     ) {
-        let is_full = |(entry, work): &(Proposal, Work)| {
+        let is_full = |Waiting { entry, work, .. }: &Waiting| {
             *work >= self.entry_work || entry.bytes() >= self.entry_bytes
         };
         if self.entries.back().is_none_or(is_full) {
             let [main, annex] = self.last_bytes.map(|it| Vec::with_capacity(2 * it));
-            self.entries.push_back((Proposal { main, annex }, 0));
+            self.entries.push_back(Waiting { entry: Proposal { main, annex }, ..<_>::default() });
         }
-        let (entry, total) = self.entries.back_mut().expect("there is one by now");
+        let Waiting { entry, work: total, writer, has_heads, newest } =
+            self.entries.back_mut().expect("there is one by now");
         let before = entry.bytes();
-        codec::encode_into(record, &mut entry.main);
+        writer.write(record, &mut entry.main);
+        *has_heads |= matches!(record, Record::Head { .. });
+        *newest = record.timestamp().max(*newest);
         bodies.into_iter().for_each(|body| entry.annex.extend_from_slice(body));
         let work = work + (entry.bytes() - before) as Work;
         self.bytes += entry.bytes() - before;
@@ -116,21 +131,26 @@ impl Proposals {
     /// at most doubles each time, so one stall makes no large entry. In any case it takes its share
     /// of the backlog. That is a share of the peak: shares of what is left would dwindle.
     pub fn pop(&mut self) -> Option<Proposal> {
-        let (mut entry, mut total) = self.entries.pop_front()?;
+        let Waiting { mut entry, work: mut total, mut has_heads, mut newest, .. } =
+            self.entries.pop_front()?;
         let limit = mem::take(&mut self.intake).min(2 * self.last_limit);
         self.last_limit = limit.max(self.entry_work);
         let limit = limit.max(self.peak_backlog.div_ceil(MOST_ENTRIES));
-        while let Some((next, work)) = self.entries.pop_front_if(|(next, _)| {
-            total < limit && entry.bytes() + next.bytes() <= self.most_bytes
+        while let Some(next) = self.entries.pop_front_if(|next| {
+            total < limit && entry.bytes() + next.entry.bytes() <= self.most_bytes
         }) {
-            entry.main.extend(next.main);
-            entry.annex.extend(next.annex);
-            total += work;
+            entry.main.extend(next.entry.main);
+            entry.annex.extend(next.entry.annex);
+            total += next.work;
+            (has_heads, newest) = (has_heads || next.has_heads, newest.max(next.newest));
         }
         self.backlog -= total;
         self.bytes -= entry.bytes();
         if self.is_empty() {
             self.peak_backlog = 0;
+        }
+        if let Some(at) = newest.filter(|_| has_heads) {
+            entry.main.splice(..0, codec::encode(&Record::Newest(at)));
         }
         self.last_bytes = [entry.main.len(), entry.annex.len()];
         Some(entry)

@@ -45,10 +45,11 @@ impl DecisionLeader {
         };
         let absent = Decision::NoCommitAfter(feed.start().map_or(feed.end, FeedOffset::previous));
         let finish = |attempt: AttemptId| {
-            let decision = feed.find(attempt.term, attempt.sequence).map_or(absent, |it| {
-                probe!("an inquiry finds a commit");
-                Decision::Commit { at: it.at, place: it.place }
-            });
+            let decision =
+                feed.find(attempt.term, attempt.sequence).map_or(absent, |(at, place)| {
+                    probe!("an inquiry finds a commit");
+                    Decision::Commit { at, place }
+                });
             Finish { attempt, floor: 0, decision, timed: false, is_urgent: true }
         };
         work::charge(inquiry.attempts.len() as u64 * cost::VISIT);
