@@ -3,9 +3,11 @@
 use std::{io, time::Duration};
 
 use ledgerline_model::Membership;
-use ledgerline_storage::{Job, checksum};
+use ledgerline_storage::Job;
 use raft::eraftpb;
 use serde::{Deserialize, Serialize};
+
+use crate::label::entry_checksum;
 
 /// Timers count ticks, and a late turn is one tick however late it is. So a node that was stalled
 /// reads what has arrived before it concludes that nothing has.
@@ -31,7 +33,7 @@ pub struct EntryId {
 impl EntryId {
     pub fn of(entry: &eraftpb::Entry) -> Self {
         let position = Position { term: entry.term, index: entry.index };
-        Self { position, checksum: checksum(&entry.data) }
+        Self { position, checksum: entry_checksum(&entry.data) }
     }
 }
 

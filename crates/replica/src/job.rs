@@ -13,6 +13,7 @@ use crate::catch_up::transfer::Stored;
 use crate::durable::scrub::Findings;
 use crate::lending;
 use crate::lending::backfill::{Filled, Piece, Wish};
+use crate::parcels::{ParcelId, coding::Rebuilt, outbox::Packed};
 use crate::rollback::content::Draft;
 
 /// The result of a job.
@@ -32,6 +33,8 @@ impl Done {
 pub(crate) enum Finished {
     Frame,
     Packed { term: u64, entry: Proposal, draft: Draft },
+    Parcel { id: ParcelId, packed: Box<Packed> },
+    Rebuilt(Rebuilt),
     Segment(Segment),
     Flush(Written),
     Merge(Written),

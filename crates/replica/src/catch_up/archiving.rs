@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::basics::{Chore, Member, Position};
 use crate::consensus::entries::{Entries, weight};
+use crate::label;
 
 /// A batch is this share of what memory holds for a peer, which makes 4 MiB by default (guessed).
 const BATCHES_IN_MEMORY: usize = 16;
@@ -23,7 +24,7 @@ const BATCHES_IN_MEMORY: usize = 16;
 #[derive(Serialize, Deserialize)]
 pub struct Batch {
     pub after: Position,
-    /// The term and content of each entry.
+    /// The term and content of each entry. They are only applied, so they need no pieces.
     pub entries: Vec<(u64, Bytes)>,
 }
 
@@ -136,7 +137,7 @@ impl Archiving {
         let (mut entries, mut bytes) = (Vec::new(), 0);
         for index in first..=last {
             let entry = log.entry(index).expect("it is within the log");
-            entries.push((entry.term, entry.data.clone()));
+            entries.push((entry.term, label::bare(&entry.data)));
             bytes += weight(entry);
             if bytes >= self.memory_bytes / BATCHES_IN_MEMORY {
                 break;

@@ -4,6 +4,7 @@
 //! Each such step has a name here, and an upgrade of the library must check each one. The rest of the crate
 //! sees only its messages, its entries and each `Ready`.
 
+use bytes::Bytes;
 use raft::eraftpb::{Entry, Message, MessageType};
 use raft::{INVALID_ID, Progress, ProgressState, RaftLog, RawNode, Ready, StateRole};
 
@@ -303,6 +304,21 @@ impl Raft {
 
     pub fn send_appends(&mut self) {
         self.0.raft.bcast_append();
+    }
+
+    /// They share one append if they fit. Otherwise Raft would keep the rest until the follower has answered.
+    pub fn propose_together(&mut self, entries: Vec<Bytes>) {
+        let (from, msg_type, count) = (self.0.raft.id, MessageType::MsgPropose, entries.len());
+        let entries = entries.into_iter().map(|data| Entry { data, ..Entry::default() }).collect();
+        let proposal = Message { from, msg_type, entries, ..Default::default() };
+        self.0.raft.step(proposal).expect("a leader takes proposals");
+        for peer in (0..self.store().group_size).map(Member).filter(|it| it.raft_id() != from) {
+            for _ in 1..count {
+                if self.progress(peer).next_idx <= self.log().last_index() {
+                    self.0.raft.send_append(peer.raft_id());
+                }
+            }
+        }
     }
 
     /// Voids the peer's vote and acknowledgments, what it has yet to be sent, and any handover to it.

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::basics::{EntryId, Member, Position};
 use crate::consensus::entries;
+use crate::label::entry_checksum;
 
 /// The part of Raft's protocol that we use. A forwarded proposal or read cannot even be spelled,
 /// so an entry is always proposed by the leader of its own term.
@@ -96,7 +97,7 @@ impl RaftMessage {
         let entries = self.entries.iter().zip(self.position.index + 1..=last_index);
         self.entry_id.into_iter().chain(entries.map(|((term, data), index)| EntryId {
             position: Position { term: *term, index },
-            checksum: ledgerline_storage::checksum(data),
+            checksum: entry_checksum(data),
         }))
     }
 

@@ -10,6 +10,7 @@
 //! - A follower skips to the secured position, so a majority has all that it skips.
 //! - No log is cut beyond that position. The log therefore always reaches that majority, none of
 //!   which needs to skip. Only a minority can be hollow at a time.
+//! - No live parcel is secured, since applying its entry keeps no piece of it: see [`crate::parcels`].
 //! - A member that owes readers some entries secures nothing more: see `lending::custody`.
 //!
 //! So a majority of the disks can each always rebuild whatever has been replicated. A hollow replica
@@ -101,9 +102,11 @@ impl Replica {
         let peers = self.peers().map(|peer| self.links[peer.0].applied_index.unwrap_or(0));
         let by_peers = reached_by(self.group.members.quorums().followers_needed(), peers);
         let by_majority = by_peers.min(theirs.applied_index).min(self.holding().applied_index);
+        let by_majority = by_majority.min(self.parcels.last_free_index());
         let known = by_majority.max(theirs.secured_index).min(self.replicated_index());
         let entries = self.raft.mut_store();
         entries.secured_index = entries.secured_index.max(known);
+        self.parcels.note_secured(known);
     }
 
     /// Has a follower skip although the log still reaches it. It must be behind the secured position, and
@@ -142,6 +145,7 @@ impl Replica {
             self.gap = Gap::after(&self.table);
         }
         self.raft.mut_store().reset(position);
+        self.parcels.forget_replaced(|_| false);
         self.raft.note_applied(position.index);
         self.log.append(&Record::Reset);
         self.record_latest_again();

@@ -8,6 +8,7 @@ use crate::basics::{EntryId, Member, Position};
 use crate::catch_up::large_entry::{Announcement, Assembled};
 use crate::catch_up::pacing::{FIRST_PIECE_BYTES, Large};
 use crate::consensus::raft_message::RaftMessage;
+use crate::label;
 use crate::message::Message;
 
 /// A piece is at most this many chunks, and an entry of up to one piece is sent whole. Three such entries are
@@ -19,7 +20,8 @@ impl Replica {
     pub(super) fn wrap(&self, mut message: eraftpb::Message) -> Option<Message> {
         let entry_id = self.entry_id_for(&message);
         match message.entries.as_slice() {
-            [it] if it.data.len() > self.piece_bytes() => {
+            // What is fetched comes from this replica's own log, which has another piece of a parcel.
+            [it] if it.data.len() > self.piece_bytes() && !label::is_parcel(&it.data) => {
                 let (entry, bytes) = (self.raft.store().entry_id(it.index), it.data.len());
                 let entry = entry
                     .filter(|own| own.position.term == it.term)

@@ -258,7 +258,10 @@ impl Replica {
     /// leader in office.
     pub(super) fn step(&mut self, from: Member, message: eraftpb::Message) {
         self.refounder().note_term(Term(message.term));
-        if !self.standing.admits(&message) || self.has_no_room_for(&message) {
+        if !self.standing.admits(&message)
+            || self.has_no_room_for(&message)
+            || self.has_a_wrong_piece(&message)
+        {
             return;
         }
         match message.msg_type {

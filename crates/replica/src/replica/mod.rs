@@ -2,6 +2,7 @@
 //!
 //! - `open`, `turn` and `status`: its life, as its owner sees it;
 //! - `envelopes`, `leadership`, `own_sync`, `callers` and `large_entry`: agreeing on the log;
+//! - `parcels` and `gathering`: logging quarters of the owner's bytes, and getting them back;
 //! - `persist`, `checkpoint`, `fetches` and `scrub`: writing and reading its disk;
 //! - `space` and `log_files`: as that fills;
 //! - `hollow`, `missed_log`, `transfer`, `replacing` and `backfill`: catching up;
@@ -14,6 +15,7 @@ pub mod callers;
 mod checkpoint;
 mod envelopes;
 pub mod fetches;
+mod gathering;
 mod hollow;
 mod large_entry;
 mod leadership;
@@ -21,6 +23,7 @@ mod log_files;
 mod missed_log;
 mod open;
 mod own_sync;
+mod parcels;
 mod persist;
 mod proposing;
 mod quarantine;
@@ -67,6 +70,7 @@ use crate::job::{Done, Finished};
 use crate::lending::{Lender, backfill::Backfill};
 use crate::link::Link;
 use crate::message::Envelope;
+use crate::parcels::Parcels;
 use crate::rollback::content;
 use crate::rollback::detector::Detector;
 use crate::rollback::hearsay::Hearsay;
@@ -109,6 +113,7 @@ pub struct Replica {
     /// What the owner has proposed in this reign, by index, so that a leader need not unpack its own entries.
     proposed: VecDeque<(u64, Proposal)>,
     drafting: Option<Drafting>,
+    parcels: Parcels,
 
     /// By member. This replica's own is not used.
     links: Vec<Link>,

@@ -29,6 +29,7 @@ use crate::durable::recovery::recover;
 use crate::lending::Lender;
 use crate::lending::trail::Trail;
 use crate::link::Link;
+use crate::parcels::Parcels;
 use crate::rollback::detector::Detector;
 use crate::rollback::hearsay::Hearsay;
 use crate::rollback::losses::Losses;
@@ -93,11 +94,13 @@ impl Replica {
         let mut replica = Self {
             persistence: Persistence::new(
                 found.log.synced_frame(),
+                found.entries.recovered.term,
                 found.entries.end(),
                 found.marks,
                 found.tenures,
                 standing.is_sound(),
             ),
+            parcels: Parcels::of_log(found.entries.frames_after(base_index).map(|it| &it.0)),
             raft: Raft::new(me, applied_or_skipped, found.entries),
             own_syncs: OwnSyncs::default(),
             bundling: Bundling::default(),

@@ -55,6 +55,7 @@ pub struct Persistence {
 
 #[derive(Clone, Copy)]
 struct Logged {
+    term: u64,
     end: Position,
     marks: Marks,
     tenures: Tenures,
@@ -66,6 +67,7 @@ impl Persistence {
     /// Nothing seals the last frame that a start finds, and it may have anything in it.
     pub fn new(
         last_frame: u64,
+        term: u64,
         end: Position,
         marks: Marks,
         tenures: Tenures,
@@ -73,7 +75,7 @@ impl Persistence {
     ) -> Self {
         let witnessed_from = is_sound.then_some(0);
         let (waiting, write_began, write_ended) = Default::default();
-        let found = Logged { end, marks, tenures, outlined: None };
+        let found = Logged { term, end, marks, tenures, outlined: None };
         Self {
             waiting,
             needed_frame: last_frame,
@@ -121,11 +123,14 @@ impl Replica {
         if let Some(first) = ready.entries().first() {
             self.set_entries_aside(first.index);
         }
+        let log = self.raft.log();
+        self.parcels.forget_replaced(|it| log.match_term(it.index, it.id.term.0));
         let mut last_entry = None;
         for entry in ready.take_entries() {
             let position = Position { term: entry.term, index: entry.index };
             last_entry = Some(position);
             self.log.append_large(Record::Entry(position, entry.data.clone()));
+            self.parcels.note_logged(&entry);
             self.raft.mut_store().put(entry, frame);
             self.stats.log_entries += 1;
         }
@@ -135,12 +140,14 @@ impl Replica {
         }
         let replicated = ready.committed_entries().last().map(|entry| entry.index);
 
-        for message in ready.take_messages() {
+        for mut message in ready.take_messages() {
+            self.exchange_pieces(&mut message);
             self.follow_up_skip(&message);
             self.send_raft(message);
         }
         let mut messages = Vec::new();
-        for message in ready.take_persisted_messages() {
+        for mut message in ready.take_persisted_messages() {
+            self.exchange_pieces(&mut message);
             self.note_outgoing(&message);
             if matches!(
                 message.msg_type,
@@ -277,6 +284,7 @@ impl Replica {
         self.spawn(job, |()| Finished::Frame);
         self.persistence.write_began = self.now;
         self.persistence.written = Logged {
+            term: self.raft.term(),
             end: self.raft.store().end(),
             marks: *self.detector.marks(),
             tenures: self.tenures,
@@ -384,10 +392,16 @@ impl Replica {
         self.persistence.courtesy_frame > self.log.synced_frame()
     }
 
-    /// The last need not be sealed.
-    pub(super) fn has_synced_every_entry(&self) -> bool {
-        let log = self.raft.log();
-        self.persistence.synced.end == Position { term: log.last_term(), index: log.last_index() }
+    /// The last that is synced need not be sealed.
+    pub(super) fn has_synced_all_but(&self, entries: u64) -> bool {
+        let (log, synced) = (self.raft.log(), self.persistence.synced.end);
+        synced.term == log.last_term() && synced.index + entries >= log.last_index()
+    }
+
+    /// Whether it would refuse that term's leader, even after a restart.
+    pub(super) fn has_sealed_a_term_after(&self, term: u64) -> bool {
+        let Persistence { found_frame, sealed, .. } = &self.persistence;
+        *found_frame <= self.log.sealed_frame() && sealed.term > term
     }
 
     /// Where the sealed log ends.

@@ -79,20 +79,28 @@ impl Replica {
     pub(super) fn forget_proposals(&mut self) {
         self.drafting = None;
         self.proposed.clear();
+        self.parcels.outbox.clear();
     }
 
     fn append(&mut self, entry: Proposal, draft: Draft) {
-        self.raft.propose(self.leadership.author.sign(draft));
+        let index = self.last_index() + 1;
+        let mut entries = vec![self.leadership.author.sign(draft).into()];
+        entries.extend(self.sign_parcels(index + 1));
+        self.raft.propose_together(entries);
         // The owner may keep what it is given for long, and counts only its length.
         if entry.main.capacity() + entry.annex.capacity() <= 3 * entry.bytes() {
-            self.proposed.push_back((self.last_index(), entry));
+            self.proposed.push_back((index, entry));
         }
     }
 
     fn can_append(&self) -> bool {
+        self.is_serving() && self.has_room_for_entry() && self.may_append()
+    }
+
+    /// However many entries are under way.
+    pub(super) fn may_append(&self) -> bool {
         self.is_serving()
             && !self.raft.is_handing_over()
-            && self.has_room_for_entry()
             && !self.is_table_overfull()
             && !self.waits_for_merges()
             && self.budget().has_room_to_propose()
@@ -100,7 +108,10 @@ impl Replica {
     }
 
     /// An entry that would only queue for the disk here had better go on growing. It may be the last one's seal.
+    /// It does not wait for parcels.
     fn has_room_for_entry(&self) -> bool {
-        self.last_index() - self.applied.index < WINDOW && self.has_synced_every_entry()
+        let (parcels, last_parcels) = self.count_parcels_after(self.applied.index);
+        self.last_index() - self.applied.index - parcels < WINDOW
+            && self.has_synced_all_but(last_parcels)
     }
 }

@@ -297,7 +297,11 @@ impl Replica {
         };
         let Some(answer) = self.standing.answer(own) else { return };
         self.hearsay.note_answer(from, self.links[from.0].their_incarnation());
-        self.send(from, Message::Answer { nonce, answer });
+        let message = match self.parcels.last_free_index() {
+            u64::MAX => Message::Answer { nonce, answer },
+            last_free_index => Message::AnswerAmidParcels { nonce, answer, last_free_index },
+        };
+        self.send(from, message);
     }
 
     pub(super) fn handle_answer(&mut self, from: Member, nonce: u64, answer: Answer) {

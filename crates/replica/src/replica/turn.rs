@@ -13,9 +13,9 @@ use crate::catch_up::gap::Gap;
 use crate::consensus::election::LEASE_TICKS;
 use crate::consensus::pulse::Outlook;
 use crate::job::{Done, Finished};
-use crate::lending;
 use crate::message::{Envelope, Message};
 use crate::rollback::content;
+use crate::{label, lending};
 
 impl Replica {
     pub fn set_clock(&mut self, clock: Clock) {
@@ -46,6 +46,10 @@ impl Replica {
             }
             Message::Ask { nonce } => self.answer_rejoiner(from, nonce),
             Message::Answer { nonce, answer } => self.handle_answer(from, nonce, answer),
+            Message::AnswerAmidParcels { nonce, answer, last_free_index } => {
+                self.handle_answer(from, nonce, answer.amid_parcels_after(last_free_index))
+            }
+            Message::WantParcel { id, entry } => self.handle_want_parcel(from, id, entry),
             Message::Leaderless(report) => self.refounder().handle_report(from, report),
             Message::Invite(era) => self.refounder().handle_invitation(era),
             _ if self.is_aloof() || self.is_from_a_fork(from, &message, &marks, last) => {}
@@ -80,6 +84,7 @@ impl Replica {
             Message::Decline { is_too_large } => self.handle_decline(from, is_too_large),
             Message::WantTrail { wish, most } => self.handle_want_trail(from, wish, most),
             Message::Trail { wish, piece } => self.handle_trail(from, wish, piece),
+            Message::OfParcel { id, entry, reply } => self.handle_of_parcel(from, id, entry, reply),
         }
     }
 
@@ -87,6 +92,8 @@ impl Replica {
         match result? {
             Finished::Frame => self.handle_frame_synced(took),
             Finished::Packed { term, entry, draft } => self.handle_packed(term, entry, draft),
+            Finished::Parcel { id, packed } => self.parcels.outbox.handle_packed(id, packed),
+            Finished::Rebuilt(rebuilt) => self.handle_rebuilt(rebuilt),
             Finished::Segment(segment) => self.log.handle_segment(segment),
             Finished::Flush(written) => self.handle_flushed(written),
             Finished::Merge(written) => self.handle_merged(written),
@@ -162,6 +169,8 @@ impl Replica {
     /// Ends a turn. Returns the work to be done, to be drained, and when the next turn is due.
     pub fn flush(&mut self) -> (&mut Output, Moment) {
         self.allowance = None;
+        self.append_lone_parcels();
+        self.ask_for_pieces();
         self.send_confirm();
         self.continue_gap();
         self.detector.raise_marks(&self.raft);
@@ -226,6 +235,7 @@ impl Replica {
         self.tick_leadership(is_late);
         self.bundling.tick(&self.raft, self.me, &self.group.members);
         self.reading.tick();
+        self.tick_parcels();
         self.tick_gap();
         self.tick_transfers();
         self.tick_backfill();
@@ -253,7 +263,7 @@ impl Replica {
         }
     }
 
-    /// The next replicated entry. A hollow replica has it only if a peer has sent it.
+    /// The next replicated entry, without any piece of a parcel. A hollow replica has it only if a peer has sent it.
     fn next_to_apply(&self) -> Option<(Position, Bytes)> {
         if !self.has_room_to_apply() {
             return None;
@@ -263,7 +273,7 @@ impl Replica {
         }
         let index = self.applied.index + 1;
         let entry = self.raft.store().entry(index).filter(|_| index <= self.replicated_index())?;
-        Some((Position { term: entry.term, index }, entry.data.clone()))
+        Some((Position { term: entry.term, index }, label::bare(&entry.data)))
     }
 
     /// A follower hears that an entry is replicated when the next one comes, and its leader is waiting for that to

@@ -1,6 +1,6 @@
 //! What an entry holds: its leader's tag, the checksum of that leader's previous entry, and then the owner's
 //! bytes, packed, if there are any. If they have an annex they are [`WITH_ANNEX`], the length of the packed main part in
-//! four bytes, that part, and the packed annex.
+//! four bytes, that part, and the packed annex. A parcel's entry has a [`Label`] instead.
 //!
 //! The first entry of a term is Raft's, and is empty. So two leaders of one term that have logged
 //! nothing else have the same history, and neither need give way.
@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::annex::{Annex, Proposal};
 use crate::basics::Member;
+use crate::label::{self, Label};
 
 /// No packing begins so: see [`Packing::of`].
 const WITH_ANNEX: [u8; 4] = [0xff; 4];
@@ -60,7 +61,7 @@ pub struct Author {
 }
 
 impl Author {
-    const HEADER_BYTES: usize = Tag::BYTES + size_of::<u32>();
+    const HEADER_BYTES: usize = label::HEADER_BYTES;
 
     pub fn new(tag: Tag) -> Self {
         Self { tag, previous: 0 }
@@ -106,6 +107,13 @@ impl Draft {
         Self(draft)
     }
 
+    /// Without a piece.
+    pub fn of_parcel(label: &Label) -> Self {
+        let Self(mut draft) = Self::bare();
+        label.write(&mut draft);
+        Self(draft)
+    }
+
     fn bare() -> Self {
         Self(vec![0; Author::HEADER_BYTES])
     }
@@ -127,7 +135,8 @@ pub fn annex(data: &Bytes) -> Option<Annex> {
 
 /// The main part and the annex, both packed.
 fn parts(data: &[u8]) -> Option<(&[u8], Option<&[u8]>)> {
-    let owners = data.get(Author::HEADER_BYTES..).filter(|it| !it.is_empty())?;
+    let owners =
+        data.get(Author::HEADER_BYTES..).filter(|it| !it.is_empty() && !label::is_parcel(data))?;
     let Some(rest) = owners.strip_prefix(&WITH_ANNEX) else { return Some((owners, None)) };
     let (length, rest) = rest.split_first_chunk().expect("checksummed");
     let (main, annex) = rest.split_at(u32::from_le_bytes(*length) as usize);

@@ -130,6 +130,19 @@ pub struct Answer {
     worth: Worth,
     /// Its table and its log together have all of that.
     is_whole: bool,
+    /// Beyond this index it may have only a piece of something. That travels beside the answer.
+    #[serde(skip)]
+    parcels_after: Option<u64>,
+}
+
+impl Answer {
+    pub fn amid_parcels_after(self, index: u64) -> Self {
+        Self { parcels_after: Some(index), ..self }
+    }
+
+    fn has_a_whole_copy_of(&self, floor: Position) -> bool {
+        self.is_whole && self.end >= floor && self.parcels_after.is_none_or(|it| it >= floor.index)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -216,7 +229,7 @@ impl RejoinRound {
         let reach = answers.clone().map(|it| it.end.max(it.floor)).max()?;
         let floor = *self.least_floor.insert(self.least_floor.map_or(reach, |it| it.min(reach)));
         let holders =
-            answers.filter(|it| it.worth >= Worth::Floor && it.is_whole && it.end >= floor);
+            answers.filter(|it| it.worth >= Worth::Floor && it.has_a_whole_copy_of(floor));
         Quorums::of(members).replicates(holders.count()).then_some(floor)
     }
 }
@@ -351,6 +364,11 @@ impl Standing {
         }
     }
 
+    /// It is catching up, and an operator has said that it has lost nothing.
+    pub fn is_vouched_for(&self) -> bool {
+        matches!(&self.phase, Phase::CatchingUp { rejoin_round, .. } if rejoin_round.is_vouched_for)
+    }
+
     pub fn tick(&mut self) {
         if let Phase::Suspect { rejoin_round, .. } | Phase::CatchingUp { rejoin_round, .. } =
             &mut self.phase
@@ -400,7 +418,8 @@ impl Standing {
             (true, Worth::Floor) => Worth::NewcomersFloor,
             (true, _) => return None,
         };
-        Some(Answer { term, end, floor, worth, is_whole: is_whole && !self.is_overruled })
+        let is_whole = is_whole && !self.is_overruled;
+        Some(Answer { term, end, floor, worth, is_whole, parcels_after: None })
     }
 
     /// Takes the answer of a member in that life. `None` unless it ends a round.

@@ -13,8 +13,8 @@
 //!
 //! Two more keep a move from taking a copy away:
 //!
-//! 4. A newcomer joins only once a majority of the group, without it, has its floor on whole disks. Until then it has
-//!    promised nothing, so it can inherit its predecessor's files instead. It goes on without either only once
+//! 4. A newcomer joins only once a majority of the group, without it, has its floor on whole disks, and no live
+//!    parcel up to there. Until then it has promised nothing, so it can inherit its predecessor's files instead. It goes on without either only once
 //!    its predecessor has given it nothing for as long as any holder may be silent. It may have joined on a disk that
 //!    it has lost, so an operator is told that inherited files are lost until every peer has answered.
 //! 5. A newcomer that has reached its floor is sound while it still copies its table, if some member other than

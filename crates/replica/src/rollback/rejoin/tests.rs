@@ -10,6 +10,7 @@ fn ends_the_last_round(answers: &[(Worth, u64)], verified: Worth) -> bool {
             floor: Position::default(),
             worth,
             is_whole: true,
+            parcels_after: None,
         };
         (rejoin_round.answers[member], rejoin_round.earlier[member]) =
             (Some((answer, life)), Some((answer, 1)));
@@ -33,7 +34,10 @@ fn a_round_needs_a_verified_majority_or_everybody_in_the_life_that_answered_befo
 #[test]
 fn in_a_group_of_any_size_a_round_needs_just_enough_answers_to_meet_every_quorum() {
     let (end, floor) = Default::default();
-    let answer = Some((Answer { term: 1, end, floor, worth: Worth::Sound, is_whole: true }, 1));
+    let answer = Some((
+        Answer { term: 1, end, floor, worth: Worth::Sound, is_whole: true, parcels_after: None },
+        1,
+    ));
     for members in (0..=Membership::MOST).filter(|&it| Membership::is_size(it)) {
         let mut rejoin_round = RejoinRound::default();
         for answers in 1..members {
@@ -51,7 +55,9 @@ fn in_a_group_of_any_size_a_round_needs_just_enough_answers_to_meet_every_quorum
 #[test]
 fn a_patient_asker_waits_exactly_while_a_commit_could_be_missed() {
     let (end, floor) = Default::default();
-    let answer = |worth| Some((Answer { term: 1, end, floor, worth, is_whole: true }, 1));
+    let answer = |worth| {
+        Some((Answer { term: 1, end, floor, worth, is_whole: true, parcels_after: None }, 1))
+    };
     for members in (3..=Membership::MOST).filter(|&it| Membership::is_size(it)) {
         let minority = (members - 1) / 2;
         for (heard, sound) in (0..members).flat_map(|heard| (0..=heard).map(move |it| (heard, it)))
