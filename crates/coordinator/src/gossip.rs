@@ -5,7 +5,7 @@ use std::{mem, time::Duration};
 use ledgerline_model::{NodeId, Timestamp};
 use ledgerline_protocol::{ToCoordinator, work};
 
-use crate::{Coordinator, Shared, decision::DecisionReplica};
+use crate::{Coordinator, Shared, decision::DecisionReplica, shared::cores};
 
 pub const REMINDER_PERIOD: Duration = Duration::from_millis(250);
 
@@ -23,11 +23,11 @@ impl Coordinator {
     }
 
     pub(crate) fn reminder_for(&self, node: NodeId) -> ToCoordinator {
-        let commits = self.decision_replicas.iter().map(DecisionReplica::newest_commit);
+        let commits = self.decision_replicas.here().map(DecisionReplica::newest_commit);
         let issued = commits.fold(self.shared.timestamp_client.issued(), Timestamp::max);
         let issued = issued.max(self.shared.topology.version());
         let horizon_ms =
-            self.decision_replicas.iter().filter_map(DecisionReplica::horizon_ms).max();
+            self.decision_replicas.here().filter_map(DecisionReplica::horizon_ms).max();
         let retention_ms = self.shared.topology.file().retention.outcomes_s.saturating_mul(1_000);
         ToCoordinator::Reminder {
             issued,
@@ -48,11 +48,15 @@ impl Coordinator {
             &mut self.shared;
         let Some(thread_load) = self.thread_load.poll(*clock) else { return };
         let contention = self.thread_load.contention();
-        let outcomes = self.decision_replicas.iter_mut().map(|it| mem::take(&mut it.new_outcomes));
+        let outcomes = self.decision_replicas.here_mut().map(|it| mem::take(&mut it.new_outcomes));
         *cores = cores.after(contention, outcomes);
         waves.set_contention(contention, *cores);
+        let lends = &mut self.decision_replicas.lent_from_bytes;
+        let busy = self.thread_load.busy();
+        *lends = cores::is_worth_lending(lends.is_some(), busy, contention, tuning)
+            .then_some(tuning.lent_entry_bytes);
         let leaders =
-            self.decision_replicas.iter().filter_map(|it| it.fullness(tuning, contention));
+            self.decision_replicas.here().filter_map(|it| it.fullness(tuning, contention));
         let groups = topology.decision_groups().len() as u16;
         if let Some(load) =
             leaders.reduce(f64::max).map(|it| open_groups.lasting(it.max(thread_load)))

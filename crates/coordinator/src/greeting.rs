@@ -25,10 +25,9 @@ impl Coordinator {
     pub(crate) fn greet_stores(&mut self) {
         let (Shared { topology, detours, clock, out, .. }, greeting) =
             (&mut self.shared, &mut self.greeting);
-        let replicas = || self.decision_replicas.iter().map(|it| &it.replica);
         let is_due = greeting.judging.is_due(clock.now);
         if is_due {
-            let mut groups = replicas().map(|it| topology.group(it.group()).members);
+            let mut groups = self.decision_replicas.groups().map(|it| topology.group(it).members);
             greeting.is_bare = groups.any(|members| {
                 let present = members.iter().filter(|&&it| detours.is_in_touch_with(it)).count();
                 let quorums = members.quorums();
@@ -38,7 +37,7 @@ impl Coordinator {
         if !greeting.is_bare {
             return;
         }
-        let logged = replicas().map(|it| it.last_index()).sum();
+        let logged = self.decision_replicas.logged();
         if std::mem::replace(&mut greeting.logged, logged) != logged || is_due {
             // A shard's replicas are on different machines.
             let stores = topology.shards().first().into_iter().flat_map(|it| it.members);

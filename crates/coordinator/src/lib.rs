@@ -45,6 +45,7 @@ use ledgerline_storage::Fault;
 use self::catalog::Catalog;
 use self::decision::DecisionReplica;
 use self::decision::leader::{Context, DecisionLeader};
+use self::decision::replicas::DecisionReplicas;
 use self::firing::Firing;
 use self::gateway::Gateway;
 use self::notary::Notary;
@@ -66,7 +67,7 @@ pub struct Coordinator {
     shared: Shared,
     gateway: Gateway,
     firing: Firing,
-    decision_replicas: Vec<DecisionReplica>,
+    decision_replicas: DecisionReplicas,
     catalog: Option<Catalog>,
     notary: Notary,
     /// Timestamps that have come, and have yet to be handed to whoever asked for them.
@@ -90,13 +91,14 @@ impl Coordinator {
         now: Moment,
     ) -> Self {
         let may_be_old = replicas.iter().any(|it| !it.is_in_use() && it.last_index() > 0);
-        let (catalog, decision_replicas): (Vec<_>, Vec<_>) =
+        let (catalog, others): (Vec<_>, Vec<_>) =
             replicas.into_iter().partition(|replica| replica.group() == Topology::CATALOG);
+        let mut decision_replicas = DecisionReplicas::new();
+        others
+            .into_iter()
+            .for_each(|it| decision_replicas.add(DecisionReplica::new(it, &topology)));
         Self {
-            decision_replicas: decision_replicas
-                .into_iter()
-                .map(|it| DecisionReplica::new(it, &topology))
-                .collect(),
+            decision_replicas,
             catalog: catalog.into_iter().next().map(|it| Catalog::new(it, &topology)),
             gateway: Gateway::new(first_number, &topology, &tuning),
             firing: Firing::new(),
@@ -135,10 +137,11 @@ impl Coordinator {
         self.shared.clock = clock;
         self.shared.dates.set_clock(clock);
         self.shared.stopwatch.advance(clock.now);
-        self.replicas().for_each(|replica| replica.set_clock(clock));
+        self.catalog.iter_mut().for_each(|it| it.replica.set_clock(clock));
+        self.decision_replicas.set_clock(clock);
         if self.shared.listening.advance(clock.now) {
             // The requests that were dropped meanwhile fill their clients' windows, so they go again at once.
-            for it in self.decision_replicas.iter().filter(|it| it.replica.is_serving()) {
+            for it in self.decision_replicas.here().filter(|it| it.replica.is_serving()) {
                 self.gateway.handle_new_leader(it.replica.group());
             }
         }
@@ -150,7 +153,7 @@ impl Coordinator {
             !it.replica.is_in_use()
                 && gateway::group_for(&request, &self.shared.topology) == Some(it.replica.group())
         };
-        match self.decision_replicas.iter().find(is_its).and_then(|it| it.settled_commit(&request))
+        match self.decision_replicas.here().find(is_its).and_then(|it| it.settled_commit(&request))
         {
             Some(response) => self.gateway.responses.push((id, response)),
             None => self.gateway.accept(id, request, timeout, &mut self.shared),
@@ -223,21 +226,19 @@ impl Coordinator {
             // The whole machine may be from a snapshot, and whoever could expose this replica may be away.
             // A leader that it helped to elect would fork the log with its first date.
             if catalog.replica.leader().is_none()
-                && self.decision_replicas.iter().any(|it| it.replica.is_exposed())
+                && self.decision_replicas.here().any(|it| it.replica.is_exposed())
             {
                 catalog.replica.stand_back();
             }
             catalog.turn(shared)?;
         }
-        for decision_replica in &mut self.decision_replicas {
-            decision_replica.turn(shared)?;
-        }
+        self.decision_replicas.turn(shared)?;
         self.firing.turn(&mut self.gateway, shared);
         self.gateway.turn(shared);
         if shared.timestamp_client.has_readers(now) && shared.waves.grant_batch_to_readers(now)
             || shared.waves.grant_batch(shared.timestamp_client.demand(now), now)
         {
-            let attempts = self.decision_replicas.iter().map(DecisionReplica::attempts).sum();
+            let attempts = self.decision_replicas.here().map(DecisionReplica::attempts).sum();
             shared.timestamp_client.close_batch(attempts, now);
         }
         shared.waves.release(now, &mut shared.out);
@@ -289,13 +290,13 @@ impl Coordinator {
     /// Whether this node leads that decision group, and may not serve it.
     pub fn is_held_up(&self, group: GroupId) -> bool {
         let now = self.shared.clock.now;
-        self.decision_replicas.iter().any(|it| it.replica.group() == group && it.is_held_up(now))
+        self.decision_replicas.here().any(|it| it.replica.group() == group && it.is_held_up(now))
     }
 
     /// The decision groups that this node leads, and will serve once their roll calls run out of patience.
     pub fn groups_about_to_serve(&self) -> impl Iterator<Item = GroupId> {
         let now = self.shared.clock.now;
-        let waiting = self.decision_replicas.iter().filter(move |it| it.is_about_to_serve(now));
+        let waiting = self.decision_replicas.here().filter(move |it| it.is_about_to_serve(now));
         waiting.map(|it| it.replica.group())
     }
 
@@ -315,7 +316,7 @@ impl Coordinator {
     }
 
     pub fn parked(&self) -> usize {
-        self.decision_replicas.iter().map(DecisionReplica::parked).sum()
+        self.decision_replicas.here().map(DecisionReplica::parked).sum()
     }
 
     fn handle_stamped(&mut self, from: NodeId, batch: u64, answer: Answer) {
@@ -343,10 +344,6 @@ impl Coordinator {
 
     /// `None` unless this node leads that decision group.
     fn decision_leader_of(&mut self, group: GroupId) -> Option<(&mut DecisionLeader, Context<'_>)> {
-        find(&mut self.decision_replicas, group)?.decision_leader(&mut self.shared)
+        self.decision_replicas.find(group)?.decision_leader(&mut self.shared)
     }
-}
-
-fn find(decision_replicas: &mut [DecisionReplica], group: GroupId) -> Option<&mut DecisionReplica> {
-    decision_replicas.iter_mut().find(|decision_replica| decision_replica.replica.group() == group)
 }

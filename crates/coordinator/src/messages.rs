@@ -7,10 +7,10 @@ use ledgerline_protocol::{
     Recollection, ToCoordinator, ToShard,
 };
 
+use crate::Coordinator;
 use crate::catalog::Catalog;
 use crate::decision::{self, questions::Question};
 use crate::shared::stamper::Answer;
-use crate::{Coordinator, find};
 
 impl Coordinator {
     /// `shard` is the one that the sender is a replica of, if it is a store node.
@@ -23,7 +23,7 @@ impl Coordinator {
             (ToCoordinator::Inquire(inquiry), _)
                 if self.speaks_for(from, inquiry.asker, inquiry.shard) =>
             {
-                if let Some(decision_replica) = find(&mut self.decision_replicas, inquiry.group) {
+                if let Some(decision_replica) = self.decision_replicas.find(inquiry.group) {
                     decision_replica.ask(from, Question::Inquiry(inquiry));
                 }
             }
@@ -31,7 +31,7 @@ impl Coordinator {
             (ToCoordinator::Fence(it), _)
                 if self.shared.topology.lineage().is_waiting(it.shard) => {}
             (ToCoordinator::Fence(fence), _) if self.speaks_for(from, fence.asker, fence.shard) => {
-                if let Some(decision_replica) = find(&mut self.decision_replicas, fence.group) {
+                if let Some(decision_replica) = self.decision_replicas.find(fence.group) {
                     decision_replica.ask(from, Question::Fence(fence));
                 } else if let (Some(catalog), Topology::CATALOG) = (&mut self.catalog, fence.group)
                 {
@@ -42,12 +42,12 @@ impl Coordinator {
                 decision::deliver(to, shard, finishes, &mut self.shared);
             }
             (ToCoordinator::Surveyed { group, logged, term }, Some(shard)) => {
-                if let Some(decision_replica) = find(&mut self.decision_replicas, group) {
+                if let Some(decision_replica) = self.decision_replicas.find(group) {
                     decision_replica.handle_surveyed((shard, term), logged, &mut self.shared);
                 }
             }
             (ToCoordinator::SurveyedByLeader { group, nonce, reached, memory }, Some(shard)) => {
-                if let Some(decision_replica) = find(&mut self.decision_replicas, group) {
+                if let Some(decision_replica) = self.decision_replicas.find(group) {
                     decision_replica.handle_surveyed_by_leader(
                         shard,
                         nonce,
@@ -58,7 +58,7 @@ impl Coordinator {
                 }
             }
             (ToCoordinator::SurveyedAlone { group, nonce, logged, term, layout }, Some(shard)) => {
-                if let Some(decision_replica) = find(&mut self.decision_replicas, group) {
+                if let Some(decision_replica) = self.decision_replicas.find(group) {
                     decision_replica.handle_surveyed_alone(
                         (shard, from),
                         nonce,
@@ -70,13 +70,13 @@ impl Coordinator {
             }
             (ToCoordinator::Tallied(group, message), Some(shard)) => {
                 let (tally, about) = *message;
-                if let Some(decision_replica) = find(&mut self.decision_replicas, group) {
+                if let Some(decision_replica) = self.decision_replicas.find(group) {
                     decision_replica.handle_tallied(shard, tally, about, &self.shared);
                 }
                 about.plain(group).into_iter().for_each(|it| self.handle(from, Some(shard), it));
             }
             (ToCoordinator::WhoServes { group, nonce }, None) => {
-                if let Some(decision_replica) = find(&mut self.decision_replicas, group) {
+                if let Some(decision_replica) = self.decision_replicas.find(group) {
                     decision_replica.handle_who_serves(from, nonce);
                 }
             }
@@ -111,7 +111,7 @@ impl Coordinator {
                 );
             }
             (ToCoordinator::Ignored(group, term), Some(shard)) => {
-                if let Some(decision_replica) = find(&mut self.decision_replicas, group) {
+                if let Some(decision_replica) = self.decision_replicas.find(group) {
                     decision_replica.handle_ignored(shard, term);
                 }
             }
@@ -136,7 +136,8 @@ impl Coordinator {
                 self.shared.directory.note_answer(shard, from, asked, self.shared.clock.now);
             }
             (ToCoordinator::Halted(group, halt), None) => {
-                find(&mut self.decision_replicas, group)
+                self.decision_replicas
+                    .find(group)
                     .into_iter()
                     .for_each(|it| it.handle_halted(from, halt));
                 self.catalog.iter_mut().for_each(|catalog| catalog.handle_halted(group));
@@ -167,7 +168,7 @@ impl Coordinator {
     }
 
     pub fn handle_leads(&mut self, group: GroupId, leader: Leader) {
-        if let Some(decision_replica) = find(&mut self.decision_replicas, group) {
+        if let Some(decision_replica) = self.decision_replicas.find(group) {
             decision_replica.handle_leads(leader, &mut self.shared);
         }
         if self.shared.directory.learn(group, leader) {
@@ -175,7 +176,7 @@ impl Coordinator {
             if group == Topology::CATALOG {
                 self.shared.timestamp_client.handle_new_leader(self.shared.clock.now);
             }
-            for decision_replica in &mut self.decision_replicas {
+            for decision_replica in self.decision_replicas.all() {
                 decision_replica.handle_new_leader(group, &self.shared.topology);
             }
         }
@@ -194,7 +195,7 @@ impl Coordinator {
         nonce: Nonce,
         layout: LayoutMark,
     ) {
-        if let Some(decision_replica) = find(&mut self.decision_replicas, group) {
+        if let Some(decision_replica) = self.decision_replicas.find(group) {
             decision_replica.handle_present(from, nonce, layout, &self.shared.topology);
         }
     }

@@ -4,7 +4,7 @@ use ledgerline_model::status::{Histogram, ReplicaStatus};
 use ledgerline_model::{GroupId, Topology};
 use ledgerline_storage::{Fault, Job, Lane};
 
-use crate::{Coordinator, catalog::Catalog, decision::DecisionReplica, find};
+use crate::{Coordinator, catalog::Catalog, decision::DecisionReplica};
 
 impl Coordinator {
     /// Whether it knows where to get timestamps and new ids' outcomes. It need not know every leader:
@@ -15,10 +15,10 @@ impl Coordinator {
             && self.shared.topology.decision_groups().iter().any(|group| is_known(group.id))
     }
 
-    pub fn status(&self) -> (Vec<ReplicaStatus>, Histogram) {
+    pub fn status(&mut self) -> (Vec<ReplicaStatus>, Histogram) {
         let catalog = self.catalog.iter().map(Catalog::status);
         let replicas =
-            catalog.chain(self.decision_replicas.iter().map(|it| it.status(self.shared.clock.now)));
+            catalog.chain(self.decision_replicas.all().map(|it| it.status(self.shared.clock.now)));
         (replicas.collect(), self.gateway.read_times.clone())
     }
 
@@ -26,12 +26,8 @@ impl Coordinator {
         self.firing.failures
     }
 
-    pub fn digest(&self, group: GroupId) -> Job<Result<u64, Fault>> {
-        match self
-            .decision_replicas
-            .iter()
-            .find(|decision_replica| decision_replica.replica.group() == group)
-        {
+    pub fn digest(&mut self, group: GroupId) -> Job<Result<u64, Fault>> {
+        match self.decision_replicas.find(group) {
             Some(decision_replica) => decision_replica.digest(),
             None => {
                 let digest = self.catalog.as_ref().map_or(0, Catalog::digest);
@@ -41,7 +37,7 @@ impl Coordinator {
     }
 
     pub fn vouch(&mut self, group: GroupId) {
-        find(&mut self.decision_replicas, group).into_iter().for_each(DecisionReplica::vouch);
+        self.decision_replicas.find(group).into_iter().for_each(DecisionReplica::vouch);
     }
 
     /// An operator's word that the group's disks are not old, so that its leader need not wait for
@@ -49,9 +45,7 @@ impl Coordinator {
     pub fn excuse_silent_groups(&mut self, group: GroupId) -> bool {
         match (group, &mut self.catalog) {
             (Topology::CATALOG, Some(it)) => it.excuse_silent_groups(),
-            _ => {
-                find(&mut self.decision_replicas, group).is_some_and(|it| it.excuse_silent_shards())
-            }
+            _ => self.decision_replicas.find(group).is_some_and(|it| it.excuse_silent_shards()),
         }
     }
 }

@@ -4,7 +4,6 @@ use ledgerline_model::{GroupId, NodeId, Timestamp};
 use ledgerline_protocol::pledge::{AboutPledges, Chain, ForNotary, FromNotary, Pledge};
 use ledgerline_protocol::{ShardRead, ToCoordinator, ToShard, work};
 
-use crate::decision::DecisionReplica;
 use crate::shared::{budget::cost, stamper::Answer};
 use crate::{Coordinator, Shared};
 
@@ -90,8 +89,8 @@ impl Coordinator {
             doubts.extend(self.notary.record(deposit).map(|it| (deposit.shard, it)));
         }
         let tips = if asked.has_reads { self.notary.tips() } else { Vec::new() };
-        let newest = self.decision_replicas.iter_mut().map(DecisionReplica::newest_logged).max();
-        FromNotary { doubts, tips, newest: newest.unwrap_or_default() }
+        let newest = self.decision_replicas.newest_logged();
+        FromNotary { doubts, tips, newest }
     }
 
     pub(crate) fn relay_read(

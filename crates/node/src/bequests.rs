@@ -193,7 +193,7 @@ impl Node {
     }
 
     pub(crate) fn pursue_bequests(&mut self, output: &mut Output) {
-        for replica in self.role.replicas().filter(|it| it.could_inherit()) {
+        for replica in self.role.replicas_here().filter(|it| it.could_inherit()) {
             let (group, tenure) = (replica.group(), replica.tenure());
             if self.bequests.inherited.get(&group) != Some(&tenure) {
                 let asks_at = self.now + BEGINS_AFTER;

@@ -56,7 +56,10 @@ impl Node {
     /// Whether another machine runs this node too. The two would displace each other for as long as both ran.
     pub fn has_a_living_twin(&mut self) -> bool {
         // Only one group decides, or each machine could lose in another, and both give way.
-        self.role.replicas().min_by_key(|it| it.group()).is_some_and(|it| it.has_a_living_twin())
+        match &mut self.role {
+            Role::Coordinator(it) => it.first_replica().is_some_and(Replica::has_a_living_twin),
+            other => other.shard().is_some_and(|it| it.has_a_living_twin()),
+        }
     }
 
     /// Whether its cluster seems to run elsewhere, on hosts that this node has never heard of.

@@ -7,6 +7,7 @@
 mod admin;
 mod bequests;
 mod digests;
+mod held;
 mod holdings;
 mod hypervisor;
 mod layout;
@@ -29,13 +30,14 @@ use ledgerline_model::{Group, GroupId, Invalid, NodeId, Term, Topology};
 use ledgerline_protocol::{
     self as protocol, Clock, Moment, Outbox, Request, RequestId, Response, Tuning,
 };
-use ledgerline_replica::Round;
 pub use ledgerline_replica::{Done, Replica};
+use ledgerline_replica::{Envelope, Round};
 use ledgerline_storage::{Disk, Fault, Job};
 
 use self::bequests::Bequests;
 pub use self::bequests::{Visit, Visited};
 use self::digests::{Asker, Digests};
+use self::held::Input;
 use self::holdings::Holdings;
 pub use self::holdings::{Chore, Gauge, Vacancy};
 pub use self::hypervisor::{GenerationId, Hypervisor, HypervisorWatch};
@@ -93,6 +95,7 @@ pub struct Node {
     wants_new_connections: bool,
     /// So is every replica that it opens from now on.
     is_drained: bool,
+    held: Vec<(GroupId, Input)>,
     outbox: Outbox,
     responses: Vec<(RequestId, Response)>,
 }
@@ -165,6 +168,7 @@ impl Node {
             newest_version: ClusterVersion::NEWEST,
             wants_new_connections: false,
             is_drained: false,
+            held: Vec::new(),
             outbox,
             responses,
         };
@@ -201,14 +205,7 @@ impl Node {
     pub fn handle_message(&mut self, from: NodeId, message: Message) -> Result<(), Fault> {
         match message {
             Message::Replica(group, envelope) => {
-                if let Some(replica) = self.role.replica(group) {
-                    replica.handle_message(from, *envelope);
-                    if replica.has_successor() {
-                        protocol::probe!("a peer tells a former holder of its successor");
-                        self.leave(group);
-                    }
-                }
-                Ok(())
+                self.tell_replica(group, Input::Message(from, envelope))
             }
             _ if !message.fits(&self.topology, [self.me, from]) => Ok(()),
             Message::Protocol(message) | Message::OfShard(_, message) => {
@@ -260,6 +257,20 @@ impl Node {
     }
 
     pub fn handle_done(&mut self, group: GroupId, done: Done) -> Result<(), Fault> {
+        self.tell_replica(group, Input::Done(done))
+    }
+
+    fn deliver_message(&mut self, group: GroupId, from: NodeId, envelope: Envelope) {
+        if let Some(replica) = self.role.replica(group) {
+            replica.handle_message(from, envelope);
+            if replica.has_successor() {
+                protocol::probe!("a peer tells a former holder of its successor");
+                self.leave(group);
+            }
+        }
+    }
+
+    fn deliver_done(&mut self, group: GroupId, done: Done) -> Result<(), Fault> {
         self.holdings.note_done(group);
         let Some(replica) = self.role.replica(group) else {
             self.holdings.look_again();
@@ -294,6 +305,7 @@ impl Node {
             output.messages.push((to, Message::Placement(group, signal)));
         });
         self.placement.hand_the_shard_over(&mut self.role)?;
+        self.release_to_returned_replicas()?;
         self.settle(output).inspect_err(|fault| self.mark(fault))?;
         output.responses.append(&mut self.responses);
         output.wants_new_connections = mem::take(&mut self.wants_new_connections);
@@ -307,14 +319,13 @@ impl Node {
             Role::Spare => None,
         };
         let mut next_turn = due.unwrap_or(self.now + Duration::from_secs(1));
-        for replica in self.role.replicas() {
+        let flush = |replica: &mut Replica| {
             let group = replica.group();
             let (work, due) = replica.flush();
             let wrap = |(to, envelope)| (to, Message::Replica(group, Box::new(envelope)));
             output.messages.extend(work.messages.drain(..).map(wrap));
             self.holdings.note_jobs(group, work.jobs.len());
             output.jobs.extend(work.jobs.drain(..).map(|job| (group, job)));
-            next_turn = next_turn.min(due);
             for ((id, via), lent) in replica.lender.answers() {
                 match via {
                     Some(via) => {
@@ -325,7 +336,19 @@ impl Node {
                     None => output.responses.push((id, Response::Lent(lent))),
                 }
             }
+            due
+        };
+        let mut loans = Vec::new();
+        let replicas_due = match &mut self.role {
+            Role::Coordinator(coordinator) => coordinator.flush(flush, &mut loans),
+            other => other.shard().map(flush),
+        };
+        loans.iter().for_each(|&(group, _)| self.holdings.note_jobs(group, 1));
+        output.jobs.append(&mut loans);
+        if self.returned_replica().is_some() {
+            next_turn = self.now;
         }
+        next_turn = replicas_due.map_or(next_turn, |it| it.min(next_turn));
         self.placement.expect_turn(next_turn);
         // Last of all, so that it covers every input on which the output depends.
         self.hypervisor.check()?;

@@ -38,6 +38,15 @@ impl Role {
         coordinator.into_iter().flatten().chain(shard)
     }
 
+    /// All but the sound followers that are lent to other threads, for a caller that gives no follower anything to do.
+    pub fn replicas_here(&mut self) -> impl Iterator<Item = &mut Replica> {
+        let (coordinator, shard) = match self {
+            Self::Coordinator(coordinator) => (Some(coordinator.replicas_here()), None),
+            other => (None, other.shard()),
+        };
+        coordinator.into_iter().flatten().chain(shard)
+    }
+
     pub fn shard(&mut self) -> Option<&mut Replica> {
         if let Self::Store(shard) = self { Some(&mut shard.replica) } else { None }
     }
@@ -45,7 +54,8 @@ impl Role {
     /// Its replica of the group, if that leads and may answer for it.
     pub fn leader(&mut self, group: GroupId) -> Option<&mut Replica> {
         let is_held_up = matches!(self, Self::Coordinator(it) if it.is_held_up(group));
-        self.replica(group).filter(|replica| replica.is_serving() && !is_held_up)
+        let serves = self.replicas_here().any(|it| it.group() == group && it.is_serving());
+        if serves && !is_held_up { self.replica(group) } else { None }
     }
 
     pub fn report(&mut self) -> Vec<ReplicaReport> {
@@ -67,6 +77,9 @@ impl Role {
     }
 
     pub fn replica(&mut self, group: GroupId) -> Option<&mut Replica> {
-        self.replicas().find(|replica| replica.group() == group)
+        match self {
+            Self::Coordinator(coordinator) => coordinator.replica(group),
+            other => other.shard().filter(|it| it.group() == group),
+        }
     }
 }

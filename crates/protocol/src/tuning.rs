@@ -71,6 +71,10 @@ pub struct Tuning {
     pub replace_after: Duration,
     /// How many of the node's threads can run at once.
     pub cores: u32,
+    /// A coordinator has other threads apply its followers' entries once its core thread runs for this share of the time...
+    pub lends_when_busy: f64,
+    /// ...and then those of at least this size. A smaller one costs less than to wake a thread.
+    pub lent_entry_bytes: usize,
     /// Only tests turn it off, to make the timers, splits and archives that a cluster from before version 17 may have.
     pub raises_obsolete_layouts: bool,
 }
@@ -134,6 +138,8 @@ impl Default for Tuning {
             replay_work: 500 * MILLISECOND,
             replace_after: Duration::from_secs(30),
             cores: 1,
+            lends_when_busy: 0.5,
+            lent_entry_bytes: 4 << 10,
             raises_obsolete_layouts: true,
         }
     }

@@ -23,6 +23,15 @@ pub struct Done {
 }
 
 impl Done {
+    /// Of a job that the replica need not hear about.
+    pub fn of_a_chore() -> Self {
+        Self { result: Ok(Finished::Chore), took: None }
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.result.is_err()
+    }
+
     /// Says how long the job took, for the statistics. Otherwise that is taken to be until the turn
     /// that hears of it.
     pub fn after(self, took: Duration) -> Self {

@@ -129,13 +129,18 @@ pub enum Lane {
     Digest,
     /// Compresses an entry that a leader is about to propose. It needs no disk.
     Pack,
+    /// Applies a follower's entries, while the core thread does other work. It needs no disk.
+    Apply,
 }
 
 impl<T: 'static> Job<T> {
     pub fn new(lane: Lane, work: impl FnOnce() -> T + Send + 'static) -> Self {
         Self {
             lane,
-            is_urgent: matches!(lane, Lane::Log | Lane::Fetch | Lane::Copy | Lane::Pack),
+            is_urgent: matches!(
+                lane,
+                Lane::Log | Lane::Fetch | Lane::Copy | Lane::Pack | Lane::Apply
+            ),
             work: Box::new(work),
         }
     }

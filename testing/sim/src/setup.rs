@@ -135,7 +135,8 @@ impl Setup {
     pub fn with_usual_queues(self) -> Self {
         let Tuning { segment_bytes, checkpoint_log_bytes, catch_up_bytes, chunk_bytes, .. } =
             self.tuning;
-        let usual = Tuning::default();
+        let Tuning { lends_when_busy, lent_entry_bytes, .. } = self.tuning;
+        let usual = Tuning { lends_when_busy, lent_entry_bytes, ..Tuning::default() };
         let tuning =
             Tuning { segment_bytes, checkpoint_log_bytes, catch_up_bytes, chunk_bytes, ..usual };
         Self { tuning, ..self }
@@ -259,5 +260,17 @@ fn random_tuning(dice: &mut Dice) -> Tuning {
     let (run_bytes, index_cache_bytes) =
         (tuning.checkpoint_table_bytes as u64, tuning.catch_up_bytes);
     let recent_counters_bytes = [0, 2 << 10, usual.recent_counters_bytes][tuning.block_bytes % 3];
-    Tuning { run_bytes, index_cache_bytes, recent_counters_bytes, ..tuning }
+    let (lends_when_busy, lent_entry_bytes) = match tuning.chunk_bytes % 4 {
+        0 => (0.0, 0),
+        1 => (0.0, 128),
+        _ => (usual.lends_when_busy, 0),
+    };
+    Tuning {
+        run_bytes,
+        index_cache_bytes,
+        recent_counters_bytes,
+        lends_when_busy,
+        lent_entry_bytes,
+        ..tuning
+    }
 }

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use ledgerline_model::{Outcome, Term};
+use ledgerline_protocol::{Moment, work::Allowance};
 use ledgerline_replica::{Annex, Event};
 
 use super::DecisionReplica;
@@ -12,22 +13,44 @@ use crate::decision::outcomes::{Applied, Decided};
 use crate::decision::questions::Question;
 
 impl DecisionReplica {
-    pub(super) fn follow_log(&mut self, shared: &mut Shared) {
-        while let Some(event) = self.replica.poll() {
+    pub(super) fn follow_log(&mut self, left_bytes: Option<usize>, shared: &mut Shared) {
+        while let Some(event) = self.replica.poll_leaving(left_bytes) {
             match event {
-                Event::Apply(term, entry, annex) => self.apply(term, &entry, annex, shared),
+                Event::Apply(term, entry, annex) => {
+                    self.apply(term, &entry, annex, shared.clock.now, Some(shared));
+                }
                 Event::Lead(term) => self.lead(term, shared),
                 Event::Yield => self.stop_leading(),
                 Event::CheckpointDue => self.begin_checkpoint(),
                 Event::Restore(state) => self.restore_checkpoint(&state),
             }
-            if self.replica.has_served_with_all_it_applied() {
-                self.settled = self.state.newest;
-            }
+            self.settle();
         }
     }
 
-    fn apply(&mut self, term: Term, entry: &Bytes, annex: Option<Annex>, shared: &mut Shared) {
+    /// For a follower that is [lent](super::replicas) to its group's thread.
+    pub(super) fn apply_apart(&mut self, allowance: Allowance, now: Moment) {
+        while let Some(Event::Apply(term, entry, annex)) = self.replica.poll_entry(allowance) {
+            self.apply(term, &entry, annex, now, None);
+            self.settle();
+        }
+    }
+
+    fn settle(&mut self) {
+        if self.replica.has_served_with_all_it_applied() {
+            self.settled = self.state.newest;
+        }
+    }
+
+    /// Only a leader needs `shared`.
+    fn apply(
+        &mut self,
+        term: Term,
+        entry: &Bytes,
+        annex: Option<Annex>,
+        now: Moment,
+        mut shared: Option<&mut Shared>,
+    ) {
         let mut bodies = Bodies::of(entry, annex);
         // For archives and the change feed, which read the same entry: the records that had no effect.
         let (mut void, mut is_sorted) = (Vec::new(), true);
@@ -37,14 +60,16 @@ impl DecisionReplica {
             let applied = self.state.apply(record, term, &branches, self.replica.table_mut());
             self.new_outcomes += usize::from(matches!(applied, Applied::Decided(..)));
             match applied {
-                Applied::Ticked => self.last_tick = Some(shared.clock.now),
+                Applied::Ticked => self.last_tick = Some(now),
                 Applied::Decided(_, None) => void.push(number),
                 Applied::Decided(_, Some(Decided { outcome: Outcome::Committed(at), .. })) => {
                     is_sorted &= at > mark;
                 }
                 _ => {}
             }
-            self.tell_the_leader(applied, shared);
+            if let Some(shared) = &mut shared {
+                self.tell_the_leader(applied, shared);
+            }
         }
         self.state.feeds.end_entry();
         self.replica.lender.trail.annotate(self.state.newest, void);

@@ -15,6 +15,7 @@ pub mod leader;
 mod old_disks;
 pub mod outcomes;
 pub mod questions;
+pub mod replicas;
 mod report;
 mod restarts;
 pub mod roll_call;
@@ -154,7 +155,8 @@ impl DecisionReplica {
         }
     }
 
-    pub fn turn(&mut self, shared: &mut Shared) -> Result<(), Fault> {
+    /// A follower leaves entries of at least `left_bytes` to [another thread](replicas).
+    fn turn(&mut self, left_bytes: Option<usize>, shared: &mut Shared) -> Result<(), Fault> {
         self.heed_an_ignoring_shard();
         self.believe_accepted_leap();
         self.heed_a_shortfall(shared.clock.now);
@@ -166,7 +168,7 @@ impl DecisionReplica {
         {
             self.replica.hear_of_term(term);
         }
-        self.follow_log(shared);
+        self.follow_log(left_bytes, shared);
         // First, so that no heir's fence gets ahead of its feed.
         if let Some((decision_leader, cx)) = self.decision_leader(shared) {
             decision_leader.follow_successions(&cx);
@@ -180,7 +182,7 @@ impl DecisionReplica {
             }
             decision_leader.turn(&mut cx)?;
         }
-        self.follow_log(shared);
+        self.follow_log(left_bytes, shared);
         if let Some((decision_leader, mut cx)) =
             self.decision_leader(shared).filter(|_| !is_held_up)
         {

@@ -38,6 +38,10 @@ impl Questions {
         queue.push_back((from, question));
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.turns.is_empty()
+    }
+
     pub fn pop(&mut self) -> Option<(NodeId, Question)> {
         let shard = self.turns.pop_front()?;
         let queue = self.by_shard.get_mut(&shard).expect("it has a turn");

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use ledgerline_protocol::Tuning;
+
 /// A group is busy if it decides so many ids in a [period](super::thread_load::PERIOD). Guessed.
 const BUSY_OUTCOMES: usize = 100;
 /// The leaders of the first groups have no seats in each other's. So this many busy groups on one node mean
@@ -43,9 +45,28 @@ impl Cores {
     }
 }
 
+/// Whether [other threads](crate::decision::replicas) are to apply the followers' entries. A loan costs two wake-ups, so
+/// it pays only if the core thread is `busy` for most of its time, and hardly ever queues for a core.
+pub fn is_worth_lending(is_lending: bool, busy: f64, contention: f64, tuning: &Tuning) -> bool {
+    let slack = if is_lending { 2.0 } else { 1.0 };
+    busy * slack >= tuning.lends_when_busy && contention < 0.05 * slack
+}
+
 #[cfg(test)]
 mod tests {
     use super::{Cores::*, *};
+
+    #[test]
+    fn only_a_busy_thread_on_a_machine_with_room_lends_and_the_relief_does_not_end_that() {
+        let mut is_lending = false;
+        let periods =
+            [(0.4, 0.0), (0.7, 0.15), (0.7, 0.02), (0.4, 0.07), (0.2, 0.0), (0.9, 0.0), (0.8, 0.2)];
+        let states = periods.map(|(busy, contention)| {
+            is_lending = is_worth_lending(is_lending, busy, contention, &Tuning::default());
+            is_lending
+        });
+        assert_eq!(states, [false, false, true, true, false, true, false]);
+    }
 
     #[test]
     fn a_remedy_outlasts_the_relief_that_it_brings_and_only_spread_ids_call_for_the_strongest() {

@@ -30,6 +30,7 @@ pub struct ThreadLoad {
     cores: u32,
     capacity: f64,
     contention: f64,
+    busy: f64,
     began: Clock,
     /// Of this period.
     work: Work,
@@ -39,8 +40,8 @@ pub struct ThreadLoad {
 
 impl ThreadLoad {
     pub fn new(cores: u32) -> Self {
-        let (contention, began, work, cpu, in_long_turns) = Default::default();
-        Self { cores, capacity: MOST_CAPACITY, contention, began, work, cpu, in_long_turns }
+        let (contention, busy, began, work, cpu, in_long_turns) = Default::default();
+        Self { cores, capacity: MOST_CAPACITY, contention, busy, began, work, cpu, in_long_turns }
     }
 
     pub fn note_turn(&mut self, work: Work, cpu: Duration) {
@@ -56,6 +57,11 @@ impl ThreadLoad {
         self.contention
     }
 
+    /// The share of that time for which it has run.
+    pub fn busy(&self) -> f64 {
+        self.busy
+    }
+
     /// Returns the load at the end of each period. One is all that the thread can bear.
     pub fn poll(&mut self, clock: Clock) -> Option<f64> {
         let elapsed = Some(clock.now - self.began.now).filter(|&it| it >= PERIOD)?;
@@ -65,6 +71,7 @@ impl ThreadLoad {
 
         let (work, cpu) =
             (Duration::from_nanos(mem::take(&mut self.work)), mem::take(&mut self.cpu));
+        self.busy += WEIGHT * (cpu.div_duration_f64(elapsed) - self.busy);
         // On a machine of one core, the API's threads and the log's take the rest.
         let helpers = clock.helpers_worked.saturating_sub(began.helpers_worked);
         let busy = cpu.max((cpu + helpers) / self.cores);

@@ -213,7 +213,7 @@ impl Placement {
 
     pub fn turn(&mut self, role: &mut Role, mut send: impl FnMut(NodeId, GroupId, Signal)) {
         if self.ticks.is_due(self.now) {
-            role.replicas().for_each(|replica| self.tick(replica));
+            role.replicas_here().for_each(|replica| self.tick(replica));
         }
         if self.is_round_due(role) {
             self.next_round = self.now + ROUND;

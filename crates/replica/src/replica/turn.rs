@@ -121,6 +121,11 @@ impl Replica {
     }
 
     pub fn poll(&mut self) -> Option<Event> {
+        self.poll_leaving(None)
+    }
+
+    /// A follower with nothing else to see to stops at an entry of at least `left_bytes`.
+    pub fn poll_leaving(&mut self, left_bytes: Option<usize>) -> Option<Event> {
         if let Some(is_late) = self.pulse.take_tick(self.now) {
             self.tick(is_late);
         }
@@ -142,18 +147,11 @@ impl Replica {
                 return Some(change);
             } else if let Some((position, data)) = self.next_to_apply()
                 && !self.writes_before_applying(&data)
+                && left_bytes.is_none_or(|it| data.len() < it || !self.is_a_plain_follower())
                 && !self.allowance().is_spent()
             {
-                self.note_applied(position, &data);
-                self.lender.trail.push(position, &data);
-                let own = self.proposed.pop_front_if(|it| it.0 == position.index);
-                let (main, annex) = match own {
-                    Some((_, own)) => (Some(own.main), Some(Bytes::from(own.annex).into())),
-                    None => (content::owners(&data), content::annex(&data)),
-                };
-                if let Some(main) = main {
-                    work::charge(main.len() as u64 / 2);
-                    return Some(Event::Apply(Term(position.term), main.into(), annex));
+                if let Some(event) = self.take_entry(position, data) {
+                    return Some(event);
                 }
             } else if self.raft.has_ready() {
                 self.take_ready();
@@ -164,6 +162,47 @@ impl Replica {
                 return None;
             }
         }
+    }
+
+    /// Whether the turn that has just been flushed has left entries that [`Self::poll_entry`] may take.
+    pub fn has_entries_to_apply_apart(&self) -> bool {
+        self.has_left_entries && self.is_a_plain_follower()
+    }
+
+    /// Only [`Event::Apply`], between two turns and on any thread.
+    pub fn poll_entry(&mut self, allowance: Allowance) -> Option<Event> {
+        while !allowance.is_spent() {
+            let (position, data) = self.next_to_apply()?;
+            if let Some(event) = self.take_entry(position, data) {
+                return Some(event);
+            }
+        }
+        None
+    }
+
+    fn is_a_plain_follower(&self) -> bool {
+        !self.is_leader()
+            && self.leader().is_some()
+            && self.is_in_use()
+            && self.is_trusted_to_lend()
+            && !self.is_hollow()
+            && self.gap.is_none()
+    }
+
+    /// `None` if it has nothing for the owner.
+    fn take_entry(&mut self, position: Position, data: Bytes) -> Option<Event> {
+        self.note_applied(position, &data);
+        self.lender.trail.push(position, &data);
+        let own = self.proposed.pop_front_if(|it| it.0 == position.index);
+        let (main, annex) = match own {
+            Some((_, own)) => (Some(own.main), Some(Bytes::from(own.annex).into())),
+            None => (content::owners(&data), content::annex(&data)),
+        };
+        if let Some(main) = main {
+            work::charge(main.len() as u64 / 2);
+            return Some(Event::Apply(Term(position.term), main.into(), annex));
+        }
+        None
     }
 
     /// Ends a turn. Returns the work to be done, to be drained, and when the next turn is due.

@@ -435,6 +435,12 @@ impl Cluster {
                 let done_at = self.now + Duration::from_micros(400);
                 return self.schedule(node, done_at, Local::Job(group, lane));
             }
+            // As a rule it is quick, and now and then its thread waits for longer than a loan may last.
+            Lane::Apply => {
+                let longest_us = if self.dice.percent(3) { 40_000 } else { 1_500 };
+                let done_at = self.now + self.dice.within(Duration::from_micros(longest_us));
+                return self.schedule(node, done_at, Local::Job(group, lane));
+            }
             _ => self.pace.background,
         };
         let takes = self.dice.span(longest / 8, longest) + self.host(node).disk_delay;
