@@ -23,6 +23,8 @@ use crate::{backlog::Kind, call::Call};
 /// A leader is slow if it lags twice as much as most leaders, and this many sweeps more. That is
 /// 40 to 60 ms, about what makes the cluster itself move a leader.
 const LAG_MARGIN: u32 = 3;
+/// Full windows spread new work over so many groups at most. Only the coordinators can tell if more would help.
+const MOST_SPILLED_OVER: usize = 4;
 
 /// What the driver tells the callers.
 pub struct Guide {
@@ -234,8 +236,9 @@ impl Routes {
         let mut apart =
             (0..self.fit.len()).filter(|&at| (0..at).all(|it| target(it) != target(at)));
         let has_room = |&at: &usize| outstanding[self.fit[at]] < self.windows[target(at)];
-        let last = apart.clone().take(2 * needed).filter(has_room).nth(needed - 1);
-        let last = last.or_else(|| apart.nth(2 * needed - 1));
+        let most = (2 * needed).min(MOST_SPILLED_OVER).max(needed);
+        let last = apart.clone().take(most).filter(has_room).nth(needed - 1);
+        let last = last.or_else(|| apart.nth(most - 1));
         last.map_or(&self.fit, |last| &self.fit[..=last])
     }
 
@@ -448,6 +451,25 @@ pub mod tests {
             routes.steer(&commits([0, 9, 8, 7, 6]));
             assert_eq!(guide.borrow().next.0, last);
         }
+    }
+
+    #[test]
+    fn full_windows_alone_never_take_new_work_beyond_four_groups() {
+        let mut file = topology().file().clone();
+        let (first, others) = (file.nodes[0].clone(), ["e", "f"].map(String::from));
+        file.nodes.extend(others.map(|name| NodeEntry { name, ..first.clone() }));
+        let group = |first: usize| {
+            (0..3).map(|seat: usize| file.nodes[(first + seat) % 6].name.clone()).collect()
+        };
+        file.decision_groups = (0..6).map(group).collect();
+        let mut routes = Routes::new(Arc::new(Topology::new(file).unwrap()), guide());
+        routes.set_view(2, [3, 0, 1, 2, 3, 4, 5].map(|node| Some(NodeId(node))).into());
+        (0..6).for_each(|coordinator| routes.set_window(coordinator, 0));
+        let open = [2, 3, 4, 5].map(|needed| {
+            routes.set_needed(2, needed);
+            routes.open_groups(&ByGroup::default()).len()
+        });
+        assert_eq!(open, [4, 4, 4, 5]);
     }
 
     #[test]

@@ -5,6 +5,7 @@ use std::{mem, time::Duration};
 use ledgerline_model::{NodeId, Timestamp};
 use ledgerline_protocol::{ToCoordinator, work};
 
+use crate::shared::open_groups::{Fullness, Load};
 use crate::{Coordinator, Shared, decision::DecisionReplica, shared::cores};
 
 pub const REMINDER_PERIOD: Duration = Duration::from_millis(250);
@@ -55,13 +56,15 @@ impl Coordinator {
         let busy = self.thread_load.busy();
         *lends = cores::is_worth_lending(lends.is_some(), busy, contention, tuning)
             .then_some(tuning.lent_entry_bytes);
+        let is_home =
+            |&node: &NodeId| topology.node(node).shares_a_machine_with(topology.node(self.me));
+        let has_rivals = topology.coordinators().iter().filter(|it| is_home(it)).count() > 1;
         let leaders =
             self.decision_replicas.here().filter_map(|it| it.fullness(tuning, contention));
+        let Some(fullness) = leaders.reduce(Fullness::max) else { return };
+        let load = Load { fullness, work: thread_load, busy, contention, has_rivals };
         let groups = topology.decision_groups().len() as u16;
-        if let Some(load) =
-            leaders.reduce(f64::max).map(|it| open_groups.lasting(it.max(thread_load)))
-            && let Some(count) = open_groups.handle_load(load, groups, clock.now)
-        {
+        if let Some(count) = open_groups.handle_period(load, groups, clock.now) {
             let coordinators = topology.coordinators().iter();
             out.extend(coordinators.map(|&node| (node, ToCoordinator::WantsOpen(count).into())));
         }

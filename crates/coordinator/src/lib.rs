@@ -64,6 +64,7 @@ use self::shared::waves::Waves;
 use self::shared::{Caller, Shared};
 
 pub struct Coordinator {
+    me: NodeId,
     shared: Shared,
     gateway: Gateway,
     firing: Firing,
@@ -98,6 +99,7 @@ impl Coordinator {
             .into_iter()
             .for_each(|it| decision_replicas.add(DecisionReplica::new(it, &topology)));
         Self {
+            me,
             decision_replicas,
             catalog: catalog.into_iter().next().map(|it| Catalog::new(it, &topology)),
             gateway: Gateway::new(first_number, &topology, &tuning),

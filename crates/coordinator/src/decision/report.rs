@@ -10,7 +10,7 @@ use crate::decision::heads::Records;
 use crate::decision::leader::DecisionLeader;
 use crate::decision::outcomes::Record;
 use crate::decision::roll_call::RollCall;
-use crate::shared::thread_load::CROWDED;
+use crate::shared::{open_groups::Fullness, thread_load::CROWDED};
 
 impl DecisionReplica {
     /// How many attempts are in progress here.
@@ -23,14 +23,15 @@ impl DecisionReplica {
     ///
     /// Attempts also pile up behind slow shards, and on a machine that is short of cores. Each further group
     /// would make those worse, so then only the feeds count: a commit for which they have no room is refused.
-    pub fn fullness(&self, tuning: &Tuning, contention: f64) -> Option<f64> {
+    pub fn fullness(&self, tuning: &Tuning, contention: f64) -> Option<Fullness> {
         let leader = self.decision_leader.as_ref()?;
         let (throttled, feeds) = (leader.load.throttled(), leader.load.fullness_of_feeds());
+        let sync = self.replica.recent_write();
         if contention >= CROWDED || throttled.iter().any(|&it| it != self.replica.group()) {
-            return Some(feeds);
+            return Some(Fullness { queues: 0.0, feeds, sync });
         }
         let attempts = leader.attempts() as f64 / tuning.attempts as f64;
-        Some(f64::from(!throttled.is_empty()).max(attempts).max(feeds))
+        Some(Fullness { queues: f64::from(!throttled.is_empty()).max(attempts), feeds, sync })
     }
 
     pub fn parked(&self) -> usize {

@@ -28,6 +28,43 @@ const HEAVY: f64 = 0.8;
 /// This load says only that the demand is higher still, so the count is doubled.
 const SATURATED: f64 = 0.95;
 
+/// A disk that takes this long for a sync is short of bandwidth or of operations, and each group would add to both.
+const SLOW_SYNC: Duration = Duration::from_millis(15);
+/// A thread that queues for a core for this share of its time has none to spare for a rival.
+const SHORT_OF_CORES: f64 = 0.05;
+/// On such a machine, full feeds open no more groups than this. That gives slow shards some seconds to catch up.
+const MOST_FOR_FEEDS: u16 = 4;
+
+/// How near a leader is to its group's bounds. At one, transactions wait or are refused.
+#[derive(Clone, Copy, Default)]
+pub struct Fullness {
+    /// Its log's window and its attempts.
+    pub queues: f64,
+    pub feeds: f64,
+    /// Its latest.
+    pub sync: Duration,
+}
+
+impl Fullness {
+    pub fn max(self, other: Self) -> Self {
+        let (queues, feeds) = (self.queues.max(other.queues), self.feeds.max(other.feeds));
+        Self { queues, feeds, sync: self.sync.max(other.sync) }
+    }
+}
+
+/// What a node that leads has measured in a period.
+#[derive(Clone, Copy, Default)]
+pub struct Load {
+    pub fullness: Fullness,
+    /// The thread's [metered work](super::thread_load), where one is all that it can bear.
+    pub work: f64,
+    /// The shares of its time for which it has run, and queued for a core.
+    pub busy: f64,
+    pub contention: f64,
+    /// Other coordinators run on this machine, so their groups would take the same cores.
+    pub has_rivals: bool,
+}
+
 #[derive(Default)]
 pub struct OpenGroups {
     /// When each count was last asked for, by anyone.
@@ -38,6 +75,8 @@ pub struct OpenGroups {
     asked: (u16, Moment),
     /// Of the last few periods.
     loads: [f64; 3],
+    /// When the machine was last short of cores or disk.
+    strained: Option<Moment>,
 }
 
 impl OpenGroups {
@@ -55,17 +94,41 @@ impl OpenGroups {
         self.wanted.insert(count, now);
     }
 
+    /// Returns a count to tell every coordinator.
+    ///
+    /// On a machine that is short of cores or disk every queue is long, and more groups would make them longer. So
+    /// they then open one at a time, and only for a thread that runs all the time, or a few for full feeds.
+    pub fn handle_period(&mut self, load: Load, groups: u16, now: Moment) -> Option<u16> {
+        let Load { fullness: Fullness { queues, feeds, sync }, work, busy, contention, .. } = load;
+        if sync >= SLOW_SYNC || load.has_rivals && contention >= SHORT_OF_CORES {
+            self.strained = Some(now);
+        }
+        let (sharing, thread) = (self.sharing(now), work.min(busy));
+        let (load, most) = match self.strained.is_some_and(|at| now - at < HOLD) {
+            false => (work.max(queues).max(feeds), groups),
+            true if feeds > thread && sharing <= MOST_FOR_FEEDS => (feeds, MOST_FOR_FEEDS),
+            true => (thread, sharing + 1),
+        };
+        let load = self.lasting(load);
+        self.handle_load(load, most.min(groups), now)
+    }
+
+    /// How many groups have shared the load that is now being measured.
+    fn sharing(&self, now: Moment) -> u16 {
+        let unsettled = self.risen.filter(|&(_, at)| now - at < SETTLED_AFTER);
+        unsettled.map_or(self.count(now), |(before, _)| before)
+    }
+
     /// Takes a period's load, and returns how much of that has lasted. One slow sync fills a leader's queues,
     /// and it works flat out after any pause. Among many leaders there is always one that has just had either.
-    pub fn lasting(&mut self, load: f64) -> f64 {
+    fn lasting(&mut self, load: f64) -> f64 {
         self.loads = [self.loads[1], self.loads[2], load];
         self.loads.into_iter().fold(load, f64::min)
     }
 
     /// Takes a leader's load, where one is all that it can bear. Returns a count to tell every coordinator.
-    pub fn handle_load(&mut self, load: f64, groups: u16, now: Moment) -> Option<u16> {
-        let unsettled = self.risen.filter(|&(_, at)| now - at < SETTLED_AFTER);
-        let sharing = unsettled.map_or(self.count(now), |(before, _)| before);
+    fn handle_load(&mut self, load: f64, groups: u16, now: Moment) -> Option<u16> {
+        let sharing = self.sharing(now);
         let at_ease = (f64::from(sharing) * load / EASY).ceil() as u16;
         let needed = match load {
             SATURATED.. => sharing.saturating_mul(2),
@@ -130,6 +193,40 @@ mod tests {
         assert_eq!((surge[0], surge[9]), (2 * FEWEST, 11));
         assert_eq!(model.run(0.1, 10), [11; 10]);
         assert_eq!(model.run(0.1, 50).last(), Some(&FEWEST));
+    }
+
+    /// The count after ten seconds of such periods, with so many groups open.
+    fn count_under(load: impl Fn(u16) -> Load) -> u16 {
+        let (mut open, mut now) = (OpenGroups::default(), Moment(0));
+        for _ in 0..100 {
+            now = now + PERIOD;
+            if let Some(count) = open.handle_period(load(open.count(now)), 11, now) {
+                open.handle_wanted(count, now);
+            }
+        }
+        open.count(now)
+    }
+
+    #[test]
+    fn long_queues_open_groups_only_on_a_machine_with_cores_and_disk_to_spare() {
+        let full = Fullness { queues: 1.0, ..Fullness::default() };
+        let roomy = Load { fullness: full, work: 1.0, busy: 0.6, ..Load::default() };
+        let slow_disk = Load { fullness: Fullness { sync: 3 * SLOW_SYNC, ..full }, ..roomy };
+        let crowded = Load { contention: 0.15, ..roomy };
+        let loads = [roomy, slow_disk, crowded, Load { has_rivals: true, ..crowded }];
+        assert_eq!(loads.map(|load| count_under(|_| load)), [11, FEWEST, 11, FEWEST]);
+    }
+
+    #[test]
+    fn a_strained_machine_still_relieves_a_full_thread_and_gives_full_feeds_some_room() {
+        let fullness = Fullness { queues: 1.0, feeds: 0.0, sync: SLOW_SYNC };
+        let of_threads = |count| {
+            let busy = (2.2 / f64::from(count)).min(1.0);
+            Load { fullness, work: 1.0, busy, ..Load::default() }
+        };
+        assert_eq!(count_under(of_threads), 3);
+        let fullness = Fullness { feeds: 1.0, ..fullness };
+        assert_eq!(count_under(|_| Load { fullness, ..Load::default() }), MOST_FOR_FEEDS);
     }
 
     #[test]
