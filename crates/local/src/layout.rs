@@ -54,9 +54,8 @@ impl Layout {
             replicas.unwrap_or(if leaders >= 5 { leaders.min(Membership::MOST) } else { 3 });
         // With fewer, some coordinators would be in no group of three.
         let fewest = coordinators / 3;
-        // Each further wide group would give most coordinators another log to sync.
-        let is_wide = coordinator_replicas > 5;
-        let decision_groups = if is_wide { fewest } else { leaders.saturating_sub(1).max(fewest) };
+        // Each host leads one group, or the catalog. A group takes ids only while the load needs it.
+        let decision_groups = leaders.saturating_sub(1).max(fewest);
         Self { coordinators, coordinator_replicas, decision_groups, stores, main_zone: None }
     }
 
@@ -149,11 +148,13 @@ impl Layout {
 
     /// The same for groups that have every coordinator, wherever those are. Followers stand for election
     /// in their order, so those that lead nothing come first, and a different one first in each group.
+    /// The first groups are the busy ones, so their next in line lead later groups.
     fn groups_of_all(&self) -> Vec<Vec<usize>> {
         let leaders = self.coordinators.min(self.decision_groups + 1);
         let idle = self.coordinators - leaders;
         let group = |index: usize| {
             let mut members = Vec::from_iter((0..leaders).map(|step| (index + step) % leaders));
+            members[1..].rotate_left(leaders.saturating_sub(3) / 2);
             members.splice(1..1, (0..idle).map(|step| leaders + (index + step) % idle));
             members
         };
@@ -438,9 +439,13 @@ mod tests {
                 layout.cluster_file("id".into(), &hosts(count, 3), &[], |it| it.name.clone());
             let topology = Topology::new(file.unwrap()).unwrap();
             let groups = topology.coordinator_groups();
-            assert_eq!((topology.coordinators().len(), groups.len()), (12, 5));
+            assert_eq!((topology.coordinators().len(), groups.len()), (12, 12));
             assert!(groups.iter().all(|group| group.members.len() == 12));
-            assert!(groups.iter().flat_map(|group| &group.members[..2]).all_unique());
+            for seat in [0, 1] {
+                assert!(groups.iter().map(|group| group.members[seat]).all_unique());
+            }
+            let busy = topology.decision_groups()[..4].iter().flat_map(|it| &it.members[..2]);
+            assert!(busy.chain(&topology.group(Topology::CATALOG).members[..1]).all_unique());
         }
     }
 
