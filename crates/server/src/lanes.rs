@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use ledgerline_model::GroupId;
-use ledgerline_storage::{Job, Lane};
+use ledgerline_storage::{Job, Lane, yielding};
 
 use crate::{disk, os, sleep::Bell};
 
@@ -87,6 +87,8 @@ thread_local! {
         let (queue, jobs) = channel::<Job<()>>();
         thread::spawn(|| {
             os::lower_thread_priority();
+            os::set_time_slice(yielding::SLICE);
+            yielding::enable_on_this_thread();
             for job in jobs {
                 disk::stand_back_as(job.lane);
                 job.run();

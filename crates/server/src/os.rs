@@ -296,6 +296,24 @@ mod linux {
         let _ = rustix::process::setpriority_process(None, BACKGROUND_NICENESS);
     }
 
+    /// Of the calling thread. Linux before 6.12 ignores it. Failing costs only latency.
+    #[allow(unsafe_code)]
+    pub fn set_time_slice(slice: Duration) {
+        let Ok(sched_nice) = rustix::process::getpriority_process(None) else { return };
+        let attributes = libc::sched_attr {
+            size: size_of::<libc::sched_attr>() as u32,
+            sched_policy: 0,
+            sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
+            sched_nice,
+            sched_priority: 0,
+            sched_runtime: slice.as_nanos() as u64,
+            sched_deadline: 0,
+            sched_period: 0,
+        };
+        // SAFETY: the call only reads `attributes`, whose size it is told.
+        unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
+    }
+
     pub fn limit_unacknowledged(socket: socket2::SockRef, timeout: Duration) -> io::Result<()> {
         socket.set_tcp_user_timeout(Some(timeout))
     }
@@ -372,6 +390,8 @@ mod portable {
     }
 
     pub fn lower_thread_priority() {}
+
+    pub fn set_time_slice(_: Duration) {}
 
     pub fn connection_age(_: socket2::SockRef) -> Duration {
         Duration::ZERO

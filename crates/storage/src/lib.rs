@@ -16,6 +16,7 @@ mod open_files;
 mod packing;
 pub mod table;
 pub mod tenure;
+pub mod yielding;
 
 pub use archive::{Archive, Excerpt};
 pub use disk::{Access, Disk, File, Job, Lane, PAGE_BYTES, Space};

@@ -6,7 +6,7 @@ use ledgerline_protocol::probe;
 
 use super::cursor::Cursor;
 use super::run::{BlockSpec, Run, Writer};
-use crate::{Disk, Fault};
+use crate::{Disk, Fault, yielding};
 
 /// What the table's owner still needs.
 #[derive(Clone)]
@@ -83,6 +83,7 @@ impl Rewrite {
             {
                 break;
             }
+            yielding::after(key.len() + value.len());
             let verdict = (self.retention.sieve)(key, value);
             if verdict == Verdict::Tombstone && self.is_oldest {
                 probe!("a tombstone is dropped");

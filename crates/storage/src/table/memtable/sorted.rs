@@ -1,16 +1,23 @@
 //! All the rows of a buffer in order of key, and each key's newest first.
 //!
 //! A buffer is larger than the CPU's caches, so the time goes with how often each row is fetched. One pass in order
-//! collects the families. Each family's keys are sorted only when the reader comes to it, and are read while they are warm.
+//! deals the rows into *piles*, by their family's first byte. Each pile, and then each family's keys, are sorted only when
+//! the reader comes to them, and are read while they are warm.
 
 use std::{cmp::Reverse, iter};
 
 use super::super::family_of;
 use super::buffer::{self, LOOK_AHEAD, Offset, Row};
+use crate::yielding;
+
+/// What a pass over a row counts for, in bytes that could be flushed meanwhile.
+const PASS_BYTES: usize = 8;
 
 pub struct Sorted<'a> {
     buffer: &'a [u8],
-    /// The families that the reader has yet to come to, and their rows. The next is last.
+    /// The families that the reader has yet to come to, and their rows, oldest first. The next pile is last.
+    piles: Vec<Vec<(u64, Offset)>>,
+    /// What is left of the present pile. The next family is last.
     later: Vec<(u64, Offset)>,
     /// The rows of a few whole families. The next is last.
     near: Vec<(Reverse<Abbreviation>, Offset)>,
@@ -25,9 +32,9 @@ impl Abbreviation {
 
     fn of(rest: &[u8]) -> Self {
         let kept = &rest[..rest.len().min(Self::BYTES)];
-        let bytes = kept.iter().fold(0, |bytes, &byte| bytes << 8 | u128::from(byte));
-        let count = rest.len().min(Self::BYTES + 1) as u128;
-        let all = bytes << (8 * (Self::BYTES - kept.len())) << 8 | count;
+        let mut all = [0; Self::BYTES + 1];
+        all[..kept.len()].copy_from_slice(kept);
+        let all = u128::from_be_bytes(all) | rest.len().min(Self::BYTES + 1) as u128;
         Self([(all >> 64) as u64, all as u64])
     }
 
@@ -40,11 +47,14 @@ impl<'a> Sorted<'a> {
     /// This takes as long as the buffer is large, so it is for jobs.
     pub fn new(buffer: &'a [u8]) -> Self {
         let rows = iter::successors(buffer::step(buffer, 0), |it| buffer::step(buffer, it.1));
-        let mut later =
-            Vec::from_iter(rows.map(|(at, _)| (family_of(buffer::row(buffer, at).0), at)));
-        // Stable, because a family's rows often come nearly in order, which makes their own sort quick.
-        later.sort_by_key(|&(family, _)| Reverse(family));
-        let mut sorted = Self { buffer, later, near: Vec::new() };
+        let mut piles = vec![Vec::new(); 256];
+        for (at, _) in rows {
+            let family = family_of(buffer::row(buffer, at).0);
+            piles[usize::from(!family.to_be_bytes()[0])].push((family, at));
+            yielding::after(PASS_BYTES);
+        }
+        piles.retain(|pile| !pile.is_empty());
+        let mut sorted = Self { buffer, piles, later: Vec::new(), near: Vec::new() };
         sorted.sort_next_families();
         sorted
     }
@@ -61,8 +71,16 @@ impl<'a> Sorted<'a> {
     }
 
     fn sort_next_families(&mut self) {
-        let Self { buffer, later, near } = self;
-        let key = |at: Offset| buffer::row(buffer, at).0;
+        let Self { buffer, piles, later, near } = self;
+        if later.is_empty() {
+            *later = piles.pop().unwrap_or_default();
+            // Stable, because a family's rows often come nearly in order, which makes their own sort quick.
+            later.sort_by_key(|&(family, _)| Reverse(family));
+        }
+        let key = |at: Offset| {
+            yielding::after(PASS_BYTES);
+            buffer::row(buffer, at).0
+        };
         let Some(&(last, _)) = later.get(later.len().saturating_sub(LOOK_AHEAD)) else { return };
         let start = later.iter().rposition(|it| it.0 > last).map_or(0, |before| before + 1);
         buffer::touch(buffer, later[start..].iter().map(|it| it.1));
@@ -104,8 +122,9 @@ mod tests {
     fn key() -> impl Strategy<Value = Vec<u8>> {
         let letters = prop::collection::vec(prop::sample::select(vec![0, 1, 255]), 0..4);
         let stretch = prop::sample::select(vec![0, 13, 14, 30]);
-        (0..9u64, stretch, letters).prop_map(|(family, stretch, rest)| {
-            [&family.to_be_bytes()[..], &vec![0; stretch], &rest].concat()
+        let pile = prop::sample::select(vec![0, 0, 0, 1, 255]);
+        (pile, 0..9u8, stretch, letters).prop_map(|(pile, family, stretch, rest)| {
+            [&[pile, 0, 0, 0, 0, 0, 0, family][..], &vec![0; stretch], &rest].concat()
         })
     }
 

@@ -21,6 +21,7 @@ pub fn build(hashes: &[u64], blocks_bytes: usize) -> Vec<u8> {
     let bytes = (blocks_bytes / BLOCK_BYTES_PER_BYTE).clamp(least, most);
     let mut filter = vec![0; (bytes + 1).next_multiple_of(LINE_BYTES)];
     for &hash in hashes {
+        crate::yielding::after(2);
         let at = line_of(hash, filter.len());
         std::iter::zip(&mut filter[at..], mask(hash)).for_each(|(byte, bits)| *byte |= bits);
     }
