@@ -150,6 +150,7 @@ The code of a design that lost is often a patch beside its page.
 
 - [A shard's time is cache misses](cache-misses.md)
 - [A shard's leader is always cold](a-cold-leader.md)
+- [A shard's long waits](a-shards-long-waits.md)
 - [A shard leader's maps and index, and one busy payee](a-leaders-memory.md)
 - [A branch's memory at its shard](a-branchs-memory.md)
 - [Balances in memory, and what else a shard's leader spends](balances-in-memory.md)
