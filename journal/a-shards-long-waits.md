@@ -70,7 +70,7 @@ The profile is as flat as [it was](a-cold-leader.md). Each figure is all that th
 | Raft, placement and the rest of a turn without work | about 6% | 3% |
 | Turns that only a follower's answer began (from the traces) | 5% | 3% |
 
-**Wrong guess.** We expected leaders to wake often for their own timers. Waves nearly always come first: under 2% of the turns began so.
+**Wrong guess.** We expected leaders to wake often for their own timers. Waves nearly always come first: at most 4% of the turns began so.
 
-**What is left.** A turn costs about 85 µs whatever it does, so fewer waves are worth more than all of that table. Compression is about a sixth of the stores.
+**What is left.** A turn costs about 85 µs whatever it does, so fewer waves are worth more than all of that table. Compression is about a seventh of the stores.
 Most of the leaders' remaining long waits are behind other leaders. Packing a batch, and unpacking it on a follower, still hold a core for a millisecond or more.
