@@ -30,7 +30,7 @@ use crate::{Op, Read, Timestamp, TxnId};
 /// To find two contents with one digest takes about 2^64 hashes. The id is hashed too, so that work
 /// would have to be done again for each transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ContentDigest(pub [u8; 16]);
+pub struct ContentDigest(#[serde(with = "crate::words")] pub [u8; 16]);
 
 impl ContentDigest {
     /// Every JSON text must be canonical, and every length within its limit.

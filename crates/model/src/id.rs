@@ -89,22 +89,24 @@ impl GroupId {
 macro_rules! text_or_bytes {
     ($name:ident($int:ty)) => {
         impl Serialize for $name {
+            #[inline]
             fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
                 if serializer.is_human_readable() {
                     serializer.collect_str(self)
                 } else {
-                    self.0.to_be_bytes().serialize(serializer)
+                    crate::words::serialize(&self.0.to_be_bytes(), serializer)
                 }
             }
         }
 
         impl<'de> Deserialize<'de> for $name {
+            #[inline]
             fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
                 if deserializer.is_human_readable() {
                     let text = String::deserialize(deserializer)?;
                     text.parse().map_err(|invalid: Invalid| de::Error::custom(invalid.problem))
                 } else {
-                    Deserialize::deserialize(deserializer).map(<$int>::from_be_bytes).map(Self)
+                    crate::words::deserialize(deserializer).map(<$int>::from_be_bytes).map(Self)
                 }
             }
         }

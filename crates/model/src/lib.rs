@@ -38,6 +38,7 @@ pub mod timer;
 mod topology;
 mod transaction;
 mod upgrade;
+pub mod words;
 
 pub use action::{Action, Op};
 pub use by_number::{ByGroup, ByNode, ByNumber, Number};

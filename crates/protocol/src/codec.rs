@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 
 use bytes::{Bytes, BytesMut};
-use postcard::de_flavors::{self, Slice};
+use postcard::de_flavors;
 use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,8 @@ pub fn encode_shared<T>(encode: impl FnOnce(&mut Vec<u8>) -> T) -> (Bytes, T) {
             *shared = BytesMut::with_capacity(SHARED_BYTES);
         }
         shared.extend_from_slice(scratch);
+        let ahead = shared.spare_capacity_mut();
+        crate::prefetch(&ahead[..ahead.len().min(scratch.len())]);
         (shared.split().freeze(), result)
     })
 }
@@ -83,39 +85,70 @@ pub fn decode_first<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [
 /// measure. Each tag, each byte of a number and each string takes one of `steps`, or else it fails.
 pub fn decode_within<'a, T: Deserialize<'a>>(
     bytes: &'a [u8],
-    steps: &'a mut usize,
+    steps: &mut usize,
 ) -> Result<T, Malformed> {
-    T::deserialize(&mut postcard::Deserializer::from_flavor(Counted(Slice::new(bytes), steps)))
+    let mut deserializer = postcard::Deserializer::from_flavor(Counted::new(bytes, *steps));
+    let value = T::deserialize(&mut deserializer);
+    *steps = deserializer.finalize()?;
+    value
 }
 
-struct Counted<'a>(Slice<'a>, &'a mut usize);
+/// A single byte is the usual step, so it is counted by taking it from those that there are steps for.
+struct Counted<'a> {
+    /// What was left when it was last counted, and the steps that were left then.
+    bytes: &'a [u8],
+    steps: usize,
+    allowed: std::slice::Iter<'a, u8>,
+}
 
 impl<'a> Counted<'a> {
-    fn step(&mut self) -> postcard::Result<&mut Slice<'a>> {
-        *self.1 = self.1.checked_sub(1).ok_or(Malformed::DeserializeBadEncoding)?;
-        Ok(&mut self.0)
+    #[inline]
+    fn new(bytes: &'a [u8], steps: usize) -> Self {
+        Self { bytes, steps, allowed: bytes[..bytes.len().min(steps)].iter() }
+    }
+
+    #[inline]
+    fn left(&self) -> (&'a [u8], usize) {
+        let taken = self.bytes.len().min(self.steps) - self.allowed.len();
+        (&self.bytes[taken..], self.steps - taken)
+    }
+
+    #[cold]
+    fn why_it_ends(&self) -> Malformed {
+        match self.left() {
+            (_, 0) => Malformed::DeserializeBadEncoding,
+            _ => Malformed::DeserializeUnexpectedEnd,
+        }
     }
 }
 
 impl<'a> de_flavors::Flavor<'a> for Counted<'a> {
-    type Remainder = ();
+    /// The steps that are left.
+    type Remainder = usize;
     type Source = &'a [u8];
 
+    #[inline]
     fn pop(&mut self) -> postcard::Result<u8> {
-        self.step()?.pop()
+        self.allowed.next().copied().ok_or_else(|| self.why_it_ends())
     }
 
+    #[inline]
     fn try_take_n(&mut self, count: usize) -> postcard::Result<&'a [u8]> {
-        self.step()?.try_take_n(count)
+        let (bytes, steps) = self.left();
+        let split = bytes.split_at_checked(count).zip(steps.checked_sub(1));
+        let ((taken, rest), steps) = split.ok_or_else(|| self.why_it_ends())?;
+        *self = Self::new(rest, steps);
+        Ok(taken)
     }
 
     /// A list that claims to be longer than this gets no memory in advance.
+    #[inline]
     fn size_hint(&self) -> Option<usize> {
-        self.0.size_hint().map(|bytes| bytes.min(*self.1))
+        Some(self.allowed.len())
     }
 
-    fn finalize(self) -> postcard::Result<()> {
-        Ok(())
+    fn finalize(self) -> postcard::Result<usize> {
+        Ok(self.left().1)
     }
 }
 
@@ -128,4 +161,45 @@ pub fn decode_each<'a, T: Deserialize<'a>>(
         bytes = next.as_ref().map_or(&[], |(_, rest)| rest);
         Some(next.map(|(value, _)| value))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_model::{Timestamp, TxnId};
+
+    use super::*;
+    use crate::WritesHash;
+
+    #[test]
+    fn ids_and_hashes_are_encoded_as_their_bytes_even_those_that_spell_no_number() {
+        let signalling_nan = 0x7ff0_0000_0000_0001_u64;
+        for word in [0, 1 << 63, 1, u64::MAX, signalling_nan, signalling_nan | 1 << 63] {
+            let bytes = word.to_le_bytes();
+            let value = (WritesHash(bytes), Timestamp(u64::from_be_bytes(bytes)));
+            assert_eq!(encode(&value), [bytes, bytes].concat());
+            assert_eq!(decode(&encode(&value)), Ok(value));
+            let id: TxnId = decode(&encode(&value)).unwrap();
+            assert_eq!([id.to_bytes().to_vec(), encode(&id)], [encode(&value), encode(&value)]);
+            assert!(decode::<TxnId>(&encode(&value)[1..]).is_err());
+        }
+    }
+
+    #[test]
+    fn each_byte_of_a_number_and_each_string_takes_one_step() {
+        let value = (300_u16, "a long string of text", true, "", 7_u8);
+        let (bytes, needed) = (encode(&value), 2 + 2 + 1 + 2 + 1);
+        for given in 0..50_usize {
+            let mut left = given;
+            let decoded = decode_within(&bytes, &mut left).ok();
+            assert_eq!(
+                (decoded, left),
+                ((given >= needed).then_some(value), given.saturating_sub(needed))
+            );
+        }
+        for cut in 0..bytes.len() {
+            let decoded =
+                decode_within::<(u16, &str, bool, &str, u8)>(&bytes[..cut], &mut 50).err();
+            assert_eq!(decoded, Some(Malformed::DeserializeUnexpectedEnd));
+        }
+    }
 }

@@ -80,7 +80,7 @@ impl FeedOffset {
 /// It guards against bugs and mixed builds, not against an attacker, so 64 bits of XXH3 are enough.
 /// They are kept as bytes because a random integer takes nine or ten in the variable-length encoding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct WritesHash(pub [u8; 8]);
+pub struct WritesHash(#[serde(with = "ledgerline_model::words")] pub [u8; 8]);
 
 /// One shard's part of a committed transaction.
 #[derive(Clone, Debug, Serialize, Deserialize)]
