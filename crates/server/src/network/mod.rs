@@ -210,8 +210,10 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
         self.schedule(to);
         let unwritten = self.link(to).map_or(0, |key| self.connections[key].unwritten_bytes());
         let queue = &mut self.peers[to].queue;
-        let queued =
-            (queue.len() + unwritten < QUEUED_BYTES).then(|| frame::append(message, queue));
+        let queued = (queue.len() + unwritten < QUEUED_BYTES).then(|| {
+            frame::leave_room_for_a_note(queue);
+            frame::append(message, queue)
+        });
         self.report_if_dropped(to, queued);
     }
 
@@ -290,8 +292,8 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
         let (mut has_room, mut bulk_bytes) = (connection.unwritten_bytes() < PIECE_BYTES, 0);
         let mut queue = |connection: &mut Connection, frames: &mut Vec<u8>| {
             if !frames.is_empty() {
-                let note = peer.receipts.announce(frames, &mut connection.chain, self.now);
-                frames.splice(..0, frame::note(&note));
+                let chain = &mut connection.chain;
+                frame::put_note_before(frames, |it| peer.receipts.announce(it, chain, self.now));
                 connection.queue(frames);
             }
         };

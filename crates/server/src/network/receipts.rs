@@ -78,9 +78,9 @@ impl Receipts {
         Note::Receipt(self.heard.iter().copied().collect())
     }
 
-    /// What goes in front of these frames.
-    pub fn announce(&mut self, frames: &[u8], chain: &mut Chain, now: Moment) -> Note {
-        let history = (self.digests.back(), now.0, crc_fast::crc32_iscsi(frames));
+    /// What goes in front of frames with this [gist](super::frame::put_note_before).
+    pub fn announce(&mut self, gist: &[u8], chain: &mut Chain, now: Moment) -> Note {
+        let history = (self.digests.back(), now.0, gist);
         let digest = (self.secret.hash_one(history) as u32).to_le_bytes();
         if self.digests.len() == REMEMBERED {
             self.digests.pop_front();
