@@ -3,6 +3,7 @@
 
 pub mod coordinator {
     mod rig;
+    pub mod sale;
     pub mod scenes;
 }
 

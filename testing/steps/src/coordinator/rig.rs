@@ -7,11 +7,13 @@ use std::collections::VecDeque;
 use std::{sync::Arc, time::Duration};
 
 use ledgerline_model::cluster::{ClusterFile, StoreEntry};
-use ledgerline_model::{GroupId, NodeId, StoreKind, Term, Timestamp, Topology};
+use ledgerline_model::{ByGroup, GroupId, NodeId, StoreKind, Term, Timestamp, Topology};
 use ledgerline_node::{Done, Message, Node, Output};
+use ledgerline_protocol::pledge::{AboutPledges, Chain};
 use ledgerline_protocol::{
-    self as protocol, AboutCensus, Admin, Clock, FeedOffset, Moment, Prepare, Recollection, Reply,
-    Request, RequestId, Response, ToCoordinator, ToShard, Tuning, WritesHash, work,
+    self as protocol, AboutCensus, Admin, AttemptId, Clock, FeedOffset, Moment, Prepare,
+    Recollection, Reply, Request, RequestId, Response, ToCoordinator, ToShard, Tuning, WritesHash,
+    codec, work,
 };
 use ledgerline_storage::MemoryDisk;
 
@@ -19,6 +21,8 @@ pub const DECISIONS: GroupId = GroupId(1);
 /// The one shard of the store `calm`, which votes for everything at once, and that of `hot`.
 pub const CALM: GroupId = GroupId(2);
 pub const HOT: GroupId = GroupId(3);
+/// A further store of a [wired](Rig::wired) rig, whose shards are like the calm one.
+pub const WIDE: &str = "wide";
 /// It leads the decision group at first, and takes every request.
 pub const LEADER: NodeId = NodeId(0);
 
@@ -37,8 +41,10 @@ pub struct Rig {
     pub paused: Option<NodeId>,
     pub responses: Vec<Response>,
     pub last_prepare: Option<Prepare>,
-    /// Indexed by group: the last place that the shard has been told to commit.
-    feed_ends: [FeedOffset; 4],
+    /// The last place that each shard has been told to commit.
+    feed_ends: ByGroup<FeedOffset>,
+    /// Each shard's pledges, and its replies to the turn that has just ended.
+    pledges: ByGroup<(Chain, Vec<(AttemptId, Reply)>)>,
     hosts: Vec<Host>,
     now: Moment,
     requests: u64,
@@ -49,10 +55,13 @@ struct Host {
     inputs: VecDeque<Input>,
     due: Moment,
     cost: Cost,
+    /// Where its messages are encoded, if they are.
+    wire: Option<Vec<u8>>,
 }
 
 enum Input {
     Message(NodeId, Message),
+    Encoded(NodeId, Vec<u8>),
     Request(RequestId, Request),
     Done(GroupId, Done),
 }
@@ -70,7 +79,13 @@ pub struct Cost {
 
 impl Rig {
     pub fn new() -> Self {
-        let (topology, clock) = (topology(), clock_at(Moment(0)));
+        Self::wired(0)
+    }
+
+    /// With so many shards of [`WIDE`]. If there are any, the cost of a turn includes that of encoding its
+    /// output and decoding the shards' replies, which come together under a pledge.
+    pub fn wired(shards: usize) -> Self {
+        let (topology, clock) = (topology(shards), clock_at(Moment(0)));
         let host = |&me: &NodeId| {
             let disk = |_: &_| Arc::new(MemoryDisk::default()) as _;
             let node = Node::open(
@@ -86,7 +101,8 @@ impl Rig {
                 Input::Request(RequestId(0), Request::Admin(me, Admin::Bootstrap(group)))
             });
             let (due, cost) = Default::default();
-            Host { node: node.expect("its disks are new"), inputs: bootstrap.into(), due, cost }
+            let (node, wire) = (node.expect("its disks are new"), (shards > 0).then(Vec::new));
+            Host { node, inputs: bootstrap.into(), due, cost, wire }
         };
         let mut rig = Self {
             hosts: topology.coordinators().iter().map(host).collect(),
@@ -97,10 +113,14 @@ impl Rig {
             responses: Vec::new(),
             last_prepare: None,
             feed_ends: Default::default(),
+            pledges: Default::default(),
             now: Moment(0),
             requests: 0,
         };
-        [CALM, HOT].into_iter().for_each(|shard| rig.announce(shard, Term(1)));
+        for shard in rig.topology.clone().shards() {
+            rig.announce(shard.id, Term(1));
+            rig.pledges[shard.id].0 = Chain::new(Term(1));
+        }
         rig.run(2_000);
         rig.responses.clear();
         rig
@@ -174,14 +194,23 @@ impl Rig {
                 _ => {}
             }
         }
+        for (shard, (chain, replies)) in self.pledges.iter_mut().filter(|it| !it.1.1.is_empty()) {
+            chain.push([0; 4], 4);
+            let replies = AboutPledges::Replies(chain.clone(), std::mem::take(replies));
+            let (from, bytes) = (
+                self.topology.group(shard).members[0],
+                codec::encode(&Message::Protocol(replies.into())),
+            );
+            self.hosts[usize::from(me.0)].inputs.push_back(Input::Encoded(from, bytes));
+        }
         true
     }
 
     fn play_shard(&mut self, from: NodeId, to: NodeId, message: ToShard) {
-        let Some(shard) = [CALM, HOT].into_iter().find(|&it| self.leader_of(it) == to) else {
+        let Some(shard) = self.topology.shard_of(to).filter(|&it| self.leader_of(it) == to) else {
             return;
         };
-        let end = &mut self.feed_ends[usize::from(shard.0)];
+        let end = &mut self.feed_ends[shard];
         match message {
             ToShard::Prepare(prepare) => {
                 let (writes, above) = (WritesHash([0; 8]), Timestamp::default());
@@ -193,7 +222,10 @@ impl Rig {
                     observer: 1,
                     has_rewritten_reads: false,
                 });
-                if let Some(reply) = if shard == HOT { self.hot_reply.clone() } else { Some(vote) }
+                if shard > HOT {
+                    self.pledges[shard].1.push((prepare.attempt, vote));
+                } else if let Some(reply) =
+                    if shard == HOT { self.hot_reply.clone() } else { Some(vote) }
                 {
                     self.tell(shard, from, ToCoordinator::Reply(prepare.attempt, reply));
                 }
@@ -235,12 +267,20 @@ impl Host {
         for input in self.inputs.drain(..self.inputs.len().min(INPUTS_PER_TURN)) {
             let handled = match input {
                 Input::Message(from, message) => self.node.handle_message(from, message),
+                Input::Encoded(from, bytes) => {
+                    let message = codec::decode_within(&bytes, &mut bytes.len());
+                    self.node.handle_message(from, message.expect("the rig encoded it"))
+                }
                 Input::Request(id, request) => self.node.handle_request(id, request, TIMEOUT),
                 Input::Done(group, done) => self.node.handle_done(group, done),
             };
             handled.expect("a disk in memory has no faults");
         }
         self.due = self.node.turn(&mut output).expect("a disk in memory has no faults");
+        if let Some(wire) = &mut self.wire {
+            wire.clear();
+            output.messages.iter().for_each(|(_, message)| codec::encode_into(message, wire));
+        }
         let (cpu, work, cost) = (crate::cpu_time() - cpu, work::spent() - work, &mut self.cost);
         (cost.cpu, cost.longest_turn) = (cost.cpu + cpu, cost.longest_turn.max(cpu));
         (cost.work, cost.most_work_in_a_turn) =
@@ -252,15 +292,17 @@ impl Host {
     }
 }
 
-fn topology() -> Arc<Topology> {
+fn topology(wide_shards: usize) -> Arc<Topology> {
     let three = |prefix: &str| Vec::from(["0", "1", "2"].map(|seat| format!("{prefix}{seat}")));
     let store = |name: &str| StoreEntry {
         name: name.into(),
         kind: StoreKind::Kv,
         shards: vec![three(name)],
     };
-    let file =
-        ClusterFile::of_groups(three("c"), vec![three("c")], ["calm", "hot"].map(store).into());
+    let shards = Vec::from_iter((0..wide_shards).map(|it| three(&format!("{WIDE}{it}-"))));
+    let wide = (wide_shards > 0).then(|| StoreEntry { shards, ..store(WIDE) });
+    let stores = ["calm", "hot"].map(store).into_iter().chain(wide).collect();
+    let file = ClusterFile::of_groups(three("c"), vec![three("c")], stores);
     let file = ClusterFile {
         id: "steps".into(),
         first_version: ledgerline_model::layout::ClusterVersion::NEWEST,
