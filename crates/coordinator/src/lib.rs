@@ -207,8 +207,13 @@ impl Coordinator {
         &mut self,
         from: NodeId,
         shard: GroupId,
-        replies: impl IntoIterator<Item = (AttemptId, Reply)>,
+        replies: Vec<(AttemptId, Reply)>,
     ) {
+        for run in replies.chunk_by(|one, next| one.0.group == next.0.group) {
+            if let Some((decision_leader, _)) = self.decision_leader_of(run[0].0.group) {
+                run.iter().for_each(|(attempt, _)| decision_leader.foresee_reply(attempt.sequence));
+            }
+        }
         self.shared.waves.note_reply(from);
         for (attempt, reply) in replies {
             self.shared.waves.distance.note_reply(from, attempt, self.shared.clock.now);
@@ -237,6 +242,7 @@ impl Coordinator {
         self.decision_replicas.turn(shared)?;
         self.firing.turn(&mut self.gateway, shared);
         self.gateway.turn(shared);
+        self.gateway.prefetch_for(&shared.out);
         if shared.timestamp_client.has_readers(now) && shared.waves.grant_batch_to_readers(now)
             || shared.waves.grant_batch(shared.timestamp_client.demand(now), now)
         {

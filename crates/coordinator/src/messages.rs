@@ -17,7 +17,7 @@ impl Coordinator {
     pub fn handle(&mut self, from: NodeId, shard: Option<GroupId>, message: ToCoordinator) {
         match (message, shard) {
             (ToCoordinator::Reply(attempt, reply), Some(shard)) => {
-                self.handle_replies(from, shard, [(attempt, reply)]);
+                self.handle_replies(from, shard, vec![(attempt, reply)]);
             }
             (ToCoordinator::Inquire(it), _) if it.attempts.len() > Inquiry::ATTEMPTS => {}
             (ToCoordinator::Inquire(inquiry), _)

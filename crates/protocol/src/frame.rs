@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::pledge::AboutPledges;
 use crate::{
     AttemptId, Finish, Frame, Message, Outbox, Prepare, Reply, ToCoordinator, ToShard, codec,
+    prefetch, prefetch_range,
 };
 
 /// A turn takes whole messages, so none may stand for much work.
@@ -20,6 +21,8 @@ const MOST_PARTS: usize = 64;
 const MOST_BYTES: usize = 32 << 10;
 /// A vote with more joins no other replies, because a coordinator refuses a store's message that is long to decode.
 const MOST_CURRENCIES: usize = 64;
+/// So much beyond the end of a frame is kept in the cache, which is room for most branches.
+const AHEAD_BYTES: usize = 1 << 10;
 
 #[derive(Serialize, Deserialize)]
 enum Part<'a> {
@@ -64,9 +67,15 @@ impl FrameWriter {
     fn push(&mut self, part: &Part) {
         if self.parts == 0 {
             self.bytes.reserve(2 * self.last_bytes);
+            prefetch_range(self.bytes.as_ptr(), AHEAD_BYTES.min(self.last_bytes));
         }
+        let before = self.bytes.len();
         codec::encode_into(part, &mut self.bytes);
         self.parts += 1;
+        // A wave's frames are written in turns, which the processor cannot foresee.
+        let (written, room) = (self.bytes.len() - before, self.bytes.spare_capacity_mut());
+        let new = room.len().min(AHEAD_BYTES.saturating_sub(written))..room.len().min(AHEAD_BYTES);
+        prefetch(&room[new]);
     }
 }
 

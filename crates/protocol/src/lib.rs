@@ -45,7 +45,7 @@ pub use census::{
 pub use feed::{Commit, Extent, FeedOffset, Fence, KnownLeader, Page, PageSize, WritesHash};
 pub use frame::{FrameWriter, send_reply};
 pub use gathered::{Gathered, Readings};
-pub use hash_map::{HashMap, seed_hash_maps_at_random};
+pub use hash_map::{HashMap, Seed, seed_hash_maps_at_random};
 pub use lag::Lag;
 pub use layout::{AboutLayout, EncodedLayout, LayoutMark};
 pub use ledgerline_model::{ContentDigest, Risk};

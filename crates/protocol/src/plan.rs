@@ -14,13 +14,17 @@ use ledgerline_model::{
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use smallvec::SmallVec;
 
-use crate::{ContentDigest, EntryTag, TxnKey, check, codec, registrar, timer, work};
+use crate::{
+    ContentDigest, EntryTag, TxnKey, check, codec, prefetch_range, registrar, timer, work,
+};
 
 /// Marks the branches of a plan that concerns a timer and does not tell its registrar. It is a bit of
 /// [`Branch::risky_partition`], since nodes of cluster version 12 must be able to read such a plan.
 const UNREGISTERED: u16 = 1 << 15;
 /// The same for a second registrar.
 const WITHOUT_SECOND: u16 = 1 << 14;
+/// Beyond this, the processor sees for itself what is wanted next.
+const PREFETCHED_BYTES: usize = 2 << 10;
 
 /// Which of its timers' registrars a plan does not tell.
 #[derive(Clone, Copy, Default)]
@@ -176,6 +180,20 @@ impl CommitPlan {
 
     pub fn bytes(&self) -> usize {
         self.branches.iter().map(|branch| branch.body.len()).sum()
+    }
+
+    /// Also the count of their owners, which lies just before them.
+    pub fn prefetch_branches(&self) {
+        let (start, count_bytes) = (self.branches.as_ptr().cast::<u8>(), size_of::<[usize; 2]>());
+        let bytes = count_bytes + size_of_val(&*self.branches);
+        prefetch_range(start.wrapping_sub(count_bytes), bytes.min(PREFETCHED_BYTES));
+    }
+
+    pub fn prefetch_bodies(&self) {
+        self.branches.iter().fold(PREFETCHED_BYTES, |left, Branch { body, .. }| {
+            prefetch_range(body.as_ptr(), body.len().min(left));
+            left.saturating_sub(body.len())
+        });
     }
 
     /// It may be wrongly so if an earlier build made it, whose plans have no such registrations either.

@@ -68,7 +68,10 @@ impl Inbox {
         *lock(&self.shared.last_turn) = now;
         let phase = *self.shared.phase.borrow();
         let Self { shared, taken, unanswered, serial, first_lapse, to_wake, .. } = self;
-        taken.drain(..).filter_map(move |Waiting { mailbox, letter, since }| {
+        taken.drain(..).filter_map(move |Waiting { mailbox, letter, since, .. }| {
+            if let Request::Commit(plan) = &letter.request {
+                plan.prefetch_branches();
+            }
             let about = letter.about();
             let (Letter { tag, request, timeout, counted, doubts }, lease) =
                 (letter, mailbox.lease());

@@ -33,6 +33,8 @@ pub struct Waiting {
     pub mailbox: Mailbox,
     pub letter: Letter,
     pub since: Instant,
+    /// The letter's. To count them again would make the node's thread wait for memory, with the queue locked.
+    bytes: usize,
 }
 
 #[derive(Default)]
@@ -79,11 +81,16 @@ impl Queue {
             let has_room = lane.waiting.len() + self.requests < QUEUED_REQUESTS
                 && lane.bytes + self.bytes + bytes <= QUEUED_BYTES;
             if self.urgent.len() < urgent_places {
-                self.urgent.push(Waiting { mailbox: mailbox.clone(), letter, since: now });
+                self.urgent.push(Waiting { mailbox: mailbox.clone(), letter, since: now, bytes });
             } else if has_room {
                 (self.requests, self.bytes) = (self.requests + 1, self.bytes + bytes);
                 lane.bytes += bytes;
-                lane.waiting.push_back(Waiting { mailbox: mailbox.clone(), letter, since: now });
+                lane.waiting.push_back(Waiting {
+                    mailbox: mailbox.clone(),
+                    letter,
+                    since: now,
+                    bytes,
+                });
             } else {
                 shed(letter.tag);
             }
@@ -108,7 +115,7 @@ impl Queue {
                 && bytes < BYTES_PER_TURN
                 && let Some(waiting) = lane.waiting.pop_front()
             {
-                let size = waiting.letter.bytes();
+                let size = waiting.bytes;
                 (requests, bytes, lane.bytes) = (requests + 1, bytes + size, lane.bytes - size);
                 taken.push(waiting);
             }

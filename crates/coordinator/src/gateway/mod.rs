@@ -18,8 +18,8 @@ use std::{mem, time::Duration};
 use ledgerline_model::status::Histogram;
 use ledgerline_model::{ByGroup, GroupId, NodeId, Rejection, Topology, TxnId, limits};
 use ledgerline_protocol::{
-    Every, Moment, Order, Request, RequestId, Response, ToCoordinator, Tuning, Unavailable, probe,
-    work,
+    Every, Message, Moment, Order, Outbox, Request, RequestId, Response, ToCoordinator, Tuning,
+    Unavailable, probe, work,
 };
 
 pub use self::call::group_for;
@@ -169,6 +169,15 @@ impl Gateway {
             (Work::Forward(_) | Work::Vet(_), response) => response,
         };
         self.end(id.0, response, shared);
+    }
+
+    /// This node's own leaders' responses are about to be handled.
+    pub fn prefetch_for(&self, out: &Outbox) {
+        for (_, message) in out {
+            if let Message::Response(id, _) = message {
+                self.calls.prefetch(id.0);
+            }
+        }
     }
 
     pub fn handle_echo(&mut self, group: GroupId, count: u64) {

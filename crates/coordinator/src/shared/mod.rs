@@ -9,6 +9,7 @@ pub mod detours;
 pub mod directory;
 pub mod distance;
 pub mod freshness;
+pub mod keyed;
 pub mod listening;
 pub mod numbered;
 pub mod open_groups;

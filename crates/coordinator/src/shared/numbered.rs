@@ -6,6 +6,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Index;
 
+use ledgerline_protocol::{prefetch, prefetch_range};
+
 /// The ring may have this many more gaps than entries.
 const SLACK: usize = 64;
 /// A ring goes through all of its memory, so one that a burst has made large would stay out of the cache.
@@ -44,8 +46,15 @@ impl<T> Numbered<T> {
     }
 
     pub fn push(&mut self, entry: T) {
-        self.ring.push_back(Some(entry));
+        let slot = self.ring.push_back_mut(Some(entry));
+        prefetch_range(std::ptr::from_ref(slot).wrapping_add(2).cast(), size_of_val(slot));
         self.in_ring += 1;
+    }
+
+    /// Says that the entry will be wanted shortly.
+    pub fn prefetch(&self, number: u64) {
+        let slot = number.checked_sub(self.first).and_then(|slot| self.ring.get(slot as usize));
+        slot.into_iter().for_each(prefetch);
     }
 
     pub fn get(&self, number: u64) -> Option<&T> {

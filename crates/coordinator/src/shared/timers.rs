@@ -19,11 +19,13 @@ pub struct Timers {
 
 impl Timers {
     pub fn set(&mut self, at: Moment, number: u64) {
-        // Those that were set for longer make way. Each timer is moved at most once.
-        while let Some(later) = self.in_order.pop_back_if(|last| *last > (at, number)) {
-            self.others.push(Reverse(later));
+        // One that was set for longer makes way. If that is not enough, the new one is more likely the exception.
+        let later = self.in_order.pop_back_if(|last| *last > (at, number));
+        self.others.extend(later.map(Reverse));
+        match self.in_order.back() {
+            Some(&last) if last > (at, number) => self.others.push(Reverse((at, number))),
+            _ => self.in_order.push_back((at, number)),
         }
-        self.in_order.push_back((at, number));
     }
 
     pub fn pop_due(&mut self, now: Moment) -> Option<u64> {
@@ -78,6 +80,20 @@ mod tests {
         [(30, 1), (10, 2), (20, 3)].into_iter().for_each(|(at, it)| timers.set(Moment(at), it));
         assert!(iter::from_fn(|| timers.pop_due(Moment(20))).eq([2, 3]));
         assert_eq!(timers.pop_due(Moment(30)), Some(1));
+    }
+
+    #[test]
+    fn a_timer_that_is_shorter_or_longer_than_usual_leaves_the_others_out_of_the_heap() {
+        let mut timers = Timers::default();
+        for number in 0..1_000 {
+            let wait = if number == 500 { 0 } else { 400 + 400 * u64::from(number == 700) };
+            timers.set(Moment(number + wait), number);
+        }
+        assert!(timers.others.len() <= 3);
+        let mut sorted = Vec::from_iter((0..1_000).filter(|it| ![500, 700].contains(it)));
+        sorted.insert(101, 500);
+        sorted.push(700);
+        assert!(iter::from_fn(|| timers.pop_due(Moment(9_000))).eq(sorted));
     }
 
     #[test]

@@ -21,7 +21,7 @@ use std::{mem, time::Duration};
 use bytes::Bytes;
 use ledgerline_model::{ByNode, NodeId};
 use ledgerline_protocol::{
-    AttemptId, FrameWriter, Message, Moment, Outbox, Prepare, ToShard, Tuning,
+    AttemptId, Finish, FrameWriter, Message, Moment, Outbox, Prepare, ToShard, Tuning,
 };
 
 use crate::shared::budget::cost;
@@ -151,13 +151,17 @@ impl Waves {
     /// Some are *wanted soon*. They are few as a rule, and each is one of several steps that its caller takes in a row.
     pub fn hold(&mut self, to: NodeId, message: ToShard) {
         let is_wanted_soon = match message {
-            ToShard::Finish(it) => return self.place_for(to, it.is_urgent).frame.finish(it),
+            ToShard::Finish(it) => return self.hold_finish(to, it),
             ToShard::Read(_) | ToShard::PledgedRead(..) => !self.is_busy,
             ToShard::Page(_) => true,
             _ => false,
         };
         let held = self.place_for(to, is_wanted_soon);
         held.messages.extend(held.frame.take().into_iter().chain([message.into()]));
+    }
+
+    pub fn hold_finish(&mut self, to: NodeId, finish: Finish) {
+        self.place_for(to, finish.is_urgent).frame.finish(finish);
     }
 
     pub fn hold_branch(&mut self, to: NodeId, prepare: Prepare<()>, body: &Bytes) {

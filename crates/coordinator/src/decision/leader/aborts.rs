@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use super::{Context, DecisionLeader, attempt::Attempt, finish};
 
-pub type Finishes = SmallVec<[(GroupId, Finish); 3]>;
+pub type Finishes = SmallVec<[(GroupId, Finish); 4]>;
 
 #[derive(Default)]
 pub struct Aborts {
@@ -64,7 +64,7 @@ impl DecisionLeader {
             && let Some(Abort { sequence, finishes, next, .. }) = self.aborts.waiting.pop_front()
         {
             self.aborts.sequences.remove(&sequence);
-            finish::send(finishes, cx);
+            finish::send(finishes, cx.shared);
             // It may have been cancelled meanwhile.
             if let Some(next) = next
                 && self

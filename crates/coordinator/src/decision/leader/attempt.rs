@@ -28,13 +28,13 @@ pub struct Attempt {
     order: Order,
     /// One for each of the plan's branches.
     progress: SmallVec<[Progress; 4]>,
-    /// Of the same. A reply finds all that it needs here, without a cache miss in the plan.
+    /// Of the same. A reply or a decision finds all that it needs here, without a cache miss in the plan.
     targets: SmallVec<[Target; 4]>,
     pub blame: Blame,
     /// What the votes so far demand of its timestamp.
     pub above: Timestamp,
     /// Of the replies so far. Nobody is told what those say until these are cleared.
-    pub pledges: SmallVec<[Pledged; 3]>,
+    pub pledges: SmallVec<[Pledged; 4]>,
     /// It will be aborted for this reason, and its shards have been told.
     pub refusal: Option<(Reason, Option<u16>)>,
     /// One of its branches has met another transaction's keys, in this attempt or an earlier one.
@@ -277,7 +277,7 @@ impl Attempt {
 
     /// A shard whose branch went to a leader of an earlier term than the one given.
     pub fn shard_behind(&self, term_of: impl Fn(GroupId) -> Term) -> Option<GroupId> {
-        let branches = self.plan.branches.iter().zip(&self.progress);
+        let branches = self.targets.iter().zip(&self.progress);
         let sent = branches.filter_map(|(branch, it)| Some((branch.shard, it.term()?)));
         // Of a branch that was refused, only the pledge is left.
         let mut leaders = sent.chain(self.pledges.iter().map(|it| (it.shard, it.term)));
@@ -292,8 +292,8 @@ impl Attempt {
         })
     }
 
-    pub fn branches_that_may_hold_keys(&self) -> impl Iterator<Item = &Branch> {
-        let branches = self.plan.branches.iter().zip(&self.progress);
+    pub fn branches_that_may_hold_keys(&self) -> impl Iterator<Item = &Target> {
+        let branches = self.targets.iter().zip(&self.progress);
         branches
             .filter(|(_, it)| it.term().is_some() && self.refusal.is_none())
             .map(|(branch, _)| branch)

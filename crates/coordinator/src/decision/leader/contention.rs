@@ -37,6 +37,7 @@ pub struct Target {
     pub shard: GroupId,
     /// Of its riskiest partition. It is beyond the table if the branch runs no risk.
     slot: u16,
+    pub risk: Risk,
 }
 
 impl From<&Branch> for Target {
@@ -44,7 +45,7 @@ impl From<&Branch> for Target {
     fn from(branch: &Branch) -> Self {
         let hash = usize::from(branch.risky_partition) + usize::from(branch.shard.0);
         let slot = if branch.risk > Risk::None { hash % SLOTS } else { SLOTS };
-        Self { shard: branch.shard, slot: slot as u16 }
+        Self { shard: branch.shard, slot: slot as u16, risk: branch.risk }
     }
 }
 

@@ -83,6 +83,7 @@ impl DecisionLeader {
             return self.abort(sequence, Reason::Busy, None, cx);
         }
         attempt.enter(Phase::Committing, cx);
+        self.committing.push(sequence);
         let CommitPlan { key, digest, .. } = attempt.plan;
         self.propose(key, Some(digest), Outcome::Committed(at), cx);
     }
@@ -93,6 +94,7 @@ impl DecisionLeader {
         while cx.shared.budget.allows(slice)
             && let Some(sequence) = self.stamping.pop_ready(&cx.shared.timestamp_client)
         {
+            self.foresee_concluding();
             self.conclude(sequence, cx);
         }
     }

@@ -1,17 +1,19 @@
 //! The second phase: once the outcome has come back from the log, tell the shards to finish, and have the client told.
 
-use ledgerline_model::{Outcome, Rejection, Timestamp};
+use ledgerline_model::{GroupId, Outcome, Rejection, Timestamp};
 use ledgerline_protocol::{
-    ContentDigest, Decision, Finish, Response, Risk, ToShard, TxnKey, Unavailable,
+    ContentDigest, Decision, Finish, Response, Risk, TxnKey, Unavailable, work,
 };
 
-use super::{Asker, Context, DecisionLeader, aborts::Finishes, attempt::Attempt};
+use super::{Asker, Context, DecisionLeader, attempt::Attempt};
 use crate::decision::outcomes::{ANY_APP, Decided};
+use crate::shared::{Shared, budget::cost};
 
 impl DecisionLeader {
     /// The outcome has come back from the log, or else the id expired on its way there.
     pub fn handle_decided(&mut self, txn: TxnKey, decided: Option<Decided>, cx: &mut Context) {
         let pending = self.pending.remove(&txn).expect("this leader proposed it");
+        self.foresee_finishing(pending.sequence);
         self.load.note_decided(pending.charge, cx.now);
         let outcome = decided.map(|decided| decided.outcome);
         let committed_at = match outcome {
@@ -77,7 +79,7 @@ impl DecisionLeader {
             (branch.shard, Finish { attempt: id, floor, decision, timed, is_urgent })
         });
         match committed_at {
-            Some(_) => send(finishes.collect(), cx),
+            Some(_) => send(finishes, cx.shared),
             None => self.aborts.push(sequence, finishes.collect(), cx),
         }
     }
@@ -92,10 +94,11 @@ impl DecisionLeader {
     }
 }
 
-pub(super) fn send(finishes: Finishes, cx: &mut Context) {
+pub(super) fn send(finishes: impl IntoIterator<Item = (GroupId, Finish)>, shared: &mut Shared) {
     for (shard, finish) in finishes {
-        if let Some(leader) = cx.shared.directory.leader_of(shard) {
-            cx.shared.send(leader.node, ToShard::Finish(finish));
+        if let Some(leader) = shared.directory.leader_of(shard) {
+            work::charge(cost::MESSAGE);
+            shared.waves.hold_finish(leader.node, finish);
         }
     }
 }

@@ -16,6 +16,7 @@
 //! In a flood of cancellations, `warnings` has the gateways turn commits away instead.
 //! `retries`, `resolving`, `recovery` and `reopening` are for after a failure. `cold` fetches old
 //! outcomes, `collect` lets old records go, `following` and `breaking` serve the log's readers, and `undo_timer` and `wait_timer` keep statistics.
+//! `foresight` only warms the cache.
 //!
 //! Nobody hears an outcome, commit or abort, before it has come back from the log. A leader that is
 //! deposed just vanishes: its clients ask again, and its shards ask what happened.
@@ -32,6 +33,7 @@ mod decide;
 mod feed_budget;
 mod finish;
 mod following;
+mod foresight;
 mod load;
 mod prepare;
 mod proposals;
@@ -51,7 +53,7 @@ use std::time::Duration;
 
 use ledgerline_model::status::DecisionStats;
 use ledgerline_model::{AppId, ByGroup, GroupId, Term, Timestamp};
-use ledgerline_protocol::{AttemptId, ContentDigest, Every, HashMap, Moment, Request, TxnKey};
+use ledgerline_protocol::{AttemptId, ContentDigest, Every, Moment, Request, TxnKey};
 use ledgerline_replica::{Replica, Round};
 use ledgerline_storage::Fault;
 use smallvec::SmallVec;
@@ -60,6 +62,7 @@ pub use self::requests::known;
 use self::{attempt::Attempt, contention::Contention, proposals::Proposals, stamping::Stamping};
 use self::{cold::ColdRequests, load::Load, undo_timer::UndoTimer};
 use crate::decision::outcomes::State;
+use crate::shared::keyed::Keyed;
 use crate::shared::numbered::Numbered;
 use crate::shared::timers::{Timers, Walk};
 use crate::shared::waves::LastEntry;
@@ -69,7 +72,7 @@ pub struct DecisionLeader {
     group: GroupId,
     term: Term,
     /// Every id that has been taken on and has no outcome yet.
-    pending: HashMap<TxnKey, Pending>,
+    pending: Keyed<TxnKey, Pending>,
     /// Every application that has had one of those.
     apps: BTreeSet<AppId>,
     /// Every attempt that may still commit, by sequence number.
@@ -98,6 +101,7 @@ pub struct DecisionLeader {
     pub telling: telling::Telling,
     contention: Contention,
     stamping: Stamping,
+    committing: foresight::Committing,
     reopening: reopening::Reopening,
     collector: collect::Collector,
     following: following::Following,
@@ -151,7 +155,7 @@ impl DecisionLeader {
         Self {
             group,
             term,
-            pending: HashMap::default(),
+            pending: Keyed::new(),
             apps: BTreeSet::new(),
             attempts: Numbered::starting_at(first_sequence(shared.clock.unix_ms)),
             timers: Timers::default(),
@@ -172,6 +176,7 @@ impl DecisionLeader {
             telling: telling::Telling::new(shared.nonce(term), state, first),
             reopening: reopening::Reopening::default(),
             stamping: Stamping::new(state.newest),
+            committing: <_>::default(),
             collector: collect::Collector::new(last_tick, &state.feeds, shared),
             following: following::Following::new(state.newest),
             breaking: breaking::Breaking::new(state, &shared.topology),

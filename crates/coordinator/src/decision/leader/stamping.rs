@@ -55,6 +55,11 @@ impl Stamping {
         doubted.or_else(|| self.waiting.pop_front_if(has_come)).map(|(_, sequence)| sequence)
     }
 
+    /// The attempt that has so many before it in the queue for batches.
+    pub fn upcoming(&self, before: usize) -> Option<u64> {
+        self.waiting.get(before).map(|&(_, sequence)| sequence)
+    }
+
     /// A timestamp for such an attempt. Only a catalog that has gone back gives any that is not `above` its votes.
     pub fn take(
         &mut self,

@@ -42,6 +42,12 @@ impl Line {
         }
     }
 
+    /// Says that the next few are about to begin.
+    pub fn prefetch(&self) {
+        self.in_order.get(2).into_iter().for_each(|it| it.plan.prefetch_branches());
+        self.in_order.front().into_iter().for_each(|it| it.plan.prefetch_bodies());
+    }
+
     fn leading_senior(&self) -> Option<&Applicant> {
         let (_, senior) = self.seniors.first_key_value()?;
         self.in_order.front().is_none_or(|it| senior.arrived < it.arrived).then_some(senior)

@@ -277,6 +277,7 @@ impl Admission {
         let lane = self.lane_mut(from);
         let (applicant, is_shed) = lane.pop(now);
         let is_occupied = !lane.waiting.is_empty();
+        lane.waiting.prefetch();
         self.occupied.extend(is_occupied.then_some(from));
         if is_shed {
             return Some(Verdict::TurnedAway(applicant, self.lane(from).cause));

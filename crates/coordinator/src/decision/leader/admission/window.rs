@@ -142,6 +142,10 @@ impl Window {
             self.weight -= sent.weight;
             (self.cleared, self.silent_since, sent_at) = (sent.sequence, now, Some(sent.at));
         }
+        if self.unanswered.is_empty() {
+            // The next goes at the start of the buffer, which is more likely to be in the cache.
+            self.unanswered.clear();
+        }
         sent_at
     }
 
