@@ -32,13 +32,12 @@ def answer(echoes: socket.socket, round_trips_ms: list[float]) -> None:
             echoes.sendto(ECHO.pack(True, sent), sender)
 
 
-def machine(interface: str, data: Path) -> dict[str, float]:
-    """What it has used since it started. Times are in seconds, and the disk is that of `data`."""
+def machine(interface: str, device: int) -> dict[str, float]:
+    """What it has used since it started. Times are in seconds."""
     user, nice, system, _, _, irq, soft, stolen = map(
         int, Path("/proc/stat").read_text().split()[1:9]
     )
     sent = Path("/sys/class/net", interface, "statistics")
-    device = data.stat().st_dev
     disk = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split()
     return {
         "busy": (user + nice + system + irq + soft) / TICKS,
@@ -80,6 +79,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, required=True)
     args = parser.parse_args()
     data = args.data.resolve()
+    device = data.stat().st_dev
     peers = [socket.gethostbyname(peer) for peer in args.peers.split(",") if peer != args.host]
     echoes = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
     echoes.bind((args.host, args.port))
@@ -87,13 +87,13 @@ def main() -> None:
     threading.Thread(target=answer, args=(echoes, round_trips_ms), daemon=True).start()
 
     then, threads_then = time.monotonic(), threads(data)
-    machine_then = machine(args.interface, data)
+    machine_then = machine(args.interface, device)
     for _ in range(args.seconds):
         for _ in range(ECHOES_A_SECOND):
             echoes.sendto(ECHO.pack(False, time.monotonic()), (random.choice(peers), args.port))
             time.sleep(1 / ECHOES_A_SECOND)
         now, threads_now = time.monotonic(), threads(data)
-        machine_now = machine(args.interface, data)
+        machine_now = machine(args.interface, device)
         used = {key: rates(threads_then[key], threads_now[key], now - then) for key in threads_now}
         line = {
             "at": round(time.time(), 1),
