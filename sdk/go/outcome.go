@@ -46,6 +46,7 @@ const (
 	UnknownAccount    Reason = "unknown_account"
 	WrongType         Reason = "wrong_type"
 	WrongCurrency     Reason = "wrong_currency"
+	NoneLeft          Reason = "none_left"
 	TooLarge          Reason = "too_large"
 )
 

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_api::json::{Draft, Outcome};
-use ledgerline_client::{Error, Verdict};
+use ledgerline_client::{Error, Verdict, WithSeats};
 use ledgerline_local::note;
 use ledgerline_model::{Action, Op, Rejection, TxnId, limits, timer};
 use ledgerline_text_file as text_file;
@@ -91,7 +91,7 @@ pub fn run(Args { file, id, common }: Args) -> Result<ExitCode> {
         warn_of_postponed_timers(&transaction.ops);
         // Whoever interrupts the wait needs the id to learn what happened.
         note!("sending {id}");
-        Ok((id, client.commit(transaction).await, client.connection_error()))
+        Ok((id, client.claim(transaction).await, client.connection_error()))
     })?;
     let cause = cause.map(|cause| format!(" ({cause})")).unwrap_or_default();
     Ok(common.tell(match verdict {
@@ -117,13 +117,14 @@ fn warn_of_postponed_timers(ops: &[Op]) {
 }
 
 pub fn lookup(IdArgs { id, common }: IdArgs) -> Result<ExitCode> {
-    let found = crate::block_on(async { Ok(common.cluster.client_of_an_app()?.lookup(id).await) })?;
+    let found =
+        crate::block_on(async { Ok(common.cluster.client_of_an_app()?.lookup_claim(id).await) })?;
     common.tell_found(id, found)
 }
 
 pub fn resolve(IdArgs { id, common }: IdArgs) -> Result<ExitCode> {
     let found =
-        crate::block_on(async { Ok(common.cluster.client_of_an_app()?.resolve(id).await) })?;
+        crate::block_on(async { Ok(common.cluster.client_of_an_app()?.resolve_claim(id).await) })?;
     common.tell_found(id, found.map(Some))
 }
 
@@ -136,13 +137,11 @@ impl Common {
     fn tell_found(
         &self,
         id: TxnId,
-        found: Result<Option<ledgerline_model::Outcome>, Error>,
+        found: Result<Option<WithSeats<ledgerline_model::Outcome>>, Error>,
     ) -> Result<ExitCode> {
         Ok(self.tell(match found {
-            Ok(found) => {
-                let verdict = found.map_or(Verdict::Unknown(id), Verdict::from);
-                outcome(id, verdict, "it is in flight, or was never seen from this application")
-            }
+            Ok(Some(found)) => outcome(id, found.map(Verdict::from), ""),
+            Ok(None) => unknown(id, "it is in flight, or was never seen from this application"),
             Err(error @ (Error::Unavailable(_) | Error::Rejected(Rejection::IdExpired))) => {
                 unknown(id, error)
             }
@@ -152,7 +151,17 @@ impl Common {
 
     fn tell(&self, outcome: Outcome) -> ExitCode {
         let (code, text) = match &outcome {
-            Outcome::Committed { id, timestamp } => (0, format!("{id} committed at {timestamp}")),
+            Outcome::Committed { id, timestamp, claimed } => {
+                let seats =
+                    (!claimed.is_empty()).then(|| format!(", claiming {}", claimed.join(" ")));
+                (
+                    0,
+                    format!(
+                        "{id} committed at {timestamp}{}",
+                        printable(&seats.unwrap_or_default())
+                    ),
+                )
+            }
             Outcome::Aborted { id, reason, op } => {
                 let blame = op.map(|op| format!(", in ops[{op}]")).unwrap_or_default();
                 (3, format!("{id} aborted: {reason}{blame}"))
@@ -166,9 +175,10 @@ impl Common {
     }
 }
 
-fn outcome(id: TxnId, verdict: Verdict, if_unknown: &str) -> Outcome {
-    match verdict {
-        Verdict::Committed(timestamp) => Outcome::Committed { id, timestamp },
+fn outcome(id: TxnId, verdict: WithSeats<Verdict>, if_unknown: &str) -> Outcome {
+    let claimed = verdict.claimed;
+    match verdict.outcome {
+        Verdict::Committed(timestamp) => Outcome::Committed { id, timestamp, claimed },
         Verdict::Aborted { reason, op } => Outcome::Aborted { id, reason, op },
         Verdict::Unknown(_) => unknown(id, if_unknown),
     }

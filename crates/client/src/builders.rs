@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use ledgerline_model::{
-    self as model, Action, Condition, Json, Op, Query, Read, StoreKind, Text, Timestamp, doc, kv,
-    ledger, limits, timer,
+    self as model, Action, Condition, Json, Op, Query, Read, StoreKind, Text, Timestamp, claim,
+    doc, kv, ledger, limits, timer,
 };
 
 /// A key-value store, by name.
@@ -40,6 +40,20 @@ impl Kv {
     /// A missing key counts as 0. Additions to one counter do not wait for each other.
     pub fn add(&self, partition: impl Into<Text>, key: impl Into<Text>, delta: i64) -> Add {
         Add { target: self.check(partition, key), delta, min: None, max: None }
+    }
+
+    /// Takes the best `count` adjacent seats that hold `from`, and puts `value` in them. It must be the first
+    /// operation. [`Client::claim`](crate::Client::claim) says which they were.
+    pub fn claim(
+        &self,
+        partition: impl Into<Text>,
+        count: u32,
+        from: impl Into<Text>,
+        value: impl Into<Text>,
+    ) -> Claim {
+        let (partition, from, value) = (partition.into(), from.into(), value.into());
+        let claim = claim::Claim { partition, count, from, value, list_in: None, release_in: None };
+        Claim { store: self.0.clone(), claim }
     }
 
     pub fn get(&self, partition: impl Into<Text>, key: impl Into<Text>) -> Read {
@@ -213,6 +227,33 @@ macro_rules! conditional {
 
 conditional!(kv::Op, kv::Value, Action::Kv);
 conditional!(doc::Op, Json, Action::Doc);
+
+/// A claim for the best available seats, which may pass them on to other operations of its transaction.
+#[derive(Clone, Debug)]
+pub struct Claim {
+    store: Text,
+    claim: claim::Claim,
+}
+
+impl Claim {
+    /// Adds their keys to the document that the operation at index `op` puts or patches.
+    pub fn list_in(mut self, op: u32, field: impl Into<Text>) -> Self {
+        self.claim.list_in = Some(claim::ListIn { op, field: field.into() });
+        self
+    }
+
+    /// Has the timer that the operation at index `op` sets put them back on sale.
+    pub fn release_in(mut self, op: u32) -> Self {
+        self.claim.release_in = Some(op);
+        self
+    }
+}
+
+impl From<Claim> for Op {
+    fn from(Claim { store, claim }: Claim) -> Self {
+        Self { store, action: Action::Claim(claim.into()) }
+    }
+}
 
 /// An addition to a counter, which may be given bounds on its result.
 #[derive(Clone, Debug)]

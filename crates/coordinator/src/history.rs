@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use ledgerline_model::{GroupId, Outcome, Term, Timestamp, Topology, TxnId};
+use ledgerline_model::{GroupId, Outcome, Term, Timestamp, Topology, TxnId, claim::Run};
 use ledgerline_protocol::changes::LoggedCommit;
 use ledgerline_protocol::codec::{self, Malformed};
 use ledgerline_protocol::lending::{AppliedEntry, ChangePage};
@@ -20,10 +20,11 @@ use crate::decision::heads::Records;
 use crate::decision::outcomes::{self, Decided, Record, State};
 
 /// An id and its outcome.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Decision {
     pub txn: TxnKey,
     decided: Decided,
+    claimed: Option<Box<Run>>,
 }
 
 /// Each shard of a commit, its branch's body, and the hash that it voted with.
@@ -68,6 +69,7 @@ impl Decision {
             table,
             self.txn,
             if is_undone { self.decided.undone() } else { self.decided },
+            self.claimed.as_deref(),
         );
     }
 }
@@ -89,14 +91,19 @@ pub fn decisions_in(entry: &AppliedEntry) -> Result<Vec<(Decision, Branches)>, M
 pub fn facts_in(entry: &AppliedEntry) -> Result<Vec<Fact>, Malformed> {
     let (content, mut facts) = (Bytes::from(content_of(entry).unwrap_or_default()), Vec::new());
     let mut bodies = Bodies::of(&content, annex_of(entry));
+    let mut next_claimed = None;
     for (number, record) in (0..).zip(Records::of(&content)) {
         let record = record?;
-        let branches = bodies.locate(&record);
+        let (branches, claimed) = (bodies.locate(&record), next_claimed.take());
         facts.push(match record {
             _ if entry.void.binary_search(&number).is_ok() => continue,
+            Record::Claimed(run) => {
+                next_claimed = Some(Box::new(run));
+                continue;
+            }
             Record::Decide { txn, decided, .. } | Record::Head { txn, decided, .. } => {
                 let branches = branches.iter().map(|it| (it.shard, it.body(), it.writes));
-                Fact::Decided(Decision { txn, decided }, branches.collect())
+                Fact::Decided(Decision { txn, decided, claimed }, branches.collect())
             }
             Record::Fence(Fence { shard, leader, after, size, .. }) => {
                 let is_a_takeover = matches!(size, PageSize::Small | PageSize::Full);

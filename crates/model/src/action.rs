@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize};
 
 use crate::access::{Right, TokenId};
+use crate::claim::Claim;
 use crate::content::{Content, Field};
 use crate::form::Checked;
 use crate::seal::{Event, Failure, Seal};
@@ -24,6 +25,8 @@ pub enum Action {
     /// A transfer as it is planned for an application, which its entries then name.
     Signed(AppId, ledger::Op),
     Timer(TimerOp),
+    /// Only in a request and in a plan that is not bound yet.
+    Claim(Box<Claim>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,7 +74,7 @@ pub enum TimerChange {
 impl Action {
     pub fn kind(&self) -> StoreKind {
         match self {
-            Self::Kv(_) | Self::Timer(_) => StoreKind::Kv,
+            Self::Kv(_) | Self::Timer(_) | Self::Claim(_) => StoreKind::Kv,
             Self::Ledger(_) | Self::Signed(..) => StoreKind::Ledger,
             Self::Doc(_) => StoreKind::Documents,
         }
@@ -85,6 +88,7 @@ impl Action {
             | Self::Doc(doc::Op { partition, .. })
             | Self::Timer(TimerOp { partition, .. }) => (partition, None),
             Self::Ledger(op) | Self::Signed(_, op) => op.accounts(),
+            Self::Claim(claim) => (&claim.partition, None),
         };
         std::iter::once(first).chain(second).map(Text::as_str)
     }
@@ -95,6 +99,10 @@ impl Action {
             return &[];
         };
         ops
+    }
+
+    pub fn is_a_claim(&self) -> bool {
+        matches!(self, Self::Claim(_))
     }
 
     /// Whether it is only the bookkeeping of timers, which clients neither send nor see.
@@ -123,6 +131,7 @@ macro_rules! with_operation {
             Action::Ledger($op) | Action::Signed(_, $op) => $result,
             Action::Timer($op) => $result,
             Action::Doc($op) => $result,
+            Action::Claim($op) => $result,
         }
     };
 }
@@ -139,6 +148,7 @@ impl Operation for Action {
             Self::Doc(op) => op.respelled(limits)?.map(Self::Doc),
             Self::Signed(app, op) => op.respelled(limits)?.map(|op| Self::Signed(*app, op)),
             Self::Timer(op) => op.respelled(limits)?.map(Self::Timer),
+            Self::Claim(op) => op.respelled(limits)?.map(|op| Self::Claim(op.into())),
         })
     }
 

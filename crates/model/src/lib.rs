@@ -6,6 +6,7 @@ pub mod access;
 mod action;
 mod by_number;
 mod change;
+pub mod claim;
 pub mod cluster;
 mod cluster_text;
 mod condition;

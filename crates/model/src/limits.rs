@@ -93,3 +93,14 @@ pub const ID_AHEAD: Duration = Duration::from_secs(3 * 3600);
 /// How far ahead a timer may be set.
 pub const TIMER_MS: u64 = 3_653 * 24 * 3_600_000;
 pub const CURRENCY_BYTES: usize = 16;
+
+/// The most seats in one [claim](crate::claim).
+pub const CLAIM_SEATS: u32 = 32;
+/// Of its `from`, and of its `value`.
+pub const CLAIM_VALUE_BYTES: usize = 256;
+/// In a transaction with a claim, which its decision leader rewrites. Timers' operations count.
+pub const CLAIM_OPS: usize = 64;
+pub const CLAIM_REQUEST_BYTES: usize = 64 << 10;
+/// A key that is longer, or ends in more digits, is no seat.
+pub const SEAT_BYTES: usize = 64;
+pub const SEAT_DIGITS: usize = 18;

@@ -45,4 +45,6 @@ pub enum Risk {
     Funds,
     Stale,
     GuardedKey,
+    /// A claim whose seats have yet to be picked. It needs cluster version 18.
+    Claim,
 }

@@ -41,10 +41,12 @@ pub enum Reason {
     DiskFull,
     /// A transfer's two accounts differ in their currency, or only one has any.
     WrongCurrency,
+    /// The partition has no run of seats for the claim.
+    NoneLeft,
 }
 
 impl Reason {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::ConditionFailed,
         Self::InsufficientFunds,
         Self::OutOfBounds,
@@ -57,6 +59,7 @@ impl Reason {
         Self::TooLarge,
         Self::DiskFull,
         Self::WrongCurrency,
+        Self::NoneLeft,
     ];
 
     /// Whether a new try, under a new id, is worth it. The other reasons are true of committed
@@ -82,6 +85,7 @@ impl Reason {
             Self::TooLarge => "too_large",
             Self::DiskFull => "disk_full",
             Self::WrongCurrency => "wrong_currency",
+            Self::NoneLeft => "none_left",
         }
     }
 }

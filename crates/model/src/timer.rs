@@ -100,7 +100,9 @@ impl Operation for Op {
         let Self { partition, key, change } = self;
         match change {
             Change::Set { after_ms, ops, seal: _ } => {
-                content.add("timer.set").add(&(*after_ms as i64)).add(&ops[..])
+                // A claim there is planning's stand-in for its releases.
+                let sent = ops.iter().take_while(|op| !op.action.is_a_claim()).count();
+                content.add("timer.set").add(&(*after_ms as i64)).add(&ops[..sent])
             }
             Change::Cancel => content.add("timer.cancel"),
             Change::Fire(seal) => content.add("timer.fire").bytes(&seal.0),

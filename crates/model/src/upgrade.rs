@@ -56,6 +56,8 @@ impl ClusterVersion {
     pub const FLOOD_WARNINGS: Self = Self(18);
     /// Each member of a decision group of twelve logs only a piece of a parcel of bodies.
     pub const PARCELS: Self = Self(18);
+    /// Transactions may have a [claim](crate::claim), and outcomes its seats.
+    pub const CLAIMS: Self = Self(18);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
     pub const NEWEST: Self = Self(18);

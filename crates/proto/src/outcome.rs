@@ -1,5 +1,6 @@
 //! How requests end, and who leads.
 
+use ledgerline_model::claim::Run;
 use ledgerline_model::timer::Failure;
 use ledgerline_model::{Invalid, NodeId, Outcome, Reason, Rejection, Text, Timestamp};
 
@@ -21,6 +22,7 @@ impl From<Reason> for pb::Reason {
             Reason::TooLarge => Self::TooLarge,
             Reason::DiskFull => Self::DiskFull,
             Reason::WrongCurrency => Self::WrongCurrency,
+            Reason::NoneLeft => Self::NoneLeft,
         }
     }
 }
@@ -51,13 +53,17 @@ impl From<Outcome> for pb::Outcome {
                 outcome::Kind::Aborted(Failure { reason, op }.into())
             }
         };
-        Self { id: Vec::new(), kind: Some(kind) }
+        Self { kind: Some(kind), ..Self::default() }
     }
 }
 
 impl pb::Outcome {
     pub fn unknown(detail: impl ToString) -> Self {
-        Self { id: Vec::new(), kind: Some(outcome::Kind::Unknown(detail.to_string().into())) }
+        Self { kind: Some(outcome::Kind::Unknown(detail.to_string().into())), ..Self::default() }
+    }
+
+    pub fn claimed(at: Timestamp, run: &Run) -> Self {
+        Self { claimed: run.keys().collect(), ..Outcome::Committed(at).into() }
     }
 
     /// `None` if the outcome is unknown.

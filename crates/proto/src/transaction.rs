@@ -1,5 +1,6 @@
 //! Transactions, operations and conditions.
 
+use ledgerline_model::claim::{Claim, ListIn};
 use ledgerline_model::{
     Action, Basis, Condition, Invalid, Json, Op, Timestamp, Transaction, TxnId, doc, kv, ledger,
     limits, timer,
@@ -58,6 +59,7 @@ impl From<Op> for pb::Op {
         let action = match action {
             Action::Kv(op) => op::Action::Kv(op.into()),
             Action::Doc(op) => op::Action::Doc(op.into()),
+            Action::Claim(claim) => op::Action::Claim((*claim).into()),
             Action::Ledger(op) | Action::Signed(_, op) => op.into(),
             Action::Timer(timer::Op { partition, key, change }) => match change {
                 Set { after_ms, ops, seal: _ } => {
@@ -97,6 +99,7 @@ impl TryFrom<pb::Op> for Op {
         let action = match required("op", action)? {
             op::Action::Kv(op) => Action::Kv(op.try_into()?),
             op::Action::Doc(op) => Action::Doc(op.try_into()?),
+            op::Action::Claim(claim) => Action::Claim(Box::new(claim.into())),
             op::Action::TimerSet(set) => Action::Timer(set.try_into()?),
             op::Action::TimerCancel(pb::Get { partition, key }) => {
                 Action::Timer(timer::Op { partition, key, change: timer::Change::Cancel })
@@ -141,6 +144,21 @@ impl TryFrom<pb::KvOp> for kv::Op {
         };
         let condition = condition.map(TryInto::try_into).transpose()?;
         Ok(Self { partition, key, change, condition })
+    }
+}
+
+impl From<Claim> for pb::KvClaim {
+    fn from(Claim { partition, count, from, value, list_in, release_in }: Claim) -> Self {
+        let list_in = list_in.map(|ListIn { op, field }| pb::ListIn { op, field });
+        Self { partition, count, from, value, list_in, release_in }
+    }
+}
+
+impl From<pb::KvClaim> for Claim {
+    fn from(claim: pb::KvClaim) -> Self {
+        let pb::KvClaim { partition, count, from, value, list_in, release_in } = claim;
+        let list_in = list_in.map(|pb::ListIn { op, field }| ListIn { op, field });
+        Self { partition, count, from, value, list_in, release_in }
     }
 }
 

@@ -44,7 +44,7 @@ impl LoggedCommit<'_> {
 fn as_sent(action: Action, wanted: &dyn Fn(&str) -> bool) -> Option<Action> {
     Some(match action {
         _ if action.is_internal() => return None,
-        Action::Kv(_) | Action::Ledger(_) | Action::Doc(_) => action,
+        Action::Kv(_) | Action::Ledger(_) | Action::Doc(_) | Action::Claim(_) => action,
         Action::Signed(_, op) => Action::Ledger(op),
         Action::Timer(mut op) => {
             op.change = match op.change {

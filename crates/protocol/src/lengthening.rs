@@ -64,45 +64,61 @@ fn shorten(steps: &mut Vec<(GroupId, Step)>) {
 }
 
 fn lengthen(steps: &mut Vec<(GroupId, Step)>, topology: &Topology, id: TxnId, by_ms: u64) {
-    let (mut new_seals, mut notes) = (BTreeMap::new(), Vec::new());
-    let setters =
-        BTreeMap::from_iter(steps.iter_mut().filter_map(|(_, step)| change_in(step)?.setter()));
+    let mut notes = Vec::new();
     let is_noted = by_ms > UNNOTED_MS;
     let last_op = steps.iter().map(|it| it.1.op).max().unwrap_or(0);
     for (shard, Step { op, action, .. }) in &mut *steps {
         if let Action::Timer(timer::Op { partition, key, change }) = action
-            && let Change::Set { after_ms, ops, seal } = change
+            && let Change::Set { after_ms, seal, .. } = change
         {
             let asked_ms = is_noted.then_some(*after_ms);
             *after_ms += by_ms;
-            let (set_by, partition, key) = ((id, *op), partition.clone(), key.clone());
-            let timer =
-                Timer { set_by, partition: &partition, key: &key, after_ms: *after_ms, ops };
-            let stored = Timer::with_setter(codec::encode(&timer), setters.get(seal).copied());
-            let stored = Timer::with_asked(stored, asked_ms);
-            let new_seal = Seal::of(&store_of(topology, *shard).name, &stored);
-            new_seals.insert(seal.0, new_seal);
-            *seal = new_seal;
+            let (partition, key) = (partition.clone(), key.clone());
             let note = timer::Op { partition, key, change: Change::Lengthened(by_ms) };
             notes.extend(asked_ms.map(|ms| {
-                let asked = timer::Op { change: Change::Asked(new_seal, ms), ..note.clone() };
+                let asked = timer::Op { change: Change::Asked(*seal, ms), ..note.clone() };
                 (*shard, Step { op: last_op, leg: 0, action: Action::Timer(asked) })
             }));
             notes.push((*shard, Step { op: *op, leg: 0, action: Action::Timer(note) }));
         }
     }
-    for (_, step) in &mut *steps {
+    steps.append(&mut notes);
+    reseal(steps, topology, id);
+}
+
+/// Gives each timer the seal of what it is now, in every step that names it by its old one.
+pub(crate) fn reseal(steps: &mut [(GroupId, Step)], topology: &Topology, id: TxnId) {
+    let (mut setters, mut asked_ms, mut new_seals) =
+        (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+    for change in steps.iter_mut().filter_map(|(_, step)| change_in(step)) {
+        setters.extend(change.setter());
+        if let Change::Asked(seal, ms) = *change {
+            asked_ms.insert(seal, ms);
+        }
+    }
+    for (shard, Step { op, action, .. }) in &*steps {
+        if let Action::Timer(timer::Op { partition, key, change }) = action
+            && let Change::Set { after_ms, ops, seal } = change
+        {
+            let timer = Timer { set_by: (id, *op), partition, key, after_ms: *after_ms, ops };
+            let stored = Timer::with_setter(codec::encode(&timer), setters.get(seal).copied());
+            let stored = Timer::with_asked(stored, asked_ms.get(seal).copied());
+            new_seals.insert(*seal, Seal::of(&store_of(topology, *shard).name, &stored));
+        }
+    }
+    for (_, step) in steps {
         if let Some(
-            Change::Pledge(seal)
+            Change::Set { seal, .. }
+            | Change::Pledge(seal)
             | Change::SetBy(seal, _)
             | Change::SetByToken(seal, ..)
+            | Change::Asked(seal, _)
             | Change::Register(_, Event::Set(seal)),
         ) = change_in(step)
         {
-            *seal = new_seals[&seal.0];
+            *seal = new_seals[seal];
         }
     }
-    steps.append(&mut notes);
 }
 
 /// Gives the timers of one branch the delays that they were sent with.

@@ -2,6 +2,7 @@
 //!
 //! Everything here is plain data, shared by the state machines and by the layer that drives them.
 
+mod binding;
 mod calendar;
 mod census;
 pub mod changes;

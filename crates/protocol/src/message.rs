@@ -99,6 +99,8 @@ impl ToShard {
 }
 
 /// Validate this branch, claim its keys and vote. Repeating it changes nothing.
+///
+/// A branch that has a [claim](crate::BranchBody::claim) asks only for seats. The same attempt then sends it again, bound.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Prepare<Body = Bytes> {
     pub attempt: AttemptId,
@@ -321,6 +323,8 @@ pub enum Reply {
     Queued,
     /// The answer to a [`ToShard::Probe`]. It says nothing about the branch.
     Probed,
+    /// The answer to a branch with a claim: the first key of the seats that it suggests. It needs cluster version 18.
+    Picked(Text),
 }
 
 impl Reply {
@@ -330,6 +334,7 @@ impl Reply {
             Self::Voted(_) | Self::Failed { .. } => true,
             Self::Refused { reason, .. } => !reason.is_transient() || *reason == Reason::Conflict,
             Self::Expired | Self::Blocked | Self::Freed | Self::Queued | Self::Probed => false,
+            Self::Picked(_) => false,
         }
     }
 }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use smallvec::SmallVec;
 
 use crate::{
-    ContentDigest, EntryTag, TxnKey, check, codec, prefetch_range, registrar, timer, work,
+    ContentDigest, EntryTag, TxnKey, binding, check, codec, prefetch_range, registrar, timer, work,
 };
 
 /// Marks the branches of a plan that concerns a timer and does not tell its registrar. It is a bit of
@@ -124,6 +124,7 @@ impl CommitPlan {
         let (mut ops, reads) =
             (check::canonical_ops(limits, &txn.ops)?, check::canonical_reads(limits, reads)?);
         let key = TxnKey { id: txn.id, app };
+        binding::plan_claim(topology, snapshot.is_some(), &mut ops)?;
         timer::seal_all(topology, key, setter, &mut ops)?;
         // Each has the number of the operation that it goes with, which is blamed if it fails.
         let mut registrations = Vec::from_iter(

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use bytes::Bytes;
+use ledgerline_model::claim::Run;
 use ledgerline_model::status::{LockHolder, NodeStatus};
 use ledgerline_model::{
     GroupId, Invalid, NodeId, Outcome, Read, ReadResponse, Rejection, Timestamp, Topology,
@@ -12,7 +13,7 @@ use ledgerline_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::lending::{Borrow, Follow, Lent};
-use crate::{CommitPlan, DateQuestion, EntryTag, Gathered, ReadPlan, TxnKey, codec};
+use crate::{CommitPlan, DateQuestion, EntryTag, Gathered, ReadPlan, TxnKey, binding, codec};
 
 /// Pairs a response with its request. The caller chooses it, unique among those unanswered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -157,9 +158,25 @@ pub enum Response {
     /// The id is from before the cluster was restored, and has no outcome here. No copy of the request can have
     /// changed anything, so a gateway turns this into a rejection.
     Unrestored,
+    /// In place of [`Self::Decided`], for a commit that had a claim. It needs cluster version 18.
+    Claimed(Timestamp, Run),
 }
 
 impl Response {
+    /// For those who take every outcome alike. The seats are left with the second.
+    pub fn split_claimed(self) -> (Self, Option<Run>) {
+        let Self::Claimed(at, run) = self else { return (self, None) };
+        (Self::Decided(Outcome::Committed(at)), Some(run))
+    }
+
+    pub fn outcome(&self) -> Option<Outcome> {
+        match *self {
+            Self::Decided(outcome) => Some(outcome),
+            Self::Claimed(at, _) => Some(Outcome::Committed(at)),
+            _ => None,
+        }
+    }
+
     /// The response as a client gets it. Decoding a read's answers may take milliseconds, so this
     /// is not for a node's core thread.
     pub fn decoded(self) -> Self {
@@ -198,7 +215,7 @@ impl fmt::Display for Unavailable {
     }
 }
 
-/// A request names a store that this version of the layout has not opened. A later one may have, and the
+/// A request needs a store or a cluster version that this layout lacks. A later one may have it, and the
 /// request may be a repeat of one that has committed. So it is rejected only if there is no later one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MissingStore {
@@ -234,7 +251,8 @@ impl MissingStore {
         invalid: Invalid,
     ) -> Result<Request, Invalid> {
         let is_missing = |name| topology.store_named(name).is_none_or(|store| store.is_forming);
-        if !invalid.field.ends_with(".store") || !stores.any(is_missing) {
+        let lacks_a_store = invalid.field.ends_with(".store") && stores.any(is_missing);
+        if !lacks_a_store && !binding::is_too_early(&invalid) {
             return Err(invalid);
         }
         Ok(Request::MissingStore(Box::new(Self { layout: topology.version(), invalid })))

@@ -48,6 +48,8 @@ const (
 	Reason_REASON_DISK_FULL Reason = 11
 	// A transfer's two accounts differ in their currency.
 	Reason_REASON_WRONG_CURRENCY Reason = 12
+	// Committed data had no run of seats for the claim.
+	Reason_REASON_NONE_LEFT Reason = 13
 )
 
 // Enum value maps for Reason.
@@ -66,6 +68,7 @@ var (
 		10: "REASON_TOO_LARGE",
 		11: "REASON_DISK_FULL",
 		12: "REASON_WRONG_CURRENCY",
+		13: "REASON_NONE_LEFT",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":        0,
@@ -81,6 +84,7 @@ var (
 		"REASON_TOO_LARGE":          10,
 		"REASON_DISK_FULL":          11,
 		"REASON_WRONG_CURRENCY":     12,
+		"REASON_NONE_LEFT":          13,
 	}
 )
 
@@ -212,7 +216,7 @@ func (x Leaders_Place) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Leaders_Place.Descriptor instead.
 func (Leaders_Place) EnumDescriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{39, 0}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{41, 0}
 }
 
 type Rejection_Kind int32
@@ -274,7 +278,7 @@ func (x Rejection_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Rejection_Kind.Descriptor instead.
 func (Rejection_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{41, 0}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{43, 0}
 }
 
 type ChangesRequest struct {
@@ -601,6 +605,7 @@ type Op struct {
 	//	*Op_Doc
 	//	*Op_TimerSet
 	//	*Op_TimerCancel
+	//	*Op_Claim
 	Action        isOp_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -704,6 +709,15 @@ func (x *Op) GetTimerCancel() *Get {
 	return nil
 }
 
+func (x *Op) GetClaim() *KvClaim {
+	if x != nil {
+		if x, ok := x.Action.(*Op_Claim); ok {
+			return x.Claim
+		}
+	}
+	return nil
+}
+
 type isOp_Action interface {
 	isOp_Action()
 }
@@ -732,6 +746,10 @@ type Op_TimerCancel struct {
 	TimerCancel *Get `protobuf:"bytes,7,opt,name=timer_cancel,json=timerCancel,proto3,oneof"`
 }
 
+type Op_Claim struct {
+	Claim *KvClaim `protobuf:"bytes,8,opt,name=claim,proto3,oneof"`
+}
+
 func (*Op_Kv) isOp_Action() {}
 
 func (*Op_Open) isOp_Action() {}
@@ -743,6 +761,8 @@ func (*Op_Doc) isOp_Action() {}
 func (*Op_TimerSet) isOp_Action() {}
 
 func (*Op_TimerCancel) isOp_Action() {}
+
+func (*Op_Claim) isOp_Action() {}
 
 type KvOp struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -943,6 +963,148 @@ func (x *KvAdd) GetMax() int64 {
 	return 0
 }
 
+// Takes the best `count` adjacent seats that hold `from`, and puts `value` in them. It must be the
+// first operation. The outcome's `claimed` has their keys.
+type KvClaim struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	// From 1 to 32.
+	Count  uint32  `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	From   string  `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	Value  string  `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
+	ListIn *ListIn `protobuf:"bytes,5,opt,name=list_in,json=listIn,proto3" json:"list_in,omitempty"`
+	// The index of a `timer_set`, which gains the puts that give the seats back.
+	ReleaseIn     *uint32 `protobuf:"varint,6,opt,name=release_in,json=releaseIn,proto3,oneof" json:"release_in,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KvClaim) Reset() {
+	*x = KvClaim{}
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KvClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KvClaim) ProtoMessage() {}
+
+func (x *KvClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KvClaim.ProtoReflect.Descriptor instead.
+func (*KvClaim) Descriptor() ([]byte, []int) {
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *KvClaim) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
+func (x *KvClaim) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *KvClaim) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *KvClaim) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+func (x *KvClaim) GetListIn() *ListIn {
+	if x != nil {
+		return x.ListIn
+	}
+	return nil
+}
+
+func (x *KvClaim) GetReleaseIn() uint32 {
+	if x != nil && x.ReleaseIn != nil {
+		return *x.ReleaseIn
+	}
+	return 0
+}
+
+// Adds the seats' keys to a document, as a top-level array.
+type ListIn struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The index of an operation that puts or patches it.
+	Op            uint32 `protobuf:"varint,1,opt,name=op,proto3" json:"op,omitempty"`
+	Field         string `protobuf:"bytes,2,opt,name=field,proto3" json:"field,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListIn) Reset() {
+	*x = ListIn{}
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListIn) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListIn) ProtoMessage() {}
+
+func (x *ListIn) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListIn.ProtoReflect.Descriptor instead.
+func (*ListIn) Descriptor() ([]byte, []int) {
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ListIn) GetOp() uint32 {
+	if x != nil {
+		return x.Op
+	}
+	return 0
+}
+
+func (x *ListIn) GetField() string {
+	if x != nil {
+		return x.Field
+	}
+	return ""
+}
+
 type LedgerOpen struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Account   string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -957,7 +1119,7 @@ type LedgerOpen struct {
 
 func (x *LedgerOpen) Reset() {
 	*x = LedgerOpen{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[8]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1131,7 @@ func (x *LedgerOpen) String() string {
 func (*LedgerOpen) ProtoMessage() {}
 
 func (x *LedgerOpen) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[8]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1144,7 @@ func (x *LedgerOpen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerOpen.ProtoReflect.Descriptor instead.
 func (*LedgerOpen) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{8}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LedgerOpen) GetAccount() string {
@@ -1025,7 +1187,7 @@ type LedgerTransfer struct {
 
 func (x *LedgerTransfer) Reset() {
 	*x = LedgerTransfer{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[9]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1199,7 @@ func (x *LedgerTransfer) String() string {
 func (*LedgerTransfer) ProtoMessage() {}
 
 func (x *LedgerTransfer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[9]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1212,7 @@ func (x *LedgerTransfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerTransfer.ProtoReflect.Descriptor instead.
 func (*LedgerTransfer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{9}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LedgerTransfer) GetFrom() string {
@@ -1099,7 +1261,7 @@ type DocOp struct {
 
 func (x *DocOp) Reset() {
 	*x = DocOp{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[10]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1273,7 @@ func (x *DocOp) String() string {
 func (*DocOp) ProtoMessage() {}
 
 func (x *DocOp) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[10]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1286,7 @@ func (x *DocOp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocOp.ProtoReflect.Descriptor instead.
 func (*DocOp) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{10}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DocOp) GetPartition() string {
@@ -1234,7 +1396,7 @@ type TimerSet struct {
 
 func (x *TimerSet) Reset() {
 	*x = TimerSet{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[11]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1408,7 @@ func (x *TimerSet) String() string {
 func (*TimerSet) ProtoMessage() {}
 
 func (x *TimerSet) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[11]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1421,7 @@ func (x *TimerSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimerSet.ProtoReflect.Descriptor instead.
 func (*TimerSet) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{11}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TimerSet) GetPartition() string {
@@ -1305,7 +1467,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[12]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1479,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[12]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1492,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{12}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Condition) GetKind() isCondition_Kind {
@@ -1418,7 +1580,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[13]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1592,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[13]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1605,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{13}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Value) GetKind() isValue_Kind {
@@ -1497,7 +1659,7 @@ type IdRequest struct {
 
 func (x *IdRequest) Reset() {
 	*x = IdRequest{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[14]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1671,7 @@ func (x *IdRequest) String() string {
 func (*IdRequest) ProtoMessage() {}
 
 func (x *IdRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[14]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1684,7 @@ func (x *IdRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdRequest.ProtoReflect.Descriptor instead.
 func (*IdRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{14}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *IdRequest) GetId() []byte {
@@ -1548,14 +1710,16 @@ type Outcome struct {
 	//	*Outcome_Committed
 	//	*Outcome_Aborted
 	//	*Outcome_Unknown
-	Kind          isOutcome_Kind `protobuf_oneof:"kind"`
+	Kind isOutcome_Kind `protobuf_oneof:"kind"`
+	// The keys that its claim took, ascending, if it has committed with one.
+	Claimed       []string `protobuf:"bytes,5,rep,name=claimed,proto3" json:"claimed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[15]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1731,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[15]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1744,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{15}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Outcome) GetId() []byte {
@@ -1624,6 +1788,13 @@ func (x *Outcome) GetUnknown() string {
 	return ""
 }
 
+func (x *Outcome) GetClaimed() []string {
+	if x != nil {
+		return x.Claimed
+	}
+	return nil
+}
+
 type isOutcome_Kind interface {
 	isOutcome_Kind()
 }
@@ -1660,7 +1831,7 @@ type Aborted struct {
 
 func (x *Aborted) Reset() {
 	*x = Aborted{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[16]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1843,7 @@ func (x *Aborted) String() string {
 func (*Aborted) ProtoMessage() {}
 
 func (x *Aborted) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[16]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1856,7 @@ func (x *Aborted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aborted.ProtoReflect.Descriptor instead.
 func (*Aborted) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{16}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Aborted) GetReason() Reason {
@@ -1720,7 +1891,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[17]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1903,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[17]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1916,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{17}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadRequest) GetSnapshot() uint64 {
@@ -1797,7 +1968,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[18]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1980,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[18]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1993,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{18}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Pin) GetName() string {
@@ -1866,7 +2037,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[19]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +2049,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[19]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +2062,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{19}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Read) GetStore() string {
@@ -2047,7 +2218,7 @@ type StoreScan struct {
 
 func (x *StoreScan) Reset() {
 	*x = StoreScan{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[20]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2230,7 @@ func (x *StoreScan) String() string {
 func (*StoreScan) ProtoMessage() {}
 
 func (x *StoreScan) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[20]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2243,7 @@ func (x *StoreScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreScan.ProtoReflect.Descriptor instead.
 func (*StoreScan) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{20}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StoreScan) GetPart() uint32 {
@@ -2113,7 +2284,7 @@ type Get struct {
 
 func (x *Get) Reset() {
 	*x = Get{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[21]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2125,7 +2296,7 @@ func (x *Get) String() string {
 func (*Get) ProtoMessage() {}
 
 func (x *Get) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[21]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2138,7 +2309,7 @@ func (x *Get) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Get.ProtoReflect.Descriptor instead.
 func (*Get) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{21}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Get) GetPartition() string {
@@ -2171,7 +2342,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[22]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2354,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[22]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2367,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{22}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Scan) GetPartition() string {
@@ -2249,7 +2420,7 @@ type DocScan struct {
 
 func (x *DocScan) Reset() {
 	*x = DocScan{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[23]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2261,7 +2432,7 @@ func (x *DocScan) String() string {
 func (*DocScan) ProtoMessage() {}
 
 func (x *DocScan) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[23]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2274,7 +2445,7 @@ func (x *DocScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocScan.ProtoReflect.Descriptor instead.
 func (*DocScan) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{23}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DocScan) GetPartition() string {
@@ -2332,7 +2503,7 @@ type Entries struct {
 
 func (x *Entries) Reset() {
 	*x = Entries{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[24]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2515,7 @@ func (x *Entries) String() string {
 func (*Entries) ProtoMessage() {}
 
 func (x *Entries) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[24]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2528,7 @@ func (x *Entries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entries.ProtoReflect.Descriptor instead.
 func (*Entries) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{24}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Entries) GetAccount() string {
@@ -2410,7 +2581,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[25]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2422,7 +2593,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[25]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2435,7 +2606,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{25}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReadResponse) GetSnapshot() uint64 {
@@ -2485,7 +2656,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[26]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2497,7 +2668,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[26]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2510,7 +2681,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{26}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Answer) GetKind() isAnswer_Kind {
@@ -2654,7 +2825,7 @@ type RowPage struct {
 
 func (x *RowPage) Reset() {
 	*x = RowPage{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[27]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2666,7 +2837,7 @@ func (x *RowPage) String() string {
 func (*RowPage) ProtoMessage() {}
 
 func (x *RowPage) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[27]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2679,7 +2850,7 @@ func (x *RowPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowPage.ProtoReflect.Descriptor instead.
 func (*RowPage) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{27}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RowPage) GetItems() []*Row {
@@ -2716,7 +2887,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[28]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2728,7 +2899,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[28]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2741,7 +2912,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{28}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Row) GetPartition() string {
@@ -2849,7 +3020,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[29]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2861,7 +3032,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[29]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2874,7 +3045,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{29}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Item) GetKey() string {
@@ -2909,7 +3080,7 @@ type ItemPage struct {
 
 func (x *ItemPage) Reset() {
 	*x = ItemPage{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[30]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2921,7 +3092,7 @@ func (x *ItemPage) String() string {
 func (*ItemPage) ProtoMessage() {}
 
 func (x *ItemPage) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[30]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2934,7 +3105,7 @@ func (x *ItemPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemPage.ProtoReflect.Descriptor instead.
 func (*ItemPage) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{30}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ItemPage) GetItems() []*Item {
@@ -2961,7 +3132,7 @@ type Balance struct {
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[31]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2973,7 +3144,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[31]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2986,7 +3157,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{31}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Balance) GetBalance() int64 {
@@ -3014,7 +3185,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[32]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3026,7 +3197,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[32]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3039,7 +3210,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{32}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Entry) GetTransaction() []byte {
@@ -3101,7 +3272,7 @@ type EntryPage struct {
 
 func (x *EntryPage) Reset() {
 	*x = EntryPage{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[33]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3113,7 +3284,7 @@ func (x *EntryPage) String() string {
 func (*EntryPage) ProtoMessage() {}
 
 func (x *EntryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[33]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3126,7 +3297,7 @@ func (x *EntryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryPage.ProtoReflect.Descriptor instead.
 func (*EntryPage) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{33}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *EntryPage) GetItems() []*Entry {
@@ -3156,7 +3327,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[34]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3168,7 +3339,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[34]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3181,7 +3352,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{34}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Timer) GetDueMs() uint64 {
@@ -3215,7 +3386,7 @@ type Calls struct {
 
 func (x *Calls) Reset() {
 	*x = Calls{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[35]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3227,7 +3398,7 @@ func (x *Calls) String() string {
 func (*Calls) ProtoMessage() {}
 
 func (x *Calls) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[35]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3240,7 +3411,7 @@ func (x *Calls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Calls.ProtoReflect.Descriptor instead.
 func (*Calls) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{35}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Calls) GetCalls() []*Call {
@@ -3271,7 +3442,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[36]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3283,7 +3454,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[36]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3296,7 +3467,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{36}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Call) GetTag() uint64 {
@@ -3413,7 +3584,7 @@ type Replies struct {
 
 func (x *Replies) Reset() {
 	*x = Replies{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[37]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3425,7 +3596,7 @@ func (x *Replies) String() string {
 func (*Replies) ProtoMessage() {}
 
 func (x *Replies) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[37]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3438,7 +3609,7 @@ func (x *Replies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replies.ProtoReflect.Descriptor instead.
 func (*Replies) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{37}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Replies) GetReplies() []*Reply {
@@ -3472,7 +3643,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[38]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3484,7 +3655,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[38]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3497,7 +3668,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{38}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Reply) GetTag() uint64 {
@@ -3622,7 +3793,7 @@ type Leaders struct {
 
 func (x *Leaders) Reset() {
 	*x = Leaders{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[39]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3634,7 +3805,7 @@ func (x *Leaders) String() string {
 func (*Leaders) ProtoMessage() {}
 
 func (x *Leaders) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[39]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3647,7 +3818,7 @@ func (x *Leaders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leaders.ProtoReflect.Descriptor instead.
 func (*Leaders) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{39}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Leaders) GetNodes() []int32 {
@@ -3710,7 +3881,7 @@ type Coordinators struct {
 
 func (x *Coordinators) Reset() {
 	*x = Coordinators{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[40]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3722,7 +3893,7 @@ func (x *Coordinators) String() string {
 func (*Coordinators) ProtoMessage() {}
 
 func (x *Coordinators) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[40]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3735,7 +3906,7 @@ func (x *Coordinators) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coordinators.ProtoReflect.Descriptor instead.
 func (*Coordinators) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{40}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Coordinators) GetCluster() string {
@@ -3778,7 +3949,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[41]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3790,7 +3961,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[41]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3803,7 +3974,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{41}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Rejection) GetKind() Rejection_Kind {
@@ -3843,7 +4014,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[42]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3855,7 +4026,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[42]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3868,7 +4039,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{42}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Cluster) GetFile() string {
@@ -3919,7 +4090,7 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\x05 \x01(\rR\ttimeoutMs\x12)\n" +
 	"\x10conditions_first\x18\x06 \x01(\bR\x0fconditionsFirstB\v\n" +
-	"\t_snapshot\"\xd4\x02\n" +
+	"\t_snapshot\"\x84\x03\n" +
 	"\x02Op\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12%\n" +
 	"\x02kv\x18\x02 \x01(\v2\x13.ledgerline.v1.KvOpH\x00R\x02kv\x12/\n" +
@@ -3927,7 +4098,8 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\btransfer\x18\x04 \x01(\v2\x1d.ledgerline.v1.LedgerTransferH\x00R\btransfer\x12(\n" +
 	"\x03doc\x18\x05 \x01(\v2\x14.ledgerline.v1.DocOpH\x00R\x03doc\x126\n" +
 	"\ttimer_set\x18\x06 \x01(\v2\x17.ledgerline.v1.TimerSetH\x00R\btimerSet\x127\n" +
-	"\ftimer_cancel\x18\a \x01(\v2\x12.ledgerline.v1.GetH\x00R\vtimerCancelB\b\n" +
+	"\ftimer_cancel\x18\a \x01(\v2\x12.ledgerline.v1.GetH\x00R\vtimerCancel\x12.\n" +
+	"\x05claim\x18\b \x01(\v2\x16.ledgerline.v1.KvClaimH\x00R\x05claimB\b\n" +
 	"\x06action\"\x94\x02\n" +
 	"\x04KvOp\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x10\n" +
@@ -3943,7 +4115,19 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\x03min\x18\x02 \x01(\x12H\x00R\x03min\x88\x01\x01\x12\x15\n" +
 	"\x03max\x18\x03 \x01(\x12H\x01R\x03max\x88\x01\x01B\x06\n" +
 	"\x04_minB\x06\n" +
-	"\x04_max\"\x8d\x01\n" +
+	"\x04_max\"\xca\x01\n" +
+	"\aKvClaim\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\tR\x04from\x12\x14\n" +
+	"\x05value\x18\x04 \x01(\tR\x05value\x12.\n" +
+	"\alist_in\x18\x05 \x01(\v2\x15.ledgerline.v1.ListInR\x06listIn\x12\"\n" +
+	"\n" +
+	"release_in\x18\x06 \x01(\rH\x00R\treleaseIn\x88\x01\x01B\r\n" +
+	"\v_release_in\".\n" +
+	"\x06ListIn\x12\x0e\n" +
+	"\x02op\x18\x01 \x01(\rR\x02op\x12\x14\n" +
+	"\x05field\x18\x02 \x01(\tR\x05field\"\x8d\x01\n" +
 	"\n" +
 	"LedgerOpen\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1c\n" +
@@ -3984,12 +4168,13 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\tIdRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\"\x91\x01\n" +
+	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\"\xab\x01\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1e\n" +
 	"\tcommitted\x18\x02 \x01(\x06H\x00R\tcommitted\x122\n" +
 	"\aaborted\x18\x03 \x01(\v2\x16.ledgerline.v1.AbortedH\x00R\aaborted\x12\x1a\n" +
-	"\aunknown\x18\x04 \x01(\tH\x00R\aunknownB\x06\n" +
+	"\aunknown\x18\x04 \x01(\tH\x00R\aunknown\x12\x18\n" +
+	"\aclaimed\x18\x05 \x03(\tR\aclaimedB\x06\n" +
 	"\x04kind\"T\n" +
 	"\aAborted\x12-\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x15.ledgerline.v1.ReasonR\x06reason\x12\x13\n" +
@@ -4183,7 +4368,7 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\aCluster\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\tR\x04file\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\tR\x06layout\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name*\xc4\x02\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name*\xda\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17REASON_CONDITION_FAILED\x10\x01\x12\x1d\n" +
@@ -4198,7 +4383,8 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\x10REASON_TOO_LARGE\x10\n" +
 	"\x12\x14\n" +
 	"\x10REASON_DISK_FULL\x10\v\x12\x19\n" +
-	"\x15REASON_WRONG_CURRENCY\x10\f*]\n" +
+	"\x15REASON_WRONG_CURRENCY\x10\f\x12\x14\n" +
+	"\x10REASON_NONE_LEFT\x10\r*]\n" +
 	"\vUnavailable\x12\x19\n" +
 	"\x15UNAVAILABLE_TIMED_OUT\x10\x00\x12\x1a\n" +
 	"\x16UNAVAILABLE_OVERLOADED\x10\x01\x12\x17\n" +
@@ -4227,7 +4413,7 @@ func file_ledgerline_v1_ledgerline_proto_rawDescGZIP() []byte {
 }
 
 var file_ledgerline_v1_ledgerline_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ledgerline_v1_ledgerline_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_ledgerline_v1_ledgerline_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_ledgerline_v1_ledgerline_proto_goTypes = []any{
 	(Reason)(0),            // 0: ledgerline.v1.Reason
 	(Unavailable)(0),       // 1: ledgerline.v1.Unavailable
@@ -4241,124 +4427,128 @@ var file_ledgerline_v1_ledgerline_proto_goTypes = []any{
 	(*Op)(nil),             // 9: ledgerline.v1.Op
 	(*KvOp)(nil),           // 10: ledgerline.v1.KvOp
 	(*KvAdd)(nil),          // 11: ledgerline.v1.KvAdd
-	(*LedgerOpen)(nil),     // 12: ledgerline.v1.LedgerOpen
-	(*LedgerTransfer)(nil), // 13: ledgerline.v1.LedgerTransfer
-	(*DocOp)(nil),          // 14: ledgerline.v1.DocOp
-	(*TimerSet)(nil),       // 15: ledgerline.v1.TimerSet
-	(*Condition)(nil),      // 16: ledgerline.v1.Condition
-	(*Value)(nil),          // 17: ledgerline.v1.Value
-	(*IdRequest)(nil),      // 18: ledgerline.v1.IdRequest
-	(*Outcome)(nil),        // 19: ledgerline.v1.Outcome
-	(*Aborted)(nil),        // 20: ledgerline.v1.Aborted
-	(*ReadRequest)(nil),    // 21: ledgerline.v1.ReadRequest
-	(*Pin)(nil),            // 22: ledgerline.v1.Pin
-	(*Read)(nil),           // 23: ledgerline.v1.Read
-	(*StoreScan)(nil),      // 24: ledgerline.v1.StoreScan
-	(*Get)(nil),            // 25: ledgerline.v1.Get
-	(*Scan)(nil),           // 26: ledgerline.v1.Scan
-	(*DocScan)(nil),        // 27: ledgerline.v1.DocScan
-	(*Entries)(nil),        // 28: ledgerline.v1.Entries
-	(*ReadResponse)(nil),   // 29: ledgerline.v1.ReadResponse
-	(*Answer)(nil),         // 30: ledgerline.v1.Answer
-	(*RowPage)(nil),        // 31: ledgerline.v1.RowPage
-	(*Row)(nil),            // 32: ledgerline.v1.Row
-	(*Item)(nil),           // 33: ledgerline.v1.Item
-	(*ItemPage)(nil),       // 34: ledgerline.v1.ItemPage
-	(*Balance)(nil),        // 35: ledgerline.v1.Balance
-	(*Entry)(nil),          // 36: ledgerline.v1.Entry
-	(*EntryPage)(nil),      // 37: ledgerline.v1.EntryPage
-	(*Timer)(nil),          // 38: ledgerline.v1.Timer
-	(*Calls)(nil),          // 39: ledgerline.v1.Calls
-	(*Call)(nil),           // 40: ledgerline.v1.Call
-	(*Replies)(nil),        // 41: ledgerline.v1.Replies
-	(*Reply)(nil),          // 42: ledgerline.v1.Reply
-	(*Leaders)(nil),        // 43: ledgerline.v1.Leaders
-	(*Coordinators)(nil),   // 44: ledgerline.v1.Coordinators
-	(*Rejection)(nil),      // 45: ledgerline.v1.Rejection
-	(*Cluster)(nil),        // 46: ledgerline.v1.Cluster
+	(*KvClaim)(nil),        // 12: ledgerline.v1.KvClaim
+	(*ListIn)(nil),         // 13: ledgerline.v1.ListIn
+	(*LedgerOpen)(nil),     // 14: ledgerline.v1.LedgerOpen
+	(*LedgerTransfer)(nil), // 15: ledgerline.v1.LedgerTransfer
+	(*DocOp)(nil),          // 16: ledgerline.v1.DocOp
+	(*TimerSet)(nil),       // 17: ledgerline.v1.TimerSet
+	(*Condition)(nil),      // 18: ledgerline.v1.Condition
+	(*Value)(nil),          // 19: ledgerline.v1.Value
+	(*IdRequest)(nil),      // 20: ledgerline.v1.IdRequest
+	(*Outcome)(nil),        // 21: ledgerline.v1.Outcome
+	(*Aborted)(nil),        // 22: ledgerline.v1.Aborted
+	(*ReadRequest)(nil),    // 23: ledgerline.v1.ReadRequest
+	(*Pin)(nil),            // 24: ledgerline.v1.Pin
+	(*Read)(nil),           // 25: ledgerline.v1.Read
+	(*StoreScan)(nil),      // 26: ledgerline.v1.StoreScan
+	(*Get)(nil),            // 27: ledgerline.v1.Get
+	(*Scan)(nil),           // 28: ledgerline.v1.Scan
+	(*DocScan)(nil),        // 29: ledgerline.v1.DocScan
+	(*Entries)(nil),        // 30: ledgerline.v1.Entries
+	(*ReadResponse)(nil),   // 31: ledgerline.v1.ReadResponse
+	(*Answer)(nil),         // 32: ledgerline.v1.Answer
+	(*RowPage)(nil),        // 33: ledgerline.v1.RowPage
+	(*Row)(nil),            // 34: ledgerline.v1.Row
+	(*Item)(nil),           // 35: ledgerline.v1.Item
+	(*ItemPage)(nil),       // 36: ledgerline.v1.ItemPage
+	(*Balance)(nil),        // 37: ledgerline.v1.Balance
+	(*Entry)(nil),          // 38: ledgerline.v1.Entry
+	(*EntryPage)(nil),      // 39: ledgerline.v1.EntryPage
+	(*Timer)(nil),          // 40: ledgerline.v1.Timer
+	(*Calls)(nil),          // 41: ledgerline.v1.Calls
+	(*Call)(nil),           // 42: ledgerline.v1.Call
+	(*Replies)(nil),        // 43: ledgerline.v1.Replies
+	(*Reply)(nil),          // 44: ledgerline.v1.Reply
+	(*Leaders)(nil),        // 45: ledgerline.v1.Leaders
+	(*Coordinators)(nil),   // 46: ledgerline.v1.Coordinators
+	(*Rejection)(nil),      // 47: ledgerline.v1.Rejection
+	(*Cluster)(nil),        // 48: ledgerline.v1.Cluster
 }
 var file_ledgerline_v1_ledgerline_proto_depIdxs = []int32{
 	6,  // 0: ledgerline.v1.ChangePage.transactions:type_name -> ledgerline.v1.Change
 	9,  // 1: ledgerline.v1.Change.ops:type_name -> ledgerline.v1.Op
 	9,  // 2: ledgerline.v1.CommitRequest.ops:type_name -> ledgerline.v1.Op
-	23, // 3: ledgerline.v1.CommitRequest.reads:type_name -> ledgerline.v1.Read
+	25, // 3: ledgerline.v1.CommitRequest.reads:type_name -> ledgerline.v1.Read
 	10, // 4: ledgerline.v1.Op.kv:type_name -> ledgerline.v1.KvOp
-	12, // 5: ledgerline.v1.Op.open:type_name -> ledgerline.v1.LedgerOpen
-	13, // 6: ledgerline.v1.Op.transfer:type_name -> ledgerline.v1.LedgerTransfer
-	14, // 7: ledgerline.v1.Op.doc:type_name -> ledgerline.v1.DocOp
-	15, // 8: ledgerline.v1.Op.timer_set:type_name -> ledgerline.v1.TimerSet
-	25, // 9: ledgerline.v1.Op.timer_cancel:type_name -> ledgerline.v1.Get
-	16, // 10: ledgerline.v1.KvOp.condition:type_name -> ledgerline.v1.Condition
-	7,  // 11: ledgerline.v1.KvOp.delete:type_name -> ledgerline.v1.Empty
-	7,  // 12: ledgerline.v1.KvOp.check:type_name -> ledgerline.v1.Empty
-	11, // 13: ledgerline.v1.KvOp.add:type_name -> ledgerline.v1.KvAdd
-	16, // 14: ledgerline.v1.DocOp.condition:type_name -> ledgerline.v1.Condition
-	7,  // 15: ledgerline.v1.DocOp.delete:type_name -> ledgerline.v1.Empty
-	7,  // 16: ledgerline.v1.DocOp.check:type_name -> ledgerline.v1.Empty
-	9,  // 17: ledgerline.v1.TimerSet.ops:type_name -> ledgerline.v1.Op
-	7,  // 18: ledgerline.v1.Condition.absent:type_name -> ledgerline.v1.Empty
-	7,  // 19: ledgerline.v1.Condition.present:type_name -> ledgerline.v1.Empty
-	17, // 20: ledgerline.v1.Condition.equals:type_name -> ledgerline.v1.Value
-	20, // 21: ledgerline.v1.Outcome.aborted:type_name -> ledgerline.v1.Aborted
-	0,  // 22: ledgerline.v1.Aborted.reason:type_name -> ledgerline.v1.Reason
-	23, // 23: ledgerline.v1.ReadRequest.reads:type_name -> ledgerline.v1.Read
-	22, // 24: ledgerline.v1.ReadRequest.pin:type_name -> ledgerline.v1.Pin
-	25, // 25: ledgerline.v1.Read.kv_get:type_name -> ledgerline.v1.Get
-	26, // 26: ledgerline.v1.Read.kv_scan:type_name -> ledgerline.v1.Scan
-	25, // 27: ledgerline.v1.Read.doc_get:type_name -> ledgerline.v1.Get
-	27, // 28: ledgerline.v1.Read.doc_scan:type_name -> ledgerline.v1.DocScan
-	28, // 29: ledgerline.v1.Read.entries:type_name -> ledgerline.v1.Entries
-	25, // 30: ledgerline.v1.Read.timer_get:type_name -> ledgerline.v1.Get
-	24, // 31: ledgerline.v1.Read.store_scan:type_name -> ledgerline.v1.StoreScan
-	30, // 32: ledgerline.v1.ReadResponse.results:type_name -> ledgerline.v1.Answer
-	33, // 33: ledgerline.v1.Answer.kv_get:type_name -> ledgerline.v1.Item
-	34, // 34: ledgerline.v1.Answer.kv_scan:type_name -> ledgerline.v1.ItemPage
-	33, // 35: ledgerline.v1.Answer.doc_get:type_name -> ledgerline.v1.Item
-	34, // 36: ledgerline.v1.Answer.doc_scan:type_name -> ledgerline.v1.ItemPage
-	35, // 37: ledgerline.v1.Answer.balance:type_name -> ledgerline.v1.Balance
-	37, // 38: ledgerline.v1.Answer.entries:type_name -> ledgerline.v1.EntryPage
-	38, // 39: ledgerline.v1.Answer.timer:type_name -> ledgerline.v1.Timer
-	31, // 40: ledgerline.v1.Answer.store_scan:type_name -> ledgerline.v1.RowPage
-	32, // 41: ledgerline.v1.RowPage.items:type_name -> ledgerline.v1.Row
-	17, // 42: ledgerline.v1.Row.value:type_name -> ledgerline.v1.Value
-	17, // 43: ledgerline.v1.Item.value:type_name -> ledgerline.v1.Value
-	33, // 44: ledgerline.v1.ItemPage.items:type_name -> ledgerline.v1.Item
-	36, // 45: ledgerline.v1.EntryPage.items:type_name -> ledgerline.v1.Entry
-	20, // 46: ledgerline.v1.Timer.failure:type_name -> ledgerline.v1.Aborted
-	40, // 47: ledgerline.v1.Calls.calls:type_name -> ledgerline.v1.Call
-	8,  // 48: ledgerline.v1.Call.commit:type_name -> ledgerline.v1.CommitRequest
-	21, // 49: ledgerline.v1.Call.read:type_name -> ledgerline.v1.ReadRequest
-	18, // 50: ledgerline.v1.Call.lookup:type_name -> ledgerline.v1.IdRequest
-	18, // 51: ledgerline.v1.Call.resolve:type_name -> ledgerline.v1.IdRequest
-	7,  // 52: ledgerline.v1.Call.leaders:type_name -> ledgerline.v1.Empty
-	42, // 53: ledgerline.v1.Replies.replies:type_name -> ledgerline.v1.Reply
-	19, // 54: ledgerline.v1.Reply.outcome:type_name -> ledgerline.v1.Outcome
-	29, // 55: ledgerline.v1.Reply.read:type_name -> ledgerline.v1.ReadResponse
-	43, // 56: ledgerline.v1.Reply.leaders:type_name -> ledgerline.v1.Leaders
-	45, // 57: ledgerline.v1.Reply.rejected:type_name -> ledgerline.v1.Rejection
-	1,  // 58: ledgerline.v1.Reply.unavailable:type_name -> ledgerline.v1.Unavailable
-	2,  // 59: ledgerline.v1.Leaders.decision_groups:type_name -> ledgerline.v1.Leaders.Place
-	44, // 60: ledgerline.v1.Leaders.coordinators:type_name -> ledgerline.v1.Coordinators
-	3,  // 61: ledgerline.v1.Rejection.kind:type_name -> ledgerline.v1.Rejection.Kind
-	8,  // 62: ledgerline.v1.Ledgerline.Commit:input_type -> ledgerline.v1.CommitRequest
-	21, // 63: ledgerline.v1.Ledgerline.Read:input_type -> ledgerline.v1.ReadRequest
-	18, // 64: ledgerline.v1.Ledgerline.Lookup:input_type -> ledgerline.v1.IdRequest
-	18, // 65: ledgerline.v1.Ledgerline.Resolve:input_type -> ledgerline.v1.IdRequest
-	39, // 66: ledgerline.v1.Ledgerline.Stream:input_type -> ledgerline.v1.Calls
-	7,  // 67: ledgerline.v1.Ledgerline.Describe:input_type -> ledgerline.v1.Empty
-	4,  // 68: ledgerline.v1.Ledgerline.Changes:input_type -> ledgerline.v1.ChangesRequest
-	19, // 69: ledgerline.v1.Ledgerline.Commit:output_type -> ledgerline.v1.Outcome
-	29, // 70: ledgerline.v1.Ledgerline.Read:output_type -> ledgerline.v1.ReadResponse
-	19, // 71: ledgerline.v1.Ledgerline.Lookup:output_type -> ledgerline.v1.Outcome
-	19, // 72: ledgerline.v1.Ledgerline.Resolve:output_type -> ledgerline.v1.Outcome
-	41, // 73: ledgerline.v1.Ledgerline.Stream:output_type -> ledgerline.v1.Replies
-	46, // 74: ledgerline.v1.Ledgerline.Describe:output_type -> ledgerline.v1.Cluster
-	5,  // 75: ledgerline.v1.Ledgerline.Changes:output_type -> ledgerline.v1.ChangePage
-	69, // [69:76] is the sub-list for method output_type
-	62, // [62:69] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	14, // 5: ledgerline.v1.Op.open:type_name -> ledgerline.v1.LedgerOpen
+	15, // 6: ledgerline.v1.Op.transfer:type_name -> ledgerline.v1.LedgerTransfer
+	16, // 7: ledgerline.v1.Op.doc:type_name -> ledgerline.v1.DocOp
+	17, // 8: ledgerline.v1.Op.timer_set:type_name -> ledgerline.v1.TimerSet
+	27, // 9: ledgerline.v1.Op.timer_cancel:type_name -> ledgerline.v1.Get
+	12, // 10: ledgerline.v1.Op.claim:type_name -> ledgerline.v1.KvClaim
+	18, // 11: ledgerline.v1.KvOp.condition:type_name -> ledgerline.v1.Condition
+	7,  // 12: ledgerline.v1.KvOp.delete:type_name -> ledgerline.v1.Empty
+	7,  // 13: ledgerline.v1.KvOp.check:type_name -> ledgerline.v1.Empty
+	11, // 14: ledgerline.v1.KvOp.add:type_name -> ledgerline.v1.KvAdd
+	13, // 15: ledgerline.v1.KvClaim.list_in:type_name -> ledgerline.v1.ListIn
+	18, // 16: ledgerline.v1.DocOp.condition:type_name -> ledgerline.v1.Condition
+	7,  // 17: ledgerline.v1.DocOp.delete:type_name -> ledgerline.v1.Empty
+	7,  // 18: ledgerline.v1.DocOp.check:type_name -> ledgerline.v1.Empty
+	9,  // 19: ledgerline.v1.TimerSet.ops:type_name -> ledgerline.v1.Op
+	7,  // 20: ledgerline.v1.Condition.absent:type_name -> ledgerline.v1.Empty
+	7,  // 21: ledgerline.v1.Condition.present:type_name -> ledgerline.v1.Empty
+	19, // 22: ledgerline.v1.Condition.equals:type_name -> ledgerline.v1.Value
+	22, // 23: ledgerline.v1.Outcome.aborted:type_name -> ledgerline.v1.Aborted
+	0,  // 24: ledgerline.v1.Aborted.reason:type_name -> ledgerline.v1.Reason
+	25, // 25: ledgerline.v1.ReadRequest.reads:type_name -> ledgerline.v1.Read
+	24, // 26: ledgerline.v1.ReadRequest.pin:type_name -> ledgerline.v1.Pin
+	27, // 27: ledgerline.v1.Read.kv_get:type_name -> ledgerline.v1.Get
+	28, // 28: ledgerline.v1.Read.kv_scan:type_name -> ledgerline.v1.Scan
+	27, // 29: ledgerline.v1.Read.doc_get:type_name -> ledgerline.v1.Get
+	29, // 30: ledgerline.v1.Read.doc_scan:type_name -> ledgerline.v1.DocScan
+	30, // 31: ledgerline.v1.Read.entries:type_name -> ledgerline.v1.Entries
+	27, // 32: ledgerline.v1.Read.timer_get:type_name -> ledgerline.v1.Get
+	26, // 33: ledgerline.v1.Read.store_scan:type_name -> ledgerline.v1.StoreScan
+	32, // 34: ledgerline.v1.ReadResponse.results:type_name -> ledgerline.v1.Answer
+	35, // 35: ledgerline.v1.Answer.kv_get:type_name -> ledgerline.v1.Item
+	36, // 36: ledgerline.v1.Answer.kv_scan:type_name -> ledgerline.v1.ItemPage
+	35, // 37: ledgerline.v1.Answer.doc_get:type_name -> ledgerline.v1.Item
+	36, // 38: ledgerline.v1.Answer.doc_scan:type_name -> ledgerline.v1.ItemPage
+	37, // 39: ledgerline.v1.Answer.balance:type_name -> ledgerline.v1.Balance
+	39, // 40: ledgerline.v1.Answer.entries:type_name -> ledgerline.v1.EntryPage
+	40, // 41: ledgerline.v1.Answer.timer:type_name -> ledgerline.v1.Timer
+	33, // 42: ledgerline.v1.Answer.store_scan:type_name -> ledgerline.v1.RowPage
+	34, // 43: ledgerline.v1.RowPage.items:type_name -> ledgerline.v1.Row
+	19, // 44: ledgerline.v1.Row.value:type_name -> ledgerline.v1.Value
+	19, // 45: ledgerline.v1.Item.value:type_name -> ledgerline.v1.Value
+	35, // 46: ledgerline.v1.ItemPage.items:type_name -> ledgerline.v1.Item
+	38, // 47: ledgerline.v1.EntryPage.items:type_name -> ledgerline.v1.Entry
+	22, // 48: ledgerline.v1.Timer.failure:type_name -> ledgerline.v1.Aborted
+	42, // 49: ledgerline.v1.Calls.calls:type_name -> ledgerline.v1.Call
+	8,  // 50: ledgerline.v1.Call.commit:type_name -> ledgerline.v1.CommitRequest
+	23, // 51: ledgerline.v1.Call.read:type_name -> ledgerline.v1.ReadRequest
+	20, // 52: ledgerline.v1.Call.lookup:type_name -> ledgerline.v1.IdRequest
+	20, // 53: ledgerline.v1.Call.resolve:type_name -> ledgerline.v1.IdRequest
+	7,  // 54: ledgerline.v1.Call.leaders:type_name -> ledgerline.v1.Empty
+	44, // 55: ledgerline.v1.Replies.replies:type_name -> ledgerline.v1.Reply
+	21, // 56: ledgerline.v1.Reply.outcome:type_name -> ledgerline.v1.Outcome
+	31, // 57: ledgerline.v1.Reply.read:type_name -> ledgerline.v1.ReadResponse
+	45, // 58: ledgerline.v1.Reply.leaders:type_name -> ledgerline.v1.Leaders
+	47, // 59: ledgerline.v1.Reply.rejected:type_name -> ledgerline.v1.Rejection
+	1,  // 60: ledgerline.v1.Reply.unavailable:type_name -> ledgerline.v1.Unavailable
+	2,  // 61: ledgerline.v1.Leaders.decision_groups:type_name -> ledgerline.v1.Leaders.Place
+	46, // 62: ledgerline.v1.Leaders.coordinators:type_name -> ledgerline.v1.Coordinators
+	3,  // 63: ledgerline.v1.Rejection.kind:type_name -> ledgerline.v1.Rejection.Kind
+	8,  // 64: ledgerline.v1.Ledgerline.Commit:input_type -> ledgerline.v1.CommitRequest
+	23, // 65: ledgerline.v1.Ledgerline.Read:input_type -> ledgerline.v1.ReadRequest
+	20, // 66: ledgerline.v1.Ledgerline.Lookup:input_type -> ledgerline.v1.IdRequest
+	20, // 67: ledgerline.v1.Ledgerline.Resolve:input_type -> ledgerline.v1.IdRequest
+	41, // 68: ledgerline.v1.Ledgerline.Stream:input_type -> ledgerline.v1.Calls
+	7,  // 69: ledgerline.v1.Ledgerline.Describe:input_type -> ledgerline.v1.Empty
+	4,  // 70: ledgerline.v1.Ledgerline.Changes:input_type -> ledgerline.v1.ChangesRequest
+	21, // 71: ledgerline.v1.Ledgerline.Commit:output_type -> ledgerline.v1.Outcome
+	31, // 72: ledgerline.v1.Ledgerline.Read:output_type -> ledgerline.v1.ReadResponse
+	21, // 73: ledgerline.v1.Ledgerline.Lookup:output_type -> ledgerline.v1.Outcome
+	21, // 74: ledgerline.v1.Ledgerline.Resolve:output_type -> ledgerline.v1.Outcome
+	43, // 75: ledgerline.v1.Ledgerline.Stream:output_type -> ledgerline.v1.Replies
+	48, // 76: ledgerline.v1.Ledgerline.Describe:output_type -> ledgerline.v1.Cluster
+	5,  // 77: ledgerline.v1.Ledgerline.Changes:output_type -> ledgerline.v1.ChangePage
+	71, // [71:78] is the sub-list for method output_type
+	64, // [64:71] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_ledgerline_v1_ledgerline_proto_init() }
@@ -4374,6 +4564,7 @@ func file_ledgerline_v1_ledgerline_proto_init() {
 		(*Op_Doc)(nil),
 		(*Op_TimerSet)(nil),
 		(*Op_TimerCancel)(nil),
+		(*Op_Claim)(nil),
 	}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[6].OneofWrappers = []any{
 		(*KvOp_Put)(nil),
@@ -4383,32 +4574,33 @@ func file_ledgerline_v1_ledgerline_proto_init() {
 	}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[7].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[8].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[9].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[10].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[10].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[11].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[12].OneofWrappers = []any{
 		(*DocOp_Put)(nil),
 		(*DocOp_Patch)(nil),
 		(*DocOp_Delete)(nil),
 		(*DocOp_Check)(nil),
 	}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[12].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[14].OneofWrappers = []any{
 		(*Condition_Absent)(nil),
 		(*Condition_Present)(nil),
 		(*Condition_Equals)(nil),
 		(*Condition_Version)(nil),
 	}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[13].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[15].OneofWrappers = []any{
 		(*Value_Text)(nil),
 		(*Value_Counter)(nil),
 	}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[15].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[17].OneofWrappers = []any{
 		(*Outcome_Committed)(nil),
 		(*Outcome_Aborted)(nil),
 		(*Outcome_Unknown)(nil),
 	}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[16].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[17].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[18].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[19].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[19].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[20].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[21].OneofWrappers = []any{
 		(*Read_KvGet)(nil),
 		(*Read_KvScan)(nil),
 		(*Read_DocGet)(nil),
@@ -4418,11 +4610,11 @@ func file_ledgerline_v1_ledgerline_proto_init() {
 		(*Read_TimerGet)(nil),
 		(*Read_StoreScan)(nil),
 	}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[20].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[22].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[23].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[24].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[26].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[25].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[26].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[28].OneofWrappers = []any{
 		(*Answer_KvGet)(nil),
 		(*Answer_KvScan)(nil),
 		(*Answer_DocGet)(nil),
@@ -4432,25 +4624,25 @@ func file_ledgerline_v1_ledgerline_proto_init() {
 		(*Answer_Timer)(nil),
 		(*Answer_StoreScan)(nil),
 	}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[27].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[28].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[29].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[30].OneofWrappers = []any{
 		(*Row_Value)(nil),
 		(*Row_Body)(nil),
 		(*Row_Balance)(nil),
 	}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[30].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[31].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[32].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[33].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[34].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[36].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[35].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[36].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[38].OneofWrappers = []any{
 		(*Call_Commit)(nil),
 		(*Call_Read)(nil),
 		(*Call_Lookup)(nil),
 		(*Call_Resolve)(nil),
 		(*Call_Leaders)(nil),
 	}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[38].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[40].OneofWrappers = []any{
 		(*Reply_Outcome)(nil),
 		(*Reply_Read)(nil),
 		(*Reply_Leaders)(nil),
@@ -4463,7 +4655,7 @@ func file_ledgerline_v1_ledgerline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerline_v1_ledgerline_proto_rawDesc), len(file_ledgerline_v1_ledgerline_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   43,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

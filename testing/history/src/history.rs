@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_model::{Date, NodeId, ReadRequest, ReadResponse, Timestamp, Transaction, TxnId};
+use ledgerline_model::{
+    Date, NodeId, ReadRequest, ReadResponse, Text, Timestamp, Transaction, TxnId,
+};
 use ledgerline_protocol::{RequestId, Response};
 
 use crate::{Clocks, Time};
@@ -25,6 +27,8 @@ pub struct History {
     /// The dates of commits that the cluster was asked for, apart from those in entries.
     pub dates: BTreeMap<Timestamp, Date>,
     pub clocks: Clocks,
+    /// The last time at which the cluster may have had a version that takes no claims.
+    pub refuses_claims_until: Option<Time>,
     stamps: u64,
 }
 
@@ -34,7 +38,9 @@ pub struct Call {
     /// `None` if that was left to the client library.
     pub node: Option<NodeId>,
     pub sent: Stamp,
+    /// Every outcome is [`Response::Decided`] here. The seats that came with it are apart.
     pub answer: Option<(Stamp, Response)>,
+    pub claimed: Vec<Text>,
 }
 
 #[derive(Clone, Debug)]
@@ -84,12 +90,15 @@ impl History {
 
     pub fn sent(&mut self, ask: Ask, node: Option<NodeId>, at: Time) -> RequestId {
         let sent = self.stamp(at);
-        self.calls.push(Call { ask, node, sent, answer: None });
+        self.calls.push(Call { ask, node, sent, answer: None, claimed: Vec::new() });
         RequestId(self.calls.len() as u64 - 1)
     }
 
     pub fn answered(&mut self, id: RequestId, response: Response, at: Time) {
-        self.calls[id.0 as usize].answer = Some((self.stamp(at), response));
+        let (heard, (response, run)) = (self.stamp(at), response.split_claimed());
+        let call = &mut self.calls[id.0 as usize];
+        call.answer = Some((heard, response));
+        call.claimed = run.map_or_else(Vec::new, |run| run.keys().collect());
     }
 
     pub fn call(&self, id: RequestId) -> &Call {

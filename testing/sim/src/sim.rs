@@ -164,7 +164,9 @@ impl Sim {
         if let Some(id) = self.history.call(call).ask.id() {
             let is_far_ahead = id.unix_ms() > unix_ms(self.now() + limits::ID_AHEAD);
             match response {
-                Response::Decided(_) | Response::Rejected(Rejection::IdExpired) => {
+                Response::Decided(_)
+                | Response::Claimed(..)
+                | Response::Rejected(Rejection::IdExpired) => {
                     self.unsettled.remove(&id);
                 }
                 Response::Rejected(_) if is_far_ahead => drop(self.unsettled.remove(&id)),

@@ -120,7 +120,12 @@ impl Unanswered<'_> {
     pub fn end(mut self, response: &Response) {
         self.is_served = is_served(response);
         // An abort may have asked only one of the shards.
-        if matches!(response, Response::Decided(Outcome::Committed(_)) | Response::Gathered(_)) {
+        if matches!(
+            response,
+            Response::Decided(Outcome::Committed(_))
+                | Response::Claimed(..)
+                | Response::Gathered(_)
+        ) {
             let now = self.node.now();
             let times = self.groups.iter().map(|&group| (group, now));
             let mut service = lock(&self.node.service);

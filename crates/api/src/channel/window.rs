@@ -127,7 +127,10 @@ impl Drop for Counted {
 pub fn is_served(response: &Response) -> bool {
     match response {
         Response::Decided(Outcome::Aborted { reason: Reason::Unavailable, .. }) => false,
-        Response::Decided(_) | Response::Undecided | Response::Gathered(_) => true,
+        Response::Decided(_)
+        | Response::Claimed(..)
+        | Response::Undecided
+        | Response::Gathered(_) => true,
         _ => false,
     }
 }

@@ -230,6 +230,7 @@ fn timeout(ms: u32) -> Result<Duration, Invalid> {
 fn outcome(id: Vec<u8>, response: Response) -> Served<pb::Outcome> {
     let outcome = match response {
         Response::Decided(outcome) => outcome.into(),
+        Response::Claimed(at, run) => pb::Outcome::claimed(at, &run),
         Response::Undecided => pb::Outcome::unknown(UNDECIDED),
         Response::Unavailable(cause) => pb::Outcome::unknown(cause),
         other => return Err(failure(other)),

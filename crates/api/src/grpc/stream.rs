@@ -258,6 +258,7 @@ fn reply(Delivery { tag, about, response, .. }: Delivery) -> pb::Reply {
     let unavailable = |cause: pb::Unavailable| reply::Response::Unavailable(cause.into());
     let response = match response {
         Response::Decided(outcome) => with_id(outcome.into()),
+        Response::Claimed(at, run) => with_id(pb::Outcome::claimed(at, &run)),
         Response::Undecided => with_id(pb::Outcome::unknown(UNDECIDED)),
         Response::Gathered(gathered) => super::pages::read_response(gathered)
             .map_or(unavailable(pb::Unavailable::TimedOut), reply::Response::Read),

@@ -11,7 +11,7 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::{self, IntoResponse};
 use axum::{Extension, Json, body};
 use futures_util::stream;
-use ledgerline_model::{Invalid, Outcome, Reason, Timestamp, TxnId};
+use ledgerline_model::{Invalid, Outcome, Reason, Text, Timestamp, TxnId};
 use ledgerline_proto::BATCH_CALLS;
 use ledgerline_protocol::{Response, Unavailable};
 use serde::{Deserialize, Serialize};
@@ -21,7 +21,7 @@ use utoipa::ToSchema;
 
 use super::decode::{self, Body};
 use super::requests::{Commit, Draft};
-use super::schemas;
+use super::{responses, schemas};
 use crate::auth::caller::{self, Caller};
 use crate::auth::denial::Denial;
 use crate::channel::{GRACE, Intake, Letter, window::Kind};
@@ -63,6 +63,10 @@ struct BatchResult {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<schemas::Timestamp>)]
     timestamp: Option<Timestamp>,
+    /// The keys that its `kv.claim` took.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>, required = false)]
+    claimed: Vec<Text>,
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(schema_with = schemas::reason)]
     reason: Option<Reason>,
@@ -221,13 +225,14 @@ impl Underway {
 impl BatchResult {
     fn new(index: usize, id: Option<TxnId>, response: Response) -> Self {
         let bare = |status, outcome| {
-            let (timestamp, reason, op, field, detail) = Default::default();
-            Self { index, status, outcome, id, timestamp, reason, op, field, detail }
+            let (timestamp, claimed, reason, op, field, detail) = Default::default();
+            Self { index, status, outcome, id, timestamp, claimed, reason, op, field, detail }
         };
+        let (response, run) = response.split_claimed();
         match response {
             Response::Decided(Outcome::Committed(timestamp)) => {
                 let committed = bare(StatusCode::OK.as_u16(), BatchOutcome::Committed);
-                Self { timestamp: Some(timestamp), ..committed }
+                Self { timestamp: Some(timestamp), claimed: responses::keys_of(run), ..committed }
             }
             Response::Decided(Outcome::Aborted { reason, op }) => {
                 let aborted = bare(StatusCode::CONFLICT.as_u16(), BatchOutcome::Aborted);

@@ -10,7 +10,7 @@ use ledgerline_protocol::Response;
 
 use super::decode::{Body, PathId, Timeout};
 use super::requests::{self, Draft};
-use super::responses::{Outcome, ReadResults};
+use super::responses::{Outcome, ReadResults, keys_of};
 use super::schemas;
 use crate::auth::caller::Caller;
 use crate::doubts::Doubts;
@@ -128,9 +128,10 @@ pub async fn read(
 
 fn tell(id: TxnId, response: Response, if_aborted: StatusCode) -> Told {
     use ledgerline_model::Outcome::{Aborted, Committed};
+    let (response, run) = response.split_claimed();
     let (status, outcome) = match response {
         Response::Decided(Committed(timestamp)) => {
-            (StatusCode::OK, Outcome::Committed { id, timestamp })
+            (StatusCode::OK, Outcome::Committed { id, timestamp, claimed: keys_of(run) })
         }
         Response::Decided(Aborted { reason, op }) => {
             (if_aborted, Outcome::Aborted { id, reason, op })

@@ -5,7 +5,7 @@ use std::time::Duration;
 use ledgerline_model as model;
 use ledgerline_model::{
     Action, Basis, Invalid, Json, Query, ReadRequest, Scan, StoreKind, Text, Timestamp,
-    Transaction, TxnId, doc, kv, ledger, limits, timer,
+    Transaction, TxnId, claim, doc, kv, ledger, limits, timer,
 };
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -111,6 +111,22 @@ pub enum Op {
         min: Option<Integer>,
         max: Option<Integer>,
         r#if: Option<Condition>,
+    },
+    /// Takes the best `count` adjacent seats that hold `from`, and puts `value` in them. It must be the first
+    /// operation. The outcome's `claimed` has their keys.
+    #[serde(rename = "kv.claim")]
+    KvClaim {
+        store: String,
+        partition: Name,
+        #[schema(minimum = 1, maximum = 32)]
+        count: u32,
+        #[schema(max_length = 256)]
+        from: String,
+        #[schema(max_length = 256)]
+        value: String,
+        list_in: Option<ListIn>,
+        /// The index of a `timer.set`, which gains the puts that give the seats back.
+        release_in: Option<u32>,
     },
     /// Money enters the ledger from accounts that may overdraw.
     #[serde(rename = "ledger.open")]
@@ -227,6 +243,16 @@ pub enum Condition {
     Version(Timestamp),
 }
 
+/// Adds the seats' keys to a document, as a top-level array.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ListIn {
+    /// The index of a `doc.put` or a `doc.patch`.
+    op: u32,
+    #[schema(value_type = String, min_length = 1)]
+    field: Text,
+}
+
 /// A partition, key or account: 1 to 512 bytes.
 #[derive(Deserialize, ToSchema)]
 #[schema(value_type = String, min_length = 1, max_length = 512)]
@@ -281,6 +307,20 @@ impl Op {
             Self::KvAdd { store, partition, key, delta: Integer(delta), min, max, r#if } => {
                 let [min, max] = [min, max].map(|bound| bound.map(|it| it.0));
                 (store, kv_op(partition, key, kv::Change::Add { delta, min, max }, r#if)?)
+            }
+            Self::KvClaim {
+                store,
+                partition: Name(partition),
+                count,
+                from,
+                value,
+                list_in,
+                release_in,
+            } => {
+                let list_in = list_in.map(|ListIn { op, field }| claim::ListIn { op, field });
+                let (from, value) = (from.into(), value.into());
+                let claim = claim::Claim { partition, count, from, value, list_in, release_in };
+                (store, Action::Claim(claim.into()))
             }
             Self::LedgerOpen { store, account: Name(account), overdraft, currency, exist_ok } => {
                 let [overdraft, exist_ok] = [overdraft, exist_ok].map(|it| it.unwrap_or(false));

@@ -1,7 +1,8 @@
 //! The JSON of responses. These types are the encoder, and also the source of `/openapi.json`.
 
+use ledgerline_model::claim::Run;
 use ledgerline_model::{
-    Answer, Json, Page, ReadResponse, Reason, Timestamp, TxnId, doc, export, kv, ledger,
+    Answer, Json, Page, ReadResponse, Reason, Text, Timestamp, TxnId, doc, export, kv, ledger,
 };
 use serde::Serialize;
 use serde_json::value::RawValue;
@@ -18,6 +19,10 @@ pub enum Outcome {
         id: TxnId,
         #[schema(value_type = schemas::Timestamp)]
         timestamp: Timestamp,
+        /// The keys that its `kv.claim` took, ascending. It is left out if there was none.
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        #[schema(value_type = Vec<String>, required = false)]
+        claimed: Vec<Text>,
     },
     /// Final.
     Aborted {
@@ -34,6 +39,10 @@ pub enum Outcome {
         id: TxnId,
         detail: String,
     },
+}
+
+pub fn keys_of(claimed: Option<Run>) -> Vec<Text> {
+    claimed.map_or_else(Vec::new, |run| run.keys().collect())
 }
 
 #[derive(Serialize, ToSchema)]

@@ -43,6 +43,7 @@ impl<T: std::borrow::Borrow<Op>> Serialize for SentOp<T> {
             Action::Doc(op) => doc_fields(op, &mut fields)?,
             Action::Timer(op) => timer_fields(op, &mut fields)?,
             Action::Ledger(op) | Action::Signed(_, op) => ledger_fields(op, &mut fields)?,
+            Action::Claim(_) => return Err(Error::custom("a claim is bound before it commits")),
         }
         fields.end()
     }
@@ -68,6 +69,7 @@ fn name_of(action: &Action) -> &'static str {
         },
         Action::Timer(timer::Op { change: timer::Change::Set { .. }, .. }) => "timer.set",
         Action::Timer(_) => "timer.cancel",
+        Action::Claim(_) => "kv.claim",
     }
 }
 

@@ -142,7 +142,7 @@ impl<'a> Audit<'a> {
         }
         for fact in facts {
             match *fact {
-                Fact::Decided(decision, ref branches) => {
+                Fact::Decided(ref decision, ref branches) => {
                     let Some(at) = decision.committed_at() else { continue };
                     if branches.iter().any(|it| layout.slots_of(it.0).is_none()) {
                         self.end_at(

@@ -185,11 +185,11 @@ impl<'a, P: Place, D: Destination> Replay<'a, P, D> {
                 self.destination.note_gap(logged.above, None);
             }
             let Fact::Decided(decision, branches) = fact else { continue };
-            let id = decision.txn.id;
+            let (id, committed_at) = (decision.txn.id, decision.committed_at());
             if is_own {
                 give(self.builders, topology.decision_group_of(id), outcome(decision))?;
             }
-            if let Some(at) = decision.committed_at().filter(|&at| at > known) {
+            if let Some(at) = committed_at.filter(|&at| at > known) {
                 self.short_end
                     .take()
                     .into_iter()

@@ -228,7 +228,10 @@ fn body_of(Transaction { id, ops, .. }: Transaction, timeout: Option<Duration>) 
 fn json_of(Op { store, action }: Op) -> Value {
     let parse = |body: ledgerline_model::Json| body.as_str().parse::<Value>().expect("we wrote it");
     let mut op = match action {
-        Action::Signed(..) | Action::Timer(_) | Action::Ledger(ledger::Op::OpenWith(_)) => {
+        Action::Signed(..)
+        | Action::Timer(_)
+        | Action::Claim(_)
+        | Action::Ledger(ledger::Op::OpenWith(_)) => {
             unreachable!("no workload has such an operation")
         }
         Action::Ledger(ledger::Op::Transfer { from, to, amount, .. }) => {

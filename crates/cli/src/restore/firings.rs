@@ -75,7 +75,9 @@ impl ByManner {
 /// The key that an operation names, and how it uses that.
 fn use_of(Op { store, action }: &Op) -> Option<(Place<'_>, Manner)> {
     let (partition, key, manner) = match action {
-        Action::Ledger(_) | Action::Signed(..) | Action::Timer(_) => return None,
+        Action::Ledger(_) | Action::Signed(..) | Action::Timer(_) | Action::Claim(_) => {
+            return None;
+        }
         Action::Kv(kv::Op { partition, key, change: kv::Change::Check, .. })
         | Action::Doc(doc::Op { partition, key, change: doc::Change::Check, .. }) => {
             (partition, key, Manner::Reads)

@@ -201,7 +201,7 @@ impl Written {
                     doc::Change::Put(_) | doc::Change::Patch(_) => Left::Unknown,
                 },
             )),
-            Action::Ledger(_) | Action::Signed(..) | Action::Timer(_) => None,
+            Action::Ledger(_) | Action::Signed(..) | Action::Timer(_) | Action::Claim(_) => None,
         };
         // The empty partition stands for the whole store.
         for partition in action.partitions().chain([""]) {

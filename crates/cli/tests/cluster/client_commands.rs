@@ -15,7 +15,7 @@ const UNKNOWN: i32 = 4;
 
 /// Runs a command that must exit with `code`, and returns its output or else its complaint.
 #[track_caller]
-fn ledgerline(cluster: &Cluster, words: &str, input: &Value, code: i32) -> String {
+pub fn ledgerline(cluster: &Cluster, words: &str, input: &Value, code: i32) -> String {
     let mut command = Command::new(BINARY);
     command.args(words.split(' ')).env("LEDGERLINE_CLUSTER", cluster.cluster_file());
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());

@@ -10,7 +10,7 @@ use crate::harness::{Cluster, PATIENCE, until};
 pub struct Http(String);
 
 impl Http {
-    fn to(cluster: &Cluster, node: NodeId) -> Self {
+    pub fn to(cluster: &Cluster, node: NodeId) -> Self {
         Self(format!("http://{}", cluster.topology().node(node).api))
     }
 
@@ -30,7 +30,7 @@ impl Http {
         self.json("GET", path, "")
     }
 
-    fn post(&self, path: &str, mut body: Value) -> (u16, Value) {
+    pub fn post(&self, path: &str, mut body: Value) -> (u16, Value) {
         body.as_object_mut().unwrap().entry("timeout_ms").or_insert(patience_ms().into());
         self.json("POST", path, &body.to_string())
     }
@@ -39,7 +39,7 @@ impl Http {
         self.post("/v1/transactions", body)
     }
 
-    fn resolve(&self, id: TxnId) -> (u16, Value) {
+    pub fn resolve(&self, id: TxnId) -> (u16, Value) {
         self.json(
             "POST",
             &format!("/v1/transactions/{id}/resolve?timeout_ms={}", patience_ms()),
@@ -65,7 +65,7 @@ impl Http {
     }
 
     #[track_caller]
-    fn read(&self, read: Value) -> Value {
+    pub fn read(&self, read: Value) -> Value {
         let (status, mut told) = self.post("/v1/reads", json!({"reads": [read]}));
         assert_eq!((status, &told["stale"]), (200, &json!(false)), "{told}");
         told["results"][0].take()

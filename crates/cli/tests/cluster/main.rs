@@ -6,6 +6,7 @@ mod audit;
 mod backups;
 mod bench;
 mod changes;
+mod claims;
 mod client_commands;
 mod closing;
 mod commands;

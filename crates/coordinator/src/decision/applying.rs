@@ -9,7 +9,7 @@ use super::DecisionReplica;
 use crate::Shared;
 use crate::decision::bodies::Bodies;
 use crate::decision::heads::Records;
-use crate::decision::outcomes::{Applied, Decided};
+use crate::decision::outcomes::{Applied, Decided, Record};
 use crate::decision::questions::Question;
 
 impl DecisionReplica {
@@ -54,10 +54,16 @@ impl DecisionReplica {
         let mut bodies = Bodies::of(entry, annex);
         // For archives and the change feed, which read the same entry: the records that had no effect.
         let (mut void, mut is_sorted) = (Vec::new(), true);
+        let mut next_claimed = None;
         for (number, record) in (0..).zip(Records::of(entry)) {
             let (record, mark) = (record.expect("checksummed"), self.state.newest);
-            let branches = bodies.locate(&record);
-            let applied = self.state.apply(record, term, &branches, self.replica.table_mut());
+            if let Record::Claimed(run) = record {
+                next_claimed = Some(run);
+                continue;
+            }
+            let (branches, claimed) = (bodies.locate(&record), next_claimed.take());
+            let table = self.replica.table_mut();
+            let applied = self.state.apply(record, term, &branches, claimed.as_ref(), table);
             self.new_outcomes += usize::from(matches!(applied, Applied::Decided(..)));
             match applied {
                 Applied::Ticked => self.last_tick = Some(now),

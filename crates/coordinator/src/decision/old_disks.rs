@@ -44,7 +44,7 @@ impl DecisionReplica {
         let response = leader::known(txn, request, &self.state, self.replica.table()).ok()??;
         let is_known = |at| self.state.feeds.count_of(at).is_none_or(|it| it <= self.state.tallied);
         let is_settled = |at| at <= self.settled && is_known(at);
-        matches!(response, Response::Decided(Outcome::Committed(at)) if is_settled(at))
+        matches!(response.outcome(), Some(Outcome::Committed(at)) if is_settled(at))
             .then_some(response)
     }
 

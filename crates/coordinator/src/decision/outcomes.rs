@@ -6,6 +6,7 @@
 
 use std::{ops::ControlFlow, sync::Arc};
 
+use ledgerline_model::claim::Run;
 use ledgerline_model::{AppId, GroupId, Outcome, Term, Timestamp, Topology, TxnId, limits};
 use ledgerline_protocol::lending::Hold;
 use ledgerline_protocol::{
@@ -80,6 +81,8 @@ pub enum Record<'a> {
     },
     /// Changes nothing. It begins an entry with heads, and is the highest [timestamp](Self::timestamp) of the rest.
     Newest(Timestamp),
+    /// The seats of the next record's commit, which is in the same entry.
+    Claimed(Run),
 }
 
 impl Record<'_> {
@@ -258,12 +261,13 @@ impl State {
         self.restored_ms > 0 && ahead_ms <= limits::ID_AHEAD.as_millis() as u64
     }
 
-    /// `record` was proposed in `term`, and has these branches.
+    /// `record` was proposed in `term`, and has these branches and seats.
     pub fn apply(
         &mut self,
         record: Record,
         term: Term,
         branches: &[Located],
+        claimed: Option<&Run>,
         table: &mut Table,
     ) -> Applied {
         match record {
@@ -279,7 +283,7 @@ impl State {
                     !matches!(work::unmetered(|| Miss::wait_out(|| find(table, txn))), Ok(Some(_))),
                     "one outcome for each id"
                 );
-                put(table, txn, decided);
+                put(table, txn, decided, claimed);
                 self.count = self.count.saturating_add(u64::from(self.count > 0));
                 self.horizon.note_outcome(txn.id.unix_ms());
                 if let Outcome::Committed(at) = decided.outcome {
@@ -344,6 +348,7 @@ impl State {
             }
             Record::Newest(_) => return Applied::Followed,
             Record::Probe(id) => return Applied::Probed(id),
+            Record::Claimed(_) => unreachable!("it goes with the next"),
         }
         Applied::Ticked
     }
@@ -364,14 +369,31 @@ impl State {
     }
 }
 
-pub fn put(table: &mut Table, txn: TxnKey, decided: Decided) {
-    table.push(&key(txn), |row| decided.write_row(row));
+/// A claim's seats follow its outcome in the row.
+pub fn put(table: &mut Table, txn: TxnKey, decided: Decided, claimed: Option<&Run>) {
+    table.push(&key(txn), |row| {
+        decided.write_row(row);
+        claimed.iter().for_each(|run| codec::encode_into(run, row));
+    });
+}
+
+pub fn find(table: &Table, txn: TxnKey) -> Result<Option<Decided>, Fault> {
+    Ok(find_with_seats(table, txn)?.map(|(decided, _)| decided))
 }
 
 /// An id that got its outcome before the cluster was secured may be any application's, so it has that
 /// outcome for all of them. No request can reach a secure cluster's log without an application.
-pub fn find(table: &Table, txn: TxnKey) -> Result<Option<Decided>, Fault> {
-    let decode = |row: &[u8]| ControlFlow::Break(Decided::from_row(row).expect("checksummed"));
+pub fn find_with_seats(
+    table: &Table,
+    txn: TxnKey,
+) -> Result<Option<(Decided, Option<Run>)>, Fault> {
+    let decode = |row: &[u8]| {
+        let (decided, rest) = codec::decode_first(row).expect("checksummed");
+        ControlFlow::Break((
+            decided,
+            codec::decode_each(rest).next().transpose().expect("checksummed"),
+        ))
+    };
     let anonymous = TxnKey { app: AppId::default(), ..txn };
     match table.values(&key(txn), decode)? {
         None if txn != anonymous && txn.app != ANY_APP => table.values(&key(anonymous), decode),

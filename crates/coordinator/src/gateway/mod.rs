@@ -152,7 +152,10 @@ impl Gateway {
             (Work::Vet(plan), Response::Undecided) if shared.is_from_the_future(plan.key.id) => {
                 dates::from_the_future()
             }
-            (Work::Vet(plan), Response::Undecided | Response::Decided(_)) => {
+            (
+                Work::Vet(plan),
+                Response::Undecided | Response::Decided(_) | Response::Claimed(..),
+            ) => {
                 let work = Work::Forward(Request::Commit(plan.clone()));
                 return self.begin_again(id.0, work, shared);
             }

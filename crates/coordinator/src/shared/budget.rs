@@ -17,6 +17,8 @@ pub mod cost {
     pub const MESSAGE: Work = 400;
     /// Taking a request on, or beginning, deciding or ending an attempt.
     pub const STEP: Work = 800;
+    /// Binding a claim, apart from its bytes.
+    pub const BINDING: Work = 2_000;
 }
 
 pub struct Budget {

@@ -60,7 +60,7 @@ impl Branch {
         let is_delete = |action: &Action| match action {
             Action::Kv(op) => op.change == kv::Change::Delete,
             Action::Doc(op) => op.change == doc::Change::Delete,
-            Action::Ledger(_) | Action::Signed(..) | Action::Timer(_) => false,
+            Action::Ledger(_) | Action::Signed(..) | Action::Timer(_) | Action::Claim(_) => false,
         };
         !self.body.steps.is_empty() && self.body.steps.iter().all(|it| is_delete(&it.action))
     }

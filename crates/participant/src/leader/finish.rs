@@ -29,6 +29,7 @@ impl Leader {
         // Its prepare request may still come, late or repeated, and must not then be taken for new.
         self.track(attempt, floor);
         self.sessions.close(attempt);
+        self.keys.picking.unmark(attempt);
         if timed {
             reply(cx.out, from, attempt, Reply::Freed);
         }
@@ -71,6 +72,7 @@ impl Leader {
                 let transaction = holder.intent.txn;
                 tracing::warn!(%transaction, "dropping an intent whose commit the table has already");
                 holder.intent.release(&mut self.keys.locks);
+                self.keys.picking.note_end(&holder.intent, false, cx.setup);
             }
             Decision::Commit { at, place } => {
                 // The same place, unless the decision group has lost the end of its log.
@@ -78,10 +80,12 @@ impl Leader {
                 // The versions can be read from here on, and are logged later.
                 self.batches.commit(&holder.intent, (attempt.group, place), at, &mut self.keys, cx);
                 self.issued = self.issued.max(at);
+                self.keys.picking.note_end(&holder.intent, true, cx.setup);
             }
             Decision::Abort | Decision::NoCommitAfter(_) => {
                 holder.intent.release(&mut self.keys.locks);
                 cx.stats.undone += 1;
+                self.keys.picking.note_end(&holder.intent, false, cx.setup);
             }
         }
         self.unblock_reads(holder.intent.owner.ticket, cx.now);

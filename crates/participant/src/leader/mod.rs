@@ -9,6 +9,7 @@
 //! - A branch that cannot be voted on at once is `waiting` among the `branches`, and comes back to `prepare`.
 //! - `turn`, `schedule`, `fairness`, `long_branches` and `replay_limit` share out the thread and memory under load.
 //! - `recovery`, `takeover`, `adoption`, `inquiry`, `parking` and `session` are for failures, and for late messages.
+//! - `picks` suggests seats for claims.
 //! - `reads` serves reads, `offers` timers, `tallies` the decision groups, and `observe` operators. `forecast` only prefetches.
 
 mod adoption;
@@ -25,6 +26,7 @@ mod observe;
 mod offers;
 mod parking;
 mod phase;
+mod picks;
 mod prepare;
 mod reads;
 mod recovery;
@@ -57,6 +59,7 @@ use crate::locks::{Locks, Ticket};
 use crate::mvcc::counters::RecentCounters;
 use crate::mvcc::totals::RecentTotals;
 use crate::mvcc::view::View;
+use crate::picking::Picking;
 use crate::pledging::Pledging;
 use crate::read::{Progress, SnapshotRead, pages::RecentPages};
 use crate::state::State;
@@ -104,6 +107,7 @@ struct Keys {
     totals: RecentTotals,
     counters: RecentCounters,
     pages: RecentPages,
+    picking: Picking,
 }
 
 /// The rest of the shard, for the length of one call.
@@ -154,7 +158,7 @@ impl Leader {
 
     /// What would take too long to free within a turn.
     pub fn take_caches(&mut self) -> impl Send + use<> {
-        std::mem::take(&mut self.keys.counters)
+        (std::mem::take(&mut self.keys.counters), std::mem::take(&mut self.keys.picking))
     }
 
     /// Whether the log has every commit that the shard's votes so far can lead to.

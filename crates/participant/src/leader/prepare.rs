@@ -77,11 +77,14 @@ impl Leader {
         if !self.trusts_coordinator_of(&branch, cx) {
             self.stop_waiting(&mut branch, cx.now);
             return Ok(());
+        } else if branch.body.claim().is_some() {
+            return self.run_pick(branch, cx);
         }
         let before = work::spent();
         match self.evaluate(&mut branch, cx)? {
             Verdict::Valid(intent) => {
                 let vote = intent.reply(self.issued);
+                self.keys.picking.note_vote(&intent, cx.setup);
                 self.holders.insert(branch.attempt, intent, cx.now);
                 self.answer(branch, vote, cx);
             }

@@ -56,6 +56,7 @@ impl Leader {
         has_worked |= self.batches.offers.turn(&mut self.fetches, cx)?;
         self.wake_waiters(cx);
         has_worked |= self.slice(cx, Self::retry_waiter)?;
+        has_worked |= self.slice(cx, Self::tend_picks)?;
         has_worked |= self.slice(cx, |it, cx| Ok(it.begin_long_branch(cx) | it.run_next(cx)?))?;
         Ok(has_worked)
     }

@@ -145,12 +145,21 @@ impl Leader {
             probe!("a shard's wait queue is full");
             return self.refuse_as_busy(branch, cx);
         }
-        if !replay_limit::is_room(&obstacle) && !branch.is_reported {
-            branch.is_reported = true;
-            reply(cx.out, branch.coordinator, branch.attempt, Reply::Queued);
+        if !replay_limit::is_room(&obstacle) {
+            report(&mut branch, cx);
         }
         self.keys.locks.queues.join(&obstacle, branch.ticket);
         branch.obstacle = Some(obstacle);
+        self.branches.insert(branch);
+    }
+
+    /// A pick has taken its place in a line for seats.
+    pub(super) fn wait_for_seats(&mut self, mut branch: Box<Branch>, cx: &mut Context) {
+        if !self.find_memory(&mut branch) {
+            return self.refuse_as_busy(branch, cx);
+        }
+        cx.stats.queued += u64::from(!branch.is_reported);
+        report(&mut branch, cx);
         self.branches.insert(branch);
     }
 
@@ -178,7 +187,7 @@ impl Leader {
         self.branches.insert(branch);
     }
 
-    fn leave_queues(&mut self, branch: &mut Branch) {
+    pub(super) fn leave_queues(&mut self, branch: &mut Branch) {
         for place in branch.obstacle.take().into_iter().chain(branch.kept_places.drain(..)) {
             self.keys.locks.queues.leave(&place, branch.ticket);
         }
@@ -241,7 +250,7 @@ impl Leader {
         }
     }
 
-    fn refuse_as_busy(&mut self, branch: Box<Branch>, cx: &mut Context) {
+    pub(super) fn refuse_as_busy(&mut self, branch: Box<Branch>, cx: &mut Context) {
         self.answer(branch, Reply::Refused { reason: Reason::Busy, op: None }, cx);
     }
 
@@ -259,9 +268,17 @@ impl Leader {
             self.unblock_reads(branch.ticket, now);
         }
         self.leave_queues(branch);
+        self.leave_picking(branch);
         self.long_branches.release(branch.ticket);
         self.fetches.forget(branch.ticket);
         self.memory.release(&mut branch.share);
         self.memory.release(&mut branch.pins_share);
+    }
+}
+
+/// Tells the coordinator, once, that the delay is contention.
+fn report(branch: &mut Branch, cx: &mut Context) {
+    if !mem::replace(&mut branch.is_reported, true) {
+        reply(cx.out, branch.coordinator, branch.attempt, Reply::Queued);
     }
 }

@@ -10,6 +10,7 @@ Reason = Literal[
     "unknown_account",
     "wrong_type",
     "wrong_currency",
+    "none_left",
     "conflict",
     "busy",
     "unavailable",

@@ -11,7 +11,7 @@ use crate::Terms;
 
 pub fn check(terms: &Terms, order: &Order) -> Result<Model> {
     let mut model = Model::new(terms.limits);
-    for Commit { timestamp, transaction, .. } in &order.commits {
+    for Commit { timestamp, transaction, added_ops, .. } in &order.commits {
         let id = transaction.id;
         let form = form::of_transaction(&terms.limits, transaction);
         ensure!(form.is_ok(), "committed in spite of {form:?}: {transaction:?}");
@@ -32,7 +32,7 @@ pub fn check(terms: &Terms, order: &Order) -> Result<Model> {
                 }
             }
         }
-        let failures = model.commit(transaction, *timestamp);
+        let failures = model.commit(transaction, *added_ops, *timestamp);
         ensure!(failures.is_empty(), "at {timestamp}, {failures:?} in {transaction:?}");
     }
     Ok(model)

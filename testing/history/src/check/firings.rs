@@ -31,7 +31,12 @@ enum Deadline {
 
 /// What tells one timer from another in the model.
 pub(super) fn identity(ops: &[Op]) -> Seal {
-    Seal::of("", format!("{:?}", ops.last()).as_bytes())
+    Seal::of("", format!("{:?}", receipt_in(ops).or(ops.last())).as_bytes())
+}
+
+/// Only a claim's releases come after it.
+fn receipt_in(ops: &[Op]) -> Option<&Op> {
+    ops.iter().rfind(|op| op.action.partitions().any(|it| it.starts_with(FIRINGS)))
 }
 
 pub fn find(history: &History, fates: &Fates) -> Result<Vec<Firing>> {
@@ -82,13 +87,13 @@ pub fn find(history: &History, fates: &Fates) -> Result<Vec<Firing>> {
     for (id, fate) in
         fates.iter().filter(|(_, it)| matches!(it.outcome, Some(Outcome::Committed(_))))
     {
-        for Op { store, action } in &history.contents[id][fate.content].ops {
+        for Op { store, action } in &fate.committed(*id, history).ops {
             let Action::Timer(set @ timer::Op { change: Change::Set { after_ms, ops, .. }, .. }) =
                 action
             else {
                 continue;
             };
-            let Some(Op { action: Action::Kv(receipt), .. }) = ops.last() else { continue };
+            let Some(Op { action: Action::Kv(receipt), .. }) = receipt_in(ops) else { continue };
             let Some(timestamp) = receipts.remove(&(&*receipt.partition, &*receipt.key)) else {
                 continue;
             };

@@ -1,6 +1,9 @@
 //! What is wrong with a request on its face, whatever the data. Such a request must be rejected, and
 //! no other may be rejected for its form.
 
+use std::collections::BTreeMap;
+
+use ledgerline_model::claim::ListIn;
 use ledgerline_model::{
     Action, Condition, Json, Limits, Query, Read, Scan, StoreKind, Text, Transaction, doc, kv,
     ledger,
@@ -8,8 +11,9 @@ use ledgerline_model::{
     timer,
 };
 use ledgerline_protocol::codec;
+use serde::de::IgnoredAny;
 
-use super::model::document;
+use super::{claims, model::document};
 
 pub type Form = Result<(), Flaw>;
 
@@ -33,8 +37,34 @@ pub fn of_transaction(limits: &Limits, transaction: &Transaction) -> Form {
     let later: usize = transaction.ops.iter().map(|op| op.action.later().len()).sum();
     require(transaction.ops.len() + later <= limits.ops, Flaw::ManyOperations)?;
     require(transaction.ops.len() + reads.len() > 0, Flaw::Nonsense)?;
-    transaction.ops.iter().try_for_each(|op| of_action(limits, &op.action))?;
+    of_claim(transaction)?;
+    // A timer that is to release seats may be sent empty.
+    let bound = claims::claim_of(transaction).map(|_| claims::bound(transaction, &["0".into()]));
+    let ops = &bound.as_ref().unwrap_or(transaction).ops;
+    ops.iter().try_for_each(|op| of_action(limits, &op.action))?;
     of_reads(limits, reads)
+}
+
+pub fn of_claim(transaction: &Transaction) -> Form {
+    let (Some(claim), ops) = (claims::claim_of(transaction), &transaction.ops) else {
+        return Ok(());
+    };
+    let later: usize = ops.iter().map(|op| op.action.later().len()).sum();
+    require(ops.len() + later <= 64, Flaw::ManyOperations)?;
+    require(claim.from.len().max(claim.value.len()) <= 256, Flaw::LongValue)?;
+    require(codec::encoded_len(ops) <= 64 << 10, Flaw::LongValue)?;
+    let action_at = |index: u32| ops.get(index as usize).map(|op| &op.action);
+    let can_list = claim.list_in.iter().all(|ListIn { op, field }| {
+        let Some(Action::Doc(doc::Op { change, .. })) = action_at(*op) else { return false };
+        let (doc::Change::Put(body) | doc::Change::Patch(body)) = change else { return false };
+        let body = serde_json::from_str::<BTreeMap<String, IgnoredAny>>(body.as_str());
+        !field.is_empty() && body.is_ok_and(|it| !it.contains_key(field.as_str()))
+    });
+    let can_release = claim.release_in.into_iter().map(action_at).all(|action| {
+        matches!(action, Some(Action::Timer(op)) if matches!(op.change, timer::Change::Set { .. }))
+    });
+    let is_sound = (1..=32).contains(&claim.count) && claim.from != claim.value;
+    require(is_sound && can_list && can_release && transaction.basis.is_none(), Flaw::Nonsense)
 }
 
 pub fn of_reads(limits: &Limits, reads: &[Read]) -> Form {
@@ -77,7 +107,8 @@ fn of_action(limits: &Limits, action: &Action) -> Form {
             require(bytes > 0, Flaw::Nonsense)?;
             require(bytes <= CURRENCY_BYTES, Flaw::LongName)
         }
-        Action::Signed(..) => Err(Flaw::Nonsense),
+        // One that is in its place has been bound.
+        Action::Signed(..) | Action::Claim(_) => Err(Flaw::Nonsense),
         Action::Timer(op) => {
             of_name(limits, &op.key)?;
             let timer::Change::Set { after_ms, ops, .. } = &op.change else { return Ok(()) };

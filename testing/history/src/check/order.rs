@@ -16,7 +16,10 @@ pub struct Order<'a> {
 
 pub struct Commit<'a> {
     pub timestamp: Timestamp,
+    /// It is bound, if it had a claim.
     pub transaction: &'a Transaction,
+    /// The operations that it has gained by that.
+    pub added_ops: u16,
     pub first_sent: Stamp,
 }
 
@@ -40,16 +43,21 @@ impl Order<'_> {
     }
 }
 
-pub fn check<'a>(history: &'a History, fates: &Fates, firings: &'a [Firing]) -> Result<Order<'a>> {
+pub fn check<'a>(
+    history: &'a History,
+    fates: &'a Fates,
+    firings: &'a [Firing],
+) -> Result<Order<'a>> {
     let (mut commits, mut frontier) = (Vec::new(), Vec::new());
     for (id, fate) in fates {
         let Some(Outcome::Committed(timestamp)) = fate.outcome else { continue };
-        let transaction = &history.contents[id][fate.content];
-        commits.push(Commit { timestamp, transaction, first_sent: fate.first_sent });
+        let (transaction, first_sent) = (fate.committed(*id, history), fate.first_sent);
+        let added_ops = fate.claimed.len().saturating_sub(1) as u16;
+        commits.push(Commit { timestamp, transaction, added_ops, first_sent });
         frontier.extend(fate.first_heard.map(|heard| (heard, timestamp)));
     }
     for &Firing { timestamp, ref transaction, set: first_sent, .. } in firings {
-        commits.push(Commit { timestamp, transaction, first_sent });
+        commits.push(Commit { timestamp, transaction, added_ops: 0, first_sent });
     }
     let fresh_reads = history.calls.iter().filter_map(|call| {
         let (request, heard, response) = call.as_read()?;
@@ -67,7 +75,7 @@ pub fn check<'a>(history: &'a History, fates: &Fates, firings: &'a [Firing]) -> 
         let (first, second) = (a.transaction.id, b.transaction.id);
         ensure!(a.timestamp < b.timestamp, "{first} and {second} share {}", a.timestamp);
     }
-    for Commit { timestamp, transaction, first_sent } in &order.commits {
+    for Commit { timestamp, transaction, first_sent, .. } in &order.commits {
         let (id, heard) = (transaction.id, order.heard_before(*first_sent));
         ensure!(heard < *timestamp, "{id} began after {heard} was heard, yet got {timestamp}");
     }

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use ledgerline_model::{Answer, Outcome, Reason, Timestamp, TxnId, kv};
+use ledgerline_model::{Answer, Outcome, Reason, Text, Timestamp, Transaction, TxnId, kv};
 use ledgerline_protocol::Response;
 
+use super::claims;
 use crate::history::{Ask, Call, History, RECEIPTS, Stamp};
 
 pub struct Fate {
@@ -13,10 +14,20 @@ pub struct Fate {
     pub outcome: Option<Outcome>,
     /// Which of the id's contents committed, if one did.
     pub content: usize,
+    pub claimed: Vec<Text>,
+    /// What that content became, if it has committed with a claim.
+    bound: Option<Transaction>,
     /// Unless everything has been read, it is not known whether it committed, or as what.
     pub is_open: bool,
     pub first_sent: Stamp,
     pub first_heard: Option<Stamp>,
+}
+
+impl Fate {
+    /// The plain operations that have committed under the id.
+    pub fn committed<'a>(&'a self, id: TxnId, history: &'a History) -> &'a Transaction {
+        self.bound.as_ref().unwrap_or_else(|| &history.contents[&id][self.content])
+    }
 }
 
 pub type Fates = BTreeMap<TxnId, Fate>;
@@ -27,7 +38,13 @@ pub fn check(history: &History) -> Result<Fates> {
         call.ask.id().into_iter().for_each(|id| by_id.entry(id).or_default().push(call));
     }
     let receipts = receipts(history);
-    let fate = |(id, calls): (TxnId, Vec<_>)| Ok((id, fate(id, &calls, receipts.get(&id))?));
+    let fate = |(id, calls): (TxnId, Vec<_>)| {
+        let mut fate = fate(id, &calls, receipts.get(&id))?;
+        if matches!(fate.outcome, Some(Outcome::Committed(_))) && !fate.is_open {
+            fate.bound = claims::committed(&history.contents[&id][fate.content], &fate.claimed)?;
+        }
+        Ok((id, fate))
+    };
     by_id.into_iter().map(fate).collect()
 }
 
@@ -48,6 +65,8 @@ fn fate(id: TxnId, calls: &[&Call], receipt: Option<&(Timestamp, usize)>) -> Res
     let mut fate = Fate {
         outcome: receipt.map(|(version, _)| Outcome::Committed(*version)),
         content: shown.or(candidates.first().copied()).unwrap_or(0),
+        claimed: Vec::new(),
+        bound: None,
         is_open: false,
         first_sent: calls[0].sent,
         first_heard: None,
@@ -56,6 +75,10 @@ fn fate(id: TxnId, calls: &[&Call], receipt: Option<&(Timestamp, usize)>) -> Res
         let Some((heard, Response::Decided(outcome))) = &call.answer else { continue };
         let known = *fate.outcome.get_or_insert(*outcome);
         ensure!(known == *outcome, "{id} ended as {known:?}, but see {call:?}");
+        if fate.first_heard.is_none() {
+            fate.claimed.clone_from(&call.claimed);
+        }
+        ensure!(fate.claimed == call.claimed, "{id} claimed {:?}, but see {call:?}", fate.claimed);
         fate.first_heard = Some(fate.first_heard.map_or(*heard, |first| first.min(*heard)));
         if let (Ask::Commit { content, .. }, Outcome::Committed(_)) = (&call.ask, outcome) {
             ensure!(*content == fate.content, "{id} committed with other content: {call:?}");

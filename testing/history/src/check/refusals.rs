@@ -9,14 +9,14 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, bail, ensure};
-use ledgerline_model::{Basis, Outcome, Reason, Timestamp, Transaction};
+use ledgerline_model::{Basis, Outcome, Reason, Timestamp, Transaction, claim::Claim};
 use ledgerline_protocol::probe;
 
 use super::model::Model;
 use super::order::Order;
 use super::outcomes::Fates;
 use super::rejections::Snapshots;
-use super::{form, sizes};
+use super::{claims, form, sizes};
 use crate::History;
 use crate::history::Stamp;
 
@@ -103,7 +103,8 @@ fn may_be_too_large(model: &Model, transaction: &Transaction, state: Timestamp) 
     } else if cost.written > limits.effects_bytes {
         probe!("limit: a transaction writes too much");
     } else {
-        return false;
+        let examined = |claim: &Claim| model.partition_bytes(&claim.partition, state);
+        return claims::claim_of(transaction).map(examined) > Some(limits.examined_bytes);
     }
     true
 }

@@ -64,6 +64,8 @@ pub fn check(
             }
             Ask::Lookup(_) | Ask::Resolve(_) => None,
         };
+        let has_a_claim = matches!(&call.ask, Ask::Commit { id, content }
+            if super::claims::claim_of(&history.contents[id][*content]).is_some());
         let has_cause = match rejection {
             Rejection::Unauthenticated | Rejection::Forbidden(_) => false,
             Rejection::IdReused => id.is_some_and(|id| history.contents[&id].len() > 1),
@@ -77,7 +79,10 @@ pub fn check(
             }
             // If most coordinators' clocks have jumped back, any id is from the future.
             Rejection::Invalid(invalid) if invalid.field == "id" => id.is_some(),
-            Rejection::Invalid(invalid) if invalid.field == "snapshot" => {
+            Rejection::Invalid(invalid) if invalid.field == "ops[0].op" && has_a_claim => {
+                history.refuses_claims_until.is_some_and(|until| call.sent.at <= until)
+            }
+            Rejection::Invalid(invalid) if invalid.field == "snapshot" && !has_a_claim => {
                 snapshot.is_some_and(|it| !snapshots.was_issued(it, call.sent))
             }
             Rejection::Invalid(invalid) => match &call.ask {

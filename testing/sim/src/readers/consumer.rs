@@ -76,7 +76,8 @@ impl Consumer {
     /// Waits until it has every commit, and checks that each page has exactly those of its range.
     pub fn check(&self, sim: &mut Sim) -> Result<()> {
         let history = sim.history.clone();
-        let commits = order::check(&history, &outcomes::check(&history)?, &[])?.commits;
+        let fates = outcomes::check(&history)?;
+        let commits = order::check(&history, &fates, &[])?.commits;
         let last = commits.last().map(|it| it.timestamp).unwrap_or_default();
         sim.wait(recovery::PATIENCE, |_| {
             let cursor = self.0.borrow().cursor;

@@ -123,7 +123,8 @@ impl Readers {
             let is_due = named.map(|it| sim.has_accepted_a_loss(&it)).transpose()?;
             ensure!(is_due == Some(true), "no loss was accepted there, and yet {limit}");
         }
-        let commits = order::check(&sim.history, &outcomes::check(&sim.history)?, &[])?.commits;
+        let fates = outcomes::check(&sim.history)?;
+        let commits = order::check(&sim.history, &fates, &[])?.commits;
         let is_reached =
             |at: &Timestamp| reaches.iter().any(|it| (it.earliest..=it.latest).contains(at));
         let instants = commits.iter().map(|it| it.timestamp).filter(is_reached);

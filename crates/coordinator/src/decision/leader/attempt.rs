@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use ledgerline_model::{ByGroup, GroupId, Reason, Term, Timestamp};
+use ledgerline_model::{ByGroup, GroupId, Reason, Term, Timestamp, claim::Run};
 use ledgerline_protocol::timing::time_on_the_way;
 use ledgerline_protocol::{
     AttemptId, Branch, CommitPlan, Moment, Prepare, Reply, WritesHash, probe, work,
@@ -18,7 +18,7 @@ use smallvec::{SmallVec, smallvec};
 
 use super::blame::{self, Blame};
 use super::contention::{Contention, Target};
-use super::{Context, load::Load};
+use super::{Context, load::Load, picking::Claiming};
 use crate::shared::budget::cost;
 use crate::shared::deposits::Pledged;
 
@@ -26,6 +26,7 @@ pub struct Attempt {
     pub plan: CommitPlan,
     pub deadline: Moment,
     order: Order,
+    pub claiming: Option<Box<Claiming>>,
     /// One for each of the plan's branches.
     progress: SmallVec<[Progress; 4]>,
     /// Of the same. A reply or a decision finds all that it needs here, without a cache miss in the plan.
@@ -50,9 +51,9 @@ pub struct Attempt {
 enum Order {
     Together,
     /// The branch that is likely to be refused or kept waiting, then the rest.
-    Guessed(usize),
+    Guessed(u16),
     /// The branch that blocked the last attempt, then the rest.
-    Learned(usize),
+    Learned(u16),
     OneByOne,
 }
 
@@ -100,7 +101,8 @@ impl Attempt {
         Self {
             plan,
             deadline,
-            order: first.map_or(Order::Together, Order::Guessed),
+            order: first.map_or(Order::Together, |at| Order::Guessed(at as u16)),
+            claiming: None,
             progress: SmallVec::new(),
             targets: SmallVec::new(),
             blame: Blame::default(),
@@ -116,9 +118,11 @@ impl Attempt {
 
     /// Makes it ready to begin, with no branch sent. It keeps the order that an earlier attempt has learned.
     pub fn reset(&mut self, cx: &Context) {
+        self.claiming.take().into_iter().for_each(|it| it.unbind(&mut self.plan));
         if self.plan.replan(&cx.shared.topology) {
             self.order = Order::Together;
         }
+        self.claiming = Claiming::of(&self.plan);
         self.progress = smallvec![Progress::Idle; self.plan.branches.len()];
         self.targets = self.plan.branches.iter().map(Target::from).collect();
         self.blame = self.blame.next_attempt();
@@ -174,6 +178,9 @@ impl Attempt {
 
     /// The branch that may queue, if any may. Everything after it is held back for it.
     fn front(&self) -> Option<usize> {
+        if let Some(pick) = self.claiming.as_ref().and_then(|it| it.awaited_pick()) {
+            return Some(pick);
+        }
         let awaited =
             |&at: &usize| matches!(self.progress[at], Progress::Idle | Progress::Sent(..));
         let holds_nothing =
@@ -187,7 +194,7 @@ impl Attempt {
         }
         match self.order {
             Order::Together => None,
-            Order::Guessed(first) | Order::Learned(first) => Some(first).filter(awaited),
+            Order::Guessed(first) | Order::Learned(first) => Some(first.into()).filter(awaited),
             Order::OneByOne => (0..self.progress.len()).find(awaited),
         }
     }
@@ -247,11 +254,16 @@ impl Attempt {
         None
     }
 
+    /// That branch has had its pick, and is to go again as it is now.
+    pub fn note_bound(&mut self, at: usize) {
+        self.progress[at] = Progress::Idle;
+    }
+
     /// Chooses how the next attempt will go about it.
     pub fn note_blocked(&mut self, at: usize) {
         self.trying_since = None;
         self.order = match self.order {
-            Order::Together | Order::Guessed(_) => Order::Learned(at),
+            Order::Together | Order::Guessed(_) => Order::Learned(at as u16),
             Order::Learned(_) | Order::OneByOne => {
                 probe!("an attempt takes its branches one by one");
                 Order::OneByOne
@@ -293,10 +305,13 @@ impl Attempt {
     }
 
     pub fn branches_that_may_hold_keys(&self) -> impl Iterator<Item = &Target> {
-        let branches = self.targets.iter().zip(&self.progress);
+        let has_a_mark = |at| self.claiming.as_ref().is_some_and(|it| it.has_a_mark(at));
+        let branches = self.targets.iter().zip(&self.progress).enumerate();
         branches
-            .filter(|(_, it)| it.term().is_some() && self.refusal.is_none())
-            .map(|(branch, _)| branch)
+            .filter(move |&(at, (_, it))| {
+                (it.term().is_some() || has_a_mark(at)) && self.refusal.is_none()
+            })
+            .map(|(_, (branch, _))| branch)
     }
 
     /// Also records how long the last phase took.
@@ -308,6 +323,11 @@ impl Attempt {
         };
         times.record(cx.now - self.phase_began);
         (self.phase, self.phase_began) = (phase, cx.now);
+    }
+
+    /// The seats that it is bound to, if it has a claim.
+    pub fn claimed(&self) -> Option<&Run> {
+        self.claiming.as_ref()?.run()
     }
 
     pub fn phase(&self) -> Phase {

@@ -44,7 +44,9 @@ impl From<&Branch> for Target {
     /// Stores may use the same names, as for a buyer's account and orders, so the shard counts too.
     fn from(branch: &Branch) -> Self {
         let hash = usize::from(branch.risky_partition) + usize::from(branch.shard.0);
-        let slot = if branch.risk > Risk::None { hash % SLOTS } else { SLOTS };
+        // Claims are given different seats, so a crowd of them is no race.
+        let can_race = !matches!(branch.risk, Risk::None | Risk::Claim);
+        let slot = if can_race { hash % SLOTS } else { SLOTS };
         Self { shard: branch.shard, slot: slot as u16, risk: branch.risk }
     }
 }

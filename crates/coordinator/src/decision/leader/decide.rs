@@ -159,7 +159,13 @@ impl DecisionLeader {
         if cx.shared.topology.layout().versions.active >= ClusterVersion::HEADS {
             let branches = voted.iter().map(|&(it, hash)| (it.shard, it.body.len() as u32, hash));
             let head = Record::Head { txn, decided, sequence, branches: branches.collect() };
-            self.proposals.push_with(&head, voted.iter().map(|it| &it.0.body[..]), to_apply);
+            let claimed = self.attempts.get(sequence).and_then(|it| it.claimed());
+            self.proposals.push_with(
+                claimed,
+                &head,
+                voted.iter().map(|it| &it.0.body[..]),
+                to_apply,
+            );
         } else {
             let branches = voted.iter().map(|&(it, hash)| (it.shard, it.body[..].into(), hash));
             let whole = Record::Decide { txn, decided, sequence, branches: branches.collect() };

@@ -1,6 +1,6 @@
 //! The second phase: once the outcome has come back from the log, tell the shards to finish, and have the client told.
 
-use ledgerline_model::{GroupId, Outcome, Rejection, Timestamp};
+use ledgerline_model::{GroupId, Outcome, Rejection, Timestamp, claim::Run};
 use ledgerline_protocol::{
     ContentDigest, Decision, Finish, Response, Risk, TxnKey, Unavailable, work,
 };
@@ -25,12 +25,13 @@ impl DecisionLeader {
             "the log is sorted by timestamp"
         );
         let attempt = self.end_attempt(pending.sequence, committed_at, cx);
-        if let (Some(expired), None) = (attempt, committed_at) {
+        if let (Some(expired), None) = (&attempt, committed_at) {
             // It was to commit, but its id expired first.
             self.load.give_back_room_in_feeds(&expired.plan.branches);
         }
+        let claimed = attempt.as_ref().and_then(Attempt::claimed);
         for Asker { caller, digest } in pending.askers {
-            self.telling.tell(caller, response(decided, digest), cx);
+            self.telling.tell(caller, response(decided, claimed, digest), cx);
         }
         match outcome {
             Some(Outcome::Committed(_)) => cx.stats.committed += 1,
@@ -104,7 +105,11 @@ pub(super) fn send(finishes: impl IntoIterator<Item = (GroupId, Finish)>, shared
 }
 
 /// What to tell somebody who `sent` that content under the id.
-pub fn response(decided: Option<Decided>, sent: Option<ContentDigest>) -> Response {
+pub fn response(
+    decided: Option<Decided>,
+    claimed: Option<&Run>,
+    sent: Option<ContentDigest>,
+) -> Response {
     match (decided, sent) {
         (None, _) => Response::Rejected(Rejection::IdExpired),
         (Some(decided), _) if decided.is_undone() => Response::Unrestored,
@@ -114,6 +119,9 @@ pub fn response(decided: Option<Decided>, sent: Option<ContentDigest>) -> Respon
         (Some(Decided { is_outdated: true, .. }), Some(_)) => {
             Response::Rejected(Rejection::SnapshotExpired)
         }
-        (Some(decided), _) => Response::Decided(decided.outcome),
+        (Some(decided), _) => match (decided.outcome, claimed) {
+            (Outcome::Committed(at), Some(run)) => Response::Claimed(at, run.clone()),
+            (outcome, _) => Response::Decided(outcome),
+        },
     }
 }

@@ -75,7 +75,7 @@ impl Load {
             return Err(shed(Unavailable::Overloaded, cx));
         }
         plan.replan(&cx.shared.topology);
-        let (bytes, is_crowded) = (plan.bytes(), self.is_crowded(tuning));
+        let (bytes, is_crowded) = (plan.bytes() + plan.bytes_to_bind(), self.is_crowded(tuning));
         // Leave time to log an abort, which is a better answer than "unknown".
         let applicant = Applicant { plan, arrived: cx.now, deadline: cx.now + timeout * 4 / 5 };
         self.admission.offer(applicant, is_crowded).map_err(|cause| shed(cause, cx))?;

@@ -9,7 +9,8 @@
 //! 5. `telling` answers the client, once a shard has logged that the group has come so far.
 //!
 //! On the way, `contention` says which branch goes first, `stamping` gives a commit its timestamp, `blame` gives an
-//! abort its reason, `aborts` says when that frees its keys, and `proposals` gathers records into entries.
+//! abort its reason, `aborts` says when that frees its keys, and `proposals` gathers records into entries. `picking` gets a
+//! claim its seats.
 //!
 //! Nothing else is needed to follow one. `load`, with its `admission` and `feed_budget`, is told of each step. It can delay a commit,
 //! turn it away, have a branch for an overdue shard go first, or have it aborted as busy if the feeds are full.
@@ -35,6 +36,7 @@ mod finish;
 mod following;
 mod foresight;
 mod load;
+mod picking;
 mod prepare;
 mod proposals;
 mod recovery;

@@ -6,7 +6,7 @@ use ledgerline_protocol::timing::RESEND_AFTER;
 use ledgerline_protocol::{AttemptId, Branch, CommitPlan, Moment, Reply, probe, work};
 
 use super::attempt::{Attempt, Awaited};
-use super::{Context, DecisionLeader, Pending};
+use super::{Context, DecisionLeader, Pending, picking::Hearing};
 use crate::shared::budget::cost;
 
 impl DecisionLeader {
@@ -67,6 +67,7 @@ impl DecisionLeader {
             Reply::Probed => {}
             Reply::Freed => self.undo_timer.note_freed(id.sequence, cx.now, &mut cx.stats.undo),
             Reply::Queued => self.handle_queued(id.sequence, shard),
+            Reply::Picked(first) => self.handle_pick(id, shard, &first, cx),
             _ => self.handle_vote(id, shard, reply, cx),
         }
     }
@@ -81,6 +82,14 @@ impl DecisionLeader {
         if term < self.fences[shard] {
             probe!("a fenced leader replies");
             return self.restart_with_new_leader(sequence, shard, cx);
+        }
+        match attempt.claiming.as_ref().map(|it| it.hear(at, &reply)) {
+            None | Some(Hearing::AsUsual) => {}
+            Some(Hearing::Ignore) => return,
+            Some(Hearing::PickAgain) => {
+                probe!("a claim's seats are gone, and it picks again");
+                return self.restart(sequence, cx);
+            }
         }
         if let Reply::Voted(vote) = &reply {
             attempt.above = attempt.above.max(vote.above);

@@ -13,7 +13,7 @@
 
 use std::{collections::VecDeque, mem, time::Duration};
 
-use ledgerline_model::Timestamp;
+use ledgerline_model::{Timestamp, claim::Run};
 use ledgerline_protocol::codec;
 use ledgerline_protocol::work::Work;
 use ledgerline_replica::Proposal;
@@ -82,12 +82,13 @@ impl Proposals {
 
     /// `work` is what applying the record takes, besides unpacking its bytes.
     pub fn push(&mut self, record: &Record, work: Work) {
-        self.push_with(record, [], work);
+        self.push_with(None, record, [], work);
     }
 
     /// The same, for a [`Record::Head`].
     pub fn push_with<'a>(
         &mut self,
+        claimed: Option<&Run>,
         record: &Record,
         bodies: impl IntoIterator<Item = &'a [u8]>,
         work: Work,
@@ -102,6 +103,9 @@ impl Proposals {
         let Waiting { entry, work: total, writer, has_heads, newest } =
             self.entries.back_mut().expect("there is one by now");
         let before = entry.bytes();
+        if let Some(run) = claimed {
+            writer.write(&Record::Claimed(run.clone()), &mut entry.main);
+        }
         writer.write(record, &mut entry.main);
         *has_heads |= matches!(record, Record::Head { .. });
         *newest = record.timestamp().max(*newest);

@@ -147,9 +147,9 @@ pub fn known(
 ) -> Result<Option<Response>, Fault> {
     let digest = if let Request::Commit(plan) = request { Some(plan.digest) } else { None };
     if state.has_expired(txn) {
-        return Ok(Some(response(None, digest)));
+        return Ok(Some(response(None, None, digest)));
     }
-    let own = outcomes::find(table, txn)?;
+    let (own, claimed) = outcomes::find_with_seats(table, txn)?.unzip();
     if matches!(request, Request::ResolveAsAdmin(..))
         && own.is_none_or(|it| it.digest.is_none())
         && outcomes::is_committed_by_any(table, txn.id)?
@@ -161,7 +161,7 @@ pub fn known(
     if own.is_none() && txn.id.unix_ms() < state.restored_ms {
         return Ok(Some(Response::Unrestored));
     }
-    Ok(own.map(|decided| response(Some(decided), digest)))
+    Ok(own.map(|decided| response(Some(decided), claimed.flatten().as_ref(), digest)))
 }
 
 /// Whether an administrator has cancelled the id for [`ANY_APP`], if that matters to this request.

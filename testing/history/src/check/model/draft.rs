@@ -48,6 +48,9 @@ impl<'a> Draft<'a> {
                 Action::Kv(op) => draft.kv(model, op, at),
                 Action::Doc(op) => draft.doc(model, op, at),
                 Action::Timer(op) => draft.timer(model, op, at),
+                Action::Claim(claim) => {
+                    draft.require(model.runs(claim, at).next().is_some(), Reason::NoneLeft);
+                }
                 Action::Signed(..) => unreachable!("no client sends {op:?}"),
                 &Action::Ledger(ledger::Op::Open { ref account, overdraft }) => {
                     draft.open(

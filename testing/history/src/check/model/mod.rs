@@ -10,8 +10,9 @@ mod table;
 
 use std::collections::BTreeMap;
 
+use ledgerline_model::claim::Claim;
 use ledgerline_model::export::Row;
-use ledgerline_model::limits::COUNTER_BYTES;
+use ledgerline_model::limits::{COUNTER_BYTES, row_bytes};
 use ledgerline_model::{
     Action, Json, Limits, Op, Query, Reason, StoreKind, Text, Timestamp, Transaction, doc, kv,
     ledger, timer,
@@ -21,6 +22,7 @@ use self::draft::Draft;
 pub use self::draft::{Cost, claim_bytes};
 pub use self::reading::{Ending, Reading};
 use self::table::Table;
+use super::claims;
 
 #[derive(Default)]
 pub struct Model {
@@ -58,8 +60,35 @@ impl Model {
     }
 
     /// Everything that would fail if the transaction ran just after `state`.
+    /// A claim may take any run that there is.
     pub fn failures(&self, transaction: &Transaction, state: Timestamp) -> Vec<Failure> {
-        Draft::run(self, parts(transaction), state).failures
+        let mut failures = Draft::run(self, parts(transaction), state).failures;
+        for run in claims::claim_of(transaction).into_iter().flat_map(|it| self.runs(it, state)) {
+            let (bound, added_ops) = (claims::bound(transaction, &run), run.len() as u16 - 1);
+            let more = Draft::run(self, parts(&bound), state).failures;
+            failures.extend(more.into_iter().map(|(op, reason)| (op - added_ops, reason)));
+        }
+        failures
+    }
+
+    /// The runs that the claim could take just after `state`, best first.
+    pub fn runs(&self, claim: &Claim, state: Timestamp) -> impl Iterator<Item = Vec<Text>> {
+        let is_free = move |key: &Text| {
+            let found = self.values.get(&claim.partition, key, state);
+            claims::is_a_seat(key)
+                && found.is_some_and(|it| it.value == kv::Value::Text(claim.from.clone()))
+        };
+        let runs = self.values.scan(&claim.partition, &None, state).map(move |(first, _)| {
+            let seats = std::iter::successors(Some(first), |key| claims::next_seat(key));
+            Vec::from_iter(seats.take(claim.count as usize).take_while(is_free))
+        });
+        runs.filter(|run| run.len() == claim.count as usize)
+    }
+
+    /// What a look at all of a key-value partition counts as.
+    pub fn partition_bytes(&self, partition: &str, state: Timestamp) -> usize {
+        let rows = self.values.scan(partition, &None, state);
+        rows.map(|(key, found)| row_bytes(key.len(), value_bytes(&found.value))).sum()
     }
 
     /// The most that each operation could cost if the transaction ran just after `state`.
@@ -67,8 +96,14 @@ impl Model {
         Draft::run(self, parts(transaction), state).costs
     }
 
-    /// Runs the transaction after all others, and keeps its effects.
-    pub fn commit(&mut self, transaction: &Transaction, timestamp: Timestamp) -> Vec<Failure> {
+    /// Runs the transaction after all others, and keeps its effects. Entries count its operations as they were sent,
+    /// before binding had added any.
+    pub fn commit(
+        &mut self,
+        transaction: &Transaction,
+        added_ops: u16,
+        timestamp: Timestamp,
+    ) -> Vec<Failure> {
         let Draft { values, documents, accounts, timers, failures, .. } =
             Draft::run(self, parts(transaction), timestamp);
         self.values.keep(values, timestamp);
@@ -76,7 +111,7 @@ impl Model {
         self.accounts.keep(accounts, timestamp);
         self.timers.keep(timers, timestamp);
         self.commits.push(timestamp);
-        for (op, index) in transaction.ops.iter().zip(0..) {
+        for (op, index) in transaction.ops[added_ops.into()..].iter().zip(0..) {
             let Action::Ledger(ledger::Op::Transfer { from, to, amount, memo }) = &op.action else {
                 continue;
             };

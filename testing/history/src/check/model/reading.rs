@@ -212,7 +212,7 @@ mod tests {
         let paid = Vec::from_iter((0..40).filter(is_paid).map(|number| format!("{number:02}")));
         for (page_bytes, limit) in (0..600).step_by(9).flat_map(|it| [(it, 1), (it, 3), (it, 99)]) {
             let mut model = Model::new(Limits { page_bytes, ..Limits::DEFAULT });
-            model.commit(&Transaction::new((0..40).map(put).collect()), Timestamp(1));
+            model.commit(&Transaction::new((0..40).map(put).collect()), 0, Timestamp(1));
             let (mut keys, mut after) = (Vec::new(), Some(Text::from("")));
             while let Some(cursor) = after {
                 let scan = orders.scan("shop").matching(json!({"paid": true})).limit(limit);

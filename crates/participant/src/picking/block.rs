@@ -1,0 +1,193 @@
+//! One partition's maps, and the picks that wait for them.
+
+use std::collections::BTreeSet;
+
+use ledgerline_model::Text;
+use ledgerline_model::claim::{Claim, Run, Seat};
+use ledgerline_protocol::probe;
+
+use super::Pick;
+use super::build::{self, Build};
+use super::map::{Event, Prospect, SeatMap};
+use crate::Stop;
+use crate::locks::Ticket;
+use crate::mvcc::version::Value;
+
+/// Every write in the partition is shown to each.
+const MOST_MAPS: usize = 64;
+
+#[derive(Default)]
+pub struct Block {
+    /// The last was used last.
+    classes: Vec<Class>,
+    /// One map is built at a time, in the slices of one pick.
+    builder: Option<Ticket>,
+    /// The other picks that have no map to go by.
+    unmapped: BTreeSet<Ticket>,
+    pub dropped: Dropped,
+}
+
+#[derive(Default)]
+pub struct Dropped {
+    /// They may take long to free.
+    pub maps: Vec<SeatMap>,
+    /// Those that were building them or waiting in them. To begin again would only push out another map.
+    pub picks: Vec<Ticket>,
+}
+
+/// The seats that hold one value.
+struct Class {
+    from: Text,
+    map: SeatMap,
+    state: State,
+    /// By count, and then in order of arrival.
+    waiting: BTreeSet<(u32, Ticket)>,
+}
+
+enum State {
+    Building(Box<Build>),
+    Built,
+    /// That is the answer for the picks that had come by then. A later one looks again.
+    TooLarge {
+        through: Ticket,
+    },
+}
+
+impl Block {
+    /// `build` does a slice, and is given a new [`Build`] by `begin`.
+    pub fn pick(
+        &mut self,
+        claim: &Claim,
+        ticket: Ticket,
+        begin: impl FnOnce() -> Build,
+        build: impl FnOnce(&mut Build, &mut SeatMap) -> Result<(), Stop>,
+    ) -> Result<Pick, Stop> {
+        if let Some(at) = self.classes.iter().rposition(|it| it.from == claim.from) {
+            self.classes[at..].rotate_left(1);
+        }
+        let is_stale = |it: &State| matches!(*it, State::TooLarge { through } if through < ticket);
+        self.classes.pop_if(|it| it.from == claim.from && is_stale(&it.state));
+        let class = self.classes.last().filter(|it| it.from == claim.from);
+        if class.is_none_or(|it| matches!(it.state, State::Building(_))) {
+            let first = self.builder.or(self.unmapped.first().copied().filter(|&it| it < ticket));
+            if first.is_some_and(|it| it != ticket) {
+                self.unmapped.insert(ticket);
+                return Ok(Pick::InLine);
+            } else if class.is_none() {
+                self.add_class(&claim.from, begin());
+            }
+            self.builder = Some(ticket);
+            self.build_last(ticket, build)?;
+        }
+        self.classes.last_mut().expect("it is the claim's").pick(claim.count, ticket)
+    }
+
+    fn add_class(&mut self, from: &Text, build: Build) {
+        if self.classes.len() == MOST_MAPS {
+            self.drop_oldest_map();
+        }
+        let ((map, waiting), state) = (Default::default(), State::Building(build.into()));
+        self.classes.push(Class { from: from.clone(), map, state, waiting });
+    }
+
+    fn build_last(
+        &mut self,
+        ticket: Ticket,
+        build: impl FnOnce(&mut Build, &mut SeatMap) -> Result<(), Stop>,
+    ) -> Result<(), Stop> {
+        let class = self.classes.last_mut().expect("it is the builder's");
+        let State::Building(progress) = &mut class.state else { unreachable!("it was just seen") };
+        class.state = match build(progress, &mut class.map) {
+            Ok(()) => State::Built,
+            Err(Stop::TooLarge) => {
+                self.dropped.maps.push(std::mem::take(&mut class.map));
+                State::TooLarge {
+                    through: self.unmapped.last().map_or(ticket, |&it| it.max(ticket)),
+                }
+            }
+            Err(stop) => return Err(stop),
+        };
+        self.builder = None;
+        Ok(())
+    }
+
+    /// The pick has ended, or has gone to wait for something else.
+    pub fn forget(&mut self, claim: &Claim, ticket: Ticket) {
+        self.builder.take_if(|it| *it == ticket);
+        self.unmapped.remove(&ticket);
+        if let Some(class) = self.class_of(&claim.from) {
+            class.waiting.remove(&(claim.count, ticket));
+        }
+    }
+
+    /// Takes a pick out of its line, if one can now get further.
+    pub fn pop_ready(&mut self) -> Option<Ticket> {
+        let served = self.classes.iter_mut().find_map(Class::pop_ready);
+        served.or_else(|| self.builder.is_none().then(|| self.unmapped.pop_first())?)
+    }
+
+    pub fn note(&mut self, seat: &Seat, value: Option<&Value>, event: fn(bool) -> Event) {
+        let maps = self.classes.iter_mut().filter(|it| !matches!(it.state, State::TooLarge { .. }));
+        maps.for_each(|it| it.map.note(seat, event(build::holds(value, &it.from))));
+    }
+
+    pub fn unmark(&mut self, from: &str, run: &Run) {
+        self.class_of(from).into_iter().for_each(|it| it.map.unmark(run));
+    }
+
+    pub fn drop_oldest_map(&mut self) {
+        probe!("a map of seats is dropped");
+        let Class { map, state, waiting, .. } = self.classes.remove(0);
+        let builder = self.builder.filter(|_| matches!(state, State::Building(_)));
+        self.dropped.picks.extend(waiting.into_iter().map(|(_, ticket)| ticket).chain(builder));
+        self.dropped.maps.push(map);
+    }
+
+    pub fn maps(&self) -> usize {
+        self.classes.len()
+    }
+
+    pub fn has_waiters(&self) -> bool {
+        !self.unmapped.is_empty() || self.classes.iter().any(|it| !it.waiting.is_empty())
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.classes.iter().map(|it| it.from.len() + it.map.bytes()).sum()
+    }
+
+    fn class_of(&mut self, from: &str) -> Option<&mut Class> {
+        self.classes.iter_mut().rfind(|it| *it.from == *from)
+    }
+}
+
+impl Class {
+    fn pick(&mut self, count: u32, ticket: Ticket) -> Result<Pick, Stop> {
+        if matches!(self.state, State::TooLarge { .. }) {
+            return Err(Stop::TooLarge);
+        }
+        let is_first = self.waiting.range((count, 0)..(count, ticket)).next().is_none();
+        Ok(match self.map.prospect(count) {
+            Prospect::NoneLeft => Pick::NoneLeft,
+            Prospect::Open(first) if is_first => {
+                let run = Run::new(first, count).expect("the map has those seats");
+                self.map.mark(&run);
+                Pick::Run(run)
+            }
+            Prospect::Open(_) | Prospect::Undecided => {
+                probe!("a pick waits for its rivals");
+                self.waiting.insert((count, ticket));
+                Pick::InLine
+            }
+        })
+    }
+
+    /// The oldest among the first of each count whose answer is known.
+    fn pop_ready(&mut self) -> Option<Ticket> {
+        let next_count =
+            |&&(count, _): &&(u32, Ticket)| self.waiting.range((count + 1, 0)..).next();
+        let firsts = std::iter::successors(self.waiting.first(), next_count);
+        let ready = firsts.filter(|(count, _)| self.map.prospect(*count) != Prospect::Undecided);
+        let oldest = *ready.min_by_key(|(_, ticket)| *ticket)?;
+        self.waiting.take(&oldest).map(|(_, ticket)| ticket)
+    }
+}

@@ -1,0 +1,229 @@
+//! Picks the best available seats for a [claim](ledgerline_model::claim). All of this is private to one leader.
+//!
+//! It keeps a `map` for each partition and `from` that is asked for, so a pick reads no rows. The first pick has the map
+//! built, and every vote and finish from then on keeps it exact. A pick takes the best open run, and `marks` it.
+//!
+//! A suggestion may be wrong without harm, since the bound puts have conditions. `none_left` may not. So it is said only
+//! if no run could be there however the undecided intents end. Between the two, a pick waits.
+
+mod block;
+mod build;
+mod map;
+mod marks;
+mod runs;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::mem;
+
+use ledgerline_model::claim::{Claim, Run};
+use ledgerline_model::{Text, TxnId};
+use ledgerline_protocol::work::{self, Allowance, Work};
+use ledgerline_protocol::{AttemptId, HashMap, Moment, probe};
+
+use self::block::{Block, Dropped};
+use self::build::Build;
+use self::map::{Event, SeatMap};
+use self::marks::{Mark, Marks};
+use crate::branch::effect::Intent;
+use crate::locks::Ticket;
+use crate::mvcc::view::View;
+use crate::{Setup, Stop};
+
+/// The estimated cost of a pick, apart from its seats.
+const PICK_WORK: Work = 500;
+/// The maps may hold this many times `Tuning::backlog_bytes`: by default 64 MiB.
+const BACKLOGS: usize = 2;
+/// Room for a few small maps, where a test has shrunk that.
+const LEAST_BYTES: usize = 16 << 10;
+/// A map that is alone may hold this many times the rows that a build may examine. It needs more only if the
+/// partition has outgrown that limit.
+const LONE_MAP_FACTOR: usize = 8;
+
+#[derive(Default)]
+pub struct Picking {
+    blocks: HashMap<Text, Entry>,
+    /// The partitions that have maps, by their last picks.
+    by_use: BTreeMap<u64, Text>,
+    uses: u64,
+    bytes: usize,
+    /// Those that have changed while picks wait in them.
+    stirred: VecDeque<Text>,
+    pub marks: Marks,
+    dropped: Dropped,
+}
+
+#[derive(Default)]
+struct Entry {
+    block: Block,
+    last_use: u64,
+    is_stirred: bool,
+}
+
+/// Who asks for seats.
+#[derive(Clone, Copy)]
+pub struct Asker {
+    pub attempt: AttemptId,
+    pub txn: TxnId,
+    pub ticket: Ticket,
+    pub now: Moment,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Pick {
+    Run(Run),
+    NoneLeft,
+    /// It waits until [`Picking::next_to_retry`] gives its ticket.
+    InLine,
+}
+
+impl Picking {
+    /// `intents_from` gives the undecided intents in order, from that attempt on. A pick that is paused, or has missed, is
+    /// building a map. Others wait for it until it is asked again, or [forgotten](Self::forget).
+    pub fn pick<'a, I: Iterator<Item = (AttemptId, &'a Intent)>>(
+        &mut self,
+        claim: &Claim,
+        Asker { attempt, txn, ticket, now }: Asker,
+        intents_from: impl FnOnce(AttemptId) -> I,
+        view: &View,
+    ) -> Result<Pick, Stop> {
+        work::charge(PICK_WORK);
+        if let Some(mark) = self.marks.get(attempt) {
+            probe!("a pick is repeated");
+            return Ok(Pick::Run(mark.run.clone()));
+        } else if let Some(earlier) = self.marks.attempt_of(txn) {
+            probe!("a pick ends the mark of its last attempt");
+            self.unmark(earlier);
+        }
+        let Claim { partition, from, .. } = claim;
+        self.note_use(partition);
+        let begin = || Build::new(partition, view.setup.topology.limits().examined_bytes);
+        let build = |build: &mut Build, map: &mut SeatMap| {
+            build.resume((partition, from), map, intents_from, view)
+        };
+        let pick = self.with_block(partition, |block| block.pick(claim, ticket, begin, build));
+        let pick = pick.expect("it is in use");
+        if let Ok(Pick::Run(run)) = &pick {
+            let (partition, from, run) = (partition.clone(), from.clone(), run.clone());
+            self.marks.insert(attempt, Mark { txn, partition, from, run }, now);
+        }
+        self.trim(view.setup);
+        pick
+    }
+
+    /// The pick has ended, or has gone to wait for something else.
+    pub fn forget(&mut self, claim: &Claim, ticket: Ticket) {
+        self.with_block(&claim.partition, |block| block.forget(claim, ticket));
+    }
+
+    /// Takes a pick out of its line, if one can now get further.
+    pub fn next_to_retry(&mut self) -> Option<Ticket> {
+        while let Some(partition) = self.stirred.pop_front() {
+            work::charge(PICK_WORK / 4);
+            let Some(entry) = self.blocks.get_mut(&partition) else { continue };
+            if let Some(ticket) = entry.block.pop_ready() {
+                self.stirred.push_back(partition);
+                return Some(ticket);
+            }
+            entry.is_stirred = false;
+        }
+        None
+    }
+
+    /// The attempt is over, and so is its mark, if it has one.
+    #[inline]
+    pub fn unmark(&mut self, attempt: AttemptId) {
+        if !self.marks.is_empty()
+            && let Some(mark) = self.marks.remove(attempt)
+        {
+            self.with_block(&mark.partition, |block| block.unmark(&mark.from, &mark.run));
+        }
+    }
+
+    /// To be told of every intent that begins.
+    #[inline]
+    pub fn note_vote(&mut self, intent: &Intent, setup: &Setup) {
+        if !self.blocks.is_empty() {
+            self.note(intent, Event::Voted, setup);
+        }
+    }
+
+    /// And of every one that ends.
+    #[inline]
+    pub fn note_end(&mut self, intent: &Intent, is_written: bool, setup: &Setup) {
+        if !self.blocks.is_empty() {
+            self.note(
+                intent,
+                if is_written { Event::Committed } else { |_| Event::Aborted },
+                setup,
+            );
+        }
+    }
+
+    /// What would take too long to free within a turn.
+    pub fn take_garbage(&mut self) -> Option<Vec<SeatMap>> {
+        (!self.dropped.maps.is_empty()).then(|| mem::take(&mut self.dropped.maps))
+    }
+
+    /// A pick whose map has been dropped for lack of memory. It may have ended since.
+    pub fn next_to_refuse(&mut self) -> Option<Ticket> {
+        self.dropped.picks.pop()
+    }
+
+    fn note(&mut self, intent: &Intent, event: fn(bool) -> Event, setup: &Setup) {
+        let allowance = Allowance::of(setup.tuning.turn_work);
+        for (partition, seat, value) in build::writes_of(intent) {
+            self.with_block(partition, |block| {
+                // This cannot be paused, whereas a build can.
+                while block.maps() > 1 && allowance.is_spent() {
+                    block.drop_oldest_map();
+                }
+                block.note(&seat, value.as_ref(), event);
+            });
+        }
+        self.trim(setup);
+    }
+
+    fn note_use(&mut self, partition: &Text) {
+        if self.by_use.get(&self.uses) != Some(partition) {
+            self.uses += 1;
+            let entry = self.blocks.entry(partition.clone()).or_default();
+            self.by_use.remove(&mem::replace(&mut entry.last_use, self.uses));
+            self.by_use.insert(self.uses, partition.clone());
+        }
+    }
+
+    /// Drops the maps that have gone unused for longest, until the rest fit.
+    fn trim(&mut self, setup: &Setup) {
+        while self.bytes > LEAST_BYTES.max(BACKLOGS * setup.tuning.backlog_bytes)
+            && let Some(oldest) = self.by_use.values().next().cloned()
+        {
+            let is_alone = self.by_use.len() == 1 && self.blocks[&oldest].block.maps() == 1;
+            let lone_bytes = setup.topology.limits().examined_bytes.saturating_mul(LONE_MAP_FACTOR);
+            if is_alone && self.bytes <= lone_bytes {
+                return;
+            }
+            self.with_block(&oldest, Block::drop_oldest_map);
+        }
+    }
+
+    /// `None` if the partition has neither maps nor waiters. Whatever `act` does, the other fields follow.
+    fn with_block<T>(&mut self, partition: &str, act: impl FnOnce(&mut Block) -> T) -> Option<T> {
+        let Entry { block, last_use, is_stirred } = self.blocks.get_mut(partition)?;
+        self.bytes -= block.bytes();
+        let result = act(block);
+        self.bytes += block.bytes();
+        self.dropped.maps.append(&mut block.dropped.maps);
+        self.dropped.picks.append(&mut block.dropped.picks);
+        let has_waiters = block.has_waiters();
+        if has_waiters && !mem::replace(is_stirred, true) {
+            self.stirred.push_back(partition.into());
+        }
+        if block.maps() == 0 {
+            self.by_use.remove(last_use);
+            if !has_waiters {
+                self.blocks.remove(partition);
+            }
+        }
+        Some(result)
+    }
+}
