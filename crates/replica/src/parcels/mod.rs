@@ -14,6 +14,7 @@
 //!
 //! `testing/models/pieces.py` models these rules. Change it first.
 
+pub mod census;
 pub mod coding;
 pub mod gather;
 pub mod outbox;
@@ -74,7 +75,10 @@ pub enum Gathered {
 pub struct Parcels {
     /// Those of the log, in its order.
     live: VecDeque<Live>,
+    /// By this replica's owner.
     released_before: ParcelId,
+    /// Some member's owner has released all up to here.
+    secured_index: u64,
     /// Each is for one of `live`.
     pub gathers: BTreeMap<ParcelId, Gather>,
     pub outbox: Outbox,
@@ -108,7 +112,8 @@ impl Parcels {
 
     /// A leader adds its own before they are logged.
     pub fn add(&mut self, parcel: Live) {
-        if !self.is_released(parcel.id) && self.live.back().is_none_or(|it| it.index < parcel.index)
+        if !self.is_released(parcel.id, parcel.index)
+            && self.live.back().is_none_or(|it| it.index < parcel.index)
         {
             self.live.push_back(parcel);
         }
@@ -124,21 +129,29 @@ impl Parcels {
         if id > self.released_before {
             self.released_before = id;
             self.outbox.drop_before(id);
-            while let Some(released) = self.live.pop_front_if(|it| it.id < id) {
-                self.gathers.remove(&released.id);
-            }
+            self.forget_released();
         }
     }
 
-    /// Some member's owner has released all that it has secured.
     pub fn note_secured(&mut self, index: u64) {
-        if let Some(last) = self.live.iter().take_while(|it| it.index <= index).last() {
-            self.release_before(last.id.next());
+        self.secured_index = self.secured_index.max(index);
+        self.forget_released();
+    }
+
+    fn forget_released(&mut self) {
+        while let Some(first) = self.live.front().filter(|it| self.is_released(it.id, it.index)) {
+            self.gathers.remove(&first.id);
+            self.live.pop_front();
         }
     }
 
-    pub fn is_released(&self, id: ParcelId) -> bool {
-        id < self.released_before
+    /// Or else its entry, which has that index, can never be replicated.
+    pub fn is_released(&self, id: ParcelId, index: u64) -> bool {
+        id < self.released_before || index <= self.secured_index
+    }
+
+    pub fn released_before(&self) -> ParcelId {
+        self.released_before
     }
 
     /// The furthest that the log may be secured.
@@ -160,11 +173,11 @@ impl Parcels {
     }
 
     /// What to send that member in place of the sender's own copy. `None` until the parcel has been gathered.
-    pub fn entry_for(&self, member: usize, id: ParcelId, own: &Bytes) -> Option<Bytes> {
+    pub fn entry_for(&self, member: usize, id: ParcelId, own: &Entry) -> Option<Bytes> {
         match self.get(id) {
             Some(Live { entries: Some(entries), .. }) => Some(entries[member].clone()),
-            Some(live) => live.may_go_bare.then(|| label::bare(own)),
-            None => self.is_released(id).then(|| label::bare(own)),
+            Some(live) => live.may_go_bare.then(|| label::bare(&own.data)),
+            None => self.is_released(id, own.index).then(|| label::bare(&own.data)),
         }
     }
 
@@ -204,9 +217,12 @@ mod tests {
         assert_eq!(parcels.last_free_index(), 4);
         parcels.note_secured(7);
         parcels.release_before(id(1, 0));
-        assert_eq!((parcels.last_free_index(), parcels.is_released(id(1, 1))), (7, true));
+        assert_eq!((parcels.last_free_index(), parcels.is_released(id(1, 1), 5)), (7, true));
         parcels.forget_replaced(|it| it.index < 8);
-        assert_eq!((parcels.last_free_index(), parcels.is_released(id(2, 0))), (u64::MAX, false));
+        assert_eq!(
+            (parcels.last_free_index(), parcels.is_released(id(2, 0), 8)),
+            (u64::MAX, false)
+        );
     }
 
     #[test]
@@ -217,7 +233,7 @@ mod tests {
         let mut parcels = Parcels::of_log(log.iter());
         parcels.release_before(id(1, 1));
         let sent = [&log[0], &log[1], &log[2], &replaced]
-            .map(|it| parcels.entry_for(7, ParcelId::of(it).unwrap(), &it.data).map(|it| it.len()));
+            .map(|it| parcels.entry_for(7, ParcelId::of(it).unwrap(), it).map(|it| it.len()));
         assert_eq!(sent, [Some(label::BARE_BYTES), Some(label::BARE_BYTES), None, None]);
     }
 }

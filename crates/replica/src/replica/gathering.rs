@@ -90,7 +90,7 @@ impl Replica {
         let own = entries.entry(index).filter(|_| entries.entry_id(index) == Some(entry));
         let reply = if let Some(own) = own {
             label::piece(&own.data).map_or(Reply::Released, Reply::Piece)
-        } else if index <= entries.secured_index || self.parcels.is_released(id) {
+        } else if index <= entries.base().index || self.parcels.is_released(id, index) {
             Reply::Released
         } else if self.may_deny(entry) {
             let is_sound = self.standing.is_sound() || self.standing.is_vouched_for();

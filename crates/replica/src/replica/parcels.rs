@@ -10,6 +10,7 @@ use super::Replica;
 use crate::basics::{Fitness, Member};
 use crate::job::Finished;
 use crate::label::{self, Label, PIECES};
+use crate::parcels::census::{self, Census};
 use crate::parcels::outbox::Packed;
 use crate::parcels::{HOLDERS, Live, ParcelId, Spread};
 use crate::rollback::content::Draft;
@@ -105,7 +106,7 @@ impl Replica {
         let Some(to) = Member::from_raft(message.to) else { return };
         for (at, entry) in message.entries.iter_mut().enumerate() {
             let Some(id) = ParcelId::of(entry) else { continue };
-            let Some(theirs) = self.parcels.entry_for(to.0, id, &entry.data) else {
+            let Some(theirs) = self.parcels.entry_for(to.0, id, entry) else {
                 message.entries.truncate(at);
                 return self.gather_for_a_follower(id);
             };
@@ -115,10 +116,35 @@ impl Replica {
 
     /// Such a message is dropped, as if it were lost. This replica would count for a piece that nobody could use.
     pub(super) fn has_a_wrong_piece(&self, message: &eraftpb::Message) -> bool {
-        message.entries.iter().any(|entry| {
-            let Some(label) = Label::of(&entry.data) else { return false };
-            label::piece(&entry.data).is_some_and(|it| !label.is_piece_of(self.me.0, &it))
-        })
+        message.entries.iter().any(|entry| self.is_own_piece(entry) == Some(false))
+    }
+
+    /// `None` if the entry has no piece.
+    fn is_own_piece(&self, entry: &eraftpb::Entry) -> Option<bool> {
+        Some(Label::of(&entry.data)?.is_piece_of(self.me.0, &label::piece(&entry.data)?))
+    }
+
+    pub(super) fn offer_census(&self) {
+        if self.links.len() != PIECES {
+            return;
+        }
+        census::offer(|| {
+            let (entries, sealed) = (self.raft.store(), self.synced_position());
+            let kept = entries.frames_after(entries.secured_index).map(|it| &it.0);
+            let has_piece = |it: &&eraftpb::Entry| {
+                it.index <= sealed.index
+                    && it.term <= sealed.term
+                    && self.is_own_piece(it) == Some(true)
+            };
+            let live = self.parcels.live().map(|it| it.id);
+            Census {
+                group: self.group.id,
+                is_sound: self.standing.is_sound(),
+                released_before: self.parcels.released_before(),
+                pieces: kept.filter(has_piece).filter_map(ParcelId::of).collect(),
+                on_ten: live.filter(|&it| self.parcel_spread(it) == Spread::Ten).collect(),
+            }
+        });
     }
 
     pub(super) fn tick_parcels(&mut self) {

@@ -220,6 +220,7 @@ impl Replica {
         let is_indexing = self.advance_checkpoint();
         self.table.trim_cache(Allowance::of(self.tuning.turn_work));
         self.clean_up();
+        self.offer_census();
         // Only now, because an acknowledgment may have waited for its sync while an answer left.
         let marks = self.marks_to_send();
         for (_, envelope) in &mut self.output.messages {

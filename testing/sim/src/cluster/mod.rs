@@ -18,6 +18,7 @@ mod inspect;
 mod layouts;
 pub mod network;
 pub mod page_cache;
+mod parcels;
 pub mod platter;
 pub mod resumption;
 pub mod spares;
@@ -34,6 +35,7 @@ use ledgerline_protocol::{
     PageSize, Request, RequestId, Response, ToCoordinator, Tuning, Unavailable, codec, probe, work,
 };
 use ledgerline_protocol::{ToShard, tally::AboutTallies};
+use ledgerline_replica::census;
 use ledgerline_storage::Lane;
 
 use self::host::Process;
@@ -91,6 +93,7 @@ pub struct Cluster {
     inspector: inspect::Inspector,
     idleness: idleness::Idleness,
     eras: eras::Eras,
+    parcels: parcels::Parcels,
     resumptions: resumption::Resumptions,
     layouts: layouts::Layouts,
     output: Output,
@@ -138,6 +141,7 @@ impl Cluster {
             harmed_groups: BTreeSet::new(),
             silenced: BTreeSet::new(),
             eras: eras::Eras::default(),
+            parcels: parcels::Parcels::default(),
             has_lost_data: false,
             without_room_after: BTreeMap::new(),
             harms: harms::Harms::default(),
@@ -306,7 +310,9 @@ impl Cluster {
         let (probes, spent) = (probe::count(), work::spent());
         let error_ms = host.clocks.skew_ms + host.clocks.jump_ms;
         self.clock_errors.note(node, self.now, error_ms - self.pace.skew.as_millis() as i64);
-        let result = process.turn(self.now, host.clocks.read(self.now), &host.id_page, &mut output);
+        let clock = host.clocks.read(self.now);
+        let (result, censuses) =
+            census::during(|| process.turn(self.now, clock, &host.id_page, &mut output));
         let work = work::spent() - spent;
         if self.checks_turns {
             let (intake, now) = (process.intake, self.now);
@@ -335,6 +341,7 @@ impl Cluster {
         match next {
             Ok(next) if !host.drive.state().blown => {
                 self.wake(node, next);
+                censuses.into_iter().for_each(|it| self.check_parcels(node, it));
                 self.carry_out(node, &mut output, done_at);
                 self.output = output;
                 if probe::count() > probes && self.dice.percent(self.ambush_percent) {
