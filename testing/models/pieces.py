@@ -1,10 +1,9 @@
 """One parcel of bodies, of which each member of a decision group logs a piece with one entry.
 
-It models the rules of journal/fewer-bytes-in-the-decision-logs.md, which are not built yet.
-`ForShards` follows a parcel until the shards have logged its commits: once it is named, any half
-of the group must be able to rebuild it, if their disks are good. `ForReaders` follows it from
-then on, while the change feed or an archiver wants it. Disks may be lost without end, a minority
-at a time. An old disk is at worst an empty one.
+It models the rules of crates/replica/src/parcels/mod.rs. `ForShards` follows a parcel until its
+release: once it is named, any half of the group must be able to rebuild it, if their disks are
+good. That takes a leader's denials at one instant, and `Gather` takes them one by one. Disks may
+be lost without end, a minority at a time. An old disk is at worst an empty one.
 
 Raft, seals, floors and hearsay are taken to be right. The entries that name the parcel are left
 out: they may be replicated at any time, and any later leader may lack them.
@@ -20,7 +19,7 @@ from typing import NamedTuple, TypeVar
 
 from explore import explore
 
-T = TypeVar("T", "Member", "Keeper")
+T = TypeVar("T", "Member", "Asked")
 
 
 def each_kind(members: tuple[T, ...]) -> Iterator[tuple[T, tuple[T, ...]]]:
@@ -47,7 +46,7 @@ class Member(NamedTuple):
     # "none" if its log ends before the parcel's entry. Otherwise "piece" or "bare".
     copy: str = "none"
     # Or "lost" until it has a floor, and then "owing" if that covers the entry. Both are bad disks.
-    # A "newcomer" has such a floor too, but is no bad disk.
+    # A "newcomer" has such a floor too, but is no bad disk. Only flawed rules let it take one.
     standing: str = "sound"
     is_counted: bool = False  # The parcel's own leader has its acknowledgment.
     has_left_term: bool = False
@@ -74,7 +73,7 @@ class ForShards(Rules):
         self.has_early_election = has_early_election
 
     def receive(self, me: Member, log: Log) -> Iterator[tuple[str, Member]]:
-        """An entry, a skip and a copied table are alike: each takes a log past the parcel."""
+        """Only an append takes a log past a live parcel. A copied table leaves the log alone."""
         if not me.has_left_term and not log.is_named:
             yield "log a piece", me._replace(copy="piece", is_counted=True)
             if self.flaw == "unsealed-pieces-count":
@@ -87,6 +86,8 @@ class ForShards(Rules):
         ]
         if log.is_given_up or (log.is_named and is_excused):
             yield "pass it without a piece", me._replace(copy="bare")
+        if self.flaw == "live-parcel-is-secured" and pieces(log.members) >= self.majority:
+            yield "skip it", me._replace(copy="bare")
 
     def rejoin(self, me: Member, others: tuple[Member, ...]) -> Iterator[tuple[str, Member]]:
         # It takes the highest term and the furthest log of whichever half of the group answers.
@@ -106,7 +107,7 @@ class ForShards(Rules):
                 yield "be sound at a floor below its naming", me._replace(standing="sound")
         elif me.standing == "sound":
             is_lax = self.flaw in ("move-on-a-majority", "moves-ignore-pieces")
-            if pieces(others) >= (self.majority if is_lax else self.quorum):
+            if is_lax and pieces(others) >= self.majority:
                 yield "move", Member("none", "newcomer", me.is_counted, has_left)
         elif me.copy != "none":
             yield "be sound", me._replace(standing="sound")
@@ -177,39 +178,45 @@ class History:
         return explore(start, rules.steps, is_broken)
 
 
-class Keeper(NamedTuple):
+class Asked(NamedTuple):
     copy: str = "none"  # Or "piece".
-    is_in_a_file: bool = False  # Otherwise only its log has the piece on disk.
-    standing: str = "good"  # Or "lost" or "moved", until it has copied what readers want.
+    standing: str = "sound"  # Or "lost", or "owing".
+    has_left_term: bool = False  # That of the leader who asks.
+    denial: str = ""  # Its standing when that leader last counted one from this seat.
 
 
-class ForReaders(Rules):
-    """The shards have released the parcel, so a log may now pass it without a piece."""
+class Gather(Rules):
+    """A leader asks about a parcel that was on ten. No piece reaches it, and it may be deposed."""
 
-    def own_steps(self, me: Keeper, others: tuple[Keeper, ...]) -> Iterator[tuple[str, Keeper]]:
-        standings = [it.standing for it in others]
-        if me.copy == "piece" and not me.is_in_a_file:
-            yield "save its piece, and cut or skip", me._replace(is_in_a_file=True)
-            if self.flaw == "skip-drops-pieces":
-                yield "skip", Keeper()
-        if me.copy == "none" and pieces(others) >= self.needed:
-            yield "backfill", Keeper("piece", is_in_a_file=True)
-        if me.standing == "lost" and self.flaw == "sound-is-repaired":
-            yield "count as repaired", Keeper()
-        if me.standing != "lost" and standings.count("lost") < self.minority:
-            yield "lose a disk", Keeper(standing="lost")
-        most_moves = 2 if self.flaw == "two-moves" else 1
-        if me.standing == "good" and standings.count("moved") < most_moves:
-            yield "move", Keeper(standing="moved")
+    def own_steps(self, me: Asked, others: tuple[Asked, ...]) -> Iterator[tuple[str, Asked]]:
+        answerers = [it for it in others if it.standing != "lost"]
+        leavers = sum(it.has_left_term for it in answerers)
+        if me.standing == "lost":
+            has_left = len(answerers) - leavers < self.half
+            yield "take a floor", me._replace(standing="owing", has_left_term=has_left)
+            return
+        yield "learn of a later term", me._replace(has_left_term=True)
+        if me.copy == "none" and me.has_left_term and leavers + 1 >= self.majority:
+            yield "get a piece from a later leader", me._replace(copy="piece", standing="sound")
+        is_counted = not me.has_left_term or self.flaw == "denials-of-any-later-term"
+        if me.copy == "none" and is_counted:
+            yield "deny", me._replace(denial=me.standing)
+        if sum(it.standing != "sound" for it in others) < self.minority:
+            yield "lose a disk", Asked(standing="lost", denial=me.denial)
 
-    def steps(self, members: tuple[Keeper, ...]) -> Iterator[tuple[str, tuple[Keeper, ...]]]:
+    def steps(self, members: tuple[Asked, ...]) -> Iterator[tuple[str, tuple[Asked, ...]]]:
         for me, others in each_kind(members):
             for name, after in self.own_steps(me, others):
                 yield name, tuple(sorted((*others, after)))
 
+    def gives_up(self, members: tuple[Asked, ...]) -> bool:
+        denials = [it.denial for it in members if it.denial]
+        doubtful = self.denials + self.minority
+        return denials.count("sound") >= self.denials or len(denials) >= doubtful
+
     def verdict(self) -> str:
-        start = (Keeper(),) * (self.size - self.quorum) + (Keeper("piece"),) * self.quorum
-        return explore(start, self.steps, lambda it: pieces(it) < self.needed)
+        start = (Asked(),) * (self.size - self.quorum) + (Asked("piece"),) * self.quorum
+        return explore(start, self.steps, self.gives_up)
 
 
 SHARDS_FLAWS = [
@@ -219,6 +226,7 @@ SHARDS_FLAWS = [
     "unsealed-pieces-count",
     "no-hearsay",
     "move-on-a-majority",
+    "live-parcel-is-secured",
     "open-parcel-is-dropped",
     "give-up-unasked",
     "one-sound-denial-fewer",
@@ -226,7 +234,6 @@ SHARDS_FLAWS = [
     "denial-in-the-old-term",
     "rejoiner-forgets-the-term",
 ]
-READERS_FLAWS = ["skip-drops-pieces", "sound-is-repaired", "two-moves"]
 HISTORIES = [
     History("two holders catch up, and five leave", "rejoiner-needs-no-piece", present=7),
     History("a holder moves, and six admit a seventh", "moves-ignore-pieces", present=6),
@@ -245,10 +252,10 @@ if __name__ == "__main__":
         report(f"{history.name}, sound rules", history.verdict(False), is_flawed=False)
     for flaw in SHARDS_FLAWS:
         report(f"{flaw}, 6 members", ForShards(6, flaw).verdict(), is_flawed=True)
-    for flaw in READERS_FLAWS:
-        report(f"{flaw}, 12 members", ForReaders(12, flaw).verdict(), is_flawed=True)
-    report("for readers, 12 members", ForReaders(12).verdict(), is_flawed=False)
+    flaw = "denials-of-any-later-term"
+    report(f"{flaw}, 6 members", Gather(6, flaw).verdict(), is_flawed=True)
     for size in [6, *map(int, sys.argv[1:])]:
+        report(f"denials one by one, {size} members", Gather(size).verdict(), is_flawed=False)
         report(f"for shards, {size} members", ForShards(size).verdict(), is_flawed=False)
     verdict = ForShards(12, has_early_election=False).verdict()
     report("for shards, 12 members, no election before the naming", verdict, is_flawed=False)
