@@ -6,7 +6,9 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, ValueEnum};
-use ledgerline_sim::{Story, TRACING, probes, runner, seeds_of_all_sizes};
+use ledgerline_sim::{
+    FIRST_WIDE_SEED, Story, TRACING, group_size, probes, runner, seeds_of_all_sizes,
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -33,6 +35,9 @@ struct Args {
     /// The first of them [default: a fresh one].
     #[arg(long, value_name = "SEED")]
     first: Option<u64>,
+    /// Run only seeds whose groups have all twelve coordinators, and so make parcels.
+    #[arg(long, conflicts_with = "seed")]
+    twelve: bool,
     /// How many run at once [default: one on each core].
     #[arg(long)]
     threads: Option<NonZero<usize>>,
@@ -65,12 +70,12 @@ fn run_many(args: &Args) -> Result<()> {
     let threads = args.threads.map_or_else(std::thread::available_parallelism, Ok)?;
     println!("{} seeds from {first}, on {threads} threads", args.seeds);
     let started = Instant::now();
-    let report = runner::run_seeds(
-        &seeds_of_all_sizes(first..first + args.seeds),
-        &args.story,
-        threads,
-        args.failures,
-    );
+    let of_twelve = (FIRST_WIDE_SEED + first..).filter(|&seed| group_size(seed) == 12);
+    let seeds = match args.twelve {
+        true => of_twelve.take(args.seeds as usize).collect(),
+        false => seeds_of_all_sizes(first..first + args.seeds),
+    };
+    let report = runner::run_seeds(&seeds, &args.story, threads, args.failures);
 
     let mut unreached = probes::left_to_stories()?;
     unreached.retain(|name| !report.probes.contains_key(&**name));
