@@ -102,6 +102,10 @@ impl Gather {
         !self.is_rebuilding && tick >= self.began_tick + OWNERS_PATIENCE_TICKS
     }
 
+    pub fn has_just_stalled_the_log(&self, tick: u64) -> bool {
+        self.is_for_a_follower && self.has_lasted_long(tick) && !self.has_lasted_long(tick - 1)
+    }
+
     /// The tick from which the members are to be asked again.
     pub fn due_tick(&self) -> Option<u64> {
         (!self.is_rebuilding).then(|| self.asked_tick.map_or(0, |it| it + self.pause_ticks))

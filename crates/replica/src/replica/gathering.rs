@@ -178,6 +178,12 @@ impl Replica {
         for id in Vec::from_iter(self.parcels.gathers.keys().copied()) {
             self.try_doing_without(id);
         }
+        if self.parcels.gathers.values().any(|it| it.has_just_stalled_the_log(self.ticks)) {
+            tracing::error!(
+                group = self.group.name,
+                "too few members are here to rebuild a parcel: start the others, or vouch for these"
+            );
+        }
         let is_leader = self.is_leader();
         self.parcels
             .gathers
