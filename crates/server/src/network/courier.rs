@@ -5,12 +5,14 @@
 //! the finished bytes in each socket's [`Outlet`], and wakes a *courier*. It makes a few short writes itself, because
 //! a further wake-up would cost more than they do. `journal/a-lighter-leader.md` has the measurements.
 //!
+//! With TLS the courier also encrypts them. It shares the session with the core thread, and holds it for one record at a time.
+//!
 //! A courier adds nothing to the bytes and keeps their order, so to every rule of the protocol it is part of the network.
 
 use std::io::{self, Write};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
-use std::thread;
+use std::{mem, thread};
 
 use mio::net::TcpStream;
 
@@ -19,13 +21,45 @@ pub const LEAST_WRITES: usize = 16;
 /// So is one write of this size.
 pub const LEAST_BYTES: usize = 32 << 10;
 const THREADS: usize = 2;
+/// What one record of TLS holds.
+const RECORD_BYTES: usize = 16 << 10;
+
+/// Whoever holds this must not wait for an [`Outlet`].
+pub type SharedTls = Arc<Mutex<rustls::Connection>>;
 
 /// A socket, and the bytes that must go into it before any others.
 pub struct Outlet {
     pub tcp: TcpStream,
-    left: Mutex<Vec<u8>>,
+    left: Mutex<Left>,
     /// A courier could not write them all, so the rest is for the core thread.
     is_congested: AtomicBool,
+}
+
+#[derive(Default)]
+struct Left {
+    /// As they go into the socket.
+    ready: Vec<u8>,
+    /// These follow, once this session has encrypted them.
+    plain: Vec<u8>,
+    tls: Option<SharedTls>,
+    /// It refused some of them, so nothing more may be written.
+    is_broken: bool,
+}
+
+impl Left {
+    fn encrypt(&mut self) -> io::Result<()> {
+        let Self { ready, plain, tls: Some(tls), .. } = self else { return Ok(()) };
+        for record in plain.chunks(RECORD_BYTES) {
+            let mut tls = lock(tls);
+            tls.writer().write_all(record)?;
+            while tls.wants_write() {
+                tls.write_tls(ready)?;
+            }
+        }
+        plain.clear();
+        self.tls = None;
+        Ok(())
+    }
 }
 
 impl Outlet {
@@ -33,9 +67,13 @@ impl Outlet {
         Self { tcp, left: Mutex::default(), is_congested: AtomicBool::new(false) }
     }
 
-    /// Where to leave bytes for a courier, unless it has yet to finish with the last.
-    pub fn vacancy(&self) -> Option<MutexGuard<'_, Vec<u8>>> {
-        self.left.try_lock().ok().filter(|left| left.is_empty())
+    /// Takes all the bytes, and returns true, unless a courier has yet to finish with the last.
+    pub fn leave(&self, bytes: &mut Vec<u8>, tls: Option<&SharedTls>) -> bool {
+        let is_vacant = |left: &MutexGuard<Left>| left.ready.is_empty() && left.tls.is_none();
+        let Some(mut left) = self.left.try_lock().ok().filter(is_vacant) else { return false };
+        left.tls = tls.cloned();
+        mem::swap(if tls.is_some() { &mut left.plain } else { &mut left.ready }, bytes);
+        true
     }
 
     pub fn is_congested(&self) -> bool {
@@ -44,9 +82,14 @@ impl Outlet {
 
     /// Returns whether nothing is left. Otherwise an event will come.
     pub fn flush(&self) -> io::Result<bool> {
-        let mut left = self.left.lock().expect("a panic stops the process");
+        let mut left = lock(&self.left);
+        if left.is_broken || left.encrypt().is_err() {
+            left.is_broken = true;
+            return Err(io::Error::other("the TLS session takes nothing more"));
+        }
+        let left = &mut left.ready;
         while !left.is_empty() {
-            match (&self.tcp).write(&left) {
+            match (&self.tcp).write(left) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
                 written => drop(left.drain(..written?)),
             }
@@ -85,6 +128,17 @@ impl Couriers {
             }
         }
     }
+}
+
+#[cfg(test)]
+impl Couriers {
+    pub fn have_worked(&self) -> bool {
+        !self.threads.is_empty()
+    }
+}
+
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic stops the process")
 }
 
 fn start() -> io::Result<mpsc::SyncSender<Vec<Arc<Outlet>>>> {

@@ -443,7 +443,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
         let has_ticket = self.peers[node].ticket.is_some();
         let config = if has_ticket { &tls.dial_with_ticket } else { &tls.dial };
         let tls = rustls::ClientConnection::new(config.clone(), name).map_err(io::Error::other)?;
-        Ok(Session::Tls(Box::new(tls.into())))
+        Ok(Session::tls(tls))
     }
 
     fn add(

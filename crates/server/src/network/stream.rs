@@ -2,13 +2,13 @@
 //! and whether it is in TLS shows only in whom the other end can be believed to be.
 
 use std::io::{self, Read, Write};
-use std::{mem, net::SocketAddr, sync::Arc, time::Duration};
+use std::{net::SocketAddr, sync::Arc, sync::Mutex, time::Duration};
 
 use ledgerline_security::{Reception, tls};
 use mio::{Interest, Registry, Token, net::TcpStream};
 use socket2::{SockRef, TcpKeepalive};
 
-use super::courier::Outlet;
+use super::courier::{Outlet, SharedTls, lock};
 use crate::os;
 
 /// TCP's retransmissions back off for minutes, so a link that has healed could stay silent that
@@ -37,7 +37,13 @@ pub struct Stream {
 pub enum Session {
     Plain,
     Called(Box<Reception>),
-    Tls(Box<rustls::Connection>),
+    Tls(SharedTls),
+}
+
+impl Session {
+    pub fn tls(tls: impl Into<rustls::Connection>) -> Self {
+        Self::Tls(Arc::new(Mutex::new(tls.into())))
+    }
 }
 
 struct Socket {
@@ -83,14 +89,16 @@ impl Stream {
         match &self.session {
             Session::Plain => true,
             Session::Called(_) => false,
-            Session::Tls(tls) => tls::is_for(tls.peer_certificates().unwrap_or_default(), identity),
+            Session::Tls(tls) => {
+                tls::is_for(lock(tls).peer_certificates().unwrap_or_default(), identity)
+            }
         }
     }
 
     /// A probe, or a client that has the wrong port, asks for a host.
     pub fn has_asked_for_a_node(&self) -> bool {
         let Session::Tls(tls) = &self.session else { return false };
-        matches!(&**tls, rustls::Connection::Server(it) if it.server_name().is_some_and(tls::is_identity))
+        matches!(&*lock(tls), rustls::Connection::Server(it) if it.server_name().is_some_and(tls::is_identity))
     }
 
     /// Returns the bytes put at the start of `buffer`, and whether more may have arrived. That
@@ -115,14 +123,15 @@ impl Stream {
         let (mut sealed, mut opened) = (&sealed[..count], 0);
         while !sealed.is_empty() {
             self.take_records(&mut sealed)?;
-            let Session::Tls(tls) = &mut self.session else { continue };
-            let state = tls.process_new_packets().map_err(|error| {
+            let Session::Tls(tls) = &self.session else { continue };
+            let state = lock(tls).process_new_packets();
+            let state = state.map_err(|error| {
                 // The alert lets the other end tell its operator why.
-                let _ = self.socket.write(|tcp| tls.write_tls(tcp));
+                let _ = self.socket.write(|tcp| lock(tls).write_tls(tcp));
                 io::Error::new(io::ErrorKind::InvalidData, error)
             })?;
             let ready = state.plaintext_bytes_to_read();
-            tls.reader().read_exact(&mut plain[opened..opened + ready])?;
+            lock(tls).reader().read_exact(&mut plain[opened..opened + ready])?;
             opened += ready;
         }
         Ok((opened, more))
@@ -133,7 +142,10 @@ impl Stream {
         let (taken, is_unproved) = match &mut self.session {
             Session::Plain => unreachable!("it has no records"),
             Session::Called(reception) => (reception.read_tls(sealed)?, true),
-            Session::Tls(tls) => (tls.read_tls(sealed)?, is_unproved(tls)),
+            Session::Tls(tls) => {
+                let taken = lock(tls).read_tls(sealed)?;
+                (taken, is_unproved(tls))
+            }
         };
         if taken == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
@@ -150,7 +162,7 @@ impl Stream {
             io::Error::new(io::ErrorKind::InvalidData, error)
         })?;
         if let Some(tls) = session {
-            self.session = Session::Tls(Box::new(tls.into()));
+            self.session = Session::tls(tls);
         }
         Ok(())
     }
@@ -165,13 +177,19 @@ impl Stream {
         }
         while !socket.blocked {
             match session {
-                Session::Tls(tls) if tls.wants_write() => {
-                    socket.write(|tcp| tls.write_tls(tcp))?;
+                Session::Tls(tls) if lock(tls).wants_write() => {
+                    // A courier may take them first. To write none would then look like a full socket.
+                    socket.blocked = !socket.outlet.flush()?;
+                    if !socket.blocked && lock(tls).wants_write() {
+                        socket.write(|tcp| lock(tls).write_tls(tcp))?;
+                    }
                 }
                 _ if taken == bytes.len() => break,
                 Session::Called(_) => break,
                 Session::Tls(tls) if is_unproved(tls) => break,
-                Session::Tls(tls) => taken += tls.writer().write(&bytes[taken..])?,
+                // What was left for a courier must be encrypted first.
+                Session::Tls(_) if !socket.outlet.flush()? => socket.blocked = true,
+                Session::Tls(tls) => taken += lock(tls).writer().write(&bytes[taken..])?,
                 Session::Plain => taken += socket.write(|tcp| tcp.write(&bytes[taken..]))?,
             }
         }
@@ -186,19 +204,10 @@ impl Stream {
             Session::Tls(tls) if !is_unproved(tls) => Some(tls),
             Session::Tls(_) | Session::Called(_) => return Ok(None),
         };
-        let is_ready = !socket.blocked;
-        let Some(mut left) = socket.outlet.vacancy().filter(|_| is_ready) else { return Ok(None) };
-        if let Some(tls) = tls {
-            let mut taken = 0;
-            while taken < bytes.len() || tls.wants_write() {
-                taken += tls.writer().write(&bytes[taken..])?;
-                tls.write_tls(&mut *left)?;
-            }
-            bytes.clear();
-        } else {
-            mem::swap(&mut *left, bytes);
-        }
-        Ok(Some(socket.outlet.clone()))
+        // Otherwise its buffer may have no room for a record.
+        let is_drained = tls.as_deref().is_none_or(|it| !lock(it).wants_write());
+        let is_left = !socket.blocked && is_drained && socket.outlet.leave(bytes, tls.as_deref());
+        Ok(is_left.then(|| socket.outlet.clone()))
     }
 }
 
@@ -223,7 +232,8 @@ impl Socket {
     }
 }
 
-fn is_unproved(tls: &rustls::Connection) -> bool {
+fn is_unproved(tls: &SharedTls) -> bool {
+    let tls = lock(tls);
     tls.is_handshaking() || tls.peer_certificates().is_none()
 }
 

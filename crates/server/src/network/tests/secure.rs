@@ -40,6 +40,33 @@ fn messages_of_every_size_cross_and_a_leaver_is_heard_out() {
 }
 
 #[test]
+fn messages_keep_their_order_whoever_encrypts_them_and_however_full_the_socket_is() {
+    let (file, [a, b, _]) = cluster();
+    let ([of_a, of_b, _], _) = certify(&file);
+    let (mut a, mut b) = (end(&file, A, a, &of_a), end(&file, B, b, &of_b));
+    a.network.send(B, &"first".into());
+    run_until([&mut a, &mut b], |[_, b]| b.heard_from(A) == ["first"]);
+    (a.network.may_use_couriers, b.network.may_use_couriers) = (true, true);
+    let lengths = [courier::LEAST_BYTES, 9, 200_000, 100_000, 9, 9, 300_000];
+    let text = |(number, length): (usize, &usize)| format!("{number}{}", "x".repeat(*length));
+    let texts = Vec::from_iter(lengths.iter().cycle().take(420).enumerate().map(text));
+    for (number, text) in texts.iter().enumerate() {
+        a.network.send(B, text);
+        b.network.send(A, text);
+        // The next write often comes before the courier does. And for a while, one end reads nothing.
+        a.network.flush(os::monotonic());
+        b.network.flush(os::monotonic());
+        if number % 3 == 0 {
+            a.turn();
+            (!(100..250).contains(&number)).then(|| b.turn());
+        }
+    }
+    run_until([&mut a, &mut b], |[a, b]| a.heard_from(B).len() + b.heard_from(A).len() == 841);
+    assert!(a.heard_from(B) == texts && b.heard_from(A)[1..] == texts);
+    assert!(a.network.couriers.have_worked() && b.network.couriers.have_worked());
+}
+
+#[test]
 fn only_a_nodes_own_certificate_speaks_or_listens_for_it() {
     let (file, _) = cluster();
     let (([of_a, of_b, of_c], authority), ([_, foreign, _], _)) = (certify(&file), certify(&file));
