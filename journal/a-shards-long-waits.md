@@ -74,3 +74,12 @@ The profile is as flat as [it was](a-cold-leader.md). Each figure is all that th
 
 **What is left.** A turn costs about 85 µs whatever it does, so fewer waves are worth more than all of that table. Compression is about a seventh of the stores.
 Most of the leaders' remaining long waits are behind other leaders. Packing a batch, and unpacking it on a follower, still hold a core for a millisecond or more.
+
+## A bug that this brought out
+
+With batches packed a moment later, another replica won the election in `takeover::a_leader_keeps_its_shard_while_commits_of_megabytes_cross_slow_links`,
+and the test failed. That leader began to hand the shard back while the preferred one still lacked 6 MB of log, on a link of 10 Mbit/s. The handover
+lapsed after its farewell, so the shard served nobody for three seconds. An heir counted as close behind by its entries, whatever their size.
+
+A hand-back now waits while the preferred leader lacks an entry that goes in pieces. The test is unchanged. A handover from a leader that is
+drained, unfit or outdone does not wait, and can still lapse in that way.

@@ -343,7 +343,9 @@ impl Placement {
                 }
             }
             (Signal::Accept(offer), Some(replica)) if from == group.members[0] => {
-                self.place(replica, self.hand_back.stands(offer, self.now));
+                // The shard serves nobody from its farewell until the heir has the whole log.
+                let is_prompt = !replica.lacks_a_large_entry(from);
+                self.place(replica, is_prompt && self.hand_back.stands(offer, self.now));
             }
             // The sender has no business sending that.
             _ => {}
