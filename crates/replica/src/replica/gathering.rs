@@ -14,6 +14,9 @@ use crate::parcels::coding::{self, Coded, Rebuilt};
 use crate::parcels::gather::{Gather, Reply};
 use crate::parcels::{Gathered, ParcelId};
 
+/// However small a parcel is, its decoding has a fixed cost, and the leader's next entry is packed on the same thread.
+const MOST_AT_ONCE: usize = 16;
+
 impl Replica {
     /// What was given to [`Self::propose_parcel`], on any member. If this one does not have that, it begins
     /// to gather pieces, and the owner should ask again in later turns.
@@ -62,7 +65,8 @@ impl Replica {
         let (mut due, mut bytes, tick) = (Vec::new(), 0, self.ticks);
         for (&id, gather) in &self.parcels.gathers {
             let Some((entry, _, label)) = self.parcels_entry(id) else { continue };
-            let piece_bytes = coding::piece_bytes(label.packed_bytes as usize);
+            let least_bytes = self.tuning.chunk_bytes / MOST_AT_ONCE;
+            let piece_bytes = coding::piece_bytes(label.packed_bytes as usize).max(least_bytes);
             if gather.is_under_way(tick) {
                 bytes += piece_bytes;
             } else if let Some(due_tick) = gather.due_tick().filter(|&it| it <= tick) {
