@@ -1,7 +1,7 @@
 # Fewer bytes in the decision logs
 
-**Designed and modelled, but not built.** Each member logs a quarter of the bodies, as part of a Raft entry. That should take a checkout from 6.5 KB in the decision logs to 2.7.
-[What is only argued](#evidence) is listed at the end.
+Each member of a decision group of twelve logs a quarter of the bodies, as part of a Raft entry. That was calculated to take a checkout from 6.5 KB in the decision logs to 2.7.
+This page has the choice and the replica's rules. [What is only argued](#evidence) is listed at the end.
 
 ## The problem
 
@@ -62,31 +62,30 @@ One invariant carries the design: **a log that is past a parcel has that member'
 
 ### Rules
 
-1. **A parcel is a Raft entry that has no effect.** Its signed part is alike on every member: the length, a digest, and each piece's checksum. The piece is attached to it, in the same message and frame.
-   So it is sealed, acknowledged and cut with its entry, and a floor covers it like any entry.
-2. **Name it only when ten have it.** The leader counts the same acknowledgments that Raft counts, which it forgets on hearsay or a new tenure. It counts itself as it does for Raft.
-   It names a parcel only in the parcel's own term, and before proposing its `Close`. The naming entry needs seven, as any does.
-3. **The log says when it is released.** That is once it is closed, by `Close` or a later term, and `Logged` records cover every branch that named it. Only applied records count. Until then it is *live*.
-   A member that lacks a commit's bodies leaves a shard's question unanswered. It never reports a gap for that.
-4. **No log passes a live parcel without its piece**, by an append, a skip or a copied table. For the last two, the sender lists each parcel that it has passed and does not know to be released, and the receiver first logs its pieces of those.
-   A released parcel may be sent *bare*, without a piece. Whoever has passed a parcel and has no piece thereby proves its release. So a damaged piece of a live parcel counts as damaged log.
+They are in `crates/replica/src/parcels/`. When to make, name and release a parcel is up to the coordinator.
+
+1. **A parcel is a Raft entry that has no effect.** Its *label* is alike on every member: a number, the length, and each piece's checksum. The member's piece follows, as more bytes of the same entry.
+   Checksums that members compare stop before it. So it is sealed, acknowledged, recovered, scrubbed, rewritten and bequeathed by the code that does so for any entry, and a floor covers it.
+2. **Name it only when ten have it.** The leader counts the same acknowledgments that Raft counts, which it forgets on hearsay or a new tenure.
+   It names a parcel only in the parcel's own term, and before it *closes* it. The naming entry needs seven, as any does.
+3. **The log says when it is released.** That is once it and all earlier ones are closed, and no feed refers to them. Only applied records count. Until then it is *live*.
+   If a shard is slow, the leader logs that shard's bodies whole, so no parcel lives for more than seconds.
+4. **Only a released parcel is sent *bare*,** without a piece. Whoever has passed a parcel and has no piece thereby proves its release.
 5. **A new leader rebuilds what it must send.** It asks all the members for pieces, and stops at four or at a proof of release.
-   It may also *give up* a parcel, which releases it, if its own log does not name it and enough members *deny* having the entry: three sound ones, or any eight that have floors. Each must have adopted its term first.
+   It may also *give up* a parcel if enough members *deny* having the entry: three that are sound or vouched for, or any eight that have floors. Each must be in the leader's own term, and have sealed a later one than the parcel's.
    Otherwise it waits. Nothing is ever aborted or cut for lack of a piece.
-6. **A member never drops a piece that is live, or that a hold wants.** Before its log is cut or skipped, it saves those in piece files. A hollow member does not know the holds, so it saves all.
-   A checkpoint that cannot wait for the feeds refers to parcels, and so needs no other member.
-7. **A newcomer joins only once ten others have its floor**, or a majority that knows of no live parcel up to there. That replaces the fourth rule of `tenures.rs`, whose fallbacks stay.
-8. **Readers get whole bodies.** The lender rebuilds parcels, and attaches to each entry the bodies that it names. It fills in a base likewise, or lends a newer checkpoint. So no archive has a piece.
-9. **A member backfills its own piece** of each wanted parcel that it passed bare. As now, a lost disk counts as lost until it has. While a hold is kept, a group makes one planned move at a time, until that newcomer has too.
+6. **No live parcel is secured.** Logs are cut, and followers skip, only as far as the secured position. So every live piece stays in Raft's own log, and tables and checkpoints may refer to parcels freely.
+7. **A newcomer joins only once no parcel up to its floor is live.** That extends the fourth rule of `tenures.rs`, whose fallbacks stay. Meanwhile it can inherit its predecessor's pieces.
+8. **Readers get no parcels.** None is made while a hold is kept.
 
 Rule 5 always ends. Of six sound members, either four have pieces, or three deny, or one proves the release. Of eleven that return from a power cut, four have pieces or eight deny.
 
 These choices affect only speed:
 
-- Commits carry their bodies, as now, in waves under 32 KiB, in contended attempts, in groups of other sizes, and while fewer than ten members keep up. So they do while most attempts are refused.
-- A commit waits for the tenth member until 5 ms after the seventh has answered. It then carries its bodies, and parcels stop for a second. Counting from the seventh keeps a slow disk from being given more bytes.
-- No parcel takes the branches of a shard that has been owed commits for a second. None is made while the log is behind, or while 96 MiB are live.
-- The leader keeps live parcels whole in memory. A follower that is asked for bodies sends the asker to the leader, and gathers pieces only if there is none.
+- A parcel is packed, coded and checksummed on the packing thread, into twelve buffers that have room for the label. The core thread copies no piece. A follower checksums its own, and writes it.
+- It shares an append and a frame with the owner's next entry, if that is being packed or waits for the disk. Otherwise it goes alone, once the last entry is synced, and may be its seal. No entry waits for a parcel's sync.
+- The leader frees the other members' pieces once all have them. If one then loses its disk, the leader gathers as a successor would.
+- A leader waits two ticks for pieces before it acts on denials. That costs a rare election 50 ms. It also means that machines which were resumed unnoticed, and pass for sound, seldom end a parcel.
 
 ### Why pieces must be in the log
 
@@ -95,7 +94,7 @@ An earlier design sent pieces beside the log, where `check_floor` does not look.
 | history | now |
 |---|---|
 | Two holders come back on old disks, catch up with the log, and are sound without pieces. Five other holders leave. Seven sound members have three pieces. | Their floors are beyond the parcel's entry, and rule 4 lets them reach those only with pieces. |
-| One holder is moved, which counts as no bad disk. Six sound members then admit a seventh, and have three pieces. | Rule 7 keeps ten without it, and rule 4 gives it its own. |
+| One holder is moved, which counts as no bad disk. Six sound members then admit a seventh, and have three pieces. | By rule 7 the newcomer waits for the release, or inherits its predecessor's piece. |
 
 Sending a piece with the *naming* entry does not mend that. A holder can lose its disk and be sound again before any majority has that entry.
 Nor does waiting for a leader's pieces, since after a power cut there is no leader until somebody is sound. Here a log that reaches its floor already has its pieces, so elections, floors, marks and vouching do not change.
@@ -103,8 +102,11 @@ Nor does waiting for a leader's pieces, since after a power cut there is no lead
 ### Wrong guesses
 
 - The first rules let seven members' *whole* copies, in checkpoints or trails, stand in for ten pieces, so that the others could skip. The model broke that in twelve steps: a whole copy is lost, and is repaired with a piece.
-  Never dropping a piece (rule 6) needs no such count, no second logging of bodies, and no change to what is secured or filed.
-- A new leader cannot simply send bare whatever its own log does not name. An earlier leader may have the naming entry, and be elected again. Hence the denials.
+- The second rules had **piece files**. A member saved its live pieces there before its log was cut, a skip or a copied table came with a list of parcels to fetch first, and members backfilled pieces for readers.
+  That was modelled (0b5e2165), and never built. It needed a new kind of file, with its own room, scrub, recovery and bequest. Rule 6 is one line in place of all that. Its price is that a stalled shard's bodies are logged twice, and that a followed log saves nothing.
+- A new leader cannot simply send bare whatever its own log does not name. An earlier leader may have the naming entry, and be elected again. Hence the denials. They need no look at the log, since they show that ten never had the parcel.
+- The first model took all denials at one instant, and so accepted them from any later term. Taken one by one, they fail: a deposed leader adds up those of bad disks that its successor has since repaired, and those of disks that were lost afterwards. It then sends the entry bare to a follower that is still in its term.
+- The design said that vouching would not change. But of seven that are vouched for after a power cut, only those with the longest log are sound. If up to three have its last parcel, the rest are too few to deny it, and the group waits for ever. So a vouch makes a denial sound.
 
 ## Costs
 
@@ -115,37 +117,16 @@ Nor does waiting for a leader's pieces, since after a power cut there is no lead
 | One or two members are away | Parcels wait for the slowest of the rest, or nearly. |
 | Three to five are away, or a zone | Each remaining disk writes what it does now: 4.9 KB in all at most. Disks must still be sized for that. |
 | Three are slow or far away, as over three regions | Nothing is saved. |
-| A decision leader fails | One more round trip before its successor can send a follower an entry that it lacks, or give a shard's new leader its bodies. Rebuilding took 3.8 µs a commit in one trial of `reed-solomon-simd`, and coding 0.11. |
-| A member skips | It first logs its live pieces: about 1 MB at the peak, and 24 MiB at most. |
-| Several members are to be moved while a hold is kept | They go one by one, each waiting for the last one's backfill. Members that are replaced for their silence do not wait. |
-| Old changes are read | The lender fetches three quarters of the bytes from its peers. The same room holds a feed over twice as long. |
-| Faults beyond the promises | Four disks must be there where one sufficed. With five empty disks *and* five members away, the last half second's bodies wait for two to return. `vouch --accept-loss` must record missing bodies as a loss. |
-| A power cut, after which members leave again before the leader has asked them | The leader may wait for eleven with floors, or six sound ones. Now any seven would do. |
+| A decision leader fails | One more round trip before its successor can send a follower an entry that it lacks, or give a shard's new leader its bodies. In the simulator that was 2 ms. Rebuilding took 3.8 µs a commit in one trial of `reed-solomon-simd`, and coding 0.11. |
+| A member skips | It skips less far, and logs its live pieces. |
+| A member is moved under load | The newcomer waits for the parcels up to its floor, twice. |
+| The change feed is read, or an archive is kept | Nothing is saved. |
+| Faults beyond the promises | Four disks must be there where one sufficed. With five empty disks *and* five members away, the last half second's bodies wait for two to return. |
+| A power cut, after which members leave again before the leader has asked them | The leader may wait for eleven with floors, or six sound ones. Without parcels any seven would do. It logs an error after two seconds, and `vouch --rebooted` ends the wait. |
 
 **Zones.** No zone is sure to hold a whole body any more. But ten pieces outlast the loss of a zone of up to six members, which is exactly when seven copies do.
 
-**Privacy.** Pieces of refused buyers' bodies now reach the coordinators' disks, though no archive. `docs/security.md` must say so.
-
-## Steps
-
-Four can start at once, against these calls of a new `Parcels` type in `crates/replica/src/parcels/`. All new records and messages need cluster version 18. Paths are under `crates/`.
-
-| call | does |
-|---|---|
-| `propose(bodies) -> ParcelId` | Logs a parcel. The id is its entry's position. |
-| `is_on_ten(id)` | Rule 2. |
-| `keep(live, wanted_from)` | The owner's word on what rule 6 keeps. |
-| `bodies(id)` | Ready, released, or not yet. The last starts a gather. |
-
-| step | rules | files | done when |
-|---|---|---|---|
-| A. Pieces in the log | 1, 2, 4 for appends, 5 | In `replica/src`: new `parcels/{mod,coding,gather}.rs`, `rollback/content.rs`, `message.rs`, `consensus/entries.rs`, `durable/{record,recovery}.rs`, `replica/{proposing,envelopes,persist,large_entry}.rs` | After an election or a power cut, any six good disks rebuild each parcel that was on ten. |
-| B. Keeping pieces | 4 for skips and copies, 6, 7 | In `replica/src`: new `parcels/files.rs`, `replica/{hollow,transfer,checkpoint,rejoin,scrub}.rs`, `rollback/{rejoin,tenures}.rs`, `space/budget.rs`. `storage/src/{directory,bequest}.rs` | Both histories above are scripts, with a shard stalled so that nothing is released. |
-| C. Naming | 2, 3, and the choices for speed | In `coordinator/src`: new `decision/parcels.rs` and `decision/leader/parcelling.rs`, `decision/{outcomes,bodies,feeds,applying,answering,checkpoints}.rs`, `decision/leader/{prepare,decide,proposals}.rs`, `shared/waves.rs`. `replica/src/annex.rs` | A takeover and a refounding get their bodies after the decision leader has died. |
-| D. Readers | 8, 9 | `replica/src/lending/{mod,trail,backfill,loans,image}.rs`, `replica/src/replica/{backfill,status}.rs`, `protocol/src/lending.rs`, `coordinator/src/history.rs`, `coordinator/src/catalog/planner/mod.rs` | The feed and an archive are whole after five disks are lost, twice over. |
-
-These build on packing bodies apart from heads, which adds `annex.rs` and `bodies.rs`. A lands the type first. C switches parcels on last, once the simulator checks the invariant after every step in groups of twelve, and catches each of the model's flaws as a planted mistake.
-Step D may wait if the leader makes no parcel while a hold is kept or a trail is young, but bases still need their part of it.
+**Privacy.** Pieces of refused buyers' bodies now reach the coordinators' disks, though no archive.
 
 ## Evidence
 
@@ -153,15 +134,16 @@ Step D may wait if the leader makes no parcel while a hold is kept or a trail is
 
 | search | result |
 |---|---|
-| Until the release, with moves, elections and denials: six members, any two pieces | Holds in 72,712 states |
-| The same for eight members, any two pieces | Holds in 1,998,585 states |
-| Twelve members and four pieces, with no election before the naming | Holds in 8,848 states |
+| Until the release, with moves, elections and denials: six members, any two pieces | Holds in 29,122 states |
+| The same for eight members, any two pieces | Holds in 386,313 states |
+| Twelve members and four pieces, with no election before the naming | Holds in 2,394 states |
+| Denials one by one, while the leader is deposed: six members, and twelve | Holds in 1,201 and 220,309 states |
 | The two histories, for twelve | Each appears without its rules, and neither with them |
-| From the release on, for readers: twelve members | Holds in 319 states |
-| Fifteen weakened rules | Each breaks |
+| Fourteen weakened rules | Each breaks |
 
-**The model assumes** that Raft, seals, floors and hearsay are right, and has them only as counts. It has one parcel. An append, a skip and a copied table are one step, so it shows that rules 4 and 6 are needed and suffice, not that each path keeps them.
-It takes a leader's denials, and a newcomer's count of ten, at one instant.
+**The model assumes** that Raft, seals, floors and hearsay are right, and has them only as counts. It has one parcel.
 
-**Only argued:** rule 3, and proofs of release; rule 8, bases and restores; holds that begin while a parcel is live; that rule 5 ends; vouching, resumed machines, splits, damaged files and full disks; and every wait.
-All the bytes for pieces are calculated from prototypes that computed no code. A parcel's entry adds a frame to each tick, which may double as the seal of the last. Whether it adds syncs has not been measured, and should be first.
+**The simulator** checks after every turn that at most two good disks lack their piece of any parcel that has been on ten and is not released (`testing/sim/src/cluster/parcels.rs`). It goes by each replica's sealed log, and takes the coordinator's word for the release.
+Only one routine seed in 200 has groups of twelve, so `cargo xtask sim --twelve` runs those alone. `testing/sim/tests/scripted/pieces.rs` has both histories, each number of holders after an election, a power cut and a vouch, and bursts of faults that fall within a parcel's life.
+
+**Only argued:** proofs of release; a newcomer's wait when its rounds overlap an election; and three or more machines that are resumed unnoticed from snapshots, whose denials pass for sound.
