@@ -49,6 +49,7 @@ use self::decision::replicas::DecisionReplicas;
 use self::firing::Firing;
 use self::gateway::Gateway;
 use self::notary::Notary;
+use self::shared::answers::Answer;
 use self::shared::budget::Budget;
 use self::shared::cores::Cores;
 use self::shared::dates::Dates;
@@ -56,7 +57,7 @@ use self::shared::detours::Detours;
 use self::shared::directory::Directory;
 use self::shared::listening::Listening;
 use self::shared::open_groups::OpenGroups;
-use self::shared::stamper::{Answer, Purpose, TimestampClient};
+use self::shared::stamper::{Purpose, TimestampClient};
 use self::shared::stopwatch::Stopwatch;
 use self::shared::thread_load::ThreadLoad;
 use self::shared::tokens::Tokens;
@@ -250,7 +251,8 @@ impl Coordinator {
             shared.timestamp_client.close_batch(attempts, now);
         }
         shared.waves.release(now, &mut shared.out);
-        shared.timestamp_client.turn(&shared.topology, now, &mut shared.out);
+        let leader = shared.directory.leader_of(Topology::CATALOG).map(|it| it.node);
+        shared.timestamp_client.turn(&shared.topology, leader, now, &mut shared.out);
         shared.directory.turn(&shared.topology, shared.clock.now, &mut shared.out);
         self.remind();
         self.greet_stores();
@@ -260,8 +262,9 @@ impl Coordinator {
 
     /// When it needs a turn for work that it has left, if it has left any.
     pub fn due(&self) -> Option<Moment> {
-        let Shared { budget, clock, waves, .. } = &self.shared;
-        if budget.has_run_out() { Some(clock.now) } else { waves.due() }
+        let Shared { budget, clock, waves, timestamp_client, .. } = &self.shared;
+        let next = || waves.due().into_iter().chain(timestamp_client.due()).min();
+        if budget.has_run_out() { Some(clock.now) } else { next() }
     }
 
     /// Whether a wave is due within a tick, for which a new request would have to wait in any case.

@@ -10,7 +10,7 @@ use ledgerline_protocol::{
 use crate::Coordinator;
 use crate::catalog::Catalog;
 use crate::decision::{self, questions::Question};
-use crate::shared::stamper::Answer;
+use crate::shared::answers::Answer;
 
 impl Coordinator {
     /// `shard` is the one that the sender is a replica of, if it is a store node.
@@ -101,13 +101,13 @@ impl Coordinator {
                 self.relay_read(from, shard, read, Vec::new());
             }
             (ToCoordinator::Stamp { batch, count }, None) => {
-                self.handle_stamp(from, batch, count, None)
+                self.handle_stamp(from, batch, count, None, None)
             }
             (ToCoordinator::Stamped { batch, term, stamps, seen }, None) => {
                 self.handle_stamped(
                     from,
                     batch,
-                    Answer { term, stamps, seen, notary: <_>::default() },
+                    Answer { term, stamps, range: None, seen, notary: <_>::default() },
                 );
             }
             (ToCoordinator::Ignored(group, term), Some(shard)) => {

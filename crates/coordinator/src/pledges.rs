@@ -1,10 +1,11 @@
 //! The messages that carry [pledges](ledgerline_protocol::pledge), if their senders may say such things.
 
-use ledgerline_model::{GroupId, NodeId, Timestamp};
+use ledgerline_model::{GroupId, NodeId, Timestamp, Topology};
+use ledgerline_protocol::endorsement::{Members, Range};
 use ledgerline_protocol::pledge::{AboutPledges, Chain, ForNotary, FromNotary, Pledge};
 use ledgerline_protocol::{ShardRead, ToCoordinator, ToShard, work};
 
-use crate::shared::{budget::cost, stamper::Answer};
+use crate::shared::{answers::Answer, budget::cost, stamper};
 use crate::{Coordinator, Shared};
 
 impl Coordinator {
@@ -35,10 +36,24 @@ impl Coordinator {
                 self.tell_shards_of_deposits();
             }
             (AboutPledges::Stamp { batch, count, notary }, None) => {
-                self.handle_stamp(from, batch, count, Some(notary));
+                self.handle_stamp(from, batch, count, Some(notary), None);
+            }
+            (AboutPledges::StampWith { batch, count, notary, endorsers }, None) => {
+                self.handle_stamp(from, batch, count, Some(notary), Some(endorsers));
+            }
+            (AboutPledges::Endorse { asker, batch, range, notary }, None) => {
+                self.handle_endorse(from, asker, batch, range, &notary);
+            }
+            (AboutPledges::Endorsed { batch, range, stamps, seen, notary }, None) => {
+                let (term, range) = (range.first.term(), Some(range));
+                self.handle_stamped(from, batch, Answer { term, stamps, range, seen, notary });
             }
             (AboutPledges::Stamped { batch, term, stamps, seen, notary }, None) => {
-                self.handle_stamped(from, batch, Answer { term, stamps, seen, notary });
+                self.handle_stamped(
+                    from,
+                    batch,
+                    Answer { term, stamps, range: None, seen, notary },
+                );
             }
             (AboutPledges::RelayRead(shard, read, tips), None) => {
                 self.relay_read(from, shard, read, tips)
@@ -63,6 +78,7 @@ impl Coordinator {
         batch: u64,
         count: u32,
         asked: Option<ForNotary>,
+        endorsers: Option<Members>,
     ) {
         let notary = asked.as_ref().map(|it| self.answer_as_notary(it));
         let Some(catalog) = &mut self.catalog else { return };
@@ -71,6 +87,27 @@ impl Coordinator {
         }
         let Some((term, stamps)) = catalog.stamp(count, &mut self.shared) else { return };
         let seen = catalog.replica.seen();
+        // The asker's layout may be behind, and no range may leave in the earlier way once any has left in this one.
+        let all = stamper::goes_by_endorsements(&self.shared.topology).then_some(Members::ALL);
+        if let Some((stamps, endorsers)) = stamps.as_ref().zip(endorsers.or(all)) {
+            let (first, logged) = (stamps.first, catalog.replica.last_index());
+            let last = Timestamp(first.0 + u64::from(count.saturating_sub(1)));
+            let (range, stamps) = (Range { first, last, logged }, Some(stamps.clone()));
+            let (asked, notary) = (asked.unwrap_or_default(), notary.unwrap_or_default());
+            let members = self.shared.topology.group(Topology::CATALOG).members;
+            for (member, node) in members.into_iter().enumerate() {
+                if endorsers.contains(member) && Some(node) != catalog.replica.leader() {
+                    let notary = asked.clone();
+                    self.shared
+                        .send(node, AboutPledges::Endorse { asker: from, batch, range, notary });
+                }
+            }
+            return self
+                .shared
+                .send(from, AboutPledges::Endorsed { batch, range, stamps, seen, notary });
+        } else if endorsers.is_some() {
+            return;
+        }
         let has_stamps = stamps.is_some();
         let answer = match notary {
             Some(notary) => AboutPledges::Stamped { batch, term, stamps, seen, notary }.into(),
@@ -79,6 +116,26 @@ impl Coordinator {
         match has_stamps {
             true => catalog.withheld.send(from, answer, &mut catalog.replica, &mut self.shared),
             false => self.shared.send(from, answer),
+        }
+    }
+
+    fn handle_endorse(
+        &mut self,
+        from: NodeId,
+        asker: NodeId,
+        batch: u64,
+        range: Range,
+        asked: &ForNotary,
+    ) {
+        let topology = &self.shared.topology;
+        if let Some(catalog) = &mut self.catalog
+            && topology.group(Topology::CATALOG).members.contains(&from)
+            && topology.has_node(asker)
+            && catalog.endorser.endorses(range, &catalog.replica)
+        {
+            let (seen, notary) = (catalog.replica.seen(), self.answer_as_notary(asked));
+            self.shared
+                .send(asker, AboutPledges::Endorsed { batch, range, stamps: None, seen, notary });
         }
     }
 

@@ -314,7 +314,7 @@ impl Node {
             Role::Coordinator(it) if self.layout_news.is_unseen(it.logged_layout()) => {
                 Some(self.now)
             }
-            Role::Coordinator(it) => it.due().or(Some(self.now + GATEWAY_TICK)),
+            Role::Coordinator(it) => it.due().into_iter().chain([self.now + GATEWAY_TICK]).min(),
             Role::Store(shard) => shard.has_more().then_some(self.now),
             Role::Spare => None,
         };

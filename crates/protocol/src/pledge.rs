@@ -14,9 +14,10 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use ledgerline_model::{GroupId, Term, Timestamp};
+use ledgerline_model::{GroupId, NodeId, Term, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use crate::endorsement::{Members, Range};
 use crate::{AttemptId, Message, Reply, Seen, ShardRead, Stamps, ToCoordinator, ToShard};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -45,7 +46,7 @@ pub struct Deposit {
 }
 
 /// What a request for timestamps has for the notaries.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ForNotary {
     pub deposits: Arc<[Deposit]>,
     pub has_reads: bool,
@@ -85,6 +86,29 @@ pub enum AboutPledges {
     Acknowledged(Pledge),
     /// From a shard's leader, for the chain's last pledge. Answered with [`ToShard::Cleared`]. It needs cluster version 17.
     Clear(Chain),
+    /// A `Stamp` that only the leader answers, and has these followers [endorse](crate::endorsement). It and the next
+    /// two need cluster version 18.
+    StampWith {
+        batch: u64,
+        count: u32,
+        notary: ForNotary,
+        endorsers: Members,
+    },
+    /// From the leader, and never by a detour.
+    Endorse {
+        asker: NodeId,
+        batch: u64,
+        range: Range,
+        notary: ForNotary,
+    },
+    /// A `Stamped` that counts for this range only.
+    Endorsed {
+        batch: u64,
+        range: Range,
+        stamps: Option<Stamps>,
+        seen: Vec<Seen>,
+        notary: FromNotary,
+    },
 }
 
 impl Chain {
@@ -170,6 +194,12 @@ impl Message {
         }
     }
 
+    /// Its recipient's receipt must cover it.
+    pub fn takes_no_detour(&self) -> bool {
+        matches!(self, Self::Coordinator(ToCoordinator::Pledges(it))
+            if matches!(**it, AboutPledges::Endorse { .. }))
+    }
+
     /// The same without what it says of pledges or tallies, for a driver that tells messages apart by their job.
     pub fn plain(self) -> Self {
         match self {
@@ -179,16 +209,22 @@ impl Message {
                     Ok([(attempt, reply)]) => ToCoordinator::Reply(attempt, reply).into(),
                     Err(replies) => Self::Replies(replies),
                 },
-                AboutPledges::Stamp { batch, count, .. } => {
+                AboutPledges::Stamp { batch, count, .. }
+                | AboutPledges::StampWith { batch, count, .. } => {
                     ToCoordinator::Stamp { batch, count }.into()
                 }
                 AboutPledges::Stamped { batch, term, stamps, seen, .. } => {
                     ToCoordinator::Stamped { batch, term, stamps, seen }.into()
                 }
+                AboutPledges::Endorsed { batch, range, stamps, seen, .. } => {
+                    ToCoordinator::Stamped { batch, term: range.first.term(), stamps, seen }.into()
+                }
                 AboutPledges::RelayRead(shard, read, _) => {
                     ToCoordinator::RelayRead(shard, read).into()
                 }
-                other @ (AboutPledges::Acknowledged(_) | AboutPledges::Clear(_)) => other.into(),
+                other @ (AboutPledges::Acknowledged(_)
+                | AboutPledges::Clear(_)
+                | AboutPledges::Endorse { .. }) => other.into(),
             },
             Self::Coordinator(ToCoordinator::Tallied(group, ref it)) => {
                 it.1.plain(group).map_or(self, Self::from)

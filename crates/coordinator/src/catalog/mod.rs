@@ -11,6 +11,7 @@ pub mod calendar;
 pub mod census;
 mod closing;
 mod dating;
+mod endorser;
 mod log;
 mod opening;
 mod orders;
@@ -78,6 +79,7 @@ pub struct Catalog {
     believed: opening::Believed,
     reign: Option<Reign>,
     pub withheld: withheld::Withheld,
+    pub endorser: endorser::Endorser,
     timestamps: u64,
 }
 
@@ -191,6 +193,7 @@ impl Catalog {
             believed: <_>::default(),
             reign: None,
             withheld: <_>::default(),
+            endorser: <_>::default(),
             timestamps: 0,
         }
     }

@@ -2,6 +2,7 @@
 //! heard from it since, whose receipts keep a second life from another majority.
 //!
 //! That takes a catalog of even size. In an odd one the two majorities may share only the leader, so nothing waits.
+//! From cluster version 18, [endorsements](ledgerline_protocol::endorsement) take the place of this round.
 
 use std::collections::VecDeque;
 

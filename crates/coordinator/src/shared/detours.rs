@@ -159,6 +159,7 @@ impl Detours {
             | (_, Message::Detour(_) | Message::Coordinator(ToCoordinator::Reminder { .. })) => {
                 (to, message)
             }
+            _ if message.takes_no_detour() => (to, message),
             (Some(&helper), _) => {
                 probe!("a message goes round a cut link");
                 let is_bulk = message.is_pledged_read()

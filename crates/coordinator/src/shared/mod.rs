@@ -1,5 +1,6 @@
 //! The parts of [`Shared`], which the gateway, the catalog and the decision groups all use.
 
+pub mod answers;
 pub mod budget;
 pub mod cores;
 pub mod dates;

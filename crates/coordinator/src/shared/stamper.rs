@@ -4,6 +4,7 @@
 //! is still in the leader's term. Then no later leader existed when they were asked for, so each
 //! is above every timestamp that anyone had been given by then. No clock or lease is involved.
 //! An answer does not count if another one shows that its giver has gone back to an earlier state.
+//! An even catalog's followers are asked by way of its leader, and [endorse](ledgerline_protocol::endorsement) its timestamps.
 //!
 //! A leader that has gone back in its own term may be known to nobody who answers. So each also names the newest
 //! commit in its node's decision logs, and counts only for timestamps above that.
@@ -13,12 +14,16 @@
 
 use std::{collections::VecDeque, mem, ops::Range, sync::Arc, time::Duration};
 
-use ledgerline_model::{ByGroup, GroupId, Membership, NodeId, Term, Timestamp, Topology};
-use ledgerline_protocol::pledge::{AboutPledges, ForNotary, FromNotary};
-use ledgerline_protocol::{AttemptId, Message, Moment, Outbox, Seen, Stamps, probe, timing};
+use ledgerline_model::layout::ClusterVersion;
+use ledgerline_model::{ByGroup, GroupId, NodeId, Term, Timestamp, Topology};
+use ledgerline_protocol::endorsement::Members;
+use ledgerline_protocol::pledge::{AboutPledges, ForNotary};
+use ledgerline_protocol::{AttemptId, Message, Moment, Outbox, Stamps, probe, timing};
 
+use super::answers::{Answer, Answers};
 use super::deposits::Deposits;
 
+/// With endorsements, it is twice what the last two batches took, if that is longer.
 const ASK_ALL_AFTER: Duration = Duration::from_millis(8);
 /// A batch goes again after as long as it has already waited, or as the last two have taken, within these bounds.
 /// Without that backoff, repeats would fill the connection to a replica that is merely behind (`journal/forwarding.md`).
@@ -64,8 +69,8 @@ pub struct TimestampClient {
     fences: Arc<ByGroup<Term>>,
     /// As in the [`Stamps`] that it came with.
     layout: Timestamp,
-    /// The replicas that the last batch did without. The next tries without them too.
-    unasked: [bool; Membership::MOST],
+    /// The replicas that the last batch had answers from. The next tries without the others.
+    quick: Members,
     /// How long the last two batches took.
     took: [Duration; 2],
 }
@@ -78,52 +83,28 @@ struct Batch {
     notary: ForNotary,
     closed: Moment,
     resend_at: Moment,
-    /// Each replica's latest, but see [`Batch::note`].
-    answers: [Option<Answer>; Membership::MOST],
-}
-
-pub struct Answer {
-    pub term: Term,
-    /// Only a leader gives any.
-    pub stamps: Option<Stamps>,
-    pub seen: Vec<Seen>,
-    pub notary: FromNotary,
+    is_sent: bool,
+    answers: Answers,
 }
 
 impl Batch {
-    fn question(&self) -> Message {
-        let (batch, count) = (self.number, self.count);
-        AboutPledges::Stamp { batch, count, notary: self.notary.clone() }.into()
-    }
-
-    /// A member that answers again in the same life and term is taken at its first word on the others, and on its logs.
-    /// That was given after the batch closed, which is all that safety needs. Its later word would make
-    /// every answer that comes over a slow link look as if its giver had gone back.
-    fn note(&mut self, member: usize, mut answer: Answer) {
-        let own = answer.seen.get(member).copied();
-        if let Some(first) = self.answers[member].take().filter(|it| it.term == answer.term)
-            && let Some((own, earlier)) = own.zip(first.seen.get(member))
-            && own.life == earlier.life
-        {
-            answer.seen = first.seen;
-            answer.seen[member] = own;
-            answer.notary.newest = first.notary.newest;
+    fn question(&self, endorsers: Option<Members>) -> Message {
+        let (batch, count, notary) = (self.number, self.count, self.notary.clone());
+        match endorsers {
+            Some(endorsers) => AboutPledges::StampWith { batch, count, notary, endorsers }.into(),
+            None => AboutPledges::Stamp { batch, count, notary }.into(),
         }
-        self.answers[member] = Some(answer);
     }
+}
 
-    /// The member's answer, unless another shows that it is from a disk or a memory that has gone back.
-    fn credible(&self, member: usize) -> Option<&Answer> {
-        let answer = self.answers[member].as_ref()?;
-        let own = answer.seen.get(member)?;
-        let mut others = self.answers.iter().flatten().filter_map(|it| it.seen.get(member));
-        (!others.any(|seen| seen.exposes(own))).then_some(answer)
-    }
+pub fn goes_by_endorsements(topology: &Topology) -> bool {
+    topology.layout().versions.active >= ClusterVersion::ENDORSEMENTS
+        && topology.group(Topology::CATALOG).members.quorums().survives_a_resumption()
 }
 
 impl TimestampClient {
     pub fn new(first_batch: u64) -> Self {
-        let (waiting, issued, fences, unasked) = Default::default();
+        let (waiting, issued, fences) = Default::default();
         Self {
             deposits: Deposits::default(),
             waiting,
@@ -136,7 +117,7 @@ impl TimestampClient {
             issued,
             fences,
             layout: Timestamp::default(),
-            unasked,
+            quick: Members::ALL,
             took: Default::default(),
         }
     }
@@ -229,22 +210,49 @@ impl TimestampClient {
             notary,
             closed: now,
             resend_at: now,
+            is_sent: false,
             answers,
         });
     }
 
-    /// Sends the batches that are new or late.
-    pub fn turn(&mut self, topology: &Topology, now: Moment, out: &mut Outbox) {
+    /// When the next batch will be late.
+    pub fn due(&self) -> Option<Moment> {
+        self.batches.iter().map(|batch| batch.resend_at).min()
+    }
+
+    /// Sends the batches that are new or late. `leader` is the catalog's, as far as this node knows.
+    pub fn turn(
+        &mut self,
+        topology: &Topology,
+        leader: Option<NodeId>,
+        now: Moment,
+        out: &mut Outbox,
+    ) {
         while self.waiting.pop_front_if(|(since, _)| now - *since > FORGET_AFTER).is_some() {}
+        let members = topology.group(Topology::CATALOG).members;
+        let usual = self.took[0].min(self.took[1]);
         for batch in self.batches.iter_mut().filter(|batch| batch.resend_at <= now) {
-            let unasked = mem::take(&mut self.unasked);
-            let replicas = topology.group(Topology::CATALOG).members.into_iter().zip(unasked);
-            let asked = replicas.filter(|(_, is_unasked)| !is_unasked);
-            out.extend(asked.map(|(replica, _)| (replica, batch.question())));
-            let usual = self.took[0].min(self.took[1]);
+            let (is_new, by_endorsements) =
+                (!mem::replace(&mut batch.is_sent, true), goes_by_endorsements(topology));
+            if let Some(leader) =
+                leader.filter(|_| by_endorsements && is_new && self.quick != Members::ALL)
+            {
+                // One more takes its turn, so that a late one costs nothing, and a quicker one is found.
+                let others = || (0..members.len()).filter(|&it| !self.quick.contains(it));
+                let spare = others().nth(batch.number as usize % others().count().max(1));
+                let endorsers = spare.into_iter().fold(self.quick, Members::with);
+                out.push((leader, batch.question(Some(endorsers))));
+                batch.resend_at = now + (2 * usual).clamp(ASK_ALL_AFTER, RESEND_BY);
+                continue;
+            }
+            let quick = mem::replace(&mut self.quick, Members::ALL);
+            let asked = if by_endorsements { Members::ALL } else { quick };
+            let replicas = members.into_iter().enumerate().filter(|it| asked.contains(it.0));
+            let question = || batch.question(by_endorsements.then_some(asked));
+            out.extend(replicas.map(|(_, replica)| (replica, question())));
             let backoff = (now - batch.closed).max(usual).clamp(RESEND_AFTER, RESEND_BY);
-            let wait = if unasked.contains(&true) { ASK_ALL_AFTER } else { backoff };
-            batch.resend_at = now + wait;
+            let has_asked_all = (0..members.len()).all(|it| asked.contains(it));
+            batch.resend_at = now + if has_asked_all { backoff } else { ASK_ALL_AFTER };
         }
     }
 
@@ -267,35 +275,30 @@ impl TimestampClient {
         let at = self.batches.iter().position(|batch| batch.number == number);
         let (Some(member), Some(at)) = (member, at) else { return Vec::new() };
         let batch = &mut self.batches[at];
-        let term = answer.term;
-        batch.note(member, answer);
-        let credible = || (0..members.len()).filter_map(|member| batch.credible(member));
-        let agreeing = || credible().filter(|answer| answer.term == term);
-        let stamps = agreeing().find_map(|answer| answer.stamps.clone());
+        let (term, range) = (answer.term, answer.range);
+        batch.answers.note(member, answer);
+        let Some((issue, agreeing)) = batch.answers.behind(term, range) else { return Vec::new() };
+        let agreeing = move || agreeing.clone();
         let is_confirmed = members.quorums().is_majority(agreeing().count());
-        let Some(Stamps { first, fences, layout, closings }) = stamps.filter(|_| is_confirmed)
-        else {
+        if !is_confirmed {
             return Vec::new();
-        };
+        }
+        let Stamps { first, fences, layout, closings } = issue.stamps;
         let below = || agreeing().map(|answer| &answer.notary).filter(|it| it.newest < first);
         if !members.quorums().is_majority(below().count()) {
             // As a rule a later batch's commit has only been quicker than one of these answers.
             probe!("a log has a commit above a batch's timestamps");
             let newest = agreeing().map(|it| it.notary.newest).max().unwrap_or_default();
-            let leads = |&it: &usize| {
-                batch.credible(it).is_some_and(|it| it.term == term && it.stamps.is_some())
-            };
-            let leader = members[(0..members.len()).find(leads).expect("it gave the timestamps")];
+            drop(agreeing);
             if batch.notary.above < first {
                 batch.notary.above = newest;
-                out.push((leader, batch.question()));
+                out.push((members[issue.leader], batch.question(range.map(|_| Members::ALL))));
             }
             return Vec::new();
         }
         self.deposits.handle_answers(first, &batch.notary, agreeing().map(|answer| &answer.notary));
-        for (unasked, answer) in self.unasked.iter_mut().zip(&batch.answers[..members.len()]) {
-            *unasked = answer.as_ref().is_none_or(|answer| answer.term != term);
-        }
+        drop(agreeing);
+        self.quick = batch.answers.given_in(term);
         let Batch { purposes, count, closed, .. } = self.batches.remove(at);
         self.took = [self.took[1], now - closed];
         let last = Timestamp(first.0 + u64::from(count) - 1);

@@ -24,7 +24,9 @@ impl Cluster {
         match inner {
             Coordinator(ToCoordinator::Pledges(about)) => match &mut **about {
                 AboutPledges::Replies(..) => return Some(message.plain()),
-                AboutPledges::Stamped { notary, .. } => *notary = FromNotary::default(),
+                AboutPledges::Stamped { notary, .. } | AboutPledges::Endorsed { notary, .. } => {
+                    *notary = FromNotary::default()
+                }
                 AboutPledges::Clear(chain) => {
                     *inner = Shard(ToShard::Cleared(chain.tip()?));
                     self.agenda.add(at, Event::Forged((link.1, link.0), message.into()));
