@@ -249,6 +249,15 @@ impl Waves {
         is_granted
     }
 
+    /// Whether a leader may ask its followers for a round of confirmation now, for the sake of its aborts.
+    pub fn grant_round(&mut self, is_one_under_way: bool, now: Moment) -> bool {
+        let is_granted = !self.is_busy
+            || self.tick_ends <= now
+            || self.phase != Phase::Voting && !is_one_under_way;
+        self.is_awaited |= !is_granted;
+        is_granted
+    }
+
     /// Whether it may be asked for the sake of reads alone.
     pub fn grant_batch_to_readers(&mut self, now: Moment) -> bool {
         let (is_first, is_over) = (self.readers == Readers::None, self.tick_ends <= now);

@@ -1,6 +1,9 @@
 //! An abort frees keys without waiting for the log, but only once a majority of the group has heard from this
 //! leader since. Otherwise it could be resumed from a snapshot that has the votes, and commit what a shard has undone.
 //! Those followers' receipts now keep it from a majority, unless the two majorities share nobody else.
+//!
+//! A round wakes every follower. On a busy node the aborts would leave only with the next wave, so they share one
+//! round, once the tick's votes are in.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -21,7 +24,8 @@ pub struct Aborts {
 }
 
 struct Abort {
-    round: Round,
+    /// `None` until it has been asked for.
+    round: Option<Round>,
     sequence: u64,
     finishes: Finishes,
     /// The next attempt would be blocked by this one's keys.
@@ -29,15 +33,10 @@ struct Abort {
 }
 
 impl Aborts {
-    pub fn push(&mut self, sequence: u64, finishes: Finishes, cx: &mut Context) {
+    pub fn push(&mut self, sequence: u64, finishes: Finishes) {
         if !finishes.is_empty() {
             self.sequences.insert(sequence);
-            self.waiting.push_back(Abort {
-                round: cx.replica.confirm(),
-                sequence,
-                finishes,
-                next: None,
-            });
+            self.waiting.push_back(Abort { round: None, sequence, finishes, next: None });
         }
     }
 
@@ -57,9 +56,25 @@ impl Aborts {
 }
 
 impl DecisionLeader {
+    /// To be called after the turn's last abort.
+    pub(super) fn confirm_aborts(&mut self, cx: &mut Context) {
+        let waiting = &mut self.aborts.waiting;
+        let is_under_way = |it: &Abort| it.round > Some(cx.replica.confirmed());
+        if waiting.back().is_some_and(|it| it.round.is_none())
+            && cx.shared.waves.grant_round(waiting.front().is_some_and(is_under_way), cx.now)
+        {
+            let unasked = waiting.iter_mut().rev().take_while(|it| it.round.is_none());
+            unasked.for_each(|it| it.round = Some(cx.replica.confirm()));
+        }
+    }
+
     pub(super) fn send_aborts(&mut self, cx: &mut Context) {
         let (confirmed, slice) = (cx.replica.confirmed(), cx.shared.budget.slice());
-        while self.aborts.waiting.front().is_some_and(|it| it.round <= confirmed)
+        while self
+            .aborts
+            .waiting
+            .front()
+            .is_some_and(|it| it.round.is_some_and(|round| round <= confirmed))
             && cx.shared.budget.allows(slice)
             && let Some(Abort { sequence, finishes, next, .. }) = self.aborts.waiting.pop_front()
         {

@@ -81,7 +81,7 @@ impl DecisionLeader {
         });
         match committed_at {
             Some(_) => send(finishes, cx.shared),
-            None => self.aborts.push(sequence, finishes.collect(), cx),
+            None => self.aborts.push(sequence, finishes.collect()),
         }
     }
 

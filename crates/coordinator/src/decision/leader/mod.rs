@@ -211,6 +211,7 @@ impl DecisionLeader {
         self.check_timers(cx);
         self.answer_lookups(cx)?;
         self.start_commits(cx);
+        self.confirm_aborts(cx);
         self.propose_entry(cx);
         Ok(())
     }

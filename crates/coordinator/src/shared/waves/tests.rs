@@ -169,3 +169,16 @@ fn a_silent_shard_costs_the_others_half_a_tick_and_a_silent_catalog_one() {
         assert_eq!(now, START + wait);
     }
 }
+
+#[test]
+fn a_busy_nodes_aborts_share_a_round_once_the_votes_are_in() {
+    assert!(after_a_wave(2).grant_round(true, START), "a quiet node's wait for nothing");
+    let mut waves = after_a_wave(BUSY_MESSAGES as u16);
+    waves.voters = vec![NodeId(0)];
+    waves.advance(Demand::None, false, START);
+    assert!(!waves.grant_round(false, START));
+    assert_eq!(waves.due(), Some(START + LONGEST_TICK / 2));
+    waves.note_reply(NodeId(0));
+    assert!(waves.grant_round(false, START) && !waves.grant_round(true, START));
+    assert!(waves.grant_round(true, START + LONGEST_TICK));
+}
