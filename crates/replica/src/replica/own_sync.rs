@@ -12,9 +12,14 @@
 
 use std::collections::VecDeque;
 
+use ledgerline_model::GroupKind;
+
 use super::Replica;
 use crate::basics::{Member, Position, Round, TICK};
 use crate::message::Message;
+
+/// With fewer, a commit would wait for one of the slowest disks.
+const SPARE_FOLLOWERS: usize = 2;
 
 /// What a leader has synced and does not count yet, oldest first: how far, and the round that came next.
 #[derive(Default)]
@@ -55,11 +60,17 @@ impl Replica {
             .is_some_and(|last| last.1 == self.next_round() && !self.may_put_off(last.0))
     }
 
-    /// Nobody waits for a batch of a shard's stream, and followers that keep up are about to be a majority by themselves.
+    /// Followers that keep up are about to be a majority by themselves. Nobody waits for a batch of a shard's stream.
+    /// Clients do wait for a decision, so that needs followers to spare.
     fn may_put_off(&self, index: u64) -> bool {
-        self.is_streaming()
-            && self.since_last_write() < TICK
-            && self.group.members.quorums().replicates(self.holders_of(index - 1).count())
+        let (earlier, spare) = match self.group.kind {
+            // The entry before may be a parcel that left with this one.
+            GroupKind::Decision => (self.raft.log().committed().min(index - 1), SPARE_FOLLOWERS),
+            _ if self.is_streaming() => (index - 1, 0),
+            _ => return false,
+        };
+        let followers = self.holders_of(earlier).count().saturating_sub(spare);
+        self.since_last_write() < TICK && self.group.members.quorums().replicates(followers)
     }
 
     /// The question or its answer may have been lost. Only those that it would help are asked, so that
