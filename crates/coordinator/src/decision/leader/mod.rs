@@ -6,7 +6,7 @@
 //! 2. `prepare` starts an `attempt`, which sends the branches, and counts the votes.
 //! 3. `decide` proposes the commit or the abort to the log.
 //! 4. `finish` gets it back from there, and tells the shards.
-//! 5. `telling` answers the client, once a shard has logged that the group has come so far.
+//! 5. `telling` answers the client, once a shard, which `talliers` chooses, has logged that the group has come so far.
 //!
 //! On the way, `contention` says which branch goes first, `stamping` gives a commit its timestamp, `blame` gives an
 //! abort its reason, `aborts` says when that frees its keys, and `proposals` gathers records into entries. `picking` gets a
@@ -45,6 +45,7 @@ mod requests;
 mod resolving;
 mod retries;
 mod stamping;
+mod talliers;
 mod telling;
 mod undo_timer;
 mod wait_timer;

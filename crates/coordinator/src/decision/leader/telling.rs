@@ -1,6 +1,6 @@
 //! The last step: an outcome is told once some shard has logged a [tally](ledgerline_protocol::tally) that covers it.
 //!
-//! The keys are free by then. Only the shard that was last the quickest is asked, so that the others' logs can go on in
+//! The keys are free by then. Only one of a few quick [`Talliers`] is asked, so that the others' logs can go on in
 //! bulk. While it is late, more and more others are. And each is asked in its turn, which finds a quicker one.
 //!
 //! Outcomes are promised though every store is away. So once no shard has logged one for a second, none waits until
@@ -14,7 +14,7 @@ use ledgerline_model::{ByGroup, GroupId};
 use ledgerline_protocol::tally::{AboutTallies, Counted, Tally};
 use ledgerline_protocol::{Every, Moment, Nonce, Response, ToShard, probe};
 
-use super::{Context, DecisionLeader};
+use super::{Context, DecisionLeader, talliers::Talliers};
 use crate::Caller;
 use crate::decision::outcomes::{Record, State};
 use crate::shared::budget::cost;
@@ -40,16 +40,13 @@ pub struct Telling {
     checked: ByGroup<u64>,
     /// The shards that kept another leader's tally when they were asked, since this one had yet to check it.
     to_ask_again: BTreeSet<GroupId>,
-    /// The highest count that each shard is known to have logged, and that any is.
-    logged_by: ByGroup<u64>,
+    talliers: Talliers,
+    /// The highest count that any shard is known to have logged.
     logged: u64,
     /// The highest that a shard's leader has named in the roll call, until that is proposed.
     named: Option<u64>,
     /// Each with the count that it waits for, and since when.
     waiting: VecDeque<(u64, Moment, Caller, Response)>,
-    quickest: GroupId,
-    /// What that one was last sent.
-    sent: u64,
     /// The last of the others to be asked.
     other: GroupId,
     late_at: Option<Moment>,
@@ -65,12 +62,10 @@ impl Telling {
             has_signed: false,
             checked: ByGroup::default(),
             to_ask_again: BTreeSet::new(),
-            logged_by: ByGroup::default(),
+            talliers: Talliers::new(first),
             logged: 0,
             named: None,
             waiting: VecDeque::new(),
-            quickest: first,
-            sent: 0,
             other: first,
             late_at: None,
             times_late: 0,
@@ -132,11 +127,8 @@ impl Telling {
     }
 
     fn note_logged(&mut self, shard: GroupId, count: u64) {
-        self.logged_by[shard] = count.max(self.logged_by[shard]);
+        self.talliers.note_logged(shard, count, count > self.logged);
         if count > self.logged {
-            if shard != self.quickest {
-                (self.quickest, self.sent) = (shard, count);
-            }
             (self.logged, self.late_at, self.times_late) = (count, None, 0);
         }
     }
@@ -171,8 +163,17 @@ impl Telling {
             self.late_at = Some(cx.now + LATE_AFTER * lateness);
             self.ask_others(lateness as usize, cx);
         }
-        if std::mem::replace(&mut self.sent, cx.state.count) < cx.state.count || is_late {
-            self.ask(self.quickest, cx);
+        if is_late {
+            self.ask(self.talliers.quickest(), cx);
+        } else if self.talliers.under_way() < cx.state.count {
+            let idle = self.talliers.idle_regular();
+            self.ask(idle.unwrap_or(self.talliers.quickest()), cx);
+            let has_no_trial =
+                self.talliers.is_idle(self.other) || self.talliers.is_regular(self.other);
+            if idle.is_none() && has_no_trial && self.talliers.wants_another() {
+                probe!("every regular has a tally under way");
+                self.ask_others(1, cx);
+            }
         }
     }
 
@@ -181,7 +182,8 @@ impl Telling {
         let shards = topology.shards();
         let (earlier, later) = shards.split_at(shards.partition_point(|it| it.id <= self.other));
         let is_due = |&it: &GroupId| {
-            self.logged_by[it] < cx.state.count && (it != self.quickest || self.late_at.is_none())
+            self.talliers.logged_by(it) < cx.state.count
+                && (it != self.talliers.quickest() || self.late_at.is_none())
         };
         let due = later.iter().chain(earlier).map(|it| it.id).filter(is_due);
         for shard in Vec::from_iter(due.take(count)) {
@@ -191,7 +193,8 @@ impl Telling {
     }
 
     /// Not with the next wave, since clients wait.
-    fn ask(&self, shard: GroupId, cx: &mut Context) {
+    fn ask(&mut self, shard: GroupId, cx: &mut Context) {
+        self.talliers.note_asked(shard, cx.state.count);
         let (question, shared) = (
             ToShard::Tally(cx.replica.group(), self.counted_for(shard, cx.state)),
             &mut *cx.shared,
