@@ -1,0 +1,122 @@
+//! Where a commit's time goes on twelve simulated coordinators, and what they send. No other program disturbs it.
+//!
+//! `cargo run --profile sim -p ledgerline-sim --example waits -- CHECKOUTS_A_SECOND LONGEST_SYNC_US`
+
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
+
+use anyhow::{Context, Result};
+use ledgerline_history::Ask;
+use ledgerline_model::status::{Histogram, Work};
+use ledgerline_model::{NodeId, ReadRequest, Topology};
+use ledgerline_node::Message;
+use ledgerline_protocol::Message::{Coordinator, Shard};
+use ledgerline_protocol::{ToCoordinator, ToShard};
+use ledgerline_sim::{Dice, Pace, Setup, Shape, Sim, clients::ops, ms, us};
+
+const WARM_UP_MS: u64 = 400;
+const MEASURED_MS: u64 = 1_000;
+
+fn main() -> Result<()> {
+    let number = |at| Ok::<u64, anyhow::Error>(std::env::args().nth(at).context("usage")?.parse()?);
+    let (rate, sync) = (number(1)?, us(number(2)?));
+    let shape = Shape {
+        coordinators: 12,
+        replicas: 12,
+        decision_groups: 4,
+        shards: [24, 24, 0],
+        ..Shape::default()
+    };
+    let mut setup = Setup::steady(shape);
+    setup.pace = Pace { network: us(300), turn: us(150), log: sync, slowdown: 1, ..setup.pace };
+    let mut sim = Sim::formed(setup, Dice::new(1))?;
+    sim.run_for(ms(1_000));
+    let mut load = Load { dice: Dice::new(2), rate, sent: 0 };
+    load.run(&mut sim, WARM_UP_MS);
+
+    let counts = Rc::new(RefCell::new(BTreeMap::<_, u64>::new()));
+    let (counting, topology) = (counts.clone(), sim.setup.topology.clone());
+    sim.cluster.hold = Some(Box::new(move |link, message| {
+        *counting.borrow_mut().entry(kind(&topology, link.0, message)).or_default() += 1;
+        false
+    }));
+    let before = histograms(&mut sim);
+    load.run(&mut sim, MEASURED_MS);
+    for (name, now) in histograms(&mut sim) {
+        let times = now.since(&before[name]);
+        let (count, p99) = (times.count(), times.quantile(0.99).unwrap_or_default());
+        println!(
+            "{name:16} {count:7} mean {:8.2?} p99 {p99:8.1?}",
+            times.sum() / count.max(1) as u32
+        );
+    }
+    counts.borrow().iter().for_each(|(kind, count)| println!("{kind:16} {count:7} messages"));
+    Ok(())
+}
+
+struct Load {
+    dice: Dice,
+    rate: u64,
+    sent: u64,
+}
+
+impl Load {
+    /// One buyer in twelve wants a seat that another has just asked for, and there is a read for every ten.
+    fn run(&mut self, sim: &mut Sim, for_ms: u64) {
+        let (topology, until) = (sim.setup.topology.clone(), sim.now() + ms(for_ms));
+        while sim.now() < until {
+            self.sent += 1;
+            let back = if self.dice.percent(8) { self.dice.u64(1..=self.rate / 20) } else { 0 };
+            let seat = self.sent.saturating_sub(back);
+            let (block, seat) = (format!("block-{}", seat % 2_000), seat.to_string());
+            if self.sent.is_multiple_of(10) {
+                let read = ReadRequest { snapshot: None, reads: vec![ops::get(&block, "0")] };
+                sim.send(topology.coordinators()[11], Ask::Read(read), ms(5_000));
+            }
+            let account = ops::open(&format!("buyer-{}", self.sent), false);
+            let sale = sim.transaction(vec![ops::take(&block, &seat, "sold"), account]);
+            let group = topology.decision_group_of(sale.id().expect("it is a commit"));
+            sim.send(topology.group(group).members[0], sale, ms(5_000));
+            sim.run_for(us(1_000_000 / self.rate));
+        }
+    }
+}
+
+fn kind(topology: &Topology, from: NodeId, message: &Message) -> &'static str {
+    match (message, message.protocol()) {
+        (Message::Replica(Topology::CATALOG, _), _) => "catalog",
+        (Message::Replica(..), _) if topology.is_coordinator(from) => "decision groups",
+        (Message::Replica(..), _) => "within shards",
+        (_, Some(Shard(ToShard::Tally(..)))) => "tallies",
+        (_, Some(Coordinator(ToCoordinator::Stamp { .. } | ToCoordinator::Stamped { .. }))) => {
+            "catalog"
+        }
+        (_, Some(Coordinator(ToCoordinator::Pledges(_)))) => "catalog",
+        _ => "other",
+    }
+}
+
+fn histograms(sim: &mut Sim) -> BTreeMap<&'static str, Histogram> {
+    let mut sums = BTreeMap::<_, Histogram>::new();
+    let mut add = |name, times: &Histogram| sums.entry(name).or_default().merge(times);
+    for status in sim.setup.topology.clone().nodes().filter_map(|it| sim.cluster.status(it)) {
+        add("read", &status.reads);
+        for replica in status.replicas {
+            match replica.work {
+                Work::Decision(stats) => {
+                    add("decision sync", &replica.storage.log_syncs);
+                    add("validate", &stats.validate);
+                    add("timestamp", &stats.timestamp);
+                    add("total", &stats.total);
+                    add("undo", &stats.undo);
+                    stats.waits.by_name().into_iter().for_each(|(name, times)| add(name, times));
+                }
+                Work::Shard(stats) => {
+                    add("shard sync", &replica.storage.log_syncs);
+                    add("held", &stats.held);
+                }
+                Work::Catalog { .. } => {}
+            }
+        }
+    }
+    sums
+}
