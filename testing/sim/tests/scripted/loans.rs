@@ -1,16 +1,17 @@
 //! Followers that are lent to their groups' threads, to apply their entries there.
 
-use std::{cell::Cell, rc::Rc};
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use ledgerline_history::Ask;
 use ledgerline_model::{GroupId, NodeId, Outcome, ReadRequest, Timestamp};
+use ledgerline_node::Message;
 use ledgerline_protocol::pledge::AboutPledges;
-use ledgerline_protocol::{Message::Coordinator, Response, ToCoordinator, Tuning};
+use ledgerline_protocol::{Message::Coordinator, Response, ToCoordinator, Tuning, codec};
 use ledgerline_sim::{Setup, Shape, clients::ops, ms, probes, us};
 use ledgerline_storage::Lane;
 
-use crate::{C0, C1, C2, Script};
+use crate::{C0, C1, C2, LOST_TRACK, Script};
 
 /// Every follower is lent for every entry, however idle its node is.
 pub fn lending(setup: Setup) -> Setup {
@@ -70,28 +71,88 @@ fn a_notary_whose_replica_is_lent_still_names_every_commit_that_it_has_acknowled
     let mut script = Script::with(lending(Setup::steady(Shape::default())));
     script.cluster.crash(C1);
     script.run_for(ms(1_500));
-    let (told, answers) = (Rc::new(Cell::new(Timestamp::default())), Rc::new(Cell::new([0, 0])));
-    let (latest, counts) = (told.clone(), answers.clone());
-    script.cluster.hold = Some(Box::new(move |(from, _), message| {
-        if let Some(Coordinator(ToCoordinator::Pledges(about))) = message.protocol()
-            && let (C0, AboutPledges::Stamped { notary, .. }) = (from, &**about)
-        {
-            let [all, short] = counts.get();
-            counts.set([all + 1, short + u32::from(notary.newest < latest.get())]);
+    // The sieve is not shown what a notary says, so all of them pass through here.
+    script.hold(|link, message| link == (C0, C2) && !message.is_between_replicas());
+    let (mut told, mut answers) = (Timestamp::default(), 0);
+    for seat in 0..60 {
+        let sale = script.led_by(C2, vec![ops::take("block", &seat.to_string(), "ann")]);
+        let (sale, before) = (script.send(C2, sale, ms(1_000)), told);
+        // Some pauses outlast the heartbeat that tells the follower to apply the sale.
+        for step in 0..100 + (seat % 4) * 100 {
+            if step % 3 == 0 {
+                let read = ReadRequest { snapshot: None, reads: vec![ops::get("block", "none")] };
+                script.send(C2, Ask::Read(read), ms(1_000));
+            }
+            script.run_for(us(200));
+            for (link, bytes) in std::mem::take(&mut script.cluster.held) {
+                if let Some(newest) = named_by_a_notary(&codec::decode(&bytes)?) {
+                    ensure!(newest >= told, "the notary names {newest}, though {told} was told");
+                    answers += 1;
+                }
+                script.cluster.release(link, bytes);
+            }
+            if let Some(Response::Decided(Outcome::Committed(at))) = script.response(sale) {
+                told = *at;
+            }
         }
-        false
-    }));
-    for seat in 0..100 {
-        told.set(script.sell_in_the_group_of(C2, seat)?);
-        // Until the heartbeat that tells the follower to apply the sale, and beyond.
-        for _ in 0..(seat % 10) * 15 {
-            let read = ReadRequest { snapshot: None, reads: vec![ops::get("block", "0")] };
-            script.send(C2, Ask::Read(read), ms(1_000));
-            script.run_for(us(500));
-        }
+        ensure!(told > before, "{LOST_TRACK}");
     }
-    let [all, short] = answers.get();
-    ensure!(all > 500 && short == 0, "{short} of {all} answers were below a commit that was told");
+    ensure!(answers > 500, "{LOST_TRACK}");
     script.cluster.hold = None;
     script.finish()
+}
+
+fn named_by_a_notary(message: &Message) -> Option<Timestamp> {
+    let Coordinator(ToCoordinator::Pledges(about)) = message.protocol()? else { return None };
+    match &**about {
+        AboutPledges::Stamped { notary, .. } | AboutPledges::Endorsed { notary, .. } => {
+            Some(notary.newest)
+        }
+        _ => None,
+    }
+}
+
+/// How long it takes until a sale has gone through in every group: after a shard's leader dies, and after a power cut.
+fn recovery_times(decision_groups: usize) -> Result<[Duration; 2]> {
+    let shape = Shape { coordinators: 12, replicas: 12, decision_groups, ..Shape::default() };
+    let mut script = Script::with(Setup::steady(shape));
+    let (topology, mut seats) = (script.setup.topology.clone(), 0..);
+    let mut sell_in_all = |script: &mut Script| {
+        let (began, mut calls) = (script.now(), Vec::new());
+        for (group, seat) in topology.decision_groups().iter().zip(&mut seats) {
+            let sale = vec![ops::take("block", &seat.to_string(), "ann")];
+            let sale = script.led_by(group.members[0], sale);
+            calls.push(script.send(group.members[0], sale, ms(5_000)));
+        }
+        script.until(began + ms(5_000), "all are sold", |script| {
+            calls.retain(|&it| {
+                !matches!(script.response(it), Some(Response::Decided(Outcome::Committed(_))))
+            });
+            calls.is_empty()
+        })?;
+        anyhow::Ok(script.now() - began)
+    };
+    sell_in_all(&mut script)?;
+    script.run_for(ms(6_000));
+    let seats_leader = script.await_leader(topology.stores()[0].shards[0])?;
+    script.cluster.crash(seats_leader);
+    // Otherwise the dice decide whether its election waits for a lease, which takes longer than all the rest.
+    topology.nodes().for_each(|node| script.cluster.hint_gone(seats_leader, node));
+    let takeover = sell_in_all(&mut script)?;
+    script.cluster.start(seats_leader);
+    script.run_for(ms(2_000));
+    topology.nodes().for_each(|node| script.cluster.cut_power(node));
+    topology.nodes().for_each(|node| script.cluster.start(node));
+    script.run_for(ms(10));
+    let restart = sell_in_all(&mut script)? + ms(10);
+    script.finish()?;
+    Ok([takeover, restart])
+}
+
+#[test]
+fn eleven_groups_get_over_a_shards_failure_and_a_power_cut_about_as_soon_as_four() -> Result<()> {
+    let (four, eleven) = (recovery_times(4)?, recovery_times(11)?);
+    println!("four groups took {four:?}, and eleven {eleven:?}");
+    ensure!(eleven[0] <= four[0] + ms(100) && eleven[1] <= four[1] + ms(500), "eleven are slower");
+    Ok(())
 }
