@@ -19,6 +19,10 @@ use crate::shared::budget::cost;
 
 /// That moment. Nor do any number of readers cause entries more often than this.
 const PAUSE: Duration = Duration::from_millis(20);
+/// Each watermark costs two syncs on every member. So with more groups than this, an idle one pauses for longer.
+const GROUPS_AT_FULL_PACE: u32 = 4;
+/// A reader waits only so long for one replica, which hears that an entry is replicated with the next heartbeat.
+const LONGEST_PAUSE: Duration = Duration::from_millis(60);
 const MOST_HOLDS: usize = 16;
 const MOST_CALLERS: usize = 1_024;
 
@@ -111,7 +115,8 @@ impl DecisionLeader {
         if !is_due && holds.is_empty() || cx.now < *quiet_until || !cx.replica.can_propose() {
             return;
         }
-        *quiet_until = cx.now + PAUSE;
+        let groups = if is_idle { cx.shared.topology.decision_groups().len() as u32 } else { 1 };
+        *quiet_until = cx.now + (PAUSE * groups / GROUPS_AT_FULL_PACE).clamp(PAUSE, LONGEST_PAUSE);
         for hold in holds.drain(..) {
             self.proposals.push(&Record::Hold(hold), cost::VISIT);
         }
