@@ -34,6 +34,11 @@ const SLOW_SYNC: Duration = Duration::from_millis(15);
 const SHORT_OF_CORES: f64 = 0.05;
 /// On such a machine, full feeds open no more groups than this. That gives slow shards some seconds to catch up.
 const MOST_FOR_FEEDS: u16 = 4;
+/// Where coordinators have machines of their own, a group costs only cores that would be idle. So more open once a
+/// thread runs for [`HEAVY`] times this share of its time: its turns are then long enough to delay every step of a commit.
+const ROOMY_BUSY: f64 = 0.75;
+/// A thread with time to spare takes smaller turns. So its CPU time counts only up to so many times its metered work.
+const MOST_ABOVE_THE_METER: f64 = 2.5;
 
 /// How near a leader is to its group's bounds. At one, transactions wait or are refused.
 #[derive(Clone, Copy, Default)]
@@ -77,6 +82,8 @@ pub struct OpenGroups {
     loads: [f64; 3],
     /// When the machine was last short of cores or disk.
     strained: Option<Moment>,
+    /// How many of the latest periods in a row have ended on a slow sync.
+    slow_periods: usize,
 }
 
 impl OpenGroups {
@@ -100,12 +107,21 @@ impl OpenGroups {
     /// they then open one at a time, and only for a thread that runs all the time, or a few for full feeds.
     pub fn handle_period(&mut self, load: Load, groups: u16, now: Moment) -> Option<u16> {
         let Load { fullness: Fullness { queues, feeds, sync }, work, busy, contention, .. } = load;
-        if sync >= SLOW_SYNC || load.has_rivals && contention >= SHORT_OF_CORES {
+        self.slow_periods = if sync >= SLOW_SYNC { self.slow_periods + 1 } else { 0 };
+        let (is_short, running) = match load.has_rivals {
+            true => (self.slow_periods > 0 || contention >= SHORT_OF_CORES, 0.0),
+            // Any disk has a slow sync now and then, and here no other member shares it.
+            false => (
+                self.slow_periods >= self.loads.len(),
+                (busy / ROOMY_BUSY).min(work * MOST_ABOVE_THE_METER),
+            ),
+        };
+        if is_short {
             self.strained = Some(now);
         }
         let (sharing, thread) = (self.sharing(now), work.min(busy));
         let (load, most) = match self.strained.is_some_and(|at| now - at < HOLD) {
-            false => (work.max(queues).max(feeds), groups),
+            false => (work.max(running).max(queues).max(feeds), groups),
             true if feeds > thread && sharing <= MOST_FOR_FEEDS => (feeds, MOST_FOR_FEEDS),
             true => (thread, sharing + 1),
         };
@@ -215,6 +231,21 @@ mod tests {
         let crowded = Load { contention: 0.15, ..roomy };
         let loads = [roomy, slow_disk, crowded, Load { has_rivals: true, ..crowded }];
         assert_eq!(loads.map(|load| count_under(|_| load)), [11, FEWEST, 11, FEWEST]);
+    }
+
+    /// A leader's costs are those that were measured on virtual machines with TLS, in seconds.
+    #[test]
+    fn machines_of_their_own_open_groups_long_before_a_thread_is_full_and_none_for_a_light_load() {
+        let count_at = |rate: f64, has_rivals| {
+            count_under(|count| {
+                let led = rate / f64::from(count);
+                let (work, busy) = ((led * 11.4e-6 + rate * 1e-6) / 0.57, 0.3 + led * 24e-6);
+                Load { work, busy: busy.min(1.0), has_rivals, ..Load::default() }
+            })
+        };
+        let rates = [1_000.0, 20_000.0, 82_000.0, 200_000.0];
+        assert_eq!(rates.map(|it| count_at(it, false)), [2, 2, 8, 11]);
+        assert_eq!(rates.map(|it| count_at(it, true)), [2, 2, 4, 11]);
     }
 
     #[test]
