@@ -56,6 +56,11 @@ impl Coordinator {
         let busy = self.thread_load.busy();
         *lends = cores::is_worth_lending(lends.is_some(), busy, contention, tuning)
             .then_some(tuning.lent_entry_bytes);
+        let groups = topology.decision_groups().len() as u16;
+        let (has_thread, are_all_open) =
+            (&mut self.wants_a_network_thread, open_groups.count(clock.now) >= groups);
+        *has_thread = (*has_thread || are_all_open)
+            && cores::is_worth_a_network_thread(*has_thread, busy, contention, tuning);
         let is_home =
             |&node: &NodeId| topology.node(node).shares_a_machine_with(topology.node(self.me));
         let has_rivals = topology.coordinators().iter().filter(|it| is_home(it)).count() > 1;
@@ -63,7 +68,6 @@ impl Coordinator {
             self.decision_replicas.here().filter_map(|it| it.fullness(tuning, contention));
         let Some(fullness) = leaders.reduce(Fullness::max) else { return };
         let load = Load { fullness, work: thread_load, busy, contention, has_rivals };
-        let groups = topology.decision_groups().len() as u16;
         if let Some(count) = open_groups.handle_period(load, groups, clock.now) {
             let coordinators = topology.coordinators().iter();
             out.extend(coordinators.map(|&node| (node, ToCoordinator::WantsOpen(count).into())));

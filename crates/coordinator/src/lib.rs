@@ -77,6 +77,7 @@ pub struct Coordinator {
     reminding: Every,
     greeting: greeting::Greeting,
     thread_load: ThreadLoad,
+    wants_a_network_thread: bool,
     /// The work meter when this turn began.
     spent_before: work::Work,
 }
@@ -107,6 +108,7 @@ impl Coordinator {
             firing: Firing::new(),
             notary: Notary::default(),
             thread_load: ThreadLoad::new(tuning.cores),
+            wants_a_network_thread: false,
             shared: Shared {
                 budget: Budget::new(&tuning),
                 cores: Cores::default(),
@@ -274,6 +276,10 @@ impl Coordinator {
 
     pub fn has_spare_cores(&self) -> bool {
         self.shared.cores == Cores::Spare
+    }
+
+    pub fn wants_a_network_thread(&self) -> bool {
+        self.wants_a_network_thread
     }
 
     /// How long after the start of this turn the next had best begin, unless it is due sooner.

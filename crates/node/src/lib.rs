@@ -365,6 +365,11 @@ impl Node {
         matches!(&self.role, Role::Coordinator(coordinator) if coordinator.has_spare_cores())
     }
 
+    /// Whether it is a coordinator whose sockets are better served by another thread altogether.
+    pub fn wants_a_network_thread(&self) -> bool {
+        matches!(&self.role, Role::Coordinator(coordinator) if coordinator.wants_a_network_thread())
+    }
+
     /// For so long after the start of this turn, nothing that arrives is worth another.
     pub fn turn_gap(&self) -> Duration {
         if let Role::Coordinator(it) = &self.role { it.turn_gap() } else { self.surf.turn_gap() }

@@ -10,7 +10,7 @@ use ledgerline_node::{Done, Message, Node, Output};
 use ledgerline_protocol::{Moment, Request, RequestId};
 use ledgerline_storage::Fault;
 
-use crate::network::{Arrival, Network, is_bulk};
+use crate::network::{Arrival, Help, Links};
 use crate::{
     edge::Edge,
     lanes::Lanes,
@@ -22,7 +22,7 @@ use crate::{
 
 pub struct CoreThread {
     /// Dropped first, so that peers hear at once that this node is gone.
-    network: Network<Message>,
+    network: Links<Message>,
     edge: Edge,
     node: Node,
     site: Site,
@@ -45,7 +45,7 @@ impl CoreThread {
     pub fn new(
         node: Node,
         site: Site,
-        network: Network<Message>,
+        network: Links<Message>,
         lanes: Lanes<Done>,
         edge: Edge,
         sleeper: Sleeper,
@@ -74,8 +74,8 @@ impl CoreThread {
     /// Returns when the next turn is due.
     fn turn(&mut self, due: Moment) -> Result<Moment> {
         let Self { node, site, network, lanes, edge, sleeper, stopwatch, input, output } = self;
-        let clock = sleeper.gather(due, network, Network::handle_event, |network, now| {
-            input.arrivals.extend(network.receive(now));
+        let clock = sleeper.gather(due, network, Links::handle_event, |network, now| {
+            network.receive(now, &mut input.arrivals);
             // Only once, or a request could be withdrawn before the node has it.
             if input.requests.is_empty() {
                 input.withdrawn.append(&mut edge.inbox.withdraw());
@@ -126,24 +126,20 @@ impl CoreThread {
             due = due.min(clock.now + site::OPENING_POLL);
         }
         if output.wants_new_connections {
-            network.reconnect();
-        }
-        for (to, message) in output.messages.drain(..) {
-            let send = if is_bulk(&message) { Network::send_bulk } else { Network::send };
-            send(network, to, &message);
+            network.reconnect()?;
         }
         edge.count(taken, output.responses.len());
         edge.inbox.set_parked(node.parked());
         edge.inbox.set_date(node.date_ms());
         edge.inbox.set_latest_date(node.latest_date_ms());
         edge.inbox.respond(output.responses.drain(..));
-        network.may_use_couriers = node.wants_couriers();
-        let network_due = network.flush(clock.now);
+        let help = Help { couriers: node.wants_couriers(), thread: node.wants_a_network_thread() };
+        let network_due = network.send(&mut output.messages, help, clock.now)?;
         sleeper.is_dozing = node.is_gathering();
         sleeper.deaf_until = clock.now + node.turn_gap();
 
         let (wall, cpu) = stopwatch.lap(clock.now, os::monotonic(), os::cpu_time);
-        let due = due.min(network_due);
+        let due = network_due.map_or(due, |it| it.min(due));
         node.record_turn(wall, cpu, due <= clock.now);
         Ok(due)
     }

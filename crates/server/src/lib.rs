@@ -8,7 +8,7 @@
 //!
 //! System calls and waking other threads cost more than the protocol does. So the core thread
 //! reads and writes the peer sockets itself, and whatever crosses to another thread crosses once
-//! a turn.
+//! a turn. Only a coordinator that is full gives the sockets a thread of their own.
 
 mod container;
 mod core_thread;
@@ -51,7 +51,11 @@ use crate::network::listen::{listen, local_address};
 use crate::site::{Settings, Site};
 use crate::version_file::VersionFile;
 use crate::{
-    core_thread::CoreThread, files::Files, lanes::Lanes, network::Network, sleep::Sleeper,
+    core_thread::CoreThread,
+    files::Files,
+    lanes::Lanes,
+    network::{Links, Network},
+    sleep::Sleeper,
 };
 
 pub struct Config {
@@ -153,6 +157,7 @@ pub fn run(config: Config) -> Result<()> {
         .with_strangers(files.strangers)
         .with_tickets(tickets)
         .with_versions(site.version_file.required, config.newest_version);
+    let network = Links::new(network, network::is_bulk, &sleeper)?;
     CoreThread::new(node, site, network, Lanes::new(sleeper.bell()), edge, sleeper).run()?;
     info!("stopped");
     Ok(())

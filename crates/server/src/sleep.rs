@@ -13,7 +13,7 @@ use crate::steal::StealMeter;
 /// Stands for the bell and the alarm. Every other token is the network's.
 const WAKE: Token = Token(usize::MAX);
 /// Waking this late means that the process was stalled.
-const STALL: Duration = Duration::from_millis(10);
+pub const STALL: Duration = Duration::from_millis(10);
 /// The system may draw any sleep out by nearly as much.
 const SHORTEST_SLEEP: Duration = Duration::from_micros(80);
 const METERING_PERIOD: Duration = Duration::from_millis(20);

@@ -8,11 +8,15 @@ use std::time::Duration;
 use ledgerline_protocol::Tuning;
 
 /// A group is busy if it decides so many ids in a [period](super::thread_load::PERIOD). Guessed.
-const BUSY_OUTCOMES: usize = 100;
+const BUSY_OUTCOMES: usize = 30;
 /// The leaders of the first groups have no seats in each other's. So this many busy groups on one node mean
 /// that ids are spread over most groups, as an application's own are. Where every node is in every group, any
 /// heavy load has that effect.
 const MANY_GROUPS: usize = 3;
+/// A thread that queues for a core for less than this share of its time may leave work to others.
+const ROOMY: f64 = 0.08;
+/// On machines of four, such a thread made the waits longer: `journal/a-thread-for-the-network.md`.
+const CORES_FOR_A_NETWORK_THREAD: u32 = 6;
 /// A turn begins no sooner than this after the last, where cores are [`Cores::Contested`].
 pub const TURN_GAP: Duration = Duration::from_micros(700);
 
@@ -46,15 +50,41 @@ impl Cores {
 }
 
 /// Whether [other threads](crate::decision::replicas) are to apply the followers' entries. A loan costs two wake-ups, so
-/// it pays only if the core thread is `busy` for most of its time, and hardly ever queues for a core.
+/// it pays only if the core thread is `busy` for most of its time, and seldom queues for a core.
 pub fn is_worth_lending(is_lending: bool, busy: f64, contention: f64, tuning: &Tuning) -> bool {
     let slack = if is_lending { 2.0 } else { 1.0 };
-    busy * slack >= tuning.lends_when_busy && contention < 0.05 * slack
+    busy * slack >= tuning.lends_when_busy && contention < ROOMY * slack
+}
+
+/// The same for a thread that serves the sockets. That takes about half of the core thread's work, but costs every
+/// message two wake-ups. So it is the last resort, once no other group is left to open.
+pub fn is_worth_a_network_thread(
+    has_one: bool,
+    busy: f64,
+    contention: f64,
+    tuning: &Tuning,
+) -> bool {
+    let (least_busy, slack) = if has_one { (0.25, 2.0) } else { (0.75, 1.0) };
+    tuning.cores >= CORES_FOR_A_NETWORK_THREAD && busy >= least_busy && contention < ROOMY * slack
 }
 
 #[cfg(test)]
 mod tests {
     use super::{Cores::*, *};
+
+    #[test]
+    fn the_sockets_get_a_thread_only_from_a_full_core_thread_on_a_large_machine_with_room() {
+        let states = |cores| {
+            let (mut has_one, tuning) = (false, Tuning { cores, ..Tuning::default() });
+            [(0.7, 0.0), (0.9, 0.1), (0.9, 0.0), (0.4, 0.1), (0.2, 0.0), (0.9, 0.0), (0.7, 0.3)]
+                .map(|(busy, contention)| {
+                    has_one = is_worth_a_network_thread(has_one, busy, contention, &tuning);
+                    has_one
+                })
+        };
+        assert_eq!(states(8), [false, false, true, true, false, true, false]);
+        assert_eq!(states(4), [false; 7]);
+    }
 
     #[test]
     fn only_a_busy_thread_on_a_machine_with_room_lends_and_the_relief_does_not_end_that() {

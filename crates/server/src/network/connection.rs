@@ -1,6 +1,6 @@
 //! One connection: frames in, bytes out, and what is left over in either direction.
 
-use std::{io, mem, net::SocketAddr, sync::Arc};
+use std::{io, mem, net::SocketAddr, os::fd::RawFd, sync::Arc};
 
 use ledgerline_model::NodeId;
 use ledgerline_protocol::Moment;
@@ -210,6 +210,10 @@ impl Connection {
             self.state = State::Greeted;
         }
         Ok(bytes)
+    }
+
+    pub fn socket(&self) -> RawFd {
+        self.stream.socket()
     }
 
     pub fn has_asked_for_a_node(&self) -> bool {

@@ -30,9 +30,14 @@ impl Intake {
         };
         let mut left = given;
         let taken = take(&mut left);
+        self.count_use(given, left);
+        taken
+    }
+
+    /// Another copy was `given`, and this much is `left` of it.
+    pub fn count_use(&mut self, given: Self, left: Self) {
         self.messages = self.messages.saturating_sub(given.messages - left.messages);
         self.count_bytes(given.bytes - left.bytes);
-        taken
     }
 
     pub fn has_room_for_a_message(&self) -> bool {

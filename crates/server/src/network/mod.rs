@@ -1,4 +1,4 @@
-//! Messages between nodes, on non-blocking sockets that the core thread serves itself.
+//! Messages between nodes, on non-blocking sockets that [as a rule](links) the core thread serves itself.
 //!
 //! In a turn, each ready socket is read up to its share of the `intake`. Each peer's messages are
 //! encoded into one buffer, with a second for `bulk`, which are written at the end of the turn,
@@ -18,6 +18,7 @@ mod frame;
 mod growth;
 mod hello;
 mod intake;
+mod links;
 pub mod listen;
 mod outsider;
 mod peer;
@@ -26,8 +27,9 @@ pub mod scouting;
 mod stream;
 #[cfg(test)]
 mod tests;
+mod thread;
 
-use std::{io, mem, net::SocketAddr, sync::Arc, time::Duration};
+use std::{io, mem, net::SocketAddr, sync::Arc, time::Duration, vec::Drain};
 
 use ledgerline_model::{ByNode, NodeId, Topology, layout::ClusterVersion};
 use ledgerline_protocol::{LayoutMark, Moment, codec};
@@ -42,6 +44,7 @@ pub use self::bulk::is_bulk;
 use self::connection::{Closed, Connection, Content, State};
 use self::courier::{Couriers, Outlet};
 pub use self::forgotten::Tickets;
+pub use self::links::{Help, Links};
 use self::receipts::{GoneBack, Note};
 use self::{bulk::PIECE_BYTES, intake::Intake};
 use self::{
@@ -176,12 +179,15 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
 
     /// Reads from every ready connection, as much as one turn may take in.
     pub fn receive(&mut self, now: Moment) -> impl Iterator<Item = Arrival<M>> {
+        self.receive_within(now, &mut { Intake::TURN })
+    }
+
+    fn receive_within(&mut self, now: Moment, intake: &mut Intake) -> Drain<'_, Arrival<M>> {
         self.now = now;
         let mut ready = mem::take(&mut self.ready);
         ready.sort_unstable();
         ready.dedup();
         let deferred = self.defer_handshakes(&mut ready);
-        let mut intake = Intake::TURN;
         // The second round gives what the quiet connections left to those that have more.
         for _ in 0..2 {
             let mut claimants = ready.len();
@@ -223,6 +229,22 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
         let bulk = &mut self.peers[to].bulk;
         let queued = (!bulk.is_full()).then(|| bulk.push(message));
         self.report_if_dropped(to, queued);
+    }
+
+    /// Takes and [flushes](Self::flush) all of `messages`.
+    fn send_all(
+        &mut self,
+        messages: &mut Vec<(NodeId, M)>,
+        is_bulk: fn(&M) -> bool,
+        may_use_couriers: bool,
+        now: Moment,
+    ) -> Moment {
+        for (to, message) in messages.drain(..) {
+            let send = if is_bulk(&message) { Self::send_bulk } else { Self::send };
+            send(self, to, &message);
+        }
+        self.may_use_couriers = may_use_couriers;
+        self.flush(now)
     }
 
     /// `queued` is `None` if there was no room. The protocol sends the message again, or times out.

@@ -74,6 +74,10 @@ impl Stream {
         registry.register(&mut outlet.tcp, token, Interest::READABLE | Interest::WRITABLE)
     }
 
+    pub fn socket(&self) -> std::os::fd::RawFd {
+        std::os::fd::AsRawFd::as_raw_fd(&self.socket.outlet.tcp)
+    }
+
     pub fn handle_writable(&mut self) {
         self.socket.blocked = false;
     }

@@ -1,5 +1,6 @@
 //! Networks on real loopback sockets, all turned by the test's thread.
 
+mod links;
 mod outsider;
 mod secure;
 

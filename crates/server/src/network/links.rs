@@ -1,0 +1,112 @@
+//! The core thread's way to its peers, whichever thread serves the sockets.
+//!
+//! As a rule it serves them itself, which saves two wake-ups for each message. A coordinator whose core thread is
+//! full, and that has cores to spare, lends the whole [`Network`] to [another thread](super::thread).
+
+use std::{io, sync::Arc};
+
+use anyhow::Result;
+use ledgerline_model::{NodeId, Topology};
+use ledgerline_protocol::Moment;
+use mio::{Registry, event::Event};
+use serde::{Serialize, de::DeserializeOwned};
+
+use super::thread::NetworkThread;
+use super::{Arrival, Network};
+use crate::sleep::{Bell, Sleeper};
+
+pub struct Links<M> {
+    /// One of these two is there.
+    here: Option<Network<M>>,
+    apart: Option<NetworkThread<M>>,
+    /// What a thread had read by the time that it ended.
+    left: Vec<Arrival<M>>,
+    is_bulk: fn(&M) -> bool,
+    /// The core thread's.
+    registry: Registry,
+    bell: Arc<Bell>,
+}
+
+/// Which other threads may help with a turn's messages.
+#[derive(Clone, Copy, Default)]
+pub struct Help {
+    pub couriers: bool,
+    pub thread: bool,
+}
+
+impl<M: Serialize + DeserializeOwned + Send + 'static> Links<M> {
+    /// The network's sockets must be registered with `sleeper`.
+    pub fn new(
+        network: Network<M>,
+        is_bulk: fn(&M) -> bool,
+        sleeper: &Sleeper,
+    ) -> io::Result<Self> {
+        let (registry, bell) = (sleeper.registry()?, sleeper.bell());
+        Ok(Self { here: Some(network), apart: None, left: Vec::new(), is_bulk, registry, bell })
+    }
+
+    pub fn handle_event(&mut self, event: &Event) {
+        self.here.iter_mut().for_each(|network| network.handle_event(event));
+    }
+
+    /// As much as one turn may take in.
+    pub fn receive(&mut self, now: Moment, arrivals: &mut Vec<Arrival<M>>) {
+        arrivals.append(&mut self.left);
+        self.here.iter_mut().for_each(|network| arrivals.extend(network.receive(now)));
+        self.apart.iter_mut().for_each(|thread| thread.receive(now, arrivals));
+    }
+
+    pub fn set_topology(&mut self, topology: Arc<Topology>) -> Result<()> {
+        self.take_back()?.set_topology(topology)
+    }
+
+    /// No later turn hears a message that came by the old connections.
+    pub fn reconnect(&mut self) -> io::Result<()> {
+        self.take_back()?.reconnect();
+        self.left.retain(|it| !matches!(it, Arrival::Message(..)));
+        Ok(())
+    }
+
+    /// Takes all of `messages`. Returns when the sockets need another turn of this thread's, if they do.
+    pub fn send(
+        &mut self,
+        messages: &mut Vec<(NodeId, M)>,
+        help: Help,
+        now: Moment,
+    ) -> io::Result<Option<Moment>> {
+        if help.thread {
+            self.lend()?;
+        }
+        let due = match self.apart.as_mut().filter(|_| help.thread) {
+            Some(thread) => {
+                thread.send(messages, help.couriers);
+                None
+            }
+            None => {
+                let is_bulk = self.is_bulk;
+                Some(self.take_back()?.send_all(messages, is_bulk, help.couriers, now))
+            }
+        };
+        Ok(if self.left.is_empty() { due } else { Some(now) })
+    }
+
+    /// The network stays here if the system has no thread or file to spare.
+    fn lend(&mut self) -> io::Result<()> {
+        if self.apart.is_none()
+            && let Ok(mut thread) = NetworkThread::start(self.is_bulk, self.bell.clone())
+        {
+            tracing::info!("the sockets have a thread of their own");
+            thread.give(self.here.take().expect("no thread has it"))?;
+            self.apart = Some(thread);
+        }
+        Ok(())
+    }
+
+    fn take_back(&mut self) -> io::Result<&mut Network<M>> {
+        if let Some(thread) = self.apart.take() {
+            tracing::info!("the core thread serves the sockets again");
+            self.here.insert(thread.end(&mut self.left)).move_to(self.registry.try_clone()?)?;
+        }
+        Ok(self.here.as_mut().expect("no thread has it"))
+    }
+}

@@ -1,0 +1,117 @@
+//! A network that moves between the core thread and one of its own.
+
+use super::*;
+
+struct Core {
+    links: Links<String>,
+    sleeper: Sleeper,
+    arrivals: Vec<Arrival<String>>,
+}
+
+impl Core {
+    fn new(file: &ClusterFile, me: NodeId, listener: TcpListener) -> Self {
+        let End { network, sleeper, arrivals, .. } = End::new(file, me, listener);
+        Self { links: Links::new(network, |_| false, &sleeper).unwrap(), sleeper, arrivals }
+    }
+
+    fn turn(&mut self, thread: bool, mut messages: Vec<(NodeId, String)>) {
+        let soon = os::monotonic() + Duration::from_micros(200);
+        let now = self.sleeper.sleep_until(soon, |it| self.links.handle_event(it)).unwrap().now;
+        self.links.receive(now, &mut self.arrivals);
+        self.links.send(&mut messages, Help { couriers: thread, thread }, now).unwrap();
+    }
+
+    fn heard(&self) -> Vec<&str> {
+        let texts = self.arrivals.iter().filter_map(|arrival| match arrival {
+            Arrival::Message(_, text) => Some(text.as_str()),
+            _ => None,
+        });
+        texts.collect()
+    }
+}
+
+fn until(mut is_done: impl FnMut() -> bool) {
+    let started = Instant::now();
+    while !is_done() {
+        assert!(started.elapsed() < Duration::from_secs(60), "it never happened");
+    }
+}
+
+/// The first has lent its network, and each has heard one message from the other.
+fn connected() -> (Core, End) {
+    let (file, [a, b, _]) = cluster();
+    let (mut a, mut b) = (Core::new(&file, A, a), End::new(&file, B, b));
+    a.turn(true, vec![(B, "hello".into())]);
+    b.network.send(A, &"hello".into());
+    until(|| {
+        a.turn(true, Vec::new());
+        b.turn();
+        a.heard().len() + b.heard_from(A).len() == 2
+    });
+    a.arrivals.clear();
+    (a, b)
+}
+
+#[test]
+fn no_message_is_lost_or_out_of_order_however_often_the_sockets_change_threads() {
+    let (file, [a, b, _]) = cluster();
+    let (mut a, mut b) = (Core::new(&file, A, a), Core::new(&file, B, b));
+    let text = |it: usize| format!("{it}{}", "x".repeat(if it % 100 == 7 { 3 << 20 } else { it }));
+    let (texts, mut turn) = (Vec::from_iter((0..600).map(text)), 0);
+    until(|| {
+        let to = |node| Vec::from_iter(texts.get(turn).map(|it| (node, it.clone())));
+        a.turn(turn % 7 < 4, to(B));
+        b.turn(turn % 23 < 15, to(A));
+        turn += 1;
+        a.heard().len() + b.heard().len() == 2 * texts.len()
+    });
+    assert!(a.heard() == texts && b.heard() == texts);
+}
+
+#[test]
+fn the_thread_reads_only_one_turn_ahead_of_a_core_thread_that_is_late() {
+    let ((mut a, mut b), count) = (connected(), 20_000);
+    (0..count).for_each(|it| b.network.send(A, &it.to_string()));
+    (0..100).for_each(|_| b.turn());
+    until(|| {
+        let before = a.arrivals.len();
+        a.turn(true, Vec::new());
+        b.turn();
+        assert!(a.arrivals.len() - before <= 4_096 + 2, "one turn has had too much");
+        a.heard().len() == count
+    });
+}
+
+#[test]
+fn a_turn_that_is_far_ahead_of_the_thread_waits_until_that_has_looked_at_the_sockets() {
+    let (mut a, mut b) = connected();
+    let now = os::monotonic() + Duration::from_millis(100);
+    b.network.send(A, &"a heartbeat".into());
+    b.network.flush(os::monotonic());
+    a.links.receive(now, &mut a.arrivals);
+    assert!(os::monotonic() >= now && a.heard() == ["a heartbeat"]);
+}
+
+#[test]
+fn what_the_thread_had_read_from_the_old_connections_is_not_heard_after_a_reconnection() {
+    let (mut a, mut b) = connected();
+    b.network.send(A, &"stale".into());
+    (0..200).for_each(|_| b.turn());
+    a.links.reconnect().unwrap();
+    a.turn(true, vec![(B, "again".into())]);
+    until(|| {
+        a.turn(true, Vec::new());
+        b.turn();
+        b.heard_from(A).contains(&"again")
+    });
+    assert!(a.heard().is_empty());
+}
+
+#[test]
+fn a_node_that_stops_is_heard_out_and_then_reported_gone() {
+    let (mut a, mut b) = connected();
+    a.turn(true, vec![(B, "last".into())]);
+    drop(a);
+    run_until([&mut b], |[b]| b.arrivals.contains(&Arrival::Gone(A)));
+    assert_eq!(b.heard_from(A), ["hello", "last"]);
+}
