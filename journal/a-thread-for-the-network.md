@@ -31,4 +31,6 @@ The core thread still needs 12 µs for a checkout without its sockets. Its profi
 **What we gave up.** Two groups with the thread cost a fifth less CPU at the peak than four without it, because the shards are woken half as often. That is the largest saving that we found in
 [the cost of writes](what-a-write-costs.md). But two groups cannot occupy twelve coordinators, and by the rows above they would stop at about 140,000 a second, below what a surge needs (estimated).
 
+**Since then** a full coordinator with six cores or more [gets such a thread](threads-for-the-groups.md) for as long as it needs one.
+
 **Wrong guess.** We expected the gain to be largest on the network, where the leader's thread had been the busiest.

@@ -42,6 +42,8 @@ seconds. The next step is to log each part of the load at the peak. Under a ligh
 **The price.** The Go, TypeScript and Java clients and the server draw evenly among the open groups. They leave a failed leader no later than before, but until then it gets up
 to half of their new ids, where it got an eleventh. The failure of any other leader now costs them nothing. The Python client's own ids still go to every group that has a leader.
 
+[The rules have changed since](threads-for-the-groups.md#eleven-groups), for groups of twelve.
+
 ## Why all eleven stayed open
 
 Each part of the load was then logged, at 0.6 of the peak on 12 cores. The first leader used 20 to 25% of a core, yet spent most of each period in "long turns": a turn that sends a
