@@ -20,6 +20,8 @@ use mio::net::TcpStream;
 pub const LEAST_WRITES: usize = 16;
 /// So is one write of this size.
 pub const LEAST_BYTES: usize = 32 << 10;
+/// So are several of at least this size, such as one entry for many followers, if together they come to twice that.
+pub const LEAST_PART_BYTES: usize = 4 << 10;
 const THREADS: usize = 2;
 /// What one record of TLS holds.
 const RECORD_BYTES: usize = 16 << 10;

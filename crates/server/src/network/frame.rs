@@ -67,7 +67,10 @@ pub fn put_note_before<N: Serialize>(frames: &mut Vec<u8>, note: impl FnOnce(&[u
     let value = note(&gist(&frames[room..]));
     // Every build ignores what follows the value in a frame.
     let padding = room.saturating_sub(NOTE.len() + HEADER_BYTES + codec::encoded_len(&value));
-    frames.splice(..room, self::note(&(value, Padding(padding))));
+    match self::note(&(value, Padding(padding))) {
+        note if note.len() == room => frames[..room].copy_from_slice(&note),
+        note => drop(frames.splice(..room, note)),
+    }
 }
 
 struct Padding(usize);

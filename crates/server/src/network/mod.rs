@@ -283,11 +283,17 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
         self.to_flush.dedup();
         let mut outlets = Vec::new();
         let is_wave = self.to_flush.len() >= courier::LEAST_WRITES;
+        let sizes = self.to_flush.iter().map(|&node| self.peers[node].queue.len());
+        let in_parts: usize = sizes.filter(|&it| it >= courier::LEAST_PART_BYTES).sum();
+        let long_bytes = match in_parts >= 2 * courier::LEAST_BYTES {
+            true => courier::LEAST_PART_BYTES,
+            false => courier::LEAST_BYTES,
+        };
         while let Some(node) = self.to_flush.pop() {
             if let Some(key) = self.link(node) {
                 // The coordinators among a wave's peers have its request for timestamps, which is wanted first.
                 let Peer { is_outsider, queue, .. } = &self.peers[node];
-                let is_long = is_wave && *is_outsider || queue.len() >= courier::LEAST_BYTES;
+                let is_long = is_wave && *is_outsider || queue.len() >= long_bytes;
                 let outlets = (self.may_use_couriers && is_long).then_some(&mut outlets);
                 if let Err(error) = self.write_to(node, key, outlets) {
                     self.close(key, &error.into());
