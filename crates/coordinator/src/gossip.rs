@@ -50,7 +50,9 @@ impl Coordinator {
         let Some(thread_load) = self.thread_load.poll(*clock) else { return };
         let contention = self.thread_load.contention();
         let outcomes = self.decision_replicas.here_mut().map(|it| mem::take(&mut it.new_outcomes));
-        *cores = cores.after(contention, outcomes);
+        let by_contention = cores.after(contention, outcomes);
+        let is_pressed = cores.must_share_the_work(self.thread_load.busy());
+        *cores = if is_pressed { cores::Cores::Spare } else { by_contention };
         waves.set_contention(contention, *cores);
         let lends = &mut self.decision_replicas.lent_from_bytes;
         let busy = self.thread_load.busy();

@@ -22,7 +22,7 @@ pub const TURN_GAP: Duration = Duration::from_micros(700);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Cores {
-    /// Long work is left to other threads.
+    /// Long work is left to other threads. That is also so where the core thread has no time for it.
     #[default]
     Spare,
     /// The core thread does it.
@@ -46,6 +46,12 @@ impl Cores {
             MANY_GROUPS.. => Self::Contested,
             _ => Self::Scarce,
         }
+    }
+
+    /// Whether a thread that is `busy` for this share of its time has none for the long work, however scarce cores are.
+    /// That work is a third of a leader's, so a thread that has given it away takes it back only at a lower share.
+    pub fn must_share_the_work(self, busy: f64) -> bool {
+        busy >= if self == Self::Spare { 0.45 } else { 0.7 }
     }
 }
 
@@ -96,6 +102,20 @@ mod tests {
             is_lending
         });
         assert_eq!(states, [false, false, true, true, false, true, false]);
+    }
+
+    #[test]
+    fn a_thread_takes_the_long_work_back_only_if_it_will_not_have_to_give_it_away_again() {
+        for own in (1..100).map(|percent| f64::from(percent) / 100.0) {
+            let mut cores = Spare;
+            let states = [(); 4].map(|()| {
+                let busy = if cores == Spare { own } else { own * 1.5 };
+                cores = if cores.must_share_the_work(busy) { Spare } else { Scarce };
+                cores
+            });
+            assert_eq!(states, [if own < 0.45 { Scarce } else { Spare }; 4]);
+        }
+        assert!(Scarce.must_share_the_work(0.7) && Contested.must_share_the_work(0.7));
     }
 
     #[test]
