@@ -140,7 +140,7 @@ The code of a design that lost is often a patch beside its page.
 - [Where the time goes](where-the-time-goes.md)
 - [One clock for a coordinator](one-clock.md)
 - [Frames, and a flatter decision leader](frames.md)
-- [A lighter decision leader](a-lighter-leader.md)
+- [A lighter decision leader](a-lighter-leader.md), and [what is left of it](what-a-leader-still-costs.md)
 - [Fewer wake-ups](fewer-wake-ups.md)
 - [Opening only the decision groups that the load needs](open-groups.md)
 - [Pacing by distance and by cores](pacing-by-distance-and-cores.md)

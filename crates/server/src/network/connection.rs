@@ -236,7 +236,7 @@ impl Connection {
 
     /// In place of [`write`](Self::write), if a courier can have all that there is.
     pub fn leave(&mut self) -> io::Result<Option<Arc<Outlet>>> {
-        let is_fit = self.written == 0 && (1..KEPT_BYTES / 4).contains(&self.outgoing.len());
+        let is_fit = self.written == 0 && (1..KEPT_BYTES).contains(&self.outgoing.len());
         if is_fit { self.stream.leave(&mut self.outgoing) } else { Ok(None) }
     }
 
