@@ -24,6 +24,8 @@ pub struct Tuning {
     pub log_bytes: usize,
     /// The unit in which a table's files are checksummed and read.
     pub block_bytes: usize,
+    /// A file of the log becomes part of a run if so much of it is entries of large values.
+    pub value_log_percent: u64,
     /// How many of a table's layers of like size are merged into one. At least 2.
     pub merge_runs: usize,
     /// A merge writes files of about this size, and larger ones in a large table.
@@ -117,6 +119,7 @@ impl Default for Tuning {
             catch_up_bytes: 64 << 20,
             log_bytes: 1 << 30,
             block_bytes: 4 << 10,
+            value_log_percent: 50,
             merge_runs: 8,
             run_bytes: 32 << 20,
             index_cache_bytes: 512 << 20,

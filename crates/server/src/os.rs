@@ -182,6 +182,15 @@ mod linux {
         }
     }
 
+    pub fn use_page_cache(file: &fs::File) -> io::Result<()> {
+        Ok(fcntl_setfl(file, fcntl_getfl(file)? - OFlags::DIRECT)?)
+    }
+
+    /// Takes room for the first so many bytes, and leaves the size as it is.
+    pub fn allocate(file: &fs::File, bytes: u64) -> io::Result<()> {
+        Ok(rustix::fs::fallocate(file, rustix::fs::FallocateFlags::KEEP_SIZE, 0, bytes)?)
+    }
+
     /// Another handle, for reading past the page cache. It works for a file that has been removed, too.
     /// If there can be none, the file is dropped from the cache instead.
     pub fn reopen_uncached(file: &fs::File) -> Option<fs::File> {
@@ -353,6 +362,14 @@ mod portable {
 
     pub fn bypass_page_cache(_: &fs::File) -> io::Result<()> {
         Ok(())
+    }
+
+    pub fn use_page_cache(_: &fs::File) -> io::Result<()> {
+        Ok(())
+    }
+
+    pub fn allocate(_: &fs::File, _bytes: u64) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
     }
 
     pub fn reopen_uncached(_: &fs::File) -> Option<fs::File> {

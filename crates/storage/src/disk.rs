@@ -30,6 +30,10 @@ pub trait Disk: Send + Sync {
     fn rename_if_room(&self, from: &str, to: &str) -> io::Result<()> {
         self.rename(from, to)
     }
+    /// Gives a file a second name, which is not in use: a hard link. Returns false if it cannot, for whatever reason.
+    fn link(&self, _from: &str, _to: &str) -> io::Result<bool> {
+        Ok(false)
+    }
     /// Whoever has the file open can still read it.
     fn remove(&self, name: &str) -> io::Result<()>;
     fn remove_if_there(&self, name: &str) -> io::Result<()> {
@@ -67,6 +71,10 @@ pub struct Space {
 
 pub trait File: Send + Sync {
     fn size(&self) -> io::Result<u64>;
+    /// Whether it has a [second name](Disk::link).
+    fn is_linked(&self) -> io::Result<bool> {
+        Ok(false)
+    }
     /// Fills the whole buffer, or fails with [`io::ErrorKind::UnexpectedEof`]. Data that the device
     /// has lost is [`io::ErrorKind::InvalidData`].
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
@@ -82,6 +90,14 @@ pub trait File: Send + Sync {
     }
     /// It may wait for as long as the disk is full.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// The same for a part of a log that will be read soon, and should be in the page cache.
+    fn write_and_cache(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_at(offset, bytes)
+    }
+    /// Grows it to this size without writing. Returns false unless the room is now its own.
+    fn allocate(&self, _bytes: u64) -> bool {
+        false
+    }
     /// For a file that can be given up. It fails with [`io::ErrorKind::StorageFull`] instead of waiting.
     fn write_if_room(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.write_at(offset, bytes)

@@ -21,7 +21,7 @@ pub mod yielding;
 pub use archive::{Archive, Excerpt};
 pub use disk::{Access, Disk, File, Job, Lane, PAGE_BYTES, Space};
 pub use fault::{Fault, Miss};
-pub use log::{Frame, Inspection, Log, Provenance, Segment, SegmentSpec};
+pub use log::{Frame, Inspection, Log, Provenance, Segment, SegmentSpec, ValueLog, ValueLogSpec};
 #[cfg(feature = "memory-disk")]
 pub use memory_disk::MemoryDisk;
 pub use open_files::OpenFiles;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use crate::{Access, Disk, File, Space};
@@ -17,8 +17,9 @@ pub struct MemoryDisk {
     pub cannot_punch_holes: AtomicBool,
 }
 
+/// With how many names it has beyond the first.
 #[derive(Default)]
-struct MemoryFile(Mutex<Vec<u8>>);
+struct MemoryFile(Mutex<Vec<u8>>, AtomicUsize);
 
 impl MemoryDisk {
     pub fn put(&self, name: &str, bytes: &[u8]) {
@@ -47,6 +48,7 @@ impl Disk for MemoryDisk {
     }
 
     fn create(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
+        self.remove_if_there(name)?;
         self.files.lock().unwrap().insert(name.into(), Arc::default());
         self.open(name, access)
     }
@@ -63,8 +65,19 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
+    fn link(&self, from: &str, to: &str) -> io::Result<bool> {
+        let mut files = self.files.lock().unwrap();
+        let file = files.get(from).filter(|_| self.grow_directory().is_ok());
+        let Some(file) = file.cloned() else { return Ok(false) };
+        file.1.fetch_add(1, Relaxed);
+        assert!(files.insert(to.into(), file).is_none());
+        Ok(true)
+    }
+
     fn remove(&self, name: &str) -> io::Result<()> {
-        self.files.lock().unwrap().remove(name).map(drop).ok_or(io::ErrorKind::NotFound.into())
+        let file = self.files.lock().unwrap().remove(name).ok_or(io::ErrorKind::NotFound)?;
+        file.1.store(file.1.load(Relaxed).saturating_sub(1), Relaxed);
+        Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -92,6 +105,10 @@ impl Disk for MemoryDisk {
 impl File for MemoryFile {
     fn size(&self) -> io::Result<u64> {
         Ok(self.0.lock().unwrap().len() as u64)
+    }
+
+    fn is_linked(&self) -> io::Result<bool> {
+        Ok(self.1.load(Relaxed) > 0)
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {

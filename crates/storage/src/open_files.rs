@@ -199,6 +199,10 @@ impl Disk for SharedDisk {
         Ok(())
     }
 
+    fn link(&self, from: &str, to: &str) -> io::Result<bool> {
+        self.disk.link(from, to)
+    }
+
     fn remove(&self, name: &str) -> io::Result<()> {
         match self.take_name(name) {
             Some(location) => self.remove_held(name, &location),
@@ -270,6 +274,10 @@ impl File for Handle {
         self.file()?.size()
     }
 
+    fn is_linked(&self) -> io::Result<bool> {
+        self.file()?.is_linked()
+    }
+
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.file()?.read_at(offset, buffer)
     }
@@ -284,6 +292,14 @@ impl File for Handle {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.file_to_write()?.write_at(offset, bytes)
+    }
+
+    fn write_and_cache(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file_to_write()?.write_and_cache(offset, bytes)
+    }
+
+    fn allocate(&self, bytes: u64) -> bool {
+        self.file_to_write().is_ok_and(|file| file.allocate(bytes))
     }
 
     fn write_if_room(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -1,5 +1,7 @@
 //! How the entries of logs and the blocks of runs are compressed. `journal/packing.md` has the measurements.
 
+pub mod chunks;
+
 use std::cell::RefCell;
 
 use zstd::bulk::{Compressor, Decompressor};
@@ -8,10 +10,13 @@ use zstd::zstd_safe;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Packing {
     /// LZ4, after four bytes of length.
-    Quick = 0,
+    Quick,
     /// Zstandard. Its output is a quarter smaller, and takes twice as long to make and four times as long
     /// to undo. Each call also builds tables, which costs as much as 2 KiB of input does.
-    Tight = 1,
+    Tight,
+    /// One of those for each chunk of this size, so that a part can be read without the rest. It needs
+    /// [`VALUE_LOGS`](ledgerline_model::ClusterVersion::VALUE_LOGS).
+    Chunked { chunk_bytes: usize },
 }
 
 // Making a context costs more than a block does.
@@ -26,6 +31,9 @@ thread_local! {
 impl Packing {
     /// Appends the compressed `bytes` to `output`.
     pub fn pack(self, bytes: &[u8], output: &mut Vec<u8>) {
+        if let Self::Chunked { chunk_bytes } = self {
+            return chunks::pack(bytes, chunk_bytes, output);
+        }
         SCRATCH.with_borrow_mut(|scratch| {
             let most_bytes = lz4_flex::block::get_maximum_output_size(bytes.len())
                 .max(zstd_safe::compress_bound(bytes.len()));
@@ -37,7 +45,7 @@ impl Packing {
                     output.extend((bytes.len() as u32).to_le_bytes());
                     lz4_flex::block::compress_into(bytes, scratch).ok()
                 }
-                Self::Tight => COMPRESSOR
+                _ => COMPRESSOR
                     .with_borrow_mut(|it| it.compress_to_buffer(bytes, &mut scratch[..]).ok()),
             };
             output.extend_from_slice(&scratch[..length.expect("it has room")]);
@@ -46,6 +54,9 @@ impl Packing {
 
     /// Read as a length, Zstandard's magic number would be nearly 4 GiB, which nothing is.
     pub fn of(packed: &[u8]) -> Self {
+        if let Some((header, _)) = chunks::Header::read(packed) {
+            return Self::Chunked { chunk_bytes: header.chunk_bytes };
+        }
         let is_tight = packed.starts_with(&zstd_safe::MAGICNUMBER.to_le_bytes());
         if is_tight { Self::Tight } else { Self::Quick }
     }
@@ -55,13 +66,16 @@ impl Packing {
         let bytes = match Self::of(packed) {
             Self::Quick => packed.first_chunk().map(|&it| u32::from_le_bytes(it).into()),
             Self::Tight => zstd_safe::get_frame_content_size(packed).ok().flatten(),
+            Self::Chunked { .. } => chunks::Header::read(packed).map(|it| it.0.bytes as u64),
         };
         bytes.expect("checksummed") as usize
     }
 
     /// The bytes must have passed a checksum.
     pub fn unpack(packed: &[u8]) -> Vec<u8> {
-        if Self::of(packed) == Self::Quick {
+        if packed.starts_with(&chunks::MAGIC) {
+            return chunks::unpack(packed);
+        } else if Self::of(packed) == Self::Quick {
             return lz4_flex::block::decompress_size_prepended(packed).expect("checksummed");
         }
         let bytes = Self::unpacked_bytes(packed);
@@ -77,8 +91,8 @@ mod tests {
 
     proptest! {
         #[test]
-        fn either_packing_is_recognised_and_undone(piece: Vec<u8>, repeats in 0..300usize) {
-            for packing in [Packing::Quick, Packing::Tight] {
+        fn each_packing_is_recognised_and_undone(piece: Vec<u8>, repeats in 0..300usize) {
+            for packing in [Packing::Quick, Packing::Tight, Packing::Chunked { chunk_bytes: 500 }] {
                 let (bytes, mut output) = (piece.repeat(repeats), vec![7]);
                 packing.pack(&bytes, &mut output);
                 prop_assert_eq!((output[0], Packing::of(&output[1..])), (7, packing));

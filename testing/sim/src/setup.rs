@@ -266,6 +266,8 @@ fn random_tuning(dice: &mut Dice) -> Tuning {
         _ => (usual.lends_when_busy, 0),
     };
     Tuning {
+        // Most frames here are padding, so the usual share would never be reached.
+        value_log_percent: [0, 0, 0, 1][tuning.block_bytes % 4],
         run_bytes,
         index_cache_bytes,
         recent_counters_bytes,

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::{mem, time::Duration};
 
-use ledgerline_model::{GroupId, Timestamp, loss::Cause};
+use ledgerline_model::{GroupId, Timestamp, layout::ClusterVersion, loss::Cause};
 use ledgerline_protocol::{FeedOffset, Moment, codec, tally::Tally, timing, work::Work};
+use ledgerline_storage::Packing;
 
 use super::offers::Offers;
 use super::{Context, Keys};
@@ -29,7 +30,7 @@ pub struct Batches {
     /// As of the last batch that was closed.
     closed_progress: Progress,
     /// Encoded entries.
-    closed: VecDeque<Vec<u8>>,
+    closed: VecDeque<(Vec<u8>, Packing)>,
     /// The open batch is the table's last rows.
     open_bytes: usize,
     open_work: Work,
@@ -134,19 +135,19 @@ impl Batches {
 
     /// A large entry is packed by another thread. That takes milliseconds, for which no vote should wait.
     pub fn propose(&mut self, cx: &mut Context) {
-        if let Some(entry) = self.take_due_entry(cx) {
-            cx.replica.propose_soon(entry.into());
+        if let Some((entry, packing)) = self.take_due_entry(cx) {
+            cx.replica.propose_soon_with(entry.into(), packing);
         }
     }
 
     /// For a leader that is about to hand over, and may have no later turn.
     pub fn propose_at_once(&mut self, cx: &mut Context) {
-        if let Some(entry) = self.take_due_entry(cx) {
-            cx.replica.propose(entry);
+        if let Some((entry, packing)) = self.take_due_entry(cx) {
+            cx.replica.propose_with(entry.into(), packing);
         }
     }
 
-    fn take_due_entry(&mut self, cx: &Context) -> Option<Vec<u8>> {
+    fn take_due_entry(&mut self, cx: &Context) -> Option<(Vec<u8>, Packing)> {
         let is_due = |since: Moment| {
             let has_its_turn = cx.now >= next_turn_at_the_disk(cx.replica.group(), since);
             cx.now - since >= BATCH_AGE && (self.open_commits < STREAM_COMMITS || has_its_turn)
@@ -159,25 +160,30 @@ impl Batches {
             }
             let bare =
                 || codec::encode(&Entry { progress: self.closed_progress.clone(), rows: &[] });
-            let mut entry = self.closed.pop_front().unwrap_or_else(bare);
+            let (mut entry, packing) =
+                self.closed.pop_front().unwrap_or_else(|| (bare(), Packing::Tight));
             for (group, tally) in mem::take(&mut self.tallies) {
                 codec::encode_into(&Tail::Tally(group, tally), &mut entry);
             }
-            entry
+            (entry, packing)
         })
     }
 
     /// Ends the batch here, so that the log has the tail right after all that has been committed so far.
     pub fn close_with(&mut self, tail: &[Tail], cx: &Context) {
         self.close(cx);
-        let entry = self.closed.back_mut().expect("there is one now");
+        let (entry, _) = self.closed.back_mut().expect("there is one now");
         tail.iter().for_each(|part| codec::encode_into(part, entry));
     }
 
     fn close(&mut self, cx: &Context) {
         let ahead = cx.replica.table().ahead();
         let rows = &ahead[ahead.len() - mem::take(&mut self.open_bytes)..];
-        self.closed.push_back(codec::encode(&Entry { progress: self.progress.clone(), rows }));
+        let may_arrange = cx.setup.topology.layout().versions.active >= ClusterVersion::VALUE_LOGS;
+        let arranged = may_arrange.then(|| cx.replica.table().arrange_large_values(rows)).flatten();
+        let (rows, packing) = arranged.as_ref().map_or((rows, Packing::Tight), |it| (&it.0, it.1));
+        self.closed
+            .push_back((codec::encode(&Entry { progress: self.progress.clone(), rows }), packing));
         (self.open_work, self.open_commits, self.open_since) = (0, 0, None);
         self.closed_progress.clone_from(&self.progress);
     }

@@ -138,7 +138,8 @@ impl Replica {
         let releases_much = matches!(self.group.kind, GroupKind::Decision)
             && self.checkpoints.logged_bytes >= self.tuning.checkpoint_log_bytes / 2;
         let is_urgent = is_behind || releases_much;
-        let mut flush = self.table.flush(&retention);
+        let value_log = self.close_value_log();
+        let mut flush = self.table.flush_onto(value_log, &retention);
         flush.is_urgent = is_urgent;
         let step = Step::Frozen(flush);
         self.checkpoints.taking =
@@ -161,7 +162,7 @@ impl Replica {
     pub(super) fn advance_checkpoint(&mut self) -> bool {
         self.hurry_flush_for_peer();
         let is_ready = self.table.prepare_for_adoption(Allowance::of(self.tuning.turn_work));
-        let may_begin = is_ready && !self.lacks_room_to_flush();
+        let may_begin = is_ready && !self.lacks_room_to_flush() && self.log.has_left_value_log();
         if let Some(Taking { step: Step::Flushing { held_back, .. }, .. }) =
             &mut self.checkpoints.taking
             && let Some(job) = held_back.take_if(|_| may_begin)

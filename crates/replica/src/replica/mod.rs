@@ -36,6 +36,7 @@ mod space;
 mod status;
 mod transfer;
 mod turn;
+mod value_log;
 
 use std::{collections::VecDeque, io, sync::Arc};
 

@@ -14,6 +14,7 @@ use crate::basics::{Member, Position};
 use crate::durable::record::{DurableState, Record};
 use crate::job::Finished;
 use crate::message::Envelope;
+use crate::rollback::content;
 use crate::rollback::marks::Marks;
 use crate::rollback::tenures::Tenures;
 
@@ -131,6 +132,7 @@ impl Replica {
             last_entry = Some(position);
             self.log.append_large(Record::Entry(position, entry.data.clone()));
             self.parcels.note_logged(&entry);
+            self.log.note_packed(content::packed(&entry.data));
             self.raft.mut_store().put(entry, frame);
             self.stats.log_entries += 1;
         }

@@ -44,14 +44,18 @@ impl Replica {
 
     /// Like [`propose`](Self::propose), but the entry may reach the log only in a later turn.
     pub fn propose_soon(&mut self, entry: Proposal) {
+        self.propose_soon_with(entry, Packing::Tight);
+    }
+
+    pub fn propose_soon_with(&mut self, entry: Proposal, packing: Packing) {
         if !self.is_long_work(entry.bytes()) {
-            return self.propose(entry);
+            return self.propose_with(entry, packing);
         }
         assert!(self.can_propose());
         probe!("an entry is packed on another thread");
         let (term, copies) = (self.raft.term(), self.group.members.len());
         self.drafting = Some(Drafting { term, packed: None });
-        let pack = move || Ok::<_, Fault>((Draft::new(&entry, Packing::Tight, copies), entry));
+        let pack = move || Ok::<_, Fault>((Draft::new(&entry, packing, copies), entry));
         let finished = move |(draft, entry)| Finished::Packed { term, entry, draft };
         self.spawn(Job::new(Lane::Pack, pack), finished);
     }

@@ -151,6 +151,7 @@ impl Replica {
             self.note_if_stuck();
             self.tend_ballast();
             self.keep_log_small();
+            self.consider_value_logs();
             self.make_room_for_copy();
             self.continue_merging();
         }

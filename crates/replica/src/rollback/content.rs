@@ -90,6 +90,7 @@ pub struct Draft(Vec<u8>);
 impl Draft {
     pub fn new(owners: &Proposal, wanted: Packing, copies: usize) -> Self {
         let packing = match owners.bytes() {
+            _ if matches!(wanted, Packing::Chunked { .. }) => wanted,
             it if copies > FEW_COPIES && TIGHT_BYTES_OF_MANY_COPIES.contains(&it) => Packing::Tight,
             it if TIGHT_BYTES.contains(&it) => wanted,
             _ => Packing::Quick,
@@ -127,6 +128,11 @@ pub fn previous(data: &[u8]) -> Option<u32> {
 /// Their main part. `None` for an entry that a replica has logged for its own purposes.
 pub fn owners(data: &[u8]) -> Option<Vec<u8>> {
     parts(data).map(|(main, _)| Packing::unpack(main))
+}
+
+/// All that follows the header.
+pub fn packed(data: &[u8]) -> &[u8] {
+    data.get(Author::HEADER_BYTES..).unwrap_or_default()
 }
 
 pub fn annex(data: &Bytes) -> Option<Annex> {

@@ -187,6 +187,10 @@ impl File for RealFile {
         Ok(self.file.metadata()?.len())
     }
 
+    fn is_linked(&self) -> io::Result<bool> {
+        Ok(self.file.metadata()?.nlink() > 1)
+    }
+
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         if self.access == Access::Bulk {
             self.file.read_exact_at(buffer, offset).map_err(lost_if_unreadable)?;
@@ -261,6 +265,20 @@ impl File for RealFile {
                 write(aligned)
             })
         })
+    }
+
+    fn write_and_cache(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        assert_eq!(self.access, Access::Log);
+        os::use_page_cache(&self.file)?;
+        wait_for_room(|| self.file.write_all_at(bytes, offset))?;
+        os::bypass_page_cache(&self.file)
+    }
+
+    /// Some file systems, such as ZFS, say that they have allocated it and have not.
+    fn allocate(&self, bytes: u64) -> bool {
+        os::allocate(&self.file, bytes).is_ok()
+            && self.file.metadata().is_ok_and(|it| it.blocks() * 512 >= bytes)
+            && self.file.set_len(bytes).is_ok()
     }
 
     fn write_if_room(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -330,6 +330,10 @@ impl Disk for ReplicaDir {
         fs::rename(self.own_path()?.join(from), self.path.join(to))
     }
 
+    fn link(&self, from: &str, to: &str) -> io::Result<bool> {
+        Ok(fs::hard_link(self.own_path()?.join(from), self.path.join(to)).is_ok())
+    }
+
     fn remove(&self, name: &str) -> io::Result<()> {
         // Without a handle, the removal would free all of its room at once.
         let handle = private_file().open(self.own_path()?.join(name));

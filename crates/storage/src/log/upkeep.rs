@@ -104,7 +104,7 @@ impl Log {
         !self.segments[self.current].is_bad || (0..self.segments.len()).any(|it| self.is_free(it))
     }
 
-    /// Takes out of the pool the unneeded segments that are bad, and others for as long as it is larger
+    /// Takes out of the pool the unneeded segments that are bad or shared, and others for as long as it is larger
     /// than `most_bytes`. Returns whether there were any, in which case a frame must be written.
     pub fn retire_segments(&mut self, most_bytes: u64) -> bool {
         let before = self.retired.len();
@@ -130,7 +130,7 @@ impl Log {
         let bytes = |&index: &usize| self.segments[index].bytes;
         // Of those of the usual size, the spares that stay should need no more room.
         let worst = |index: &usize| (bytes(index), Reverse(self.segments[*index].allocated_bytes));
-        unneeded().find(|&index| self.segments[index].is_bad).or_else(|| {
+        unneeded().find(|&index| !self.segments[index].is_reusable()).or_else(|| {
             let largest =
                 unneeded().max_by_key(worst).filter(|_| self.disk_bytes() > most_bytes)?;
             // A spare of the usual size would only be made again.

@@ -43,8 +43,13 @@ impl Table {
     }
 
     /// If its runs cannot be trimmed: the least room in which it can be merged at all, two layers at a time.
+    /// If only those with value logs cannot, they are rewritten one at a time.
     pub fn room_for_whole_runs(&self) -> Option<u64> {
-        (!self.policy.can_trim).then(|| self.policy.room_for_any_two(&self.layers.sizes()))
+        if !self.policy.can_trim {
+            return Some(self.policy.room_for_any_two(&self.layers.sizes()));
+        }
+        let largest = self.runs().filter(|run| run.has_value_log()).map(|run| run.info.bytes).max();
+        largest.map(|bytes| bytes + 2 * self.policy.shortest_step_bytes())
     }
 
     /// Whether a step of a merge has been handed out, and its result has not been adopted.

@@ -30,6 +30,10 @@ impl Layer {
         LayerInfo { runs: self.runs.len(), from: self.from.clone(), merge: None }
     }
 
+    pub fn has_value_log(&self) -> bool {
+        self.runs.iter().any(|reader| reader.run.has_value_log())
+    }
+
     /// The same rows, for a job.
     pub fn uncached(&self) -> Self {
         Self { runs: self.runs.iter().map(Reader::uncached).collect(), from: self.from.clone() }

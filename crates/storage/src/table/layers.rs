@@ -16,7 +16,8 @@
 //!
 //! Even so, the disk holds twice what has been merged of each input's first run. If it has no room for that,
 //! each step *trims* those runs, and the merge then needs little more room than one step writes. Where
-//! the file system cannot do that, the merge is left as it is, and narrower ones take its place.
+//! the file system cannot do that, the merge is left as it is, and narrower ones take its place. So it is with
+//! runs that have value logs. A compaction first rewrites those, a few at a time.
 
 use std::{mem, ops::Range, sync::Arc};
 
@@ -201,12 +202,36 @@ impl Layers {
             });
             policy.within(&sizes, room_bytes).choose_most(&Vec::from_iter(left), room_bytes)
         };
-        let Some(inputs) = policy.choose_most(&sizes, room_bytes).or_else(by_trimming) else {
-            return false;
-        };
-        let is_whole = inputs.start == 0;
+        let most = policy.choose_most(&sizes, room_bytes);
+        let all = most.clone().filter(|it| it.start == 0);
+        let chosen = all.or_else(|| self.value_logs_within(&sizes, room_bytes));
+        let Some(inputs) = chosen.or(most).or_else(by_trimming) else { return false };
+        let is_whole = inputs == (0..sizes.len());
         self.begin_merge(inputs);
         is_whole
+    }
+
+    /// The newest stretch of layers that have value logs, and whose merge fits without trimming.
+    fn value_logs_within(&self, sizes: &[LayerSize], room_bytes: u64) -> Option<Range<usize>> {
+        let fits = |inputs: Range<usize>| {
+            self.layers[inputs.start].has_value_log()
+                && merging::total(&sizes[inputs]) <= room_bytes
+        };
+        let end = (1..=sizes.len()).rfind(|&end| fits(end - 1..end))?;
+        probe!("a compaction begins with runs that have value logs");
+        Some((0..end).rev().take_while(|&start| fits(start..end)).last()?..end)
+    }
+
+    /// A layer from `first` on that has a value log, and is scanned often.
+    fn slowing_scans(
+        &self,
+        first: usize,
+        sizes: &[LayerSize],
+        room_bytes: u64,
+    ) -> Option<Range<usize>> {
+        let is_slow = |&at: &usize| self.layers[at].runs.iter().any(Reader::is_worth_rewriting);
+        let at = (first..sizes.len()).rfind(is_slow)?;
+        (!merging::is_cramped(sizes, room_bytes)).then_some(at..at + 1)
     }
 
     /// The next step, unless one is under way, or none is wanted, or none fits in `room_bytes`.
@@ -220,8 +245,12 @@ impl Layers {
             return None;
         }
         // It might take all of the room and still not end.
-        let lacks_room = |merge: &mut Merge| !policy.can_trim && room_bytes < merge.growth_bytes;
-        while self.merges.pop_if(lacks_room).is_some() {
+        let lacks_room = |merge: &Merge, layers: &[Layer]| {
+            room_bytes < merge.growth_bytes
+                && (!policy.can_trim
+                    || layers[merge.inputs.clone()].iter().any(Layer::has_value_log))
+        };
+        while self.merges.pop_if(|merge| lacks_room(merge, &self.layers)).is_some() {
             self.remove_empty_layers();
         }
         let mut sizes = self.sizes();
@@ -231,6 +260,7 @@ impl Layers {
         let stagger = self.runs().next().map_or(0, |oldest| oldest.info.hash as i8);
         let policy = Policy { stagger, ..policy };
         let chosen = policy.choose(&sizes, first_free, is_read_often, room_bytes);
+        let chosen = chosen.or_else(|| self.slowing_scans(first_free, &sizes, room_bytes));
         let may_begin = |it: &Range<usize>| {
             self.merges.is_empty() || policy.may_overtake(it.len(), &sizes, room_bytes)
         };

@@ -10,6 +10,7 @@
 //! within one, which lets it skip every layer that does not have the family.
 
 mod across;
+mod batches;
 mod bookmark;
 mod cost;
 mod cursor;
@@ -37,6 +38,7 @@ use std::{cell::Cell, collections::BTreeSet};
 
 use ledgerline_protocol::{Tuning, work::Allowance};
 
+use self::batches::Batch;
 pub use self::bookmark::Bookmark;
 pub use self::cursor::Cursor;
 use self::layer::Layer;
@@ -59,6 +61,8 @@ pub struct Table {
     cache_bytes: usize,
     policy: Policy,
     active: Memtable,
+    /// Of its rows.
+    batches: Vec<Batch>,
     /// Being written as the next run.
     frozen: Option<Frozen>,
     /// Tells the job that is writing it to stop.
@@ -107,6 +111,7 @@ impl Table {
                 stagger: 0,
             },
             active: Memtable::new(tuning.memtable_bytes()),
+            batches: Vec::new(),
             frozen: None,
             is_flush_abandoned: Arc::default(),
             is_merge_abandoned: Arc::default(),

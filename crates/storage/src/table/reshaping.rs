@@ -6,10 +6,11 @@ use std::{mem, sync::Arc};
 use ledgerline_protocol::probe;
 use ledgerline_protocol::work::{self, Allowance};
 
+use super::batches::{self, Batch, Sizes};
 use super::rewrite::{NoRoom, Retention, Rewrite};
 use super::run::{Aim, BlockSpec, Reader, Run};
 use super::{Cursor, LayerInfo, Table, layers::Layers};
-use crate::{Fault, Job, Lane};
+use crate::{Fault, Job, Lane, ValueLog};
 
 /// Lookups are few if there is less than one for this much that is written. A table of large values
 /// has so few layers for their size that asking every layer's filter is cheaper than rewriting them.
@@ -45,26 +46,52 @@ impl Table {
     /// Freezes everything that is logged. Once the job's result is [adopted](Self::adopt), the runs
     /// hold exactly that.
     pub fn flush(&mut self, retention: &Retention) -> Job<Result<Written, Fault>> {
+        self.flush_onto(None, retention)
+    }
+
+    /// The same, but the run may leave values in that log. The job must wait until the log
+    /// [has left it](crate::Log::has_left_value_log).
+    pub fn flush_onto(
+        &mut self,
+        log: Option<ValueLog>,
+        retention: &Retention,
+    ) -> Job<Result<Written, Fault>> {
         assert!(self.frozen.is_none(), "one flush at a time");
         if self.unflushed_bytes() > 0 {
             self.is_read_often = self.lookups.take() * BYTES_PER_LOOKUP >= self.unflushed_bytes();
         }
         self.layers.has_merged_since_flush = false;
         self.frozen = Some(self.active.freeze());
-        self.flush_again(retention)
+        let batches = mem::take(&mut self.batches);
+        self.flush_job(log.filter(|_| self.takes_value_logs()).zip(Some(batches)), retention)
     }
 
     /// Another job for the flush that is under way, since a job's priority cannot be raised once it has
     /// begun. The earlier one stops at its next row, and its result is not adopted.
     pub fn flush_again(&mut self, retention: &Retention) -> Job<Result<Written, Fault>> {
+        self.flush_job(None, retention)
+    }
+
+    fn flush_job(
+        &mut self,
+        logged: Option<(ValueLog, Vec<Batch>)>,
+        retention: &Retention,
+    ) -> Job<Result<Written, Fault>> {
         mem::take(&mut self.is_flush_abandoned).store(true, Relaxed);
         let is_abandoned = self.is_flush_abandoned.clone();
         let rows = self.frozen.as_ref().expect("a flush is under way").logged();
         let is_oldest = self.runs().next().is_none();
         let (rewrite, generation) = (self.rewrite(retention, is_oldest, u64::MAX), self.generation);
         Job::new(Lane::Checkpoint, move || {
-            let run =
-                rewrite.run(&mut Cursor::over(&[&rows], &[])?, || is_abandoned.load(Relaxed))?;
+            let (disk, sizes) = (&*rewrite.disk, Sizes::of(rewrite.blocks.usual_bytes));
+            let front = logged.as_ref().map_or(Ok(None), |(log, batches)| {
+                batches::find_values(disk, rewrite.name, log, (&rows, batches), sizes)
+            })?;
+            let mut cursor = Cursor::over(&[&rows], &[])?;
+            let run = rewrite.run(front, &mut cursor, || is_abandoned.load(Relaxed))?;
+            if logged.is_some() && matches!(run, Ok(None)) {
+                disk.remove_if_there(&Run::file_name(rewrite.name))?;
+            }
             Ok(Written { generation, run, source: Rewritten::Memtable { is_abandoned } })
         })
     }
@@ -106,7 +133,7 @@ impl Table {
         let (generation, is_abandoned) = (self.generation, self.is_merge_abandoned.clone());
         let mut job = Job::new(Lane::Merge, move || {
             let mut cursor = Cursor::over(&[], &step.inputs)?;
-            let run = rewrite.run(&mut cursor, || is_abandoned.load(Relaxed))?;
+            let run = rewrite.run(None, &mut cursor, || is_abandoned.load(Relaxed))?;
             let next_key = cursor.row().map(|(key, _)| key.to_vec());
             let mut trimmed = Vec::new();
             if let Some(key) = next_key.as_ref().filter(|_| step.trims && run.is_ok()) {
@@ -171,6 +198,7 @@ impl Table {
         self.obsolete.extend(old_names.difference(&self.run_names()));
         let memtables = (self.active.take(), self.frozen.take());
         self.drop_later((old, memtables));
+        self.batches.clear();
         self.generation += 1;
         mem::take(&mut self.is_flush_abandoned).store(true, Relaxed);
         mem::take(&mut self.is_merge_abandoned).store(true, Relaxed);

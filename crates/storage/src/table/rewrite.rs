@@ -4,8 +4,8 @@ use std::{io, sync::Arc};
 
 use ledgerline_protocol::probe;
 
-use super::cursor::Cursor;
-use super::run::{BlockSpec, Run, Writer};
+use super::run::{BlockSpec, Front, Run, Writer};
+use super::{batches::Pointers, cursor::Cursor};
 use crate::{Disk, Fault, yielding};
 
 /// What the table's owner still needs.
@@ -53,10 +53,11 @@ impl Rewrite {
     /// told to stop, or finds the disk full, it leaves no file.
     pub fn run(
         &self,
+        front: Option<(Front, Pointers)>,
         cursor: &mut Cursor,
         must_stop: impl Fn() -> bool,
     ) -> Result<Result<Option<Run>, NoRoom>, Fault> {
-        match self.write(cursor, must_stop) {
+        match self.write(front, cursor, must_stop) {
             Err(Fault::Io(error)) if error.kind() == io::ErrorKind::StorageFull => {
                 self.disk.remove_if_there(&Run::file_name(self.name))?;
                 Ok(Err(NoRoom))
@@ -67,9 +68,11 @@ impl Rewrite {
 
     fn write(
         &self,
+        front: Option<(Front, Pointers)>,
         cursor: &mut Cursor,
         must_stop: impl Fn() -> bool,
     ) -> Result<Option<Run>, Fault> {
+        let (mut front, pointers) = front.unzip();
         let mut writer: Option<Writer> = None;
         let mut finished_key = Vec::new();
         while let Some((key, value)) = cursor.row() {
@@ -87,11 +90,20 @@ impl Rewrite {
             let verdict = (self.retention.sieve)(key, value);
             if verdict == Verdict::Tombstone && self.is_oldest {
                 probe!("a tombstone is dropped");
-            } else if let Some(writer) = &mut writer {
-                writer.push(key, value, cursor.own_block())?;
             } else {
-                let new = Writer::create(&*self.disk, self.name, self.blocks)?;
-                writer.insert(new).push(key, value, cursor.own_block())?;
+                let writer = match &mut writer {
+                    Some(writer) => writer,
+                    none => none.insert(Writer::create(
+                        &*self.disk,
+                        self.name,
+                        front.take(),
+                        self.blocks,
+                    )?),
+                };
+                match pointers.as_ref().and_then(|it| it.to(value)) {
+                    Some(pointer) => writer.push_pointer(key, pointer)?,
+                    None => writer.push(key, value, cursor.own_block())?,
+                }
             }
             if verdict == Verdict::Keep {
                 cursor.advance()?;

@@ -168,7 +168,14 @@ impl Mount {
     ) -> Arc<dyn File> {
         drive.handles += 1;
         let (path, number) = (self.path(name), drive.handles);
-        Arc::new(Handle { drive: self.drive.clone(), path, inode, access, number })
+        Arc::new(Handle {
+            drive: self.drive.clone(),
+            group: self.group,
+            path,
+            inode,
+            access,
+            number,
+        })
     }
 
     fn find(&self, drive: &mut DriveState, name: &str) -> io::Result<Inode> {
@@ -203,6 +210,15 @@ impl Disk for Mount {
         drive.directory(self.group).edit(Edit { remove: Some(from.into()), add });
         drive.note_change(self.path(from), "rename", 0, to.as_bytes());
         Ok(())
+    }
+
+    fn link(&self, from: &str, to: &str) -> io::Result<bool> {
+        let mut drive = self.begin(Operation::Edit)?;
+        let found = self.find(&mut drive, from).ok().filter(|_| drive.space().free_bytes > 0);
+        let Some(inode) = found else { return Ok(false) };
+        drive.directory(self.group).edit(Edit { remove: None, add: Some((to.into(), inode)) });
+        drive.note_change(self.path(from), "link", 0, to.as_bytes());
+        Ok(true)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
@@ -258,6 +274,7 @@ impl Disk for Mount {
 
 struct Handle {
     drive: Drive,
+    group: GroupId,
     path: Hash,
     inode: Inode,
     access: Access,
@@ -303,6 +320,12 @@ impl File for Handle {
     fn size(&self) -> io::Result<u64> {
         self.drive.state().begin(Operation::Read)?;
         Ok(self.inode.content().bytes.len() as u64)
+    }
+
+    fn is_linked(&self) -> io::Result<bool> {
+        let mut drive = self.drive.state();
+        let files = drive.directory(self.group).files.values();
+        Ok(files.filter(|it| it.address() == self.inode.address()).count() > 1)
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {

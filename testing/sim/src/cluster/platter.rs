@@ -20,6 +20,11 @@ const SECTOR_BYTES: usize = 512;
 pub struct Inode(Arc<Mutex<Content>>);
 
 impl Inode {
+    /// The same under each of its names.
+    pub fn address(&self) -> usize {
+        Arc::as_ptr(&self.0).addr()
+    }
+
     pub fn content(&self) -> MutexGuard<'_, Content> {
         self.0.lock().expect("a run ends at its first panic")
     }
@@ -170,8 +175,16 @@ impl Directory {
         self.sync();
         self.files = self.synced.clone();
         self.files.values().for_each(|file| file.content().lose_power(dice));
-        // Half of a chain of renamings can leave one file under two names.
-        *self = self.copy();
+        // Half of a chain of renamings can leave one file under two names. Only a value log stays so.
+        let mut copy = self.copy();
+        for (log, inode) in self.files.iter().filter(|(name, _)| name.starts_with("log-")) {
+            let runs = self.files.iter().filter(|(name, _)| name.contains("run-"));
+            for (run, _) in runs.filter(|(_, it)| it.address() == inode.address()) {
+                copy.files.insert(run.clone(), copy.files[log].clone());
+            }
+        }
+        copy.synced = copy.files.clone();
+        *self = copy;
     }
 
     /// What a backup taken at this instant would restore.
@@ -248,7 +261,10 @@ impl Directory {
             self.removed.iter().filter(is_open).filter_map(Weak::upgrade).map(Inode).collect();
         let stored =
             |content: MutexGuard<Content>| content.bytes.len().saturating_sub(content.hole);
-        self.files.values().chain(&open).map(|file| stored(file.content())).sum()
+        let mut all = Vec::from_iter(self.files.values().chain(&open));
+        all.sort_unstable_by_key(|file| file.address());
+        all.dedup_by_key(|file| file.address());
+        all.into_iter().map(|file| stored(file.content())).sum()
     }
 }
 

@@ -27,7 +27,7 @@ pub use self::buffer::{Row, push as push_row, rows_in};
 use self::index::Index;
 pub use self::index::{Indexed, Rows, STRIPES};
 pub use self::sorted::Sorted;
-use super::cost;
+use super::{batches::sorted, cost};
 
 /// A buffer of this size is copied in a fraction of a millisecond.
 const SMALL_BYTES: usize = 256 << 10;
@@ -167,7 +167,8 @@ impl Memtable {
         if self.ahead == 0 {
             return self.append(rows);
         }
-        debug_assert!(self.ahead().starts_with(rows), "rows are logged in the order pushed");
+        let pushed = &self.ahead()[..rows.len()];
+        debug_assert!(pushed == rows || sorted(pushed) == rows, "rows are logged as pushed");
         self.ahead -= rows.len();
     }
 

@@ -57,17 +57,21 @@ impl BlockSpec {
             return file.extend_from_slice(stored);
         }
         packing.pack(block, file);
-        file.push(packing as u8);
+        file.push(u8::from(packing == Packing::Tight));
     }
 }
 
 /// The block must have passed its checksum.
 pub fn decompress(block: &[u8]) -> Vec<u8> {
-    let packed = &block[..block.len() - 1];
+    unpack(&block[..block.len() - 1])
+}
+
+/// The same for a chunk of a value log.
+pub fn unpack(packed: &[u8]) -> Vec<u8> {
     let rows = Packing::unpack(packed);
     work::charge(match Packing::of(packed) {
         Packing::Quick => rows.len() as u64 / 2,
-        Packing::Tight => 2_000 + 2 * rows.len() as u64,
+        Packing::Tight | Packing::Chunked { .. } => 2_000 + 2 * rows.len() as u64,
     });
     rows
 }

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use ledgerline_protocol::{codec, work};
 
 use super::super::{cost, family_of};
-use super::{Run, Summary, filter, index::Index};
+use super::{Run, Summary, filter, index::Index, values::Unpacked};
 use crate::Fault;
 
 /// How many bytes of pages all the readers of one table hold.
@@ -35,6 +35,7 @@ pub struct Reader {
     last_family: u64,
     /// A job reads each page once, and keeps none.
     cache: Option<Cache>,
+    pub(super) unpacked: Unpacked,
 }
 
 struct Cache {
@@ -63,11 +64,12 @@ impl Reader {
             bytes: Cell::new(0),
             total: total.clone(),
         };
-        Self { first_family, last_family: family_of(run.last_key()), run, cache: Some(cache) }
+        let (last_family, unpacked) = (family_of(run.last_key()), Unpacked::default());
+        Self { first_family, last_family, run, cache: Some(cache), unpacked }
     }
 
     pub fn uncached(&self) -> Self {
-        Self { run: self.run.clone(), cache: None, ..*self }
+        Self { run: self.run.clone(), cache: None, unpacked: Unpacked::default(), ..*self }
     }
 
     pub fn last_family(&self) -> u64 {
@@ -123,15 +125,27 @@ impl Reader {
         Ok(Cow::Borrowed(page))
     }
 
-    /// Every read of a block or a page goes through here. Only a job may wait for the disk.
+    /// A block or a page.
     pub(super) fn read(&self, extent: Range<u64>, part: &str) -> Result<Vec<u8>, Fault> {
+        self.run.unseal(extent.start, self.read_unchecked(extent)?, part)
+    }
+
+    /// Every read goes through here. Only a job may wait for the disk.
+    pub(super) fn read_unchecked(&self, extent: Range<u64>) -> Result<Vec<u8>, Fault> {
         let length = extent.end - extent.start;
         work::charge(cost::READ + length / 4);
-        let sealed = match self.cache {
-            Some(_) => self.run.read_if_cached(extent.clone())?,
-            None => self.run.read_raw(extent.start, length as usize)?,
-        };
-        self.run.unseal(extent.start, sealed, part)
+        match self.cache {
+            Some(_) => self.run.read_if_cached(extent),
+            None => self.run.read_raw(extent.start, length as usize),
+        }
+    }
+
+    /// Unpacked chunks count towards the cache.
+    pub(super) fn count_kept(&self, added_bytes: usize, freed_bytes: usize) {
+        if let Some(cache) = &self.cache {
+            cache.grow(added_bytes);
+            cache.shrink(freed_bytes);
+        }
     }
 
     fn read_index_page(&self, page: usize) -> Result<Index, Fault> {
@@ -140,12 +154,12 @@ impl Reader {
         Ok(codec::decode(&bytes).expect("checksummed"))
     }
 
-    /// Evicts the pages that have not been used since the last sweep.
+    /// Evicts the pages that have not been used since the last sweep, and all unpacked chunks.
     pub fn sweep(&mut self) {
         let Some(cache) = &mut self.cache else { return };
         let index = sweep(&mut cache.index, |page| page.memory_bytes());
         let filter = sweep(&mut cache.filter, |page| page.len());
-        cache.shrink(index + filter);
+        cache.shrink(index + filter + self.unpacked.clear());
     }
 }
 

@@ -1,7 +1,7 @@
 //! An immutable file of sorted rows.
 //!
 //! ```text
-//! | blocks of rows, compressed | index pages | filter pages | summary |
+//! | a value log, or nothing | blocks of rows, compressed | index pages | filter pages | summary |
 //! ```
 //!
 //! Every part has a checksum of its own, which holds only at its place in its file, and a checkpoint
@@ -11,6 +11,8 @@
 //! A lookup asks one page of the filter, and if the key may be there,
 //! one index page leads it to one block. Pages are read when they are needed, and then [cached](cache).
 //!
+//! A flush may leave large [`values`] in the log that brought them. A merge puts them back among their keys.
+//!
 //! A merge that has little room [trims](Run::trimmed) the blocks that it has passed off the front of a run.
 
 mod block;
@@ -19,6 +21,7 @@ mod filter;
 mod hash;
 mod index;
 mod rows;
+mod values;
 mod writer;
 
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -35,6 +38,7 @@ pub(super) use self::{
     cache::{CacheSize, Reader},
     filter::hash,
     rows::{Place, Rows},
+    values::{Chunk, Chunks, Front, Pointer},
     writer::Writer,
 };
 use super::{cost, pins};
@@ -88,6 +92,22 @@ struct Summary {
     /// Without the checksums. The filter has the run's keys and its families.
     filter_bytes: usize,
     filter_page_bytes: usize,
+    /// Of its value log. Without one, the summary is as it was before there were any.
+    #[serde(skip)]
+    chunks: Option<Chunks>,
+}
+
+impl Summary {
+    fn encode(&self) -> Vec<u8> {
+        let mut bytes = codec::encode(self);
+        self.chunks.iter().for_each(|chunks| codec::encode_into(chunks, &mut bytes));
+        bytes
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let (summary, rest) = codec::decode_first(bytes).ok()?;
+        Some(Self { chunks: codec::decode_each(rest).next().transpose().ok()?, ..summary })
+    }
 }
 
 impl Run {
@@ -100,7 +120,7 @@ impl Run {
         let mut bytes = vec![0; (info.end() - info.summary_at) as usize];
         file.read_at(info.summary_at, &mut bytes)?;
         let own = Some(bytes).filter(|bytes| xxh3_64(bytes) == info.summary_hash);
-        let summary = own.and_then(|bytes| codec::decode(&bytes).ok());
+        let summary = own.and_then(|bytes| Summary::decode(&bytes));
         let summary = summary.ok_or_else(|| bad_checksum(info, "its summary"))?;
         Ok(Self::new(info, file, summary))
     }
@@ -112,7 +132,7 @@ impl Run {
     /// The same run without the whole pages before `offset`, if it has any. It changes nothing on the disk.
     pub(super) fn trimmed(&self, offset: u64) -> Result<Option<Self>, Fault> {
         let start = offset - offset % PAGE_BYTES as u64;
-        if start <= self.info.start {
+        if start <= self.info.start || self.has_value_log() {
             return Ok(None);
         }
         let hash = self.info.hash.wrapping_sub(self.hash_below(start)?.digest());
@@ -126,8 +146,16 @@ impl Run {
         self.successor.get_or_init(|| trimmed);
     }
 
+    /// Its values are then in order of time, so a merge needs all of them until it has passed the last key.
+    pub fn has_value_log(&self) -> bool {
+        self.summary.chunks.is_some()
+    }
+
     /// What trimming may leave of it when a merge has passed nearly all of its rows.
     pub(super) fn untrimmable_bytes(&self) -> u64 {
+        if self.has_value_log() {
+            return self.info.bytes;
+        }
         let after_blocks = self.info.end() - self.summary.index_pages.start_of(0);
         self.info.bytes.min(after_blocks + PAGE_BYTES as u64)
     }

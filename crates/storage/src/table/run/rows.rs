@@ -1,15 +1,21 @@
 //! Reading a run's rows.
 
-use std::{borrow::Cow, ops::Range};
+use std::{borrow::Cow, iter, ops::Range};
 
 use ledgerline_protocol::work;
 
 use super::super::{cost, family_of};
-use super::{Reader, block, index::Index};
+use super::{Pointer, Reader, block, index::Index};
 use crate::Fault;
 
 /// Guessed: about the rest of a full page of a statement.
 const BLOCKS_AHEAD: usize = 16;
+const VALUES_AHEAD: usize = 64;
+/// A walk reads so many values ahead, beyond its family, for each that it has read.
+const AHEAD_FACTOR: usize = 8;
+
+/// Is set in the length of a value that is only a [`Pointer`].
+pub const POINTER_FLAG: u32 = 1 << 31;
 
 /// A position in a run. A row is two bytes of key length, four of value length, key and value.
 pub struct Rows<'a> {
@@ -21,35 +27,75 @@ pub struct Rows<'a> {
     bytes: Vec<u8>,
     /// The block as it is stored, if it has only one row. A merge then need not compress it again.
     own_block: Option<Vec<u8>>,
+    at: Layout,
+    /// What the row's pointer leads to. It is read only at the row where a move ends.
+    pointed: Vec<u8>,
+    pointers_followed: usize,
+}
+
+/// Where a row lies in its block.
+#[derive(Clone)]
+struct Layout {
     key: Range<usize>,
     value: Range<usize>,
+    is_pointer: bool,
+}
+
+impl Layout {
+    /// Of no row.
+    const END: Self = Self { key: 0..1, value: 0..0, is_pointer: false };
+
+    fn parse(block: &[u8], at: usize) -> Self {
+        let &[a, b, c, d, e, f] = block[at..].first_chunk().expect("a checked block");
+        let key = at + 6..at + 6 + usize::from(u16::from_le_bytes([a, b]));
+        let length = u32::from_le_bytes([c, d, e, f]);
+        let value = key.end..key.end + (length & !POINTER_FLAG) as usize;
+        Self { key, value, is_pointer: length & POINTER_FLAG != 0 }
+    }
+
+    fn next(&self, block: &[u8]) -> Option<Self> {
+        (self.value.end < block.len()).then(|| Self::parse(block, self.value.end))
+    }
+
+    fn pointer(&self, block: &[u8]) -> Option<Pointer> {
+        self.is_pointer.then(|| Pointer::decode(&block[self.value.clone()]))
+    }
 }
 
 /// The same position, which borrows nothing.
 pub struct Place {
     block: usize,
     bytes: Vec<u8>,
-    key: Range<usize>,
-    value: Range<usize>,
+    at: Layout,
+    pointed: Vec<u8>,
 }
 
 impl Place {
     pub fn memory_bytes(&self) -> usize {
-        size_of::<Self>() + self.bytes.len()
+        size_of::<Self>() + self.bytes.len() + self.pointed.len()
     }
 }
 
 impl<'a> Rows<'a> {
     /// The run's name and the position in it, unless that is its end.
     pub fn leave(self) -> Option<(u64, Place)> {
-        let Self { reader, block, bytes, key, value, .. } = self;
-        (!bytes.is_empty()).then(|| (reader.run.info.name, Place { block, bytes, key, value }))
+        let Self { reader, block, bytes, at, pointed, .. } = self;
+        (!bytes.is_empty()).then(|| (reader.run.info.name, Place { block, bytes, at, pointed }))
     }
 
     /// The place must be one that was [left](Self::leave) in this run.
-    pub fn return_to(reader: &'a Reader, Place { block, bytes, key, value }: Place) -> Self {
+    pub fn return_to(reader: &'a Reader, Place { block, bytes, at, pointed }: Place) -> Self {
         work::charge(cost::PROBE);
-        Self { reader, page: None, block, bytes, own_block: None, key, value }
+        Self {
+            reader,
+            page: None,
+            block,
+            bytes,
+            own_block: None,
+            at,
+            pointed,
+            pointers_followed: 0,
+        }
     }
 
     /// From the first key that is not below `from`.
@@ -58,9 +104,10 @@ impl<'a> Rows<'a> {
         let block = rows.find_block(|index| index.reaching(from))?;
         rows.load(block)?;
         let family = family_of(from);
-        while rows.row().is_some_and(|(key, _)| (family_of(key), key) < (family, from)) {
-            rows.advance()?;
+        while rows.key().is_some_and(|key| (family_of(key), key) < (family, from)) {
+            rows.step()?;
         }
+        rows.follow_pointer()?;
         Ok(rows)
     }
 
@@ -81,7 +128,15 @@ impl<'a> Rows<'a> {
     }
 
     pub fn row(&self) -> Option<(&[u8], &[u8])> {
-        Some((self.bytes.get(self.key.clone())?, &self.bytes[self.value.clone()]))
+        let key = self.key()?;
+        Some((
+            key,
+            if self.at.is_pointer { &self.pointed } else { &self.bytes[self.at.value.clone()] },
+        ))
+    }
+
+    fn key(&self) -> Option<&[u8]> {
+        self.bytes.get(self.at.key.clone())
     }
 
     pub fn own_block(&self) -> Option<&[u8]> {
@@ -89,16 +144,43 @@ impl<'a> Rows<'a> {
     }
 
     pub fn block_bytes(&self) -> usize {
-        self.bytes.len()
+        self.bytes.len() + self.pointed.len()
     }
 
     pub fn advance(&mut self) -> Result<(), Fault> {
+        self.step()?;
+        self.follow_pointer().map_err(|fault| self.read_values_ahead(fault))
+    }
+
+    /// To the next row, of which only the key may be used.
+    fn step(&mut self) -> Result<(), Fault> {
         work::charge(cost::ROW);
-        if self.value.end < self.bytes.len() {
-            self.parse(self.value.end);
+        if let Some(next) = self.at.next(&self.bytes) {
+            self.at = next;
             return Ok(());
         }
         self.load(self.block + 1).map_err(|fault| self.read_ahead(fault))
+    }
+
+    fn follow_pointer(&mut self) -> Result<(), Fault> {
+        let Some(pointer) = self.at.pointer(&self.bytes) else { return Ok(()) };
+        self.pointers_followed += 1;
+        self.reader.read_value(pointer, self.pointers_followed > 1, &mut self.pointed)
+    }
+
+    /// A walk has missed the cache at a value, so it will probably miss at the block's next ones too.
+    fn read_values_ahead(&self, fault: Fault) -> Fault {
+        let Fault::Miss(mut miss) = fault else { return fault };
+        let rows = iter::successors(self.at.next(&self.bytes), |row| row.next(&self.bytes));
+        // Most scans end with their family, and then have followed one pointer too many.
+        let family = |row: &Layout| family_of(&self.bytes[row.key.clone()]);
+        let beyond = AHEAD_FACTOR * self.pointers_followed.saturating_sub(2);
+        let rows =
+            rows.enumerate().take_while(|(n, it)| *n < beyond || family(it) == family(&self.at));
+        let mut pointers =
+            rows.map(|it| it.1).filter_map(|row| row.pointer(&self.bytes)).take(VALUES_AHEAD);
+        let asked = pointers.try_for_each(|it| self.reader.ask_for_value(it, &mut miss));
+        asked.err().unwrap_or(Fault::Miss(miss))
     }
 
     /// A walk has missed the cache, so it will probably miss at the next blocks too, or at their index.
@@ -140,7 +222,10 @@ impl<'a> Rows<'a> {
         if block != self.block {
             self.load(block).map_err(|fault| self.read_ahead(fault))?;
         }
-        self.skip_in_order(key, |_| true)
+        while self.key() == Some(key) {
+            self.step()?;
+        }
+        self.follow_pointer().map_err(|fault| self.read_values_ahead(fault))
     }
 
     /// Moves to `key`'s first value for which `skip` is false, or else to the next key. It reads
@@ -157,6 +242,7 @@ impl<'a> Rows<'a> {
         while low + 1 < high {
             let mut probe = Self::nowhere(self.reader);
             probe.load(middle)?;
+            probe.follow_pointer()?;
             if probe.is_at(key, &skip) {
                 (*self, low) = (probe, middle);
             } else {
@@ -174,8 +260,9 @@ impl<'a> Rows<'a> {
             block: 0,
             bytes: Vec::new(),
             own_block: None,
-            key: 0..1,
-            value: 0..0,
+            at: Layout::END,
+            pointed: Vec::new(),
+            pointers_followed: 0,
         }
     }
 
@@ -224,21 +311,16 @@ impl<'a> Rows<'a> {
         (self.block, self.own_block) = (block, None);
         if block == self.reader.run.summary.blocks {
             self.bytes.clear();
-            self.key = 0..1;
+            self.at = Layout::END;
             return Ok(());
         }
         let (page, slot) = self.entry_of(block)?;
         let extent = page.extent(slot);
         let stored = self.reader.read(extent, "a block")?;
         self.bytes = block::decompress(&stored);
-        self.parse(0);
-        self.own_block = (self.value.end == self.bytes.len()).then_some(stored);
+        self.at = Layout::parse(&self.bytes, 0);
+        let is_alone = self.at.value.end == self.bytes.len() && !self.at.is_pointer;
+        self.own_block = is_alone.then_some(stored);
         Ok(())
-    }
-
-    fn parse(&mut self, at: usize) {
-        let &[a, b, c, d, e, f] = self.bytes[at..].first_chunk().expect("a checked block");
-        self.key = at + 6..at + 6 + usize::from(u16::from_le_bytes([a, b]));
-        self.value = self.key.end..self.key.end + u32::from_le_bytes([c, d, e, f]) as usize;
     }
 }

@@ -2,11 +2,13 @@
 
 use std::{io, sync::Arc};
 
-use ledgerline_protocol::codec;
+use ledgerline_protocol::{codec, probe};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::super::family_of;
 use super::hash::FileHash;
+use super::rows::POINTER_FLAG;
+use super::values::{Chunks, Front, Pointer};
 use super::{BlockSpec, PIECE_BYTES, Run, RunInfo, Summary, bind, filter, index::Index};
 use crate::{Access, Disk, File, seal};
 
@@ -17,6 +19,7 @@ const BLOCK_BYTES_PER_ENTRY: usize = 32;
 pub struct Writer {
     name: u64,
     output: Output,
+    chunks: Option<Chunks>,
     blocks: BlockSpec,
     /// The rows of the open block.
     rows: Vec<u8>,
@@ -37,14 +40,26 @@ struct Output {
 }
 
 impl Writer {
-    pub fn create(disk: &dyn Disk, name: u64, blocks: BlockSpec) -> io::Result<Self> {
-        let file = disk.create(&Run::file_name(name), Access::Bulk)?;
-        let output =
-            Output { file, salt: name, written: 0, buffer: Vec::new(), hash: FileHash::default() };
+    /// With a front, the file is there already.
+    pub fn create(
+        disk: &dyn Disk,
+        name: u64,
+        front: Option<Front>,
+        blocks: BlockSpec,
+    ) -> io::Result<Self> {
+        let (file, written, hash, chunks) = match front {
+            Some(Front { file, bytes, hash, chunks }) => {
+                probe!("a run is written after a value log");
+                (file, bytes, hash, Some(chunks))
+            }
+            None => (disk.create(&Run::file_name(name), Access::Bulk)?, 0, <_>::default(), None),
+        };
+        let output = Output { file, salt: name, written, buffer: Vec::new(), hash };
         let (rows, first_family, last_key, index_pages, hashes) = Default::default();
         Ok(Self {
             name,
             output,
+            chunks,
             blocks,
             rows,
             row_count: 0,
@@ -66,6 +81,21 @@ impl Writer {
 
     /// Keys must come in order. `own_block` is a block of another run that holds just this row.
     pub fn push(&mut self, key: &[u8], value: &[u8], own_block: Option<&[u8]>) -> io::Result<()> {
+        self.push_row(key, value, 0, own_block)
+    }
+
+    /// The same for a value that is in the run's front.
+    pub fn push_pointer(&mut self, key: &[u8], pointer: Pointer) -> io::Result<()> {
+        self.push_row(key, &pointer.encode(), POINTER_FLAG, None)
+    }
+
+    fn push_row(
+        &mut self,
+        key: &[u8],
+        value: &[u8],
+        flags: u32,
+        own_block: Option<&[u8]>,
+    ) -> io::Result<()> {
         // A large value gets a block of its own, so that no lookup of a neighbour decompresses it.
         let is_alone = value.len() >= self.blocks.usual_bytes;
         let is_new_family = self.last_key.first_chunk::<8>() != key.first_chunk();
@@ -85,7 +115,7 @@ impl Writer {
             key.clone_into(&mut self.last_key);
         }
         self.rows.extend((key.len() as u16).to_le_bytes());
-        self.rows.extend((value.len() as u32).to_le_bytes());
+        self.rows.extend((value.len() as u32 | flags).to_le_bytes());
         self.rows.extend_from_slice(key);
         self.rows.extend_from_slice(value);
         self.row_count += 1;
@@ -106,6 +136,7 @@ impl Writer {
             index_pages: Index::starting_at(self.output.end()),
             filter_bytes: 0,
             filter_page_bytes: self.blocks.usual_bytes.next_multiple_of(filter::LINE_BYTES),
+            chunks: self.chunks.take(),
         };
         for page in &self.index_pages {
             self.output.append(|bytes| codec::encode_into(page, bytes))?;
@@ -120,7 +151,7 @@ impl Writer {
         let mut body_hash = self.output.hash.clone();
         body_hash.update(&self.output.buffer);
         summary.body_hash = body_hash.digest();
-        let encoded = codec::encode(&summary);
+        let encoded = summary.encode();
         self.output.buffer.extend_from_slice(&encoded);
         self.output.write()?;
         let Output { file, written: bytes, hash, .. } = self.output;

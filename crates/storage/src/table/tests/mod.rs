@@ -8,6 +8,7 @@ mod misplaced;
 mod model;
 mod scaling;
 mod timing;
+mod value_logs;
 
 use std::{ops::ControlFlow, sync::Arc};
 

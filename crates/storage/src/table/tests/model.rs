@@ -6,7 +6,7 @@ use std::{ops::ControlFlow, sync::Arc};
 use ledgerline_protocol::{Tuning, work::Allowance};
 use proptest::prelude::*;
 
-use super::{empty_table, key, number};
+use super::{empty_table, key, number, value_logs::Logger};
 use crate::table::{Bookmark, Cursor, Retention, Table, Verdict, Written, family_of};
 use crate::{Fault, Job};
 
@@ -70,6 +70,8 @@ fn is_deletion(value: &[u8]) -> bool {
 struct Pair {
     table: Table,
     tuning: Tuning,
+    /// With one, flushes leave values in the log.
+    logger: Option<Logger>,
     /// Every key and value, oldest first. A value's number is one more than its position.
     rows: Vec<(Vec<u8>, Vec<u8>)>,
     logged: usize,
@@ -93,14 +95,15 @@ impl Pair {
                 self.logged += rows.len();
                 let bytes: usize = rows.map(|(key, value)| 8 + key.len() + value.len()).sum();
                 let entry = self.table.ahead()[..bytes].to_vec();
-                self.table.apply(&entry);
+                self.apply(&entry);
             }
             Action::Retract(key) => {
+                self.logger.iter_mut().for_each(|it| drop(it.log(&self.table, self.table.ahead())));
                 self.table.retract();
                 self.rows.truncate(self.logged);
                 let (mut leader, value) = (empty_table(&self.tuning), self.record(&key, 1));
                 leader.push_ahead(&key, |row| row.extend(value));
-                self.table.apply(leader.ahead());
+                self.apply(leader.ahead());
                 self.logged += 1;
             }
             Action::Index(work) => {
@@ -109,8 +112,17 @@ impl Pair {
             }
             Action::DropIndex => self.table.expect_no_lookups(),
             Action::Flush => match self.flush.take() {
-                Some(job) => assert!(self.table.adopt(job.run().unwrap())),
-                None => self.flush = Some(self.table.flush(&self.retention())),
+                Some(job) => {
+                    assert!(self.table.adopt(job.run().unwrap()));
+                    self.logger.iter_mut().for_each(Logger::release);
+                }
+                None => {
+                    let retention = self.retention();
+                    self.flush = Some(match &mut self.logger {
+                        Some(logger) => logger.flush(&mut self.table, &retention),
+                        None => self.table.flush(&retention),
+                    });
+                }
             },
             Action::Merge(room) => match self.merge.take() {
                 Some(job) => assert!(self.table.adopt(job.run().unwrap())),
@@ -123,6 +135,13 @@ impl Pair {
             }
             Action::Read(above) => self.check(self.horizon + above),
             Action::ScanOn => self.scan_on(),
+        }
+    }
+
+    fn apply(&mut self, rows: &[u8]) {
+        match &mut self.logger {
+            Some(logger) => logger.apply(&mut self.table, rows),
+            None => self.table.apply(rows),
         }
     }
 
@@ -161,6 +180,7 @@ impl Pair {
         assert_eq!(self.table.strays().unwrap(), [""; 0]);
         self.table = Table::open(self.table.disk.clone(), &runs, &layers, &self.tuning).unwrap();
         (self.merge, self.scan.1) = (None, Bookmark::default());
+        self.logger.iter_mut().for_each(|it| *it = Logger::open(self.table.disk.clone(), 0));
         self.rows.truncate(self.logged);
     }
 
@@ -224,6 +244,24 @@ impl Pair {
     }
 }
 
+fn agree(actions: Vec<Action>, tuning: Tuning, has_log: bool) {
+    let tuning = Tuning { index_cache_bytes: 500, ..tuning };
+    let (table, rows, flush, merge) = (empty_table(&tuning), Vec::new(), None, None);
+    let logger = has_log.then(|| Logger::open(table.disk.clone(), 0));
+    let scan = (key(0, 0), Bookmark::default());
+    let mut pair = Pair { table, tuning, logger, rows, logged: 0, horizon: 0, flush, merge, scan };
+    actions.into_iter().for_each(|action| pair.act(action));
+    pair.check(pair.horizon);
+    pair.check(u64::MAX);
+
+    let mut plain = empty_table(&pair.tuning);
+    for (key, value) in &pair.rows[..pair.logged] {
+        plain.push(key, |row| row.extend(value));
+    }
+    let essence = |_: &[u8], value: &[u8]| (!is_deletion(value)).then(|| value.to_vec());
+    assert_eq!(pair.table.digest(essence).run().unwrap(), plain.digest(essence).run().unwrap());
+}
+
 proptest! {
     #[test]
     fn lookups_scans_and_digests_agree_with_a_list_of_rows(
@@ -232,20 +270,16 @@ proptest! {
         run_bytes in 1..1_000u64,
         merge_runs in 2..4usize,
     ) {
-        let index_cache_bytes = 500;
-        let tuning = Tuning { block_bytes, run_bytes, merge_runs, index_cache_bytes, ..<_>::default() };
-        let (table, rows, flush, merge) = (empty_table(&tuning), Vec::new(), None, None);
-        let scan = (key(0, 0), Bookmark::default());
-        let mut pair = Pair { table, tuning, rows, logged: 0, horizon: 0, flush, merge, scan };
-        actions.into_iter().for_each(|action| pair.act(action));
-        pair.check(pair.horizon);
-        pair.check(u64::MAX);
+        agree(actions, Tuning { block_bytes, run_bytes, merge_runs, ..<_>::default() }, false);
+    }
 
-        let mut plain = empty_table(&pair.tuning);
-        for (key, value) in &pair.rows[..pair.logged] {
-            plain.push(key, |row| row.extend(value));
-        }
-        let essence = |_: &[u8], value: &[u8]| (!is_deletion(value)).then(|| value.to_vec());
-        prop_assert_eq!(pair.table.digest(essence).run().unwrap(), plain.digest(essence).run().unwrap());
+    #[test]
+    fn so_they_do_if_values_are_left_in_the_log(
+        actions in prop::collection::vec(action(), 0..400),
+        block_bytes in 8..300usize,
+        run_bytes in 1..1_000u64,
+        merge_runs in 2..4usize,
+    ) {
+        agree(actions, Tuning { block_bytes, run_bytes, merge_runs, ..<_>::default() }, true);
     }
 }
