@@ -387,6 +387,17 @@ mod tests {
         assert!(rest == bytes[hole..]);
     }
 
+    #[test]
+    fn a_file_that_is_allocated_has_its_room_and_reads_as_zeros() {
+        let file = bulk(tempfile::tempfile().unwrap());
+        let is_allocated = file.allocate(PIECE_BYTES as u64);
+        let (metadata, mut read) = (file.file.metadata().unwrap(), vec![1; PIECE_BYTES]);
+        assert_eq!(metadata.len(), if is_allocated { PIECE_BYTES as u64 } else { 0 });
+        assert!(metadata.blocks() * 512 >= metadata.len());
+        file.read_at(0, &mut read[..metadata.len() as usize]).unwrap();
+        assert_eq!(read.iter().all(|&byte| byte == 0), is_allocated);
+    }
+
     /// A hole that has not been read is in no cache, on any file system.
     #[test]
     fn a_miss_is_known_without_reading_unless_reads_do_not_fill_the_cache() {
