@@ -164,6 +164,7 @@ The code of a design that lost is often a patch beside its page.
 - [The disk's bandwidth](disk-bandwidth.md)
 - [Where a checkout's bytes go, and why they were not cut](where-the-bytes-go.md)
 - [Packing entries and runs](packing.md)
+- [Writing a large value once](values-written-once.md)
 - [Fewer bytes in the decision logs](fewer-bytes-in-the-decision-logs.md)
 - [Taking turns at a shared disk](turns-at-the-disk.md)
 - [A shared disk that falls behind](a-disk-that-falls-behind.md)
