@@ -35,8 +35,8 @@ A client's full windows spread its ids over four groups at most. The next overlo
 
 | what else eleven groups touch | |
 |---|---|
-| A shard's takeover | 7 ms from its first fence to the sales, in the simulator. |
-| A power cut | 258 ms to a sale in every group, with four or eleven, on the simulator's quick disks. Each node opens twelve replicas, which that leaves out. |
+| A shard's takeover | 40 ms from the crash to a sale in every group, against 38 with four, in the simulator. |
+| A power cut | 258 and 310 ms to a sale in every group in two builds, against 258 with four, on the simulator's quick disks. Each node opens twelve replicas, which that leaves out. |
 | The change feed | An idle group logs a watermark for a reader every 20 ms, at 24 syncs each: 10,800 a second with nine idle groups, against 2,400 with two (calculated). It now pauses for 55 ms with eleven groups, which leaves 3,900. The feed is up to 35 ms later. |
 | An application's own ids | They keep all eleven busy. At 0.6 of the peak on one machine, that had 13,500 syncs a second and 470 MB/s of zeros, and buyers gave up. At 10,000 a second, with TLS and both kinds of thread forced on, it had 32,000 syncs and 9.6 cores. So a group now counts as busy, for [longer ticks](a-lighter-leader.md), from 300 ids a second and not 1,000. That was not measured. **On one machine, give such ids fewer groups.** |
 
