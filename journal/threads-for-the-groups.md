@@ -21,8 +21,8 @@ Nothing here has been run at 500,000 a second, or on several machines.
 So an idle group costs each member 0.003 of a core, 55 packets a second, 2 MB of memory and 13 MB of disk. The packets are heartbeats and pings. Fewer would slow a failover, and were not tried.
 A follower *rests*: it has a turn only after an input of its own, or for its tick. Every replica used to have every turn.
 
-**With the old rules for opening, the peak opened all eleven and collapsed.** A slow disk shut a log's window, which doubled the count. Each new group filled its first files
-with zeros on twelve members, 420 MB/s in all, and syncs took 37 ms at the median. Clients with full windows doubled the count again. The rules are now:
+**With the old rules for opening, the peak opened all eleven and collapsed.** A slow disk shut a log's window, which doubled the count. Each new group wrote its first files
+and its young trail on twelve members, 420 MB/s in all, and syncs took 37 ms at the median. Clients with full windows doubled the count again. The rules are now:
 
 | the machine | what opens groups |
 |---|---|
@@ -38,7 +38,7 @@ A client's full windows spread its ids over four groups at most. The next overlo
 | A shard's takeover | 40 ms from the crash to a sale in every group, against 38 with four, in the simulator. |
 | A power cut | 258 and 310 ms to a sale in every group in two builds, against 258 with four, on the simulator's quick disks. Each node opens twelve replicas, which that leaves out. |
 | The change feed | An idle group logs a watermark for a reader every 20 ms, at 24 syncs each: 10,800 a second with nine idle groups, against 2,400 with two (calculated). It now pauses for 55 ms with eleven groups, which leaves 3,900. The feed is up to 35 ms later. |
-| An application's own ids | They keep all eleven busy. At 0.6 of the peak on one machine, that had 13,500 syncs a second and 470 MB/s of zeros, and buyers gave up. At 10,000 a second, with TLS and both kinds of thread forced on, it had 32,000 syncs and 9.6 cores. So a group now counts as busy, for [longer ticks](a-lighter-leader.md), from 300 ids a second and not 1,000. That was not measured. **On one machine, give such ids fewer groups.** |
+| An application's own ids | They keep all eleven busy. At 0.6 of the peak on one machine, that had 13,500 syncs a second and 470 MB/s of those first writes, and buyers gave up. At 10,000 a second, with TLS and both kinds of thread forced on, it had 32,000 syncs and 9.6 cores. So a group now counts as busy, for [longer ticks](a-lighter-leader.md), from 300 ids a second and not 1,000. That was not measured. **On one machine, give such ids fewer groups.** |
 
 ## What a follower's thread does
 
