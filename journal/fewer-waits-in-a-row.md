@@ -51,7 +51,7 @@ followers, who answer the asker: three hops and 16. `crates/protocol/src/endorse
   range. It was simpler to have no second way: a late request goes the same way, to all followers. The model keeps that fault as `withheld-when-late`.
 - **Order among ranges is not enough.** The first life's range may come after the second has logged a fence or a closing that it lacks. So a follower also refuses
   a range from a shorter log than its own. That compares lengths only. If both lives have logged an entry, it relies on the first life's entry coming before its range, as on one connection it does.
-- **Six followers would do.** The seventh takes turns, and costs 15% more messages. It saved only 0.1 ms here, where no follower is slow for long. It is there for the one that is.
+- **Six followers would do.** The seventh takes turns, and costs 18% more messages. It saved only 0.1 ms here, where no follower is slow for long. It is there for the one that is.
 - A test of five paused followers showed that an idle node did not wake for a late batch, so the 8 ms were up to 25. It does now.
 
 ## What lost
