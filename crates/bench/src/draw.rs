@@ -6,7 +6,8 @@ use rand::distr::{Distribution, weighted::WeightedIndex};
 use rand::{RngExt, SeedableRng};
 use rand_distr::Zipf;
 
-use crate::{Part, Workload};
+use crate::workload::Sellout;
+use crate::{Part, Way, Workload};
 
 pub type Rng = rand::rngs::Xoshiro256PlusPlus;
 
@@ -22,6 +23,9 @@ pub struct Draws {
     slot_weights: Option<WeightedIndex<f64>>,
     /// Their share of all buyers.
     pub share: f64,
+    /// Of all slots.
+    total_weight: f64,
+    racers: f64,
     parties: WeightedIndex<f64>,
     workload: Workload,
 }
@@ -49,6 +53,8 @@ impl Draws {
             slot_weights: WeightedIndex::new(slots.iter().map(|&rank| weight(rank))).ok(),
             slots,
             share: loads[part.index as usize] / loads.iter().sum::<f64>(),
+            total_weight: loads.iter().sum(),
+            racers: workload.races().map(|(race, _)| f64::from(race.buyers)).sum(),
             parties: WeightedIndex::new(&workload.party).expect("the workload was checked"),
             workload: workload.clone(),
         }
@@ -80,6 +86,31 @@ impl Draws {
     /// The number under which the slot is stored.
     pub fn slot_id(&self, rank: Rank) -> u32 {
         self.slot_ids.apply(rank)
+    }
+
+    /// How many of a slot's events are loaded beforehand, if any must be: enough for all its buyers, and a tenth more.
+    pub fn preloaded_events(&self, rank: Rank) -> Option<u32> {
+        let workload = &self.workload;
+        if !workload.is_preloaded() || rank < workload.ga_events {
+            return None;
+        }
+        if workload.sellout == Sellout::Stay {
+            return Some(1);
+        }
+        let share = f64::from(rank + 1).powf(-workload.event_skew) / self.total_weight;
+        let losers = if rank == 0 && workload.retries > 0 { self.racers } else { 0.0 };
+        let sizes = workload.party.iter().zip(1..).map(|(weight, size)| weight * f64::from(size));
+        let party = sizes.sum::<f64>() / workload.party.iter().sum::<f64>();
+        let seats = (workload.buyers() as f64 * share + losers) * party * 1.1;
+        Some((seats / workload.places() as f64) as u32 + 1)
+    }
+
+    /// Draws nothing in a workload without claims, whose buyers so stay the same for each seed.
+    pub fn way(&self, rng: &mut Rng) -> Way {
+        if !self.workload.is_preloaded() || !rng.random_bool(self.workload.claim_share) {
+            return Way::Named;
+        }
+        if rng.random_bool(self.workload.hold_share) { Way::Hold } else { Way::Claim }
     }
 
     pub fn block(&self, rng: &mut Rng) -> u32 {

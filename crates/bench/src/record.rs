@@ -10,7 +10,7 @@ use ledgerline_model::{Outcome, Reason, Timestamp, TxnId};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::{Sale, Ticket};
+use crate::{Sale, Ticket, Told, Way};
 
 /// One id: a try at a purchase or at a refund. Times are microseconds from the start of the run.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -25,19 +25,67 @@ pub struct Request {
     /// When the outcome was first heard. `u64::MAX` until then.
     pub answered_us: u64,
     pub outcome: Option<Outcome>,
+    /// For a hold, the commit that gave its seats back, and when that was first seen.
+    pub lapse: Option<(Timestamp, u64)>,
 }
 
 impl Request {
     pub fn new(ticket: Ticket, sale: Sale, purchase: Option<Ticket>, sent_us: u64) -> Self {
         let reverses = purchase.map(|purchase| purchase.index);
-        Self { ticket, sale, reverses, sent_us, salt: 0, answered_us: u64::MAX, outcome: None }
+        Self {
+            ticket,
+            sale,
+            reverses,
+            sent_us,
+            salt: 0,
+            answered_us: u64::MAX,
+            outcome: None,
+            lapse: None,
+        }
     }
 
     /// Notes an answer. If it contradicts an earlier one, returns that one.
-    pub fn hear(&mut self, outcome: Outcome, now_us: u64) -> Result<(), Outcome> {
+    pub fn hear(&mut self, told: impl Into<Told>, now_us: u64) -> Result<(), Told> {
+        let told = told.into();
         self.answered_us = self.answered_us.min(now_us);
-        let first = *self.outcome.get_or_insert(outcome);
-        if first == outcome { Ok(()) } else { Err(first) }
+        if let Some(first) = self.told() {
+            return if first == told { Ok(()) } else { Err(first) };
+        }
+        self.outcome = Some(told.outcome);
+        if self.is_claim() {
+            self.sale.places.seats = told.claimed;
+        }
+        Ok(())
+    }
+
+    pub fn told(&self) -> Option<Told> {
+        let mut told = Told::from(self.outcome?);
+        if self.is_claim() {
+            told.claimed = self.sale.places.seats;
+        }
+        Some(told)
+    }
+
+    /// The refund of a claim names its seats.
+    pub fn is_claim(&self) -> bool {
+        self.reverses.is_none() && self.sale.places.way.is_claim()
+    }
+
+    pub fn is_hold(&self) -> bool {
+        self.sale.places.way == Way::Hold
+    }
+
+    /// Whether it is a hold that has taken seats, and has not been seen to give them back.
+    pub fn awaits_lapse(&self) -> bool {
+        self.is_hold() && self.committed().is_some() && self.lapse.is_none()
+    }
+
+    /// A hold's lapse, as if it were a refund that was sent as soon as it was due.
+    pub fn lapse_as_refund(&self) -> Option<Self> {
+        let (at, seen_us) = self.lapse?;
+        let due_us = self.sent_us + Way::HOLD.as_micros() as u64;
+        let refund = Self::new(self.ticket, self.sale, Some(self.ticket), due_us);
+        Some(Self { answered_us: seen_us, outcome: Some(Outcome::Committed(at)), ..refund })
     }
 
     /// For a refund, what it reverses.
@@ -72,7 +120,7 @@ impl Answer {
     pub fn of(outcome: Outcome) -> Option<Self> {
         let Outcome::Aborted { reason, .. } = outcome else { return Some(Self::Done) };
         match reason {
-            Reason::ConditionFailed | Reason::OutOfBounds => Some(Self::Taken),
+            Reason::ConditionFailed | Reason::OutOfBounds | Reason::NoneLeft => Some(Self::Taken),
             Reason::InsufficientFunds => Some(Self::Funds),
             _ => None,
         }

@@ -47,6 +47,7 @@ impl Bench {
             run: self.run.clone(),
             places: workload.places(),
             block_seats: workload.block_seats,
+            row_seats: workload.is_preloaded().then_some(workload.row_seats),
             order_bytes: workload.order_bytes,
             seed: workload.seed as u64,
         };

@@ -1,7 +1,7 @@
 //! What is bought, by whom, and under which names. Everything here is small and `Copy`, because
 //! a run keeps one [`Sale`] for each of tens of millions of requests.
 
-use std::fmt;
+use std::{fmt, time::Duration};
 
 use rand::{Rng as _, RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
@@ -39,28 +39,90 @@ impl fmt::Display for Section {
     }
 }
 
+/// The numbers of one party's seats.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Seats {
+    numbers: [u32; MAX_PARTY],
+    count: u8,
+}
+
+impl Seats {
+    /// `None` if they are more than any party wants.
+    pub fn new(numbers: impl IntoIterator<Item = u32>) -> Option<Self> {
+        let mut seats = Self::default();
+        for number in numbers {
+            *seats.numbers.get_mut(usize::from(seats.count))? = number;
+            seats.count += 1;
+        }
+        Some(seats)
+    }
+
+    pub fn numbers(&self) -> &[u32] {
+        &self.numbers[..self.count.into()]
+    }
+}
+
+impl fmt::Debug for Seats {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.numbers().fmt(f)
+    }
+}
+
+/// How a buyer asks for places.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Way {
+    Named,
+    /// The system chooses the best adjacent seats.
+    Claim,
+    /// A claim with no payment and no order, which lapses after [`Self::HOLD`].
+    Hold,
+}
+
+impl Way {
+    pub const HOLD: Duration = Duration::from_secs(1);
+
+    pub fn is_claim(self) -> bool {
+        self != Self::Named
+    }
+}
+
 /// Some seats of one block, or a number of general-admission places.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Places {
     pub section: Section,
-    pub(crate) numbers: [u32; MAX_PARTY],
+    pub(crate) seats: Seats,
     pub count: u8,
+    pub way: Way,
 }
 
 impl Places {
     /// `count` seats from `first` on, wrapping within a block of `block_seats`.
     pub(crate) fn consecutive(section: Section, first: u32, count: u8, block_seats: u32) -> Self {
-        let numbers = std::array::from_fn(|offset| (first + offset as u32) % block_seats);
-        Self { section, numbers, count }
+        Self::named(section, (0..count.into()).map(|offset: u32| (first + offset) % block_seats))
+    }
+
+    pub(crate) fn named(section: Section, numbers: impl IntoIterator<Item = u32>) -> Self {
+        let seats = Seats::new(numbers).expect("the workload was checked");
+        Self { section, seats, count: seats.count, way: Way::Named }
+    }
+
+    /// As many of the same block, whichever the system chooses.
+    pub(crate) fn claimed(self, way: Way) -> Self {
+        Self { seats: Seats::default(), way, ..self }
+    }
+
+    /// The seats that the system chose.
+    pub(crate) fn claimed_seats(&self) -> Seats {
+        if self.way.is_claim() { self.seats } else { Seats::default() }
     }
 
     pub(crate) fn standing(section: Section, count: u8) -> Self {
-        Self { section, numbers: [0; MAX_PARTY], count }
+        Self { section, seats: Seats::default(), count, way: Way::Named }
     }
 
-    /// Empty for general admission.
+    /// Empty for general admission, and for a claim until it is heard to have committed.
     pub fn seats(&self) -> &[u32] {
-        if self.section.is_counter() { &[] } else { &self.numbers[..self.count.into()] }
+        self.seats.numbers()
     }
 }
 
@@ -128,6 +190,8 @@ pub struct Venue {
     /// The capacity of a general-admission counter.
     pub places: i64,
     pub block_seats: u32,
+    /// If the seats are loaded beforehand, how many are in a row. Otherwise an absent seat is free.
+    pub row_seats: Option<u32>,
     pub order_bytes: [u32; 2],
     /// Interactive buyers ask to hear "taken" in place of a conflict.
     pub conditions_first: bool,

@@ -18,12 +18,15 @@ pub struct Workload {
     pub events: u32,
     pub blocks: u32,
     pub block_seats: u32,
+    pub row_seats: u32,
     pub ga_events: u32,
     pub event_skew: f64,
     pub block_skew: f64,
     pub sellout: Sellout,
     pub party: Vec<f64>,
     pub collide_share: f64,
+    pub claim_share: f64,
+    pub hold_share: f64,
     pub interactive_share: f64,
     pub conditions_first: bool,
     pub think_ms: f64,
@@ -77,12 +80,15 @@ impl Default for Workload {
             events: 300,
             blocks: 67,
             block_seats: 100,
+            row_seats: 20,
             ga_events: 0,
             event_skew: 0.0,
             block_skew: 0.0,
             sellout: Sellout::Replace,
             party: vec![1.0],
             collide_share: 0.0,
+            claim_share: 0.0,
+            hold_share: 0.0,
             interactive_share: 0.0,
             conditions_first: false,
             think_ms: 200.0,
@@ -114,6 +120,17 @@ impl Workload {
         i64::from(self.blocks) * i64::from(self.block_seats)
     }
 
+    /// A claim chooses among stored seats, so a run with any claims loads all its seats first.
+    pub fn is_preloaded(&self) -> bool {
+        self.claim_share > 0.0
+    }
+
+    /// Each race of the run, with the time at which it opens.
+    pub fn races(&self) -> impl Iterator<Item = (Race, Duration)> {
+        let phases = self.schedule().filter_map(|(it, start, end)| Some((it.race()?, start, end)));
+        phases.flat_map(|(race, start, end)| race.openings(start, end).map(move |at| (race, at)))
+    }
+
     /// Each phase with its start and end, counted from the start of the run.
     pub fn schedule(&self) -> impl Iterator<Item = (&Phase, Duration, Duration)> {
         self.phases.iter().scan(Duration::ZERO, |end, phase| {
@@ -137,6 +154,8 @@ impl Workload {
         for (key, share) in [
             ("underfunded_share", self.underfunded_share),
             ("collide_share", self.collide_share),
+            ("claim_share", self.claim_share),
+            ("hold_share", self.hold_share),
             ("interactive_share", self.interactive_share),
             ("duplicate_share", self.duplicate_share),
             ("refund_share", self.refund_share),
@@ -156,6 +175,7 @@ impl Workload {
             ("accounts", self.accounts, 1),
             ("events", self.events, 1),
             ("blocks", self.blocks, 1),
+            ("row_seats", self.row_seats, MAX_PARTY as u32),
             ("block_seats", self.block_seats, MAX_PARTY as u32),
         ] {
             ensure!((least..1 << 31).contains(&count), "`{key}` must be from {least} to 2^31");
@@ -163,6 +183,10 @@ impl Workload {
         ensure!(
             self.underfunded_share == 0.0 || self.funded_accounts() < self.accounts,
             "`underfunded_share` needs at least two `accounts`"
+        );
+        ensure!(
+            self.hold_share == 0.0 || self.is_preloaded(),
+            "`hold_share` needs a `claim_share`"
         );
         ensure!(self.ga_events <= self.events, "`ga_events` must not exceed `events`");
         ensure!(
@@ -196,6 +220,13 @@ impl Phase {
         let [buyers, every_ms, spread_ms] = self.race[..] else { return None };
         let [every, spread] = [every_ms, spread_ms].map(|ms| Duration::from_secs_f64(ms / 1e3));
         Some(Race { buyers: buyers as u32, every, spread })
+    }
+}
+
+impl Race {
+    /// In a phase with this start and end.
+    pub fn openings(self, start: Duration, end: Duration) -> impl Iterator<Item = Duration> {
+        (0..).map(move |nth| start + self.every * nth).take_while(move |&opens| opens < end)
     }
 }
 
@@ -247,6 +278,8 @@ mod tests {
             ("acounts = 5\n[[phase]]", "acounts"),
             ("[[phase]]\nrates = 5", "rates"),
             ("block_seats = 7\n[[phase]]", "block_seats"),
+            ("row_seats = 0\n[[phase]]", "row_seats"),
+            ("hold_share = 0.5\n[[phase]]", "hold_share"),
             ("party = [0, 0]\n[[phase]]", "party"),
             ("refund_share = 1.5\n[[phase]]", "refund_share"),
             ("[[phase]]\nrace = [10, 0, 5]", "race"),

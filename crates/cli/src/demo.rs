@@ -16,8 +16,9 @@ const PLAN: &str = "\
 Ledgerline demo: a ticket sale on twelve local processes, in under a minute.
 
 Each checkout takes seats from one store, pays in a second and writes an order to a third,
-all or nothing. A thousand buyers arrive each second, and every three seconds 500 more race
-for one block of 100 seats. Midway, a leading coordinator is killed with commits in flight.
+all or nothing. Half of the buyers name their seats. The rest ask for the best together, and
+some of those let their hold lapse. A thousand arrive each second, and every three seconds 500
+more race for 100 seats. Midway, a leading coordinator is killed with commits in flight.
 Then an audit compares the three stores with what every buyer was told, kills every node,
 and compares again.
 ";

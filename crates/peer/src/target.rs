@@ -189,6 +189,7 @@ pub fn stored_order(row: &Row) -> StoredOrder {
         amount: row.get::<_, i32>(1).into(),
         refunded: row.get(2),
         digest: Venue::digest(row.get(3)),
+        claimed: Default::default(),
     }
 }
 

@@ -73,13 +73,14 @@ impl<T: Target> Audit<'_, T> {
         let expected = group.iter().filter_map(|request| self.payment(account, request));
         self.expect_same(Rule::AllOrNothing, account, expected.collect(), payments);
 
-        let expected = purchases(group, Answer::Done).map(|order| {
+        let expected = purchases(group, Answer::Done).filter(|it| !it.is_hold()).map(|order| {
             StoredOrder::expected(self.crew.venue, order.ticket, &order.sale, refunds.has(order))
         });
         self.expect_same(Rule::AllOrNothing, account, expected.collect(), orders);
 
         let opening = load::opening_balance(self.workload, account);
-        let mut money = refunds.stock(opening, group, |sale| sale.amount.into());
+        let paying = group.iter().filter(|it| !it.is_hold());
+        let mut money = refunds.stock(opening, paying, |sale| sale.amount.into());
         // Unlike a seat, an account is used by every part of the generator.
         money.skew_us = if self.crew.part.count > 1 { CLOCK_SKEW.as_micros() as u64 } else { 0 };
         if money.was_exceeded() {
@@ -133,7 +134,7 @@ impl<T: Target> Audit<'_, T> {
 
     /// The entry that the request made in one of its two accounts, if it committed.
     fn payment(&self, account: Account, request: &Request) -> Option<Payment> {
-        request.committed()?;
+        request.committed().filter(|_| !request.is_hold())?;
         let (mut from, mut to) = (request.sale.payer(), request.sale.payee());
         if request.reverses.is_some() {
             (from, to) = (to, from);

@@ -1,4 +1,4 @@
-//! Reads everything back and compares it with the generator's record, by the six rules of
+//! Reads everything back and compares it with the generator's record, by the rules of
 //! `workloads/FORMAT.md`.
 //!
 //! The [`Record`] is on disk, in buckets by buyer and by section. One bucket at a time is read and
@@ -6,6 +6,7 @@
 //! forgets both.
 
 mod accounts;
+mod claims;
 mod history;
 mod record;
 mod sections;
@@ -27,7 +28,7 @@ use crate::crew::{Crew, block_on, patiently};
 use crate::findings::{Findings, Rule};
 use crate::record::{Answer, Clock, Request};
 use crate::spool::Spool;
-use crate::{Sale, Target, Ticket, Workload};
+use crate::{Sale, Target, Ticket, Told, Workload};
 
 /// Ids that one job asks about at once.
 const IDS_AT_ONCE: usize = 256;
@@ -70,8 +71,8 @@ impl<T: Target> Audit<'_, T> {
         let jobs = pieces(self.record.logs());
         self.crew.all("auditing outcomes", &jobs, async |target, (log, piece)| {
             let check = async |request: &Request| {
-                let (heard, id) = (request.outcome, self.clock.id(request));
-                let stored = patiently(|| target.outcome(id)).await?;
+                let (heard, id) = (request.told(), self.clock.id(request));
+                let stored = patiently(|| target.told(id)).await?;
                 if stored != heard {
                     let problem = format!("{id} was {heard:?}, and is {stored:?}");
                     self.findings.add(Rule::OneOutcome, problem);
@@ -133,7 +134,7 @@ fn pieces(logs: &[Spool<Request>]) -> Vec<(&Spool<Request>, usize)> {
     pieces.sorted_by_key(|&(_, piece)| piece).collect()
 }
 
-/// Gives every unanswered id its outcome.
+/// Gives every unanswered id its outcome, and every hold time to lapse.
 pub fn resolve<T: Target>(
     crew: &Crew<T>,
     unanswered: &[Spool<Request>],
@@ -143,8 +144,20 @@ pub fn resolve<T: Target>(
     crew.all("resolving unanswered ids", &pieces(unanswered), async |target, (log, piece)| {
         let resolve = async |&(mut request): &Request| {
             let id = clock.id(&request);
-            let outcome = patiently(|| target.resolve(id)).await?;
-            request.hear(outcome, clock.now_us()).expect("it had no outcome");
+            if request.outcome.is_none() {
+                let mut told = Told::from(patiently(|| target.resolve(id)).await?);
+                if request.is_claim() {
+                    // If this disagrees about the outcome, the audit of outcomes says so.
+                    let seats = patiently(|| target.told(id)).await?.map(|it| it.claimed);
+                    told.claimed = seats.unwrap_or_default();
+                }
+                request.hear(told, clock.now_us()).expect("it had no outcome");
+            }
+            if request.awaits_lapse() {
+                let Request { ticket, sale, .. } = request;
+                let lapse = async || target.lapse(ticket, &sale).await.ok().flatten().ok_or(());
+                request.lapse = patiently(&lapse).await.ok().map(|at| (at, clock.now_us()));
+            }
             resolved.lock().expect("nothing panics under this lock").push(request)
         };
         for requests in log.piece(*piece)?.chunks(IDS_AT_ONCE) {

@@ -8,7 +8,7 @@ use rayon::slice::ParallelSliceMut;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::stock::{Refunds, purchases};
-use super::{Audit, jobs};
+use super::{Audit, claims, jobs};
 use crate::crew::patiently;
 use crate::findings::Rule;
 use crate::record::{Answer, Request};
@@ -40,6 +40,7 @@ impl<T: Target> Audit<'_, T> {
     fn check_bucket(&self, bucket: usize, sample: &Mutex<Vec<Unsold>>) -> Result<()> {
         let wanted = load::AUDIT_PURCHASES / self.crew.part.count as usize;
         let mut requests = self.record.of_sections(bucket)?;
+        requests.extend(requests.iter().filter_map(Request::lapse_as_refund).collect_vec());
         requests.par_sort_unstable_by_key(|request| (request.sale.places.section, request.ticket));
         let by_section = requests.chunk_by(|a, b| a.sale.places.section == b.sale.places.section);
         let jobs = jobs(by_section, |group| group.len() * CHECKOUT_BYTES);
@@ -86,7 +87,7 @@ impl<T: Target> Audit<'_, T> {
         }
 
         let mut judges = stocks.iter().map(|_| None).collect_vec();
-        for refusal in purchases(group, Answer::Taken) {
+        for refusal in purchases(group, Answer::Taken).filter(|it| !it.is_claim()) {
             let was_taken = |seat| {
                 let place = place_of(seat).expect("this request named it");
                 judges[place].get_or_insert_with(|| stocks[place].1.judge())(1, refusal)
@@ -96,6 +97,10 @@ impl<T: Target> Audit<'_, T> {
                 let problem = format!("seats {seats:?} of {section} were free for {order}");
                 self.findings.add(Rule::TrueRefusals, problem);
             }
+        }
+
+        if self.workload.is_preloaded() {
+            claims::check(self.workload, group, self.findings);
         }
 
         let freed = stocks.iter().filter(|(_, stock)| stock.taken() == 0).map(|(seat, _)| *seat);
@@ -131,8 +136,12 @@ impl<T: Target> Audit<'_, T> {
         let section = example.places.section;
         let amount = example.amount / u16::from(example.places.count);
         let buyer = load::auditor(self.workload, self.crew.part);
+        let one = |seat| match section.is_counter() {
+            true => Places::standing(section, 1),
+            false => Places::named(section, [seat]),
+        };
         let unsold = seats.take(load::AUDIT_PURCHASES).map(|(seat, unnamed)| Unsold {
-            sale: Sale { buyer, places: Places::consecutive(section, seat, 1, 1 << 31), amount },
+            sale: Sale { buyer, places: one(seat), amount },
             precedence: (unnamed, xxh3_64_with_seed(&seat.to_le_bytes(), ticket.number())),
         });
         unsold.collect()

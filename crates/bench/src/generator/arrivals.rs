@@ -46,7 +46,7 @@ pub fn arrivals(
         }
         let (Some(race), Some((first, step))) = (phase.race(), share.racers) else { continue };
         let racers = race.buyers.saturating_sub(first).div_ceil(step);
-        for opens in (0..).map(|n| start + race.every * n).take_while(|&opens| opens < end) {
+        for opens in race.openings(start, end) {
             let visitor = Visitor::Racer(races);
             races += 1;
             let times = sorted_uniform(racers, Rng::from_rng(rng));

@@ -4,15 +4,16 @@
 //! them it simply never lets go, until a refund. All threads share the book, and nearly all
 //! buyers may want one slot, so nothing here locks more than one block, and a counter is a
 //! single atomic.
+//!
+//! Where buyers claim, the book cannot know which seats they are getting, so it only counts each block's.
 
-use std::sync::atomic::{AtomicI64, AtomicU32, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use arc_swap::ArcSwap;
 use rand::RngExt;
 
 use crate::draw::Rng;
-use crate::workload::MAX_PARTY;
 use crate::workload::Sellout;
 use crate::{Places, Section, Workload};
 
@@ -21,7 +22,8 @@ const HISTORY: usize = 16;
 pub struct Slot {
     /// An earlier event lives on only while a checkout or the history refers to it.
     current: ArcSwap<Event>,
-    sellout: Sellout,
+    /// The event that stays on sale when it has sold out.
+    last_event: u32,
     history: [Mutex<Option<Pick>>; HISTORY],
     checkouts: AtomicUsize,
 }
@@ -38,6 +40,7 @@ struct Event {
     section: Section,
     block_count: u32,
     block_seats: u32,
+    only_counts: bool,
     /// Empty for general admission.
     blocks: Vec<Block>,
     /// Of general admission. Blind picks take it below zero.
@@ -46,7 +49,7 @@ struct Event {
 
 struct Block {
     /// Lets buyers pass a full block without locking it.
-    open: AtomicU32,
+    open: AtomicI64,
     seats: Mutex<Seats>,
 }
 
@@ -67,11 +70,17 @@ impl Slot {
                 section,
                 workload.blocks,
                 workload.block_seats,
+                workload.is_preloaded(),
             )),
-            sellout: workload.sellout,
+            last_event: if workload.sellout == Sellout::Stay { 0 } else { u32::MAX },
             history: Default::default(),
             checkouts: AtomicUsize::new(0),
         }
+    }
+
+    /// With only so many events to sell.
+    pub fn with_events(self, count: u32) -> Self {
+        Self { last_event: count - 1, ..self }
     }
 
     /// That block of the event now on sale, or its counter.
@@ -83,15 +92,16 @@ impl Slot {
     pub fn pick(&self, block: u32, party: u8, rng: &mut Rng) -> Pick {
         loop {
             let event = self.current.load_full();
-            if let Some(places) = event.hold_open(block, party) {
+            if let Some(places) = event.hold_open(block, party, rng) {
                 return self.remember(Pick { event, places });
             }
-            if self.sellout == Sellout::Stay {
+            if event.section.event == self.last_event {
                 let first = rng.random_range(0..event.block_seats);
                 return self.remember(Pick::blind(event, block, first, party));
             }
             let section = Section { event: event.section.event + 1, ..event.section };
-            let fresh = Event::new(section, event.block_count, event.block_seats);
+            let fresh =
+                Event::new(section, event.block_count, event.block_seats, event.only_counts);
             // Of the buyers who find it sold out at once, one replaces it.
             self.current.compare_and_swap(&event, Arc::new(fresh));
         }
@@ -122,6 +132,10 @@ impl Pick {
             return Self { event, places: Places::standing(section, party) };
         }
         let places = Places::consecutive(section, first, party, event.block_seats);
+        if event.only_counts {
+            event.blocks[block as usize].open.fetch_sub(party.into(), Relaxed);
+            return Self { event, places };
+        }
         let (open, mut seats) = event.lock_block(block);
         for &seat in places.seats() {
             let holds = &mut seats.holds[seat as usize];
@@ -140,6 +154,11 @@ impl Pick {
             self.event.open_places.fetch_add(self.places.count.into(), Relaxed);
             return;
         }
+        if self.event.only_counts {
+            let block = &self.event.blocks[self.places.section.block as usize];
+            block.open.fetch_add(self.places.count.into(), Relaxed);
+            return;
+        }
         let (open, mut seats) = self.event.lock_block(self.places.section.block);
         for &seat in self.places.seats() {
             seats.holds[seat as usize] -= 1;
@@ -152,19 +171,19 @@ impl Pick {
 }
 
 impl Event {
-    fn new(section: Section, block_count: u32, block_seats: u32) -> Self {
+    fn new(section: Section, block_count: u32, block_seats: u32, only_counts: bool) -> Self {
         let seated = if section.is_counter() { 0 } else { block_count };
-        let block = |_| Block { open: block_seats.into(), seats: Mutex::default() };
+        let block = |_| Block { open: i64::from(block_seats).into(), seats: Mutex::default() };
         let open_places = (i64::from(block_count) * i64::from(block_seats)).into();
         let blocks = (0..seated).map(block).collect();
-        Self { section, block_count, block_seats, blocks, open_places }
+        Self { section, block_count, block_seats, only_counts, blocks, open_places }
     }
 
     fn section(&self, block: u32) -> Section {
         if self.section.is_counter() { self.section } else { Section { block, ..self.section } }
     }
 
-    fn hold_open(&self, block: u32, party: u8) -> Option<Places> {
+    fn hold_open(&self, block: u32, party: u8, rng: &mut Rng) -> Option<Places> {
         if self.section.is_counter() {
             let fitting = |open: i64| open.min(party.into());
             let take = |open| (open > 0).then(|| open - fitting(open));
@@ -174,28 +193,38 @@ impl Event {
         (block..self.block_count)
             .chain(0..block)
             .filter(|&block| self.blocks[block as usize].open.load(Relaxed) > 0)
-            .find_map(|block| self.hold_lowest(block, party))
+            .find_map(|block| match self.only_counts {
+                true => self.hold_any(block, party, rng),
+                false => self.hold_lowest(block, party),
+            })
+    }
+
+    /// Counts off a whole party, and names its seats blind.
+    fn hold_any(&self, block: u32, party: u8, rng: &mut Rng) -> Option<Places> {
+        let take = |open: i64| (open >= party.into()).then(|| open - i64::from(party));
+        self.blocks[block as usize].open.fetch_update(Relaxed, Relaxed, take).ok()?;
+        let first = rng.random_range(0..self.block_seats);
+        Some(Places::consecutive(self.section(block), first, party, self.block_seats))
     }
 
     fn hold_lowest(&self, block: u32, party: u8) -> Option<Places> {
-        let mut places = Places { section: self.section(block), numbers: [0; MAX_PARTY], count: 0 };
         let (open, mut seats) = self.lock_block(block);
         let wanted = open.load(Relaxed).min(party.into());
-        while u32::from(places.count) < wanted {
+        let hold_next = |_| loop {
             let seat = seats.lowest;
             seats.lowest += 1;
             if seats.holds[seat as usize] == 0 {
                 seats.holds[seat as usize] = 1;
-                places.numbers[usize::from(places.count)] = seat;
-                places.count += 1;
+                break seat;
             }
-        }
+        };
+        let places = Places::named(self.section(block), (0..wanted).map(hold_next));
         open.fetch_sub(wanted, Relaxed);
         (wanted > 0).then_some(places)
     }
 
     /// The count of open seats changes only under this lock.
-    fn lock_block(&self, block: u32) -> (&AtomicU32, MutexGuard<'_, Seats>) {
+    fn lock_block(&self, block: u32) -> (&AtomicI64, MutexGuard<'_, Seats>) {
         let block = &self.blocks[block as usize];
         let mut seats = lock(&block.seats);
         seats.holds.resize(self.block_seats as usize, 0);
@@ -245,6 +274,18 @@ mod tests {
         assert_eq!(slot.pick(0, 1, &mut rng).places.seats(), [1]);
         first.release();
         assert_eq!(slot.pick(0, 1, &mut rng).places.seats(), [0]);
+    }
+
+    #[test]
+    fn where_buyers_claim_whole_parties_are_counted_and_the_last_event_stays() {
+        let workload =
+            Workload { blocks: 2, block_seats: 8, claim_share: 1.0, ..Workload::default() };
+        let (slot, mut rng) =
+            (Slot::new(&workload, 0, false).with_events(2), Rng::seed_from_u64(1));
+        slot.pick(1, 5, &mut rng).release();
+        let sections = [5, 5, 3, 5, 5, 5].map(|it| slot.pick(1, it, &mut rng).places.section);
+        let expected = [(0, 1), (0, 0), (0, 1), (1, 1), (1, 0), (1, 1)];
+        assert_eq!(sections.map(|it| (it.event, it.block)), expected);
     }
 
     #[test]

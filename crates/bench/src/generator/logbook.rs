@@ -5,11 +5,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
-use ledgerline_model::{Outcome, TxnId};
+use ledgerline_model::{Timestamp, TxnId};
 
 use crate::record::{Clock, Request, Wait};
 use crate::spool::{Log, Spool};
-use crate::{Sale, Ticket};
+use crate::{Sale, Ticket, Told};
 
 pub struct Logbook {
     clock: Clock,
@@ -23,6 +23,7 @@ pub struct Logbook {
 /// A lane's logbook, once every visitor has left.
 pub struct LaneLog {
     pub answered: Spool<Request>,
+    /// With the holds that were not seen to lapse.
     pub unanswered: Spool<Request>,
     pub waits: Spool<Wait>,
     pub last_sent: Duration,
@@ -90,8 +91,12 @@ impl OpenRequest {
     }
 
     /// Notes an answer. If it contradicts an earlier one, returns that one.
-    pub fn hear(&self, outcome: Outcome) -> Result<(), Outcome> {
-        self.request.borrow_mut().hear(outcome, self.logbook.clock.now_us())
+    pub fn hear(&self, told: Told) -> Result<(), Told> {
+        self.request.borrow_mut().hear(told, self.logbook.clock.now_us())
+    }
+
+    pub fn note_lapse(&self, at: Timestamp) {
+        self.request.borrow_mut().lapse = Some((at, self.logbook.clock.now_us()));
     }
 }
 
@@ -99,13 +104,14 @@ impl Drop for OpenRequest {
     fn drop(&mut self) {
         let (request, Logbook { answered, unanswered, .. }) =
             (*self.request.get_mut(), &*self.logbook);
-        if request.outcome.is_some() { answered } else { unanswered }.borrow_mut().push(request);
+        let is_over = request.outcome.is_some() && !request.awaits_lapse();
+        if is_over { answered } else { unanswered }.borrow_mut().push(request);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_model::Timestamp;
+    use ledgerline_model::Outcome;
 
     use super::*;
     use crate::{Places, Section};
@@ -119,7 +125,10 @@ mod tests {
         let duplicate = first.clone();
         drop((abandoned, first));
         let [outcome, other] = [1, 2].map(|at| Outcome::Committed(Timestamp(at)));
-        assert_eq!([outcome, other].map(|it| duplicate.hear(it)), [Ok(()), Err(outcome)]);
+        assert_eq!(
+            [outcome, other].map(|it| duplicate.hear(it.into())),
+            [Ok(()), Err(outcome.into())]
+        );
         drop(duplicate);
 
         let log = Rc::into_inner(logbook).unwrap().finish().unwrap();

@@ -7,6 +7,7 @@
 
 mod arrivals;
 mod book;
+mod holds;
 mod lanes;
 mod logbook;
 mod seat_map;
@@ -80,7 +81,10 @@ impl Generator {
         findings: Arc<Findings>,
     ) -> Arc<Self> {
         let draws = Draws::new(workload, part);
-        let slot = |rank| Slot::new(workload, draws.slot_id(rank), rank < workload.ga_events);
+        let slot = |rank| {
+            let slot = Slot::new(workload, draws.slot_id(rank), rank < workload.ga_events);
+            draws.preloaded_events(rank).into_iter().fold(slot, Slot::with_events)
+        };
         let slots = (0..workload.events).map(slot).collect();
         let (workload, venue, tally) = (workload.clone(), venue.clone(), Tally::default());
         Arc::new(Self { workload, venue, part, draws, slots, clock, findings, tally })

@@ -6,10 +6,10 @@ mod batches;
 use std::{cell::Cell, collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail};
-use ledgerline_client::{Client, Credentials, HttpConnection, Verdict};
+use ledgerline_client::{Client, Credentials, HttpConnection, Verdict, WithSeats};
 use ledgerline_model::{
-    Action, Condition, NodeId, Op, Outcome, Reason, Rejection, Timestamp, Topology, Transaction,
-    TxnId, doc, kv, ledger,
+    Action, Condition, NodeId, Op, Outcome, Reason, Rejection, Text, Timestamp, Topology,
+    Transaction, TxnId, doc, kv, ledger, timer,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -83,17 +83,28 @@ pub struct Fleet {
 #[derive(Deserialize)]
 #[serde(tag = "outcome", rename_all = "snake_case")]
 enum Told {
-    Committed { id: TxnId, timestamp: Timestamp },
-    Aborted { id: TxnId, reason: Reason, op: Option<u16> },
+    Committed {
+        id: TxnId,
+        timestamp: Timestamp,
+        #[serde(default)]
+        claimed: Vec<Text>,
+    },
+    Aborted {
+        id: TxnId,
+        reason: Reason,
+        op: Option<u16>,
+    },
     Unknown,
 }
 
 impl Told {
-    fn about(self, asked: TxnId) -> Option<Outcome> {
+    fn about(self, asked: TxnId) -> Option<WithSeats<Outcome>> {
         match self {
-            Self::Committed { id, timestamp } if id == asked => Some(Outcome::Committed(timestamp)),
+            Self::Committed { id, timestamp, claimed } if id == asked => {
+                Some(WithSeats { outcome: Outcome::Committed(timestamp), claimed })
+            }
             Self::Aborted { id, reason, op } if id == asked => {
-                Some(Outcome::Aborted { reason, op })
+                Some(WithSeats { outcome: Outcome::Aborted { reason, op }, claimed: Vec::new() })
             }
             _ => None,
         }
@@ -158,10 +169,10 @@ impl Fleet {
     }
 
     /// `None` is "unknown".
-    pub async fn commit(&self, transaction: Transaction) -> Result<Option<Outcome>> {
+    pub async fn commit(&self, transaction: Transaction) -> Result<Option<WithSeats<Outcome>>> {
         let (id, client) = (transaction.id, self.client_for(transaction.id));
         let verdict = match self.manners {
-            Manners::Window => client.commit(transaction).await,
+            Manners::Window => client.claim(transaction).await,
             // Boxed, like the other rare paths, to keep every waiting buyer small.
             Manners::Http if transaction.basis.is_none() => {
                 return Box::pin(self.post(transaction)).await;
@@ -173,12 +184,15 @@ impl Fleet {
         };
         match verdict {
             // The buyer thought for longer than versions are kept. Close the id, and start over.
-            Err(Rejection::SnapshotExpired) => Ok(Box::pin(client.resolve(id)).await.ok()),
-            verdict => Ok(verdict?.outcome()),
+            Err(Rejection::SnapshotExpired) => Ok(Box::pin(client.resolve_claim(id)).await.ok()),
+            verdict => {
+                let WithSeats { outcome, claimed } = verdict?;
+                Ok(outcome.outcome().map(|outcome| WithSeats { outcome, claimed }))
+            }
         }
     }
 
-    async fn post_in_batch(&self, transaction: Transaction) -> Result<Option<Outcome>> {
+    async fn post_in_batch(&self, transaction: Transaction) -> Result<Option<WithSeats<Outcome>>> {
         let id = transaction.id;
         let batches = &self.batches[&leader_for(&self.clients[0], id)];
         let Some(result) = batches.commit(body_of(transaction, None)).await else {
@@ -189,7 +203,7 @@ impl Fleet {
         Ok(told.about(id))
     }
 
-    async fn post(&self, transaction: Transaction) -> Result<Option<Outcome>> {
+    async fn post(&self, transaction: Transaction) -> Result<Option<WithSeats<Outcome>>> {
         let (id, body) = (transaction.id, body_of(transaction, Some(RETRY_TIMEOUT)));
         let connection = &self.http[self.next_turn() % self.http.len()];
         let post = connection.post("/v1/transactions", body);
@@ -209,9 +223,12 @@ impl Fleet {
 }
 
 /// A client that is tied to one coordinator has no window.
-async fn ignore_window(client: &Client, transaction: Transaction) -> Result<Verdict, Rejection> {
+async fn ignore_window(
+    client: &Client,
+    transaction: Transaction,
+) -> Result<WithSeats<Verdict>, Rejection> {
     let leader = leader_for(client, transaction.id);
-    client.via(leader).with_timeout(RETRY_TIMEOUT).commit(transaction).await
+    client.via(leader).with_timeout(RETRY_TIMEOUT).claim(transaction).await
 }
 
 fn leader_for(client: &Client, id: TxnId) -> NodeId {
@@ -224,14 +241,24 @@ fn body_of(Transaction { id, ops, .. }: Transaction, timeout: Option<Duration>) 
     json!({"id": id, "timeout_ms": timeout.map(|it| it.as_millis() as u32), "ops": ops}).to_string()
 }
 
-/// Only for the operations of a checkout and a refund.
+/// Only for the operations of a checkout, a hold and a refund.
 fn json_of(Op { store, action }: Op) -> Value {
     let parse = |body: ledgerline_model::Json| body.as_str().parse::<Value>().expect("we wrote it");
     let mut op = match action {
-        Action::Signed(..)
-        | Action::Timer(_)
-        | Action::Claim(_)
-        | Action::Ledger(ledger::Op::OpenWith(_)) => {
+        Action::Claim(it) => json!({
+            "op": "kv.claim", "partition": it.partition, "count": it.count, "from": it.from,
+            "value": it.value, "list_in": it.list_in, "release_in": it.release_in,
+        }),
+        Action::Timer(timer) => {
+            let timer::Change::Set { after_ms, ops, .. } = &timer.change else {
+                unreachable!("the benchmark only sets timers")
+            };
+            json!({
+                "op": "timer.set", "partition": timer.partition, "key": timer.key,
+                "after_ms": after_ms, "ops": Vec::from_iter(ops.iter().cloned().map(json_of)),
+            })
+        }
+        Action::Signed(..) | Action::Ledger(ledger::Op::OpenWith(_)) => {
             unreachable!("no workload has such an operation")
         }
         Action::Ledger(ledger::Op::Transfer { from, to, amount, .. }) => {
@@ -242,6 +269,10 @@ fn json_of(Op { store, action }: Op) -> Value {
                 (kv::Change::Put(value), Some(Condition::Absent)) => {
                     json!({"op": "kv.put", "value": value, "if": "absent"})
                 }
+                (kv::Change::Put(value), Some(Condition::Equals(kv::Value::Text(old)))) => {
+                    json!({"op": "kv.put", "value": value, "if": {"equals": old}})
+                }
+                (kv::Change::Put(value), None) => json!({"op": "kv.put", "value": value}),
                 (kv::Change::Delete, Some(Condition::Equals(kv::Value::Text(owner)))) => {
                     json!({"op": "kv.delete", "if": {"equals": owner}})
                 }

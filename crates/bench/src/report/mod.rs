@@ -183,7 +183,10 @@ impl Report {
             conditions_first: bench.workload.conditions_first,
             system,
             machines: measured.machines,
-            fresh_events: "absent seats count as free",
+            fresh_events: match bench.workload.is_preloaded() {
+                true => "seats were preloaded",
+                false => "absent seats count as free",
+            },
             generator_late: phases.iter().any(is_late),
             load_s: measured.load.as_secs_f64(),
             cpu_s: usage.cpu_s,

@@ -8,7 +8,7 @@ use std::{env, fs, future::pending, io, sync::Arc};
 use anyhow::{Result, anyhow};
 use ledgerline_client::model::{Answer, Date, Rejection, Topology, TxnId, cluster::ClusterFile};
 use ledgerline_client::model::{export::Row, export::StoreScan, kv};
-use ledgerline_client::{Client, Credentials, Error, Verdict, model::Transaction};
+use ledgerline_client::{Client, Credentials, Error, Verdict, WithSeats, model::Transaction};
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
 
@@ -50,11 +50,14 @@ async fn perform(client: &Client, request: &Value) -> Result<Value> {
         client.check_clock().await;
     }
     let id = saved.unwrap_or_else(|| client.new_id());
-    let verdict = match text(request, "call") {
+    let WithSeats { outcome: verdict, claimed } = match text(request, "call") {
         "new_id" => return Ok(json!({"id": id})),
-        "commit" => client.commit(Transaction { id, ops: ops(request), basis: None }).await?,
-        "lookup" => client.lookup(id).await?.map_or(Verdict::Unknown(id), Verdict::from),
-        "resolve" => client.resolve(id).await?.into(),
+        "commit" => client.claim(Transaction { id, ops: ops(request), basis: None }).await?,
+        "lookup" => match client.lookup_claim(id).await? {
+            Some(found) => found.map(Verdict::from),
+            None => return Ok(outcome(id, Verdict::Unknown(id))),
+        },
+        "resolve" => client.resolve_claim(id).await?.map(Verdict::from),
         "changes" => {
             let (mut feed, mut heard) =
                 (client.changes(text(request, "snapshot").parse()?), Vec::new());
@@ -90,7 +93,11 @@ async fn perform(client: &Client, request: &Value) -> Result<Value> {
         "count" => return count(client, request, saved).await,
         _ => return Ok(sell(client, request).await),
     };
-    Ok(outcome(id, verdict))
+    let mut said = outcome(id, verdict);
+    if !claimed.is_empty() {
+        said["claimed"] = json!(claimed);
+    }
+    Ok(said)
 }
 
 async fn scan(client: &Client, request: &Value) -> Result<Value> {

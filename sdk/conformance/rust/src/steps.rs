@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt::Debug, str::FromStr};
 
 use ledgerline_client::model::{Answer, Json, Op, Read, Text, Timestamp, json::Canonical, kv};
-use ledgerline_client::{Documents, Kv, Ledger, Open};
+use ledgerline_client::{Claim, Documents, Kv, Ledger, Open};
 use serde_json::{Value, json, value::RawValue};
 
 /// A document's members, each with its numbers as they were written.
@@ -64,6 +64,14 @@ fn op(step: &Value) -> Op {
         "kv.put" => conditional!(seats().put(partition, key, field("value")), value()),
         "kv.delete" => conditional!(seats().delete(partition, key), value()),
         "kv.check" => conditional!(seats().check(partition, key), value()),
+        "kv.claim" => {
+            let index = |name| step[name].as_u64().map(|it| it as u32);
+            let count = index("count").unwrap_or(0);
+            let claim = seats().claim(partition, count, field("from"), field("value"));
+            let claim =
+                index("list_in").into_iter().fold(claim, |it, op| it.list_in(op, field("field")));
+            index("release_in").into_iter().fold(claim, Claim::release_in).into()
+        }
         "kv.add" => {
             let add = seats().add(partition, key, parsed(step, "delta"));
             add.min(parsed(step, "min")).max(parsed(step, "max")).into()
