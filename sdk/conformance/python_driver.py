@@ -56,6 +56,15 @@ def op(step: Message) -> Op:
     if verb == "set":
         later, seconds = map(op, step["ops"]), step["after_ms"] / 1000
         return seats.set_timer(step["partition"], step["key"], *later, seconds=seconds)
+    if verb == "claim":
+        return seats.claim(
+            step["partition"],
+            step["count"],
+            from_=step["from"],
+            value=step["value"],
+            list_in=(step["list_in"], step["field"]) if "list_in" in step else None,
+            release_in=step.get("release_in"),
+        )
     if verb == "cancel":
         return seats.cancel_timer(step["partition"], step["key"])
     if verb == "transfer":
@@ -158,7 +167,8 @@ async def perform(request: Message) -> Message:
             return await count(client, request, ops)
         case _:
             return await sell(client, request)
-    return {"outcome": "committed", "id": committed.id, "timestamp": committed.timestamp}
+    said = {"outcome": "committed", "id": committed.id, "timestamp": committed.timestamp}
+    return said | {"claimed": committed.claimed} if committed.claimed else said
 
 
 async def rows(client: AsyncClient, name: str, snapshot: str, limit: int) -> list[Any]:

@@ -32,3 +32,9 @@ def balance(account: str) -> Step:
 
 def set_timer(partition: str, key: str, after_ms: int, *ops: Step) -> Step:
     return on_key("timer.set", partition, key) | {"after_ms": after_ms, "ops": ops}
+
+
+def claim(partition: str, count: int, from_: str, value: str, **options: int | str) -> Step:
+    """The options are `list_in` with `field`, and `release_in`."""
+    seats = {"partition": partition, "count": count, "from": from_, "value": value}
+    return {"op": "kv.claim"} | seats | options

@@ -110,7 +110,7 @@ func changesIn(page *pb.ChangePage) Changes {
 	changes := Changes{Through: Timestamp(page.GetThrough())}
 	for _, it := range page.GetTransactions() {
 		id, _ := uuid.FromBytes(it.GetId())
-		changes.Transactions = append(changes.Transactions, Change{Committed{id, Timestamp(it.GetTimestamp())}, it.GetOps()})
+		changes.Transactions = append(changes.Transactions, Change{Committed{ID: id, Timestamp: Timestamp(it.GetTimestamp())}, it.GetOps()})
 	}
 	return changes
 }

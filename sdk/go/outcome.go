@@ -33,6 +33,20 @@ func (t *Timestamp) UnmarshalText(text []byte) error {
 type Committed struct {
 	ID        uuid.UUID
 	Timestamp Timestamp
+	// The keys are joined, because a slice would stop callers from comparing outcomes with ==.
+	claimed string
+}
+
+// No UTF-8 text has this byte, so no key has.
+const keySeparator = "\xff"
+
+// Claimed returns the keys that the transaction's [KV.Claim] took, ascending. It is nil if there was
+// no claim, and in a [Change], whose operations name the keys.
+func (c Committed) Claimed() []string {
+	if c.claimed == "" {
+		return nil
+	}
+	return strings.Split(c.claimed, keySeparator)
 }
 
 // A Reason says why a transaction was aborted, in the words of the HTTP API.
@@ -151,7 +165,8 @@ func (e ending) outcome(id uuid.UUID) (Committed, error) {
 	unknown := UnknownError{ID: id, Cause: e.cause}
 	switch kind := e.reply.GetOutcome().GetKind().(type) {
 	case *pb.Outcome_Committed:
-		return Committed{id, Timestamp(kind.Committed)}, nil
+		claimed := strings.Join(e.reply.GetOutcome().GetClaimed(), keySeparator)
+		return Committed{id, Timestamp(kind.Committed), claimed}, nil
 	case *pb.Outcome_Aborted:
 		return Committed{}, abortedError(id, kind.Aborted)
 	case *pb.Outcome_Unknown:

@@ -35,6 +35,10 @@ interface Step extends Record<Text, string> {
   dated?: boolean;
   after_ms: number;
   ops: Step[];
+  count: number;
+  list_in?: number;
+  field: string;
+  release_in?: number;
 }
 
 interface Request extends Record<"call" | "id" | "partition" | "key" | "sale", string> {
@@ -76,6 +80,13 @@ function op(step: Step): ledgerline.Op {
       return seats.add(partition, key, BigInt(step.delta), {
         min: BigInt(step.min),
         max: BigInt(step.max),
+      });
+    case "kv.claim":
+      return seats.claim(partition, step.count, {
+        from: step.from,
+        value: step.value,
+        listIn: step.list_in === undefined ? undefined : { op: step.list_in, field: step.field },
+        releaseIn: step.release_in,
       });
     case "doc.put":
       return orders.put(partition, key, ledgerline.parseJson(step.body), onDocument());

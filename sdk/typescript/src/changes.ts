@@ -37,7 +37,7 @@ export interface ChangesOptions extends CallOptions {
 }
 
 /** A committed transaction, with its operations on the stores that were asked for. */
-export interface Change extends Committed {
+export interface Change extends Omit<Committed, "claimed"> {
   readonly ops: readonly pb.Op[];
 }
 

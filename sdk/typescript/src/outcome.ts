@@ -9,6 +9,8 @@ export type Timestamp = string;
 export interface Committed {
   readonly id: string;
   readonly timestamp: Timestamp;
+  /** The keys that its claim took, ascending. Absent if it had no claim. */
+  readonly claimed?: readonly string[];
 }
 
 type Named<Key, Prefix extends string> = Key extends `${Prefix}_${infer Name}`

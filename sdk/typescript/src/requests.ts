@@ -109,8 +109,12 @@ function outcomeOf(id: string, { response, cause }: Ending): Committed {
     const refusal = rejectedError(response.value);
     throw new OutcomeUnknownError(id, refusal.message, refusal);
   }
-  const kind = response?.$case === "outcome" ? response.value.kind : undefined;
-  if (kind?.$case === "committed") return { id, timestamp: timestampOf(kind.value) };
+  const outcome = response?.$case === "outcome" ? response.value : undefined;
+  const kind = outcome?.kind;
+  if (kind?.$case === "committed") {
+    const committed = { id, timestamp: timestampOf(kind.value) };
+    return outcome?.claimed.length ? { ...committed, claimed: outcome.claimed } : committed;
+  }
   if (kind?.$case === "aborted") throw abortedError(id, kind.value);
   throw new OutcomeUnknownError(id, kind?.value ?? cause);
 }

@@ -79,6 +79,17 @@ export interface Conditional<T> {
   if?: Condition<T>;
 }
 
+export interface ClaimOptions {
+  /** What the seats must hold, such as their price class. */
+  from: string;
+  /** What they are to hold, such as the order's id. */
+  value: string;
+  /** The index of a document's put or patch, and a new top-level field that is to list the seats. */
+  listIn?: { op: number; field: string };
+  /** The index of a `setTimer` that is to give the seats back. */
+  releaseIn?: number;
+}
+
 export interface ScanOptions {
   /** Neither bound is in the scan. For entries, they may be timestamps. */
   after?: string;
@@ -127,6 +138,30 @@ export class Kv {
     const [min, max] = [options.min, options.max].map((it) => (it === undefined ? it : int64(it)));
     const value = { delta: int64(delta), min, max };
     return this.#op(partition, key, { $case: "add", value }, options.if);
+  }
+
+  /**
+   * Takes the best `count` adjacent seats, or aborts the transaction with `none_left`. It must be
+   * the first operation. The outcome's `claimed` says which seats they were.
+   */
+  claim(partition: string, count: number, options: ClaimOptions): Op {
+    const { from, value, listIn, releaseIn } = only(
+      options,
+      "from",
+      "value",
+      "listIn",
+      "releaseIn",
+    );
+    // The schema would read a missing one as "", and leave seats with no owner.
+    if (typeof from !== "string" || typeof value !== "string") {
+      throw new TypeError("a claim's from and value must be strings");
+    }
+    const claim = pb.KvClaim.create({ partition, count: uint32(count), from, value });
+    if (listIn !== undefined) {
+      claim.listIn = { ...only(listIn, "op", "field"), op: uint32(listIn.op) };
+    }
+    if (releaseIn !== undefined) claim.releaseIn = uint32(releaseIn);
+    return { store: this.name, action: { $case: "claim", value: claim } };
   }
 
   get(partition: string, key: string): Read<Item<string | bigint> | undefined> {
@@ -346,6 +381,11 @@ function ifPresent<T>(key: string, item: pb.Item, convert: (item: pb.Item) => T)
 
 function pageOf<M, T>(page: { items: M[]; next?: string }, convert: (item: M) => T): Page<T> {
   return { items: page.items.map(convert), next: page.next };
+}
+
+function uint32(number: number): number {
+  if (number >>> 0 !== number) throw new RangeError(`${number} is not a count or an index`);
+  return number;
 }
 
 function rowsOf<T>(store: string, options: RowsOptions, convert: (row: pb.Row) => T): Scan<T> {

@@ -27,6 +27,21 @@ test("an amount that may have been rounded, or has over 64 bits, is refused", ()
   }
 });
 
+test("a claim with a missing, misspelt or rounded field is refused", () => {
+  const swap = { from: "free", value: "order" };
+  for (const bad of [2.5, -1, 2 ** 32 + 2, Number.NaN, "2" as never]) {
+    assert.throws(() => seats.claim("A", bad, swap), RangeError);
+    assert.throws(() => seats.claim("A", 2, { ...swap, releaseIn: bad }), RangeError);
+    assert.throws(
+      () => seats.claim("A", 2, { ...swap, listIn: { op: bad, field: "s" } }),
+      RangeError,
+    );
+  }
+  for (const bad of [{ from: "free" }, { ...swap, release_in: 1 }, { ...swap, listIn: [1, "s"] }]) {
+    assert.throws(() => seats.claim("A", 2, bad as never), TypeError);
+  }
+});
+
 test("a misplaced condition is refused, and not dropped", () => {
   for (const options of ["absent", { iff: "absent" }, { if: "abesnt" }, { if: { equal: "a" } }]) {
     assert.throws(() => seats.put("p", "k", "v", options as never), TypeError);

@@ -53,6 +53,10 @@ type step struct {
 	AfterMs                   int  `json:"after_ms"`
 	Ops                       []step
 	Limit                     uint32
+	Count                     int
+	Field                     string
+	ListIn                    *int `json:"list_in"`
+	ReleaseIn                 *int `json:"release_in"`
 }
 
 type answer map[string]any
@@ -190,7 +194,11 @@ func perform(ctx context.Context, client *ledgerline.Client, r request) (answer,
 }
 
 func outcome(committed ledgerline.Committed, err error) (answer, error) {
-	return answer{"outcome": "committed", "id": committed.ID, "timestamp": committed.Timestamp}, err
+	said := answer{"outcome": "committed", "id": committed.ID, "timestamp": committed.Timestamp}
+	if claimed := committed.Claimed(); claimed != nil {
+		said["claimed"] = claimed
+	}
+	return said, err
 }
 
 func failure(err error) answer {
@@ -214,6 +222,7 @@ func ops(r request) (all []ledgerline.Op) {
 			"timer.set":       seats.SetTimer(s.Partition, s.Key, milliseconds(s.AfterMs), ops(request{Ops: s.Ops})...),
 			"timer.cancel":    seats.CancelTimer(s.Partition, s.Key),
 			"kv.put":          seats.Put(s.Partition, s.Key, s.Value),
+			"kv.claim":        seats.Claim(s.Partition, s.Count, s.From, s.Value),
 			"kv.delete":       seats.Delete(s.Partition, s.Key),
 			"kv.add":          seats.Add(s.Partition, s.Key, s.Delta, ledgerline.Bounds{Min: s.Min, Max: s.Max}),
 			"ledger.open":     payments.Open(s.Account, terms),
@@ -228,6 +237,12 @@ func ops(r request) (all []ledgerline.Op) {
 			op = orders.Check(s.Partition, s.Key, condition(s))
 		} else if s.If != "" {
 			op = op.If(condition(s))
+		}
+		if s.ListIn != nil {
+			op = op.ListIn(*s.ListIn, s.Field)
+		}
+		if s.ReleaseIn != nil {
+			op = op.ReleaseIn(*s.ReleaseIn)
 		}
 		all = append(all, op)
 	}

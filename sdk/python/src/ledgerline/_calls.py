@@ -187,7 +187,7 @@ class Exchange:
             raise OutcomeUnknown(id, self.failure)
         match self.body.get("outcome"):
             case "committed":
-                return Committed(id, self.body["timestamp"])
+                return Committed(id, self.body["timestamp"], tuple(self.body.get("claimed", ())))
             case "aborted":
                 raise Aborted(id, self.body["reason"], self.body.get("op"))
             case _:

@@ -22,10 +22,14 @@ Reason = Literal[
 
 @dataclass(frozen=True)
 class Committed:
-    """Final. Timestamps sort, as text, in commit order."""
+    """Final. Timestamps sort, as text, in commit order.
+
+    `claimed` has the keys that its claim took, ascending, and is empty if it had no claim.
+    """
 
     id: str
     timestamp: str
+    claimed: tuple[str, ...] = ()
 
 
 class Error(Exception):

@@ -186,6 +186,26 @@ class Kv(_Store):
         bounds = {name: it for name, it in [("min", min), ("max", max)] if it is not None}
         return self._change("kv.add", partition, key, if_, delta=delta, **bounds)
 
+    def claim(
+        self,
+        partition: str,
+        count: int,
+        *,
+        from_: str,
+        value: str,
+        list_in: tuple[int, str] | None = None,
+        release_in: int | None = None,
+    ) -> Op:
+        """Puts `value` in the best `count` adjacent seats that hold `from_`, or aborts with
+        `none_left`. It must be the first operation. `Committed.claimed` says which they were.
+
+        `list_in` is the index of a document's put or patch, and a field that is to list the seats.
+        `release_in` is the index of a `set_timer` that is to give them back.
+        """
+        listing = None if list_in is None else dict(zip(("op", "field"), list_in, strict=True))
+        fields = {"count": count, "from": from_, "list_in": listing, "release_in": release_in}
+        return Op(self._json("kv.claim", partition=partition, value=value, **fields))
+
     def get(self, partition: str, key: str) -> Read[Item[str | int] | None]:
         return Read(self._json("kv.get", partition=partition, key=key), _item(key, "value"))
 

@@ -85,7 +85,11 @@ public final class Driver {
       boolean dated,
       long afterMs,
       List<Step> ops,
-      int limit) {}
+      int limit,
+      int count,
+      Integer listIn,
+      String field,
+      Integer releaseIn) {}
 
   record Request(
       int n,
@@ -224,13 +228,12 @@ public final class Driver {
   }
 
   private static Map<String, ?> outcome(Committed committed) {
-    return Map.of(
-        "outcome",
-        "committed",
-        "id",
-        committed.id(),
-        "timestamp",
-        committed.timestamp().toString());
+    Map<String, Object> said = new HashMap<>(Map.of("outcome", "committed", "id", committed.id()));
+    said.put("timestamp", committed.timestamp().toString());
+    if (!committed.claimed().isEmpty()) {
+      said.put("claimed", committed.claimed());
+    }
+    return said;
   }
 
   private static Map<String, ?> failure(Throwable failure) {
@@ -261,6 +264,7 @@ public final class Driver {
           case "kv.delete" -> SEATS.delete(partition, key);
           case "kv.check" -> SEATS.check(partition, key, condition(step));
           case "kv.add" -> SEATS.add(partition, key, step.delta(), step.min(), step.max());
+          case "kv.claim" -> claim(step);
           case "doc.put" -> ORDERS.put(partition, key, step.body());
           case "doc.patch" -> ORDERS.patch(partition, key, step.body());
           case "doc.delete" -> ORDERS.delete(partition, key);
@@ -278,6 +282,12 @@ public final class Driver {
     return step.condition() == null || step.op().endsWith("check")
         ? op
         : op.onlyIf(condition(step));
+  }
+
+  private static Op claim(Step step) {
+    Op claim = SEATS.claim(step.partition(), step.count(), step.from(), step.value());
+    claim = step.listIn() == null ? claim : claim.listIn(step.listIn(), step.field());
+    return step.releaseIn() == null ? claim : claim.releaseIn(step.releaseIn());
   }
 
   private static Op open(Step step) {

@@ -5,6 +5,7 @@ import static dev.ledgerline.Texts.whole;
 import dev.ledgerline.v1.Empty;
 import dev.ledgerline.v1.Get;
 import dev.ledgerline.v1.KvAdd;
+import dev.ledgerline.v1.KvClaim;
 import dev.ledgerline.v1.KvOp;
 import dev.ledgerline.v1.TimerSet;
 import java.time.Duration;
@@ -40,6 +41,17 @@ public record Kv(String name) {
         partition,
         key,
         KvOp.newBuilder().setAdd(KvAdd.newBuilder().setDelta(delta).setMin(min).setMax(max)));
+  }
+
+  /**
+   * Puts {@code value} in the best {@code count} adjacent seats that hold {@code from}, or aborts
+   * the transaction with {@code REASON_NONE_LEFT}. It must be the first operation. {@link
+   * Committed#claimed} says which seats they were. See also {@link Op#listIn} and {@link
+   * Op#releaseIn}.
+   */
+  public Op claim(String partition, int count, String from, String value) {
+    KvClaim.Builder claim = KvClaim.newBuilder().setPartition(whole(partition)).setCount(count);
+    return new Op(Op.in(name).setClaim(claim.setFrom(whole(from)).setValue(whole(value))).build());
   }
 
   /** Asks for a key. */

@@ -289,7 +289,7 @@ final class Requests {
   private static Committed outcomeOf(UUID id, PendingCall.Ending ending) {
     Outcome outcome = ending.reply().getOutcome();
     if (outcome.hasCommitted()) {
-      return new Committed(id, new Timestamp(outcome.getCommitted()));
+      return new Committed(id, new Timestamp(outcome.getCommitted()), outcome.getClaimedList());
     }
     if (outcome.hasAborted()) {
       throw new AbortedException(id, outcome.getAborted());
