@@ -3,6 +3,7 @@
 import re
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from itertools import islice
 
 import pytest
@@ -161,3 +162,23 @@ def test_a_worker_blames_no_item_that_a_rival_has_just_done(guide, add, worker, 
     monkeypatch.setattr(client, "commit", lose_the_race)
     assert worker(work) == 0
     assert client.read(seats.get("raced", name)).value == 1
+
+
+def test_a_hold_takes_seats_once_and_is_paid_for_once(guide):
+    client, before = guide.client, guide.client.read(payments.balance("bob"))
+    client.commit(*(seats.put("jazz/B", f"Z-{place}", "free/10") for place in range(8)))
+
+    def hold(_):
+        with suppress(Aborted):
+            return guide.hold("clicked", 2, new_id())
+
+    [held] = filter(None, at_once(hold, 8))
+    assert at_once(lambda _: guide.pay("clicked"), 8) == [True] * 8
+    assert client.read(payments.balance("bob")) == before - 20
+    taken = [it.key for it in client.scan(seats.scan("jazz/B")) if it.value == "clicked"]
+    assert taken == list(held)
+
+    [seat] = guide.hold("robbed", 1, new_id())
+    client.commit(seats.put("jazz/B", seat, "free/10"))
+    assert not guide.pay("robbed")
+    assert client.read(payments.balance("bob")) == before - 20

@@ -9,7 +9,7 @@ import pytest
 
 from harness import eventually, payments, seats
 from ledgerline import Aborted, OutcomeUnknown, new_id
-from ticket_shop import CURRENCY, Refused, Shop
+from ticket_shop import CURRENCY, FREE, Refused, Shop
 
 BUYERS = [f"buyer-{number}" for number in range(12)]
 
@@ -160,3 +160,62 @@ def test_one_events_shop_neither_sells_nor_refunds_anothers_seats(shop, client):
     with pytest.raises(Refused, match="no such order"):
         jazz.refund(BUYERS[0], cart.order)
     assert client.read_all(payments.balance("jazz"), payments.balance("gala")) == [100, 10]
+
+
+@pytest.fixture
+def planned(shop, client):
+    rows = [f"{row}{place}" for row in "PQ" for place in range(1, 6)]
+    (planned := Shop(client, "gala", price=10, plan={"A": rows})).open()
+    return planned
+
+
+def owners(client):
+    return {it.key: it.value for it in client.scan(seats.scan("gala/A")) if it.value != FREE}
+
+
+def test_racers_for_the_best_seats_get_different_ones_and_refunds_sell_again(planned, client):
+    def buy(buyer):
+        planned.pay(cart := planned.fill_cart_with_best(buyer, "A", 2, seconds=600))
+        return cart
+
+    carts = race(buy, BUYERS)
+    planned.open()
+    assert len(carts) == 4
+    assert owners(client) == {seat: cart.order for cart in carts for seat in cart.numbers}
+    assert client.read_all(payments.balance("gala"), payments.balance(planned.reserve)) == [80, 0]
+    for count, excuse in [(2, "not that many"), (0, "ask for 1"), (33, "ask for 1")]:
+        with pytest.raises(Refused, match=excuse):
+            planned.fill_cart_with_best(BUYERS[0], "A", count, seconds=600)
+    planned.refund(carts[0].buyer, carts[0].order)
+    assert buy(BUYERS[0]).numbers[0][0] == carts[0].numbers[0][0]
+
+
+def test_the_best_seats_go_back_on_sale_however_their_cart_ends(planned, client):
+    ada, bob = BUYERS[:2]
+    with pytest.raises(Refused, match="not enough money"):
+        planned.fill_cart_with_best("pauper", "A", 5, seconds=600)
+    await_lapse(client, lapsed := planned.fill_cart_with_best(ada, "A", 5, seconds=0))
+    await_lapse(client, planned.fill_cart(ada, "A", ["Q3"], seconds=0))
+    assert owners(client) == {}
+    his = [planned.fill_cart_with_best(bob, "A", 5, seconds=600) for _ in range(2)]
+    with pytest.raises(Refused, match="has lapsed"):
+        planned.pay(lapsed)
+    with pytest.raises(Refused, match="is taken"):
+        planned.fill_cart(ada, "A", ["Q3"], seconds=600)
+    for cart in his:
+        planned.empty_cart(cart)
+    assert [it.value for it in client.scan(seats.scan("gala/A"))] == [FREE] * 10
+    assert client.read_all(*map(payments.balance, [ada, bob, planned.reserve])) == [100, 100, 0]
+
+
+def test_a_payment_for_the_best_seats_that_races_the_timer_buys_all_or_nothing(planned, client):
+    def buy(buyer):
+        cart = planned.fill_cart_with_best(buyer, "A", 1, seconds=0.1)
+        time.sleep(0.04 * BUYERS.index(buyer))
+        planned.pay(cart)
+        return cart
+
+    carts = race(buy, BUYERS)
+    assert owners(client) == {cart.numbers[0]: cart.order for cart in carts}
+    balances = client.read_all(payments.balance("gala"), payments.balance(planned.reserve))
+    assert balances == [10 * len(carts), 0]

@@ -6,19 +6,25 @@
 A cart takes its seats, its share of the buyer's limit and its money in one transaction, which also
 sets a timer to give them all back. Paying cancels that timer, so a cart is either bought or undone.
 Paying checks the seats too: if staff release one, the timer fails, and can still be cancelled.
+
+Buyers name their seats, or ask for the best together. For that the shop needs a seat plan, and
+stores every seat as "free". Without a plan, a free seat is simply absent.
 """
 
 import secrets
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
-from ledgerline import ABSENT, Aborted, Client, Documents, Equals, Kv, Ledger, Transaction
+from ledgerline import ABSENT, Aborted, Client, Documents, Equals, Kv, Ledger, Op, Transaction
 
 seats, payments, orders = Kv("seats"), Ledger("payments"), Documents("orders")
 
 CURRENCY = "GBP"
+FREE = "free"
+MOST_TOGETHER = 32
 EXCUSES = {
+    "none_left": "there are not that many seats together",
     "out_of_bounds": "that is more tickets than one buyer may have",
     "insufficient_funds": "there is not enough money",
     "unknown_account": "there is no such account",
@@ -41,40 +47,64 @@ class Cart:
 
 
 class Shop:
-    """Sells one event's seats. Any method may raise `OutcomeUnknown`: see docs/guide.md."""
+    """Sells one event's seats. Any method may raise `OutcomeUnknown`: see docs/guide.md.
 
-    def __init__(self, client: Client, event: str, price: int, most_each: int = 10) -> None:
+    `plan` has each block's seats. The best sort first, and neighbours have consecutive numbers.
+    """
+
+    def __init__(
+        self,
+        client: Client,
+        event: str,
+        price: int,
+        most_each: int = 10,
+        plan: Mapping[str, Sequence[str]] | None = None,
+    ) -> None:
         self.client, self.event, self.price, self.most_each = client, event, price, most_each
+        self.plan = plan or {}
         # The account with the money of open carts, and the partition that counts buyers' tickets.
         self.reserve, self.tickets = f"carts of {event}", f"tickets of {event}"
 
     def open(self) -> None:
+        """It is safe to call again, even during the sale: only missing seats are stored."""
         accounts = self.event, self.reserve
         self.client.commit(
             *(payments.open(it, currency=CURRENCY, exist_ok=True) for it in accounts)
         )
+        for block, numbers in self.plan.items():
+            for first in range(0, len(numbers), 1_000):
+                self._store_seats(f"{self.event}/{block}", numbers[first : first + 1_000])
 
     def fill_cart(self, buyer: str, block: str, numbers: Sequence[str], seconds: float) -> Cart:
         """Takes all of the seats or none. If the outcome is unknown, the cart undoes itself."""
         order, total = secrets.token_hex(8), self.price * len(numbers)
         cart = Cart(order, self.event, buyer, f"{self.event}/{block}", tuple(numbers), total)
-        undo = [
-            *(seats.delete(cart.block, number, if_=Equals(order)) for number in numbers),
-            seats.add(self.tickets, buyer, -len(numbers)),
-            payments.transfer(self.reserve, buyer, total, memo=f"lapsed {order}"),
-        ]
+        is_free = Equals(FREE) if self.plan else ABSENT
+        releases = [self._release(cart.block, number, order) for number in numbers]
         try:
             self.client.commit(
-                *(seats.put(cart.block, number, order, if_=ABSENT) for number in numbers),
-                seats.add(self.tickets, buyer, len(numbers), max=self.most_each),
-                payments.transfer(buyer, self.reserve, total, memo=order),
-                seats.set_timer(buyer, order, *undo, seconds=seconds),
+                *(seats.put(cart.block, number, order, if_=is_free) for number in numbers),
+                *self._reserve(buyer, order, len(numbers), seconds, releases),
             )
         except Aborted as abort:
             if abort.op is not None and abort.op < len(numbers):
                 raise Refused(f"seat {block}{numbers[abort.op]} is taken") from abort
             raise Refused(EXCUSES.get(abort.reason, "the shop is busy: try again")) from abort
         return cart
+
+    def fill_cart_with_best(self, buyer: str, block: str, count: int, seconds: float) -> Cart:
+        """As `fill_cart`, with the best adjacent seats that nobody else is taking."""
+        if not 1 <= count <= MOST_TOGETHER:
+            raise Refused(f"ask for 1 to {MOST_TOGETHER} seats together")
+        order, block = secrets.token_hex(8), f"{self.event}/{block}"
+        rest = self._reserve(buyer, order, count, seconds, releases=[])
+        # The timer is the last operation. The claim adds its seats' releases to it.
+        claim = seats.claim(block, count, from_=FREE, value=order, release_in=len(rest))
+        try:
+            numbers = self.client.commit(claim, *rest).claimed
+        except Aborted as abort:
+            raise Refused(EXCUSES.get(abort.reason, "the shop is busy: try again")) from abort
+        return Cart(order, self.event, buyer, block, numbers, self.price * count)
 
     def pay(self, cart: Cart) -> None:
         """It is safe to call again, after a double click or a crash.
@@ -117,7 +147,7 @@ class Shop:
             held = [seat for seat in found if seat and seat.value == cart.order]
             txn.write(
                 seats.cancel_timer(cart.buyer, cart.order),
-                *(seats.delete(cart.block, seat.key) for seat in held),
+                *(self._release(cart.block, seat.key, cart.order) for seat in held),
                 seats.add(self.tickets, cart.buyer, -len(cart.numbers)),
                 payments.transfer(self.reserve, cart.buyer, cart.total, memo=f"left {cart.order}"),
             )
@@ -135,9 +165,9 @@ class Shop:
                 raise Refused("there is no such order")
             if found.value["state"] != "paid":
                 raise Refused("this order has already been refunded")
-            order, ours = found.value, Equals(order_id)
+            order = found.value
             txn.write(
-                *(seats.delete(order["block"], number, if_=ours) for number in order["seats"]),
+                *(self._release(order["block"], number, order_id) for number in order["seats"]),
                 seats.add(self.tickets, buyer, -len(order["seats"])),
                 payments.transfer(self.event, buyer, order["total"], memo=f"refund {order_id}"),
                 orders.patch(buyer, order_id, {"state": "refunded"}),
@@ -145,6 +175,35 @@ class Shop:
             return int(order["total"])
 
         return self.client.transact(undo)
+
+    def _store_seats(self, block: str, numbers: Sequence[str]) -> None:
+        def store(txn: Transaction) -> None:
+            found = txn.read_all(*(seats.get(block, number) for number in numbers))
+            missing = [number for number, seat in zip(numbers, found, strict=True) if not seat]
+            txn.write(*(seats.put(block, number, FREE) for number in missing))
+
+        self.client.transact(store)
+
+    def _reserve(
+        self, buyer: str, order: str, count: int, seconds: float, releases: Sequence[Op]
+    ) -> list[Op]:
+        """All that a cart does besides taking its seats."""
+        total = self.price * count
+        undo = [
+            *releases,
+            seats.add(self.tickets, buyer, -count),
+            payments.transfer(self.reserve, buyer, total, memo=f"lapsed {order}"),
+        ]
+        return [
+            seats.add(self.tickets, buyer, count, max=self.most_each),
+            payments.transfer(buyer, self.reserve, total, memo=order),
+            seats.set_timer(buyer, order, *undo, seconds=seconds),
+        ]
+
+    def _release(self, block: str, number: str, order: str) -> Op:
+        if self.plan:
+            return seats.put(block, number, FREE, if_=Equals(order))
+        return seats.delete(block, number, if_=Equals(order))
 
 
 def main() -> None:
@@ -157,11 +216,15 @@ def main() -> None:
             *(payments.open(buyer, currency=CURRENCY) for buyer in (ada, bob)),
             *(payments.transfer(bank, buyer, 10_000) for buyer in (ada, bob)),
         )
-        shop = Shop(client, event, price=4_500)
+        shop = Shop(client, event, price=4_500, plan={"A": ["11", "12", "13"]})
         shop.open()
 
-        hers = shop.fill_cart(ada, "A", ["11", "12"], seconds=3)
-        print("Ada has A11 and A12 in her cart for three seconds.")
+        hers = shop.fill_cart_with_best(ada, "A", 2, seconds=3)
+        print(
+            "Ada asks for the best two, and has A{} and A{} for three seconds.".format(
+                *hers.numbers
+            )
+        )
         try:
             shop.fill_cart(bob, "A", ["12", "13"], seconds=600)
         except Refused as refusal:
