@@ -169,6 +169,13 @@ impl Api {
             }
             after = Some(through);
         }
+        let holds = || {
+            Vec::from_iter(self.topology().decision_groups().iter().map(|it| (it.id, Hold::Feed)))
+        };
+        // What a busy group logs before it has the hold may never be lent, so the present is after that.
+        if after.is_none() && awaited.is_none() {
+            self.follow(holds(), Timestamp::default()).await?;
+        }
         let latest = match awaited.filter(|&it| after <= Some(it)) {
             Some(latest) => latest,
             None => *awaited.insert(fresh().await?),
@@ -181,8 +188,7 @@ impl Api {
                 Invalid::new("after", "has not been issued yet").into(),
             ));
         }
-        let holds = topology.decision_groups().iter().map(|it| (it.id, Hold::Feed)).collect();
-        self.follow(holds, latest).await?;
+        self.follow(holds(), latest).await?;
         let backlog = match kept {
             Some((rest, _)) => rest.extended_to(latest),
             None => Backlog::new(&topology, after, latest),

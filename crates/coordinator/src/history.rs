@@ -19,6 +19,9 @@ use crate::decision::breaks::Break;
 use crate::decision::heads::Records;
 use crate::decision::outcomes::{self, Decided, Record, State};
 
+/// No replica lends such an entry or checkpoint.
+const REFERS_TO_A_PARCEL: Malformed = Malformed::DeserializeBadEncoding;
+
 /// An id and its outcome.
 #[derive(Clone)]
 pub struct Decision {
@@ -90,7 +93,7 @@ pub fn decisions_in(entry: &AppliedEntry) -> Result<Vec<(Decision, Branches)>, M
 
 pub fn facts_in(entry: &AppliedEntry) -> Result<Vec<Fact>, Malformed> {
     let (content, mut facts) = (Bytes::from(content_of(entry).unwrap_or_default()), Vec::new());
-    let mut bodies = Bodies::of(&content, annex_of(entry));
+    let mut bodies = Bodies::of(Term(entry.term), &content, annex_of(entry));
     let mut next_claimed = None;
     for (number, record) in (0..).zip(Records::of(&content)) {
         let record = record?;
@@ -102,8 +105,9 @@ pub fn facts_in(entry: &AppliedEntry) -> Result<Vec<Fact>, Malformed> {
                 continue;
             }
             Record::Decide { txn, decided, .. } | Record::Head { txn, decided, .. } => {
-                let branches = branches.iter().map(|it| (it.shard, it.body(), it.writes));
-                Fact::Decided(Decision { txn, decided, claimed }, branches.collect())
+                let branches = branches.iter().map(|it| Some((it.shard, it.body()?, it.writes)));
+                let branches = branches.collect::<Option<_>>().ok_or(REFERS_TO_A_PARCEL)?;
+                Fact::Decided(Decision { txn, decided, claimed }, branches)
             }
             Record::Fence(Fence { shard, leader, after, size, .. }) => {
                 let is_a_takeover = matches!(size, PageSize::Small | PageSize::Full);
@@ -123,6 +127,8 @@ pub fn facts_in(entry: &AppliedEntry) -> Result<Vec<Fact>, Malformed> {
             | Record::Tallied(_)
             | Record::Watermark(_)
             | Record::Newest(_)
+            | Record::Close(_)
+            | Record::Bodies { .. }
             | Record::Hold(_) => continue,
         });
     }
@@ -154,6 +160,9 @@ pub fn changes(
 /// The log's mark as of a checkpoint, and its feeds.
 pub fn saved_feeds(state: &[u8]) -> Result<(Timestamp, Vec<SavedFeed>), Malformed> {
     let state = State::decode(state)?;
+    if state.feeds.oldest_parcel().is_some() {
+        return Err(REFERS_TO_A_PARCEL);
+    }
     let feeds = state.feeds.iter().map(|(shard, feed)| {
         let commits = feed.commits().map(|kept| kept.commit.clone()).collect();
         SavedFeed { shard, fence: feed.fence, end: feed.end, commits }

@@ -117,6 +117,7 @@ impl Coordinator {
                 detours: Detours::new(me),
                 directory: Directory::new(),
                 forgotten: LayoutMark::default(),
+                has_outgrown_its_beginning: false,
                 open_groups: OpenGroups::default(),
                 timestamp_client: TimestampClient::new(first_number),
                 tokens: Tokens::default(),
@@ -251,6 +252,9 @@ impl Coordinator {
         {
             let attempts = self.decision_replicas.here().map(DecisionReplica::attempts).sum();
             shared.timestamp_client.close_batch(attempts, now);
+        }
+        if shared.waves.next_wave().is_some_and(|due| due <= now) {
+            self.decision_replicas.here_mut().for_each(|it| it.handle_wave(shared));
         }
         shared.waves.release(now, &mut shared.out);
         let leader = shared.directory.leader_of(Topology::CATALOG).map(|it| it.node);

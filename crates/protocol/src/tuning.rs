@@ -39,6 +39,8 @@ pub struct Tuning {
     /// A decision group's entry takes no more records once it is this large, unless its disk is slow. One of
     /// over two chunks is not sent whole, and takes several round trips.
     pub entry_bytes: usize,
+    /// A wave with this much of bodies is logged as a parcel. A smaller one would save less than the frame that it may add.
+    pub parcel_bytes: usize,
     /// A shard takes no new branch while this much waits for its log. The branches and reads that it
     /// has yet to answer may hold four times as much.
     pub backlog_bytes: usize,
@@ -126,6 +128,7 @@ impl Default for Tuning {
             scrub_rests: 1,
             chunk_bytes: 512 << 10,
             entry_bytes: 896 << 10,
+            parcel_bytes: 16 << 10,
             backlog_bytes: 32 << 20,
             waiters: 20_000,
             long_walk: 32,

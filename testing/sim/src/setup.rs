@@ -135,8 +135,8 @@ impl Setup {
     pub fn with_usual_queues(self) -> Self {
         let Tuning { segment_bytes, checkpoint_log_bytes, catch_up_bytes, chunk_bytes, .. } =
             self.tuning;
-        let Tuning { lends_when_busy, lent_entry_bytes, .. } = self.tuning;
-        let usual = Tuning { lends_when_busy, lent_entry_bytes, ..Tuning::default() };
+        let Tuning { lends_when_busy, lent_entry_bytes, parcel_bytes, .. } = self.tuning;
+        let usual = Tuning { lends_when_busy, lent_entry_bytes, parcel_bytes, ..Tuning::default() };
         let tuning =
             Tuning { segment_bytes, checkpoint_log_bytes, catch_up_bytes, chunk_bytes, ..usual };
         Self { tuning, ..self }
@@ -260,6 +260,7 @@ fn random_tuning(dice: &mut Dice) -> Tuning {
     let (run_bytes, index_cache_bytes) =
         (tuning.checkpoint_table_bytes as u64, tuning.catch_up_bytes);
     let recent_counters_bytes = [0, 2 << 10, usual.recent_counters_bytes][tuning.block_bytes % 3];
+    let parcel_bytes = [1, 1, 1, 256][tuning.block_bytes % 4];
     let (lends_when_busy, lent_entry_bytes) = match tuning.chunk_bytes % 4 {
         0 => (0.0, 0),
         1 => (0.0, 128),
@@ -273,6 +274,7 @@ fn random_tuning(dice: &mut Dice) -> Tuning {
         recent_counters_bytes,
         lends_when_busy,
         lent_entry_bytes,
+        parcel_bytes,
         ..tuning
     }
 }

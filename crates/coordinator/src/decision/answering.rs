@@ -5,6 +5,7 @@ use ledgerline_protocol::closing::AboutClosing;
 use ledgerline_protocol::{
     Extent, Fence, Finish, Inquiry, KnownLeader, PageSize, ToCoordinator, ToShard, probe,
 };
+use ledgerline_replica::Gathered;
 
 use super::DecisionReplica;
 use crate::Shared;
@@ -17,6 +18,7 @@ impl DecisionReplica {
 
     pub(super) fn answer_questions(&mut self, shared: &mut Shared) {
         let slice = shared.budget.slice();
+        self.questions.resume(shared.clock.now);
         // After a reboot they are kept, so that the shards' fences go into the first entry after the roll call.
         let has_rebooted = !self.replica.is_in_use() && self.state.newest.0 > 0;
         if has_rebooted && self.is_held_up(shared.clock.now) {
@@ -74,7 +76,17 @@ impl DecisionReplica {
         let (feed, as_of) = (self.state.feeds.of(fence.shard), self.replica.applied_term());
         let answer = match fence.size {
             PageSize::Small | PageSize::Full => {
-                feed.answer(fence, as_of, shared.tuning.chunk_bytes)
+                let gather = |id| match self.replica.parcel_bodies(id) {
+                    Gathered::Ready(bodies) => Some(bodies),
+                    // Either this replica is behind, or the leader will let the commit go. No page has a gap meanwhile.
+                    Gathered::NotYet | Gathered::Gone => None,
+                };
+                let Some(page) = feed.answer(fence, as_of, shared.tuning.chunk_bytes, gather)
+                else {
+                    probe!("a page waits for a parcel");
+                    return self.questions.postpone(from, fence, shared.clock.now);
+                };
+                page
             }
             PageSize::Extent | PageSize::Glance => {
                 ToShard::Extent(feed.extent(fence, has_known_a_leader))

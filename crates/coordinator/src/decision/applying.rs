@@ -51,9 +51,9 @@ impl DecisionReplica {
         now: Moment,
         mut shared: Option<&mut Shared>,
     ) {
-        let mut bodies = Bodies::of(entry, annex);
+        let mut bodies = Bodies::of(term, entry, annex);
         // For archives and the change feed, which read the same entry: the records that had no effect.
-        let (mut void, mut is_sorted) = (Vec::new(), true);
+        let (mut void, mut is_sorted, mut has_names) = (Vec::new(), true, false);
         let mut next_claimed = None;
         for (number, record) in (0..).zip(Records::of(entry)) {
             let (record, mark) = (record.expect("checksummed"), self.state.newest);
@@ -61,6 +61,7 @@ impl DecisionReplica {
                 next_claimed = Some(run);
                 continue;
             }
+            has_names |= matches!(record, Record::Head { name: Some(_), .. });
             let (branches, claimed) = (bodies.locate(&record), next_claimed.take());
             let table = self.replica.table_mut();
             let applied = self.state.apply(record, term, &branches, claimed.as_ref(), table);
@@ -82,6 +83,8 @@ impl DecisionReplica {
         // The first release logged commits in any order.
         if !is_sorted {
             self.replica.lender.trail.leave_gap();
+        } else if has_names {
+            self.replica.lender.trail.begin_anew();
         }
     }
 

@@ -1,56 +1,102 @@
 //! Finds the bodies of an entry's commits.
 //!
-//! A commit's record is only its *head*. The bodies of its branches lie in the entry's [`Annex`], end to end and in the
-//! order of the records, and the head has their lengths. So a follower lists them in its feeds unread. Before cluster
-//! version 18 they were in the record itself.
+//! A commit's record is only its *head*. The bodies of its branches lie end to end, and the head has their lengths. So a
+//! follower lists them in its feeds unread. Either the head [names](super::parcels) a parcel, or they are in the entry's
+//! [`Annex`], in the order of the records. Before cluster version 18 they were in the record itself.
 
 use std::ops::Range;
 
 use bytes::Bytes;
-use ledgerline_model::GroupId;
+use ledgerline_model::{GroupId, Term};
 use ledgerline_protocol::WritesHash;
-use ledgerline_replica::Annex;
+use ledgerline_replica::{Annex, ParcelId};
 use smallvec::SmallVec;
 
 use crate::decision::outcomes::Record;
 
 pub struct Bodies {
+    term: Term,
     records: Bytes,
     /// The same bytes, for a feed to keep.
-    inline: Annex,
-    annex: Annex,
+    inline: Source,
+    annex: Source,
     /// How much of the annex belongs to the records so far.
     taken: u32,
+    /// The parcel that was named last.
+    named: Source,
+}
+
+#[derive(Clone)]
+pub enum Source {
+    Whole(Annex),
+    Parcel(ParcelId),
 }
 
 /// Where one shard's part of a commit lies.
 pub struct Located<'a> {
     pub shard: GroupId,
     pub writes: WritesHash,
-    pub source: &'a Annex,
+    pub source: &'a Source,
     pub range: Range<u32>,
 }
 
+impl Source {
+    pub fn whole(&self) -> Option<&Annex> {
+        if let Self::Whole(annex) = self { Some(annex) } else { None }
+    }
+
+    pub fn parcel(&self) -> Option<ParcelId> {
+        if let Self::Parcel(id) = self { Some(*id) } else { None }
+    }
+
+    /// Whether one is a clone of the other.
+    pub fn is(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Whole(one), Self::Whole(other)) => one.is(other),
+            (Self::Parcel(one), Self::Parcel(other)) => one == other,
+            _ => false,
+        }
+    }
+}
+
+impl From<Bytes> for Source {
+    fn from(bytes: Bytes) -> Self {
+        Self::Whole(bytes.into())
+    }
+}
+
+pub fn slice(annex: &Annex, range: &Range<u32>) -> Bytes {
+    annex.bytes().slice(range.start as usize..range.end as usize)
+}
+
 impl Located<'_> {
-    pub fn body(&self) -> Bytes {
-        self.source.bytes().slice(self.range.start as usize..self.range.end as usize)
+    /// `None` if it is in a parcel.
+    pub fn body(&self) -> Option<Bytes> {
+        Some(slice(self.source.whole()?, &self.range))
     }
 }
 
 impl Bodies {
-    pub fn of(records: &Bytes, annex: Option<Annex>) -> Self {
-        let (inline, annex) = (records.clone().into(), annex.unwrap_or(Bytes::new().into()));
-        Self { records: records.clone(), inline, annex, taken: 0 }
+    /// The entry is of that term.
+    pub fn of(term: Term, records: &Bytes, annex: Option<Annex>) -> Self {
+        let annex = annex.map_or(Bytes::new().into(), Source::Whole);
+        let (inline, named) = (records.clone().into(), Source::Parcel(ParcelId::default()));
+        Self { term, records: records.clone(), inline, annex, taken: 0, named }
     }
 
     /// To be called for each record in turn. One whose id has expired takes no effect, but its bodies are there.
     pub fn locate(&mut self, record: &Record) -> SmallVec<[Located<'_>; 4]> {
-        let Self { records, inline, annex, taken } = self;
+        let Self { term, records, inline, annex, taken, named } = self;
         match record {
-            Record::Head { branches, .. } => {
+            Record::Head { branches, name, .. } => {
+                let mut start = name.map(|it| it.start);
+                if let Some(name) = name {
+                    *named = Source::Parcel(ParcelId { term: *term, number: name.number });
+                }
+                let (source, taken) = start.as_mut().map_or((&*annex, taken), |it| (&*named, it));
                 let locate = |&(shard, length, writes): &(_, u32, _)| {
                     *taken += length;
-                    Located { shard, writes, source: annex, range: *taken - length..*taken }
+                    Located { shard, writes, source, range: *taken - length..*taken }
                 };
                 branches.iter().map(locate).collect()
             }

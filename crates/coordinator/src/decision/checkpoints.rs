@@ -1,5 +1,6 @@
 //! Saves the state beside each checkpoint of the table, and takes it back after a restart or a copy.
 
+use ledgerline_protocol::probe;
 use ledgerline_protocol::work::{Allowance, Work};
 
 use super::DecisionReplica;
@@ -13,12 +14,16 @@ impl DecisionReplica {
         // Or a stretch that ends in this very turn would pass for as old as the cluster.
         self.pass_on_holds();
         self.state.feeds.rebuild_indexes();
+        if self.state.feeds.oldest_parcel().is_some() {
+            self.replica.lender.withhold_checkpoints();
+        }
         (self.outline, self.last_tick) = (None, None);
     }
 
     pub(super) fn pass_on_holds(&mut self) {
         let trail = &mut self.replica.lender.trail;
-        trail.keep(self.state.holds.wanted(trail.is_young()));
+        let is_young = self.state.has_only_whole_entries() && trail.is_young();
+        trail.keep(self.state.holds.wanted(is_young));
     }
 
     pub(super) fn pass_on_breaks(&mut self) {
@@ -47,6 +52,10 @@ impl DecisionReplica {
         };
         if let Some(mut state) = self.outline.take_if(is_time) {
             self.state.feeds.fill(&mut state.feeds);
+            if state.feeds.oldest_parcel().is_some() {
+                probe!("a checkpoint refers to a parcel");
+                self.replica.lender.withhold_checkpoints();
+            }
             self.replica.complete_checkpoint(state.encode());
         }
     }

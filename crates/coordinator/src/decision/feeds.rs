@@ -5,6 +5,7 @@
 
 mod index;
 mod owed;
+mod references;
 
 use std::{cell::RefCell, cmp::Ordering};
 
@@ -13,12 +14,14 @@ use ledgerline_protocol::work::{Allowance, Work};
 use ledgerline_protocol::{
     Commit, Extent, FeedOffset, Fence, KnownLeader, Nonce, PageSize, ToShard, probe, work,
 };
+use ledgerline_replica::{Annex, ParcelId};
 use serde::{Deserialize, Serialize};
 
 use self::index::{Index, UNINDEXED};
 pub use self::owed::Head;
 use self::owed::{Batch, COMMIT_BYTES, Listed, Owed};
-use crate::decision::bodies::Located;
+pub use self::references::References;
+use crate::decision::bodies::{self, Located, Source};
 use crate::shared::budget::cost;
 
 /// A new leader that hears nothing can have sixty of these a second sent over one link: 1 Mbit/s.
@@ -29,11 +32,11 @@ const PAGE_WORK: Work = 4 * work::MILLISECOND;
 #[derive(Serialize, Deserialize)]
 pub struct Feeds {
     by_shard: ByGroup<Feed>,
-    /// Of the entry that is being applied, and the feeds that have any of it, each with the first place that does.
+    /// Of the entry that is being applied, and the feeds that have any of it.
     #[serde(skip)]
     batch: Batch,
     #[serde(skip)]
-    sharers: Vec<(GroupId, FeedOffset)>,
+    sharers: Vec<GroupId>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -81,7 +84,7 @@ impl TryFrom<SavedFeed> for Feed {
     }
 }
 
-/// A commit, and the attempt that became it, by which a shard would ask about it.
+/// A commit, and the attempt that became it, by which a shard would ask about it. A body that is in a parcel is left empty.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Kept {
     pub term: Term,
@@ -123,7 +126,7 @@ impl Feeds {
             feed.end = feed.end.next();
             feed.commits.push(feed.end, self.batch.push_part(branch));
             if !std::mem::replace(&mut feed.is_sharer, true) {
-                self.sharers.push((branch.shard, feed.end));
+                self.sharers.push(branch.shard);
             }
             work::charge(cost::VISIT);
         }
@@ -131,9 +134,9 @@ impl Feeds {
 
     pub fn end_entry(&mut self) {
         let batch = self.batch.take();
-        for (shard, first) in self.sharers.drain(..) {
+        for shard in self.sharers.drain(..) {
             let Feed { commits, index, is_sharer, .. } = &mut self.by_shard[shard];
-            commits.share(first, &batch);
+            commits.share(&batch);
             *is_sharer = false;
             if commits.len() >= index.get_mut().covered + UNINDEXED {
                 index.get_mut().cover(commits);
@@ -186,7 +189,7 @@ impl Feeds {
             .by_shard
             .values()
             .zip(outline.by_shard.values())
-            .flat_map(|(feed, then)| feed.commits.sources_through(then.end));
+            .flat_map(|(feed, then)| feed.commits.annexes_through(then.end));
         let mut packed = owed.filter(|it| it.is_packed());
         while !allowance.is_spent() {
             let Some(next) = packed.next() else { return true };
@@ -247,7 +250,8 @@ impl Feed {
     fn kept(&self, number: usize) -> Kept {
         let (listed, place) = (self.commits.get(number), self.commits.place(number));
         let Listed { head: Head { attempt: (term, sequence), txn, at, .. }, writes, .. } = listed;
-        Kept { term, sequence, commit: Commit { place, txn, at, body: listed.body(), writes } }
+        let body = listed.body().unwrap_or_default();
+        Kept { term, sequence, commit: Commit { place, txn, at, body, writes } }
     }
 
     fn size_of(&self, number: usize) -> usize {
@@ -297,33 +301,57 @@ impl Feed {
         }
     }
 
-    /// With the commits after the fence's place, or as many as fit.
-    pub fn answer(&self, fence: Fence, as_of: Term, most_bytes: usize) -> ToShard {
+    /// With the commits after the fence's place, or as many as fit and are at hand. `gather` gives a parcel's bodies, or else
+    /// begins to get them. `None` if the page must wait for that.
+    pub fn answer(
+        &self,
+        fence: Fence,
+        as_of: Term,
+        most_bytes: usize,
+        mut gather: impl FnMut(ParcelId) -> Option<Annex>,
+    ) -> Option<ToShard> {
         if fence.leader.term == self.fence && self.fenced_by != Some(fence.nonce) {
             // A shard on old disks has the term a second time. The first leader of it may have voted
             // for commits that this replica has yet to apply, so this one must log a fence of its own.
-            return ToShard::Superseded(Term(self.fence.0.saturating_add(1)));
+            return Some(ToShard::Superseded(Term(self.fence.0.saturating_add(1))));
         }
         let first = self.commits.count_through(fence.after);
         let is_small = fence.size == PageSize::Small;
         let mut room = if is_small { most_bytes.min(SMALL_PAGE_BYTES) } else { most_bytes };
-        let allowance = Allowance::of(PAGE_WORK);
-        let commits = (first..self.commits.len()).map_while(|number| {
-            let size = self.size_of(number);
+        let (allowance, mut commits) = (Allowance::of(PAGE_WORK), Vec::new());
+        for number in first..self.commits.len() {
+            let Listed { head: Head { txn, at, .. }, writes, source, range } =
+                self.commits.get(number);
+            let size = COMMIT_BYTES + range.len();
             if room == 0 || is_small && room < size {
-                return None;
+                break;
             } else if allowance.is_spent() {
                 probe!("a page ends because its bodies took long to unpack");
-                return None;
+                break;
             }
-            work::charge(cost::VISIT + (size - COMMIT_BYTES) as u64 / 4);
+            let annex = match source {
+                Source::Whole(annex) => Some(annex),
+                Source::Parcel(id) => {
+                    gather(id).inspect(|_| probe!("a page has a body from a parcel"))
+                }
+            };
+            let Some(annex) = annex else {
+                if !is_small {
+                    self.parcels_from(number).for_each(|id| drop(gather(id)));
+                }
+                if commits.is_empty() {
+                    return None;
+                }
+                break;
+            };
+            work::charge(cost::VISIT + range.len() as u64 / 4);
             room = room.saturating_sub(size);
-            Some(self.kept(number).commit)
-        });
-        let commits = Vec::from_iter(commits);
+            let (place, body) = (self.commits.place(number), bodies::slice(&annex, &range));
+            commits.push(Commit { place, txn, at, body, writes });
+        }
         let next = Some(first + commits.len()).filter(|&it| it < self.commits.len());
         let next_bytes = next.map_or(0, |it| self.size_of(it).max(most_bytes.min(self.bytes())));
-        fence.answer(self.fence, as_of, commits, next_bytes, self.end)
+        Some(fence.answer(self.fence, as_of, commits, next_bytes, self.end))
     }
 }
 

@@ -11,6 +11,7 @@ use serde::Deserialize;
 use smallvec::SmallVec;
 
 use crate::decision::outcomes::{Decided, Record};
+use crate::decision::parcels::Name;
 
 const IS_HEAD: u8 = 1 << 7;
 /// Its differences are from zero, so that entries can be joined.
@@ -18,6 +19,7 @@ const IS_FIRST: u8 = 1 << 0;
 const HAS_OTHER_APP: u8 = 1 << 1;
 /// It has the outcome's whole row, in place of a commit's timestamp and digest.
 const HAS_ROW: u8 = 1 << 2;
+const HAS_NAME: u8 = 1 << 3;
 
 /// How many of an id's bytes follow its date.
 const RANDOM_BYTES: usize = 10;
@@ -29,6 +31,7 @@ struct Previous {
     app: AppId,
     sequence: u64,
     at: u64,
+    parcel: u64,
 }
 
 /// Writes the records of one entry.
@@ -37,7 +40,7 @@ pub struct RecordWriter(Option<Previous>);
 
 impl RecordWriter {
     pub fn write(&mut self, record: &Record, out: &mut Vec<u8>) {
-        let &Record::Head { txn, decided, sequence, ref branches } = record else {
+        let &Record::Head { txn, decided, sequence, ref branches, name } = record else {
             return codec::encode_into(record, out);
         };
         let first = if self.0.is_none() { IS_FIRST } else { 0 };
@@ -60,6 +63,11 @@ impl RecordWriter {
             let mut row = Vec::new();
             decided.write_row(&mut row);
             codec::encode_into(serde_bytes::Bytes::new(&row), out);
+        }
+        if let Some(Name { number, start }) = name {
+            out[flags_at] |= HAS_NAME;
+            write_difference(number, &mut previous.parcel, out);
+            codec::encode_into(&start, out);
         }
         codec::encode_into(&branches.len(), out);
         for (shard, length, writes) in branches {
@@ -88,7 +96,7 @@ impl<'a> Records<'a> {
     fn read_head(&mut self) -> Result<Record<'a>, Malformed> {
         let Self { rest, previous } = self;
         let [flags] = rest.bytes()?;
-        if flags & !(IS_HEAD | IS_FIRST | HAS_OTHER_APP | HAS_ROW) != 0 {
+        if flags & !(IS_HEAD | IS_FIRST | HAS_OTHER_APP | HAS_ROW | HAS_NAME) != 0 {
             return Err(Malformed::DeserializeBadEnum);
         } else if flags & IS_FIRST != 0 {
             *previous = Previous::default();
@@ -107,12 +115,18 @@ impl<'a> Records<'a> {
         } else {
             Decided::from_row(rest.value()?)?
         };
+        let name = match flags & HAS_NAME {
+            0 => None,
+            _ => {
+                Some(Name { number: rest.difference(&mut previous.parcel)?, start: rest.value()? })
+            }
+        };
         let mut branches = SmallVec::new();
         for _ in 0..rest.value::<usize>()? {
             let (shard, length): (GroupId, u32) = rest.value()?;
             branches.push((shard, length, WritesHash(rest.bytes()?)));
         }
-        Ok(Record::Head { txn, decided, sequence, branches })
+        Ok(Record::Head { txn, decided, sequence, branches, name })
     }
 }
 
@@ -178,7 +192,8 @@ mod tests {
                 };
                 let txn = TxnKey { id: TxnId::from_stored(id), app: AppId(app) };
                 let branches = branches.iter().map(|it| (GroupId(it.0), it.1, WritesHash(it.2)));
-                Record::Head { txn, decided, sequence, branches: branches.collect() }
+                let name = (kind == 3).then_some(Name { number: at ^ 1, start: sequence as u32 });
+                Record::Head { txn, decided, sequence, branches: branches.collect(), name }
             },
         )
     }
@@ -197,6 +212,8 @@ mod tests {
                 let read = Records::of(bytes).flat_map(|it| codec::encode(&it.unwrap()));
                 prop_assert_eq!(&Vec::from_iter(read), &plain);
             }
+            let read = Vec::from_iter(Records::of(&compact).map(Result::unwrap));
+            prop_assert_eq!(format!("{read:?}"), format!("{:?}", Vec::from_iter(entries.iter().flatten())));
             let cut = Records::of(&compact[..compact.len().saturating_sub(1)]);
             prop_assert!(compact.is_empty() || cut.last().unwrap().is_err());
         }

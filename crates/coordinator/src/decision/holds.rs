@@ -69,6 +69,10 @@ impl Holds {
         Wanted { after_index: logs.chain(all).min().unwrap_or(u64::MAX), now_ms, since_ms }
     }
 
+    pub fn is_any_kept(&self) -> bool {
+        self.wanted(false).after_index < u64::MAX
+    }
+
     /// For how long the stalest continuous archive has stood still.
     pub fn archive_age_s(&self) -> u64 {
         let continuous = self.logs.values().filter(|it| it.is_continuous);

@@ -14,6 +14,7 @@ pub mod horizon;
 pub mod leader;
 mod old_disks;
 pub mod outcomes;
+pub mod parcels;
 pub mod questions;
 pub mod replicas;
 mod report;
@@ -188,6 +189,7 @@ impl DecisionReplica {
         {
             decision_leader.telling.turn(&mut cx);
         }
+        self.release_parcels(shared);
         self.pass_on_holds();
         self.pass_on_breaks();
         self.complete_checkpoint(shared.tuning.turn_work);
@@ -214,6 +216,13 @@ impl DecisionReplica {
             self.announce(term, shared);
         }
         Ok(())
+    }
+
+    /// A wave is leaving for the shards.
+    pub fn handle_wave(&mut self, shared: &mut Shared) {
+        if let Some((decision_leader, mut cx)) = self.decision_leader(shared) {
+            decision_leader.handle_wave(&mut cx);
+        }
     }
 
     fn lead(&mut self, term: Term, shared: &mut Shared) {

@@ -12,6 +12,7 @@ use ledgerline_protocol::lending::Hold;
 use ledgerline_protocol::{
     AttemptId, ContentDigest, FeedOffset, Fence, Nonce, TxnKey, WritesHash, codec, probe, work,
 };
+use ledgerline_replica::ParcelId;
 use ledgerline_storage::table::{Retention, Verdict, family_of};
 use ledgerline_storage::{Fault, Job, Miss, Table};
 use serde::{Deserialize, Serialize};
@@ -21,9 +22,10 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::decision::authors::Authors;
 use crate::decision::bodies::Located;
 use crate::decision::breaks::{Break, Breaks};
-use crate::decision::feeds::{Feeds, Head};
+use crate::decision::feeds::{Feeds, Head, References};
 use crate::decision::holds::Holds;
 use crate::decision::horizon::{Horizon, Tick};
+use crate::decision::parcels::Name;
 use crate::shared::budget::cost;
 
 /// An administrator may have named the wrong application, so its `resolve` also cancels the id under this
@@ -78,11 +80,23 @@ pub enum Record<'a> {
         decided: Decided,
         sequence: u64,
         branches: SmallVec<[(GroupId, u32, WritesHash); 4]>,
+        /// Only the compact form can have one.
+        #[serde(skip)]
+        name: Option<Name>,
     },
     /// Changes nothing. It begins an entry with heads, and is the highest [timestamp](Self::timestamp) of the rest.
     Newest(Timestamp),
     /// The seats of the next record's commit, which is in the same entry.
     Claimed(Run),
+    /// No later head names a [parcel](super::parcels) of this term with a lower number.
+    Close(u64),
+    /// The shard's feed refers to no parcel up to that place, since these are the bodies for which it did.
+    Bodies {
+        shard: GroupId,
+        through: FeedOffset,
+        #[serde(borrow)]
+        bodies: Vec<(FeedOffset, &'a serde_bytes::Bytes)>,
+    },
 }
 
 impl Record<'_> {
@@ -173,6 +187,9 @@ pub struct State {
     /// The highest [`Record::Tallied`]. No checkpoint has it, since each roll call that waits logs it again.
     #[serde(skip)]
     pub tallied: u64,
+    /// The parcels before this one are closed. `None` until one has been named or closed.
+    #[serde(skip)]
+    pub first_open: Option<ParcelId>,
 }
 
 /// Any number of these follow a [`State`]. Format 11 has none.
@@ -184,6 +201,10 @@ enum Tail {
     Breaks(Breaks),
     Count(u64),
     Authors(Authors),
+    Parcels {
+        first_open: ParcelId,
+        references: References,
+    },
 }
 
 impl State {
@@ -205,6 +226,7 @@ impl State {
             count,
             authors,
             tallied,
+            first_open: None,
         }
     }
 
@@ -220,6 +242,10 @@ impl State {
         if self.authors.start().is_some() {
             codec::encode_into(&Tail::Authors(self.authors.clone()), &mut bytes);
         }
+        if let Some(first_open) = self.first_open {
+            let references = self.feeds.references();
+            codec::encode_into(&Tail::Parcels { first_open, references }, &mut bytes);
+        }
         bytes
     }
 
@@ -230,6 +256,10 @@ impl State {
                 Tail::Holds(holds) => state.holds = holds,
                 Tail::Count(count) => state.count = count,
                 Tail::Authors(authors) => state.authors = authors,
+                Tail::Parcels { first_open, references } => {
+                    state.first_open = Some(first_open);
+                    state.feeds.restore_references(references)?;
+                }
                 Tail::Breaks(breaks) => state.breaks = breaks,
                 Tail::Restored(it) => (state.built_ms, state.restored_ms) = (state.restored_ms, it),
             }
@@ -291,6 +321,10 @@ impl State {
                     let attempt = (term, sequence);
                     let head = Head { attempt, txn: txn.id, at, count: self.count };
                     self.feeds.append(head, branches);
+                    if let Some(parcel) = branches.first().and_then(|it| it.source.parcel()) {
+                        let open = self.first_open.get_or_insert(ParcelId { term, number: 0 });
+                        assert!(parcel >= *open, "a closed parcel is named no more");
+                    }
                 }
                 return Applied::Decided(txn, Some(decided));
             }
@@ -344,6 +378,14 @@ impl State {
             }
             Record::Tallied(count) => {
                 self.tallied = self.tallied.max(count);
+                return Applied::Followed;
+            }
+            Record::Close(number) => {
+                self.first_open = Some(ParcelId { term, number });
+                return Applied::Followed;
+            }
+            Record::Bodies { shard, through, bodies } => {
+                self.feeds.of_mut(shard).make_whole(through, &bodies);
                 return Applied::Followed;
             }
             Record::Newest(_) => return Applied::Followed,

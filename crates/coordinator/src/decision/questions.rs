@@ -4,12 +4,15 @@
 //! routes. So they wait here, and the shards take turns. Shards ask again, so dropping one is safe.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use ledgerline_model::{GroupId, NodeId};
-use ledgerline_protocol::{Fence, Inquiry};
+use ledgerline_protocol::{Fence, Inquiry, Moment, PageSize};
 
 /// Enough for an inquiry about every attempt that a leader can have, twice over.
 const PER_SHARD: usize = 32;
+/// A busy node's turns are shorter than it takes to gather a parcel.
+const POSTPONEMENT: Duration = Duration::from_micros(500);
 
 pub enum Question {
     Inquiry(Inquiry),
@@ -22,6 +25,9 @@ pub struct Questions {
     by_shard: BTreeMap<GroupId, VecDeque<(NodeId, Question)>>,
     /// The keys of that map, in the order in which they are served.
     turns: VecDeque<GroupId>,
+    /// Each shard's latest small page and full page that wait for a parcel, and when those are tried again.
+    postponed: BTreeMap<(GroupId, bool), (NodeId, Fence)>,
+    resumes_at: Moment,
 }
 
 impl Questions {
@@ -39,7 +45,20 @@ impl Questions {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.turns.is_empty()
+        self.turns.is_empty() && self.postponed.is_empty()
+    }
+
+    pub fn postpone(&mut self, from: NodeId, fence: Fence, now: Moment) {
+        self.postponed.insert((fence.shard, fence.size == PageSize::Full), (from, fence));
+        self.resumes_at = now + POSTPONEMENT;
+    }
+
+    pub fn resume(&mut self, now: Moment) {
+        while now >= self.resumes_at
+            && let Some((_, (from, fence))) = self.postponed.pop_first()
+        {
+            self.push(from, Question::Fence(fence));
+        }
     }
 
     pub fn pop(&mut self) -> Option<(NodeId, Question)> {

@@ -9,6 +9,8 @@ use super::Histogram;
 pub struct Waits {
     /// From a request's arrival until the first wave after its start. A contended branch may leave sooner.
     pub wave: Histogram,
+    /// From that wave until ten members have its parcel, for each commit that names one. The votes come meanwhile.
+    pub parcel: Histogram,
     /// From queueing an outcome until its entry is closed.
     pub entry: Histogram,
     /// From then until that is replicated.
@@ -18,9 +20,15 @@ pub struct Waits {
 }
 
 impl Waits {
-    pub fn by_name(&self) -> [(&'static str, &Histogram); 4] {
-        let Self { wave, entry, replicate, tally } = self;
-        [("wave", wave), ("entry", entry), ("replicate", replicate), ("tally", tally)]
+    pub fn by_name(&self) -> [(&'static str, &Histogram); 5] {
+        let Self { wave, parcel, entry, replicate, tally } = self;
+        [
+            ("wave", wave),
+            ("parcel", parcel),
+            ("entry", entry),
+            ("replicate", replicate),
+            ("tally", tally),
+        ]
     }
 }
 

@@ -19,7 +19,7 @@ use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use ledgerline_model::{NodeId, Timestamp};
 use ledgerline_protocol::lending::{AppliedEntry, Borrow, ChangePage, Lent, LogCursor, Stretch};
-use ledgerline_protocol::{Moment, RequestId, Tuning, codec};
+use ledgerline_protocol::{Moment, RequestId, Tuning, codec, probe};
 use ledgerline_storage::{Fault, Job, Lane};
 
 use self::custody::Custody;
@@ -50,6 +50,8 @@ pub struct Lender {
     /// The group may be on old disks, which newer ones will replace. What it has logged since its mark last moved may
     /// then be taken back, and a reader that is beyond that mark may be right.
     pub may_be_old: bool,
+    /// No checkpoint from before this index is lent.
+    least_checkpoint: u64,
     loans: Loans,
     chunk_bytes: usize,
     asked: Vec<(Reader, Moment, Borrow, Extract)>,
@@ -111,6 +113,7 @@ impl Lender {
             custody: Custody::default(),
             whole_after,
             may_be_old: false,
+            least_checkpoint: 1,
             loans,
             chunk_bytes: tuning.chunk_bytes,
             asked,
@@ -122,6 +125,11 @@ impl Lender {
     /// The answer is ready after this turn's flush, or a later one up to the deadline.
     pub fn ask(&mut self, reader: Reader, deadline: Moment, borrow: Borrow, extract: Extract) {
         self.asked.push((reader, deadline, borrow, extract));
+    }
+
+    /// One that has been taken so far is of no use without the group's log. A reader that asks has another taken.
+    pub fn withhold_checkpoints(&mut self) {
+        self.least_checkpoint = self.trail.end().index + 1;
     }
 
     pub(crate) fn is_asked_for_log(&self) -> bool {
@@ -214,8 +222,12 @@ impl Lender {
             }
             Borrow::Checkpoint { reader, index } => {
                 let (latest, wanted_index) = (cx.latest, &mut *cx.wanted_index);
-                if latest.manifest.position.index < index.max(1) {
-                    *wanted_index = index.max(1).min(end.index).max(*wanted_index);
+                if (index.max(1)..self.least_checkpoint).contains(&latest.manifest.position.index) {
+                    probe!("a checkpoint that refers to a parcel is withheld");
+                }
+                let index = index.max(self.least_checkpoint);
+                if latest.manifest.position.index < index {
+                    *wanted_index = index.min(end.index).max(*wanted_index);
                     return Err(Lent::NotYet);
                 }
                 self.loans.grant(reader, &latest.runs, cx.now);

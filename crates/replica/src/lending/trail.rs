@@ -63,6 +63,8 @@ pub struct Trail {
     expired_index: u64,
     /// Entries up to here were once wanted by nobody. A later hold gets what is left of them, but nothing waits for that.
     released_index: u64,
+    /// All that it has been given since the replica started.
+    pushed_bytes: usize,
     upkeep: Upkeep,
 }
 
@@ -124,6 +126,7 @@ impl Trail {
             hurried_index: 0,
             expired_index: 0,
             released_index: 0,
+            pushed_bytes: 0,
             upkeep: Upkeep::default(),
         })
     }
@@ -139,6 +142,12 @@ impl Trail {
     /// Leaves a gap in place of the latest entries, which readers must not be given.
     pub fn leave_gap(&mut self) {
         (self.open.after, self.open.entries, self.open_bytes) = (self.end(), Vec::new(), 0);
+    }
+
+    /// The same, for an entry that no member can lend. Nothing waits for a backfill of it.
+    pub fn begin_anew(&mut self) {
+        self.leave_gap();
+        self.released_index = self.open.after.index;
     }
 
     /// The catalog's log has no holds and no clock, so its trail goes by the machine's.
@@ -170,6 +179,11 @@ impl Trail {
         spans.next().map_or(self.open.after.index, |it| it.after.index) <= Image::FIRST_INDEX
             && self.disk_bytes + unsaved.map(|it| it.span.bytes).sum::<u64>()
                 < self.catch_up_bytes as u64
+    }
+
+    /// Whether it has seen so much log that no member's is [young](Self::is_young), not even one that has missed nothing.
+    pub fn has_outgrown_youth(&self) -> bool {
+        self.pushed_bytes >= self.catch_up_bytes
     }
 
     /// Whether the checkpoint that has begun would have entries written which a reader is about to release.
@@ -206,6 +220,7 @@ impl Trail {
         let mark = self.open.entries.last().map_or(self.open.after.mark, |it| it.mark);
         self.open.entries.push(AppliedEntry { term, mark, void: Vec::new(), data: data.clone() });
         self.open_bytes += ENTRY_BYTES + data.len();
+        self.pushed_bytes += ENTRY_BYTES + data.len();
     }
 
     pub(crate) fn skip_to(&mut self, Position { term, index }: Position) {

@@ -12,24 +12,24 @@ use crate::{C0, C1, C2, LOST_TRACK, Script, Sent};
 const DECISION: GroupId = GroupId(1);
 
 /// Each has bodies of other lengths.
-fn checkout(seat: usize, order_bytes: usize) -> Vec<Op> {
+pub fn checkout(seat: usize, order_bytes: usize) -> Vec<Op> {
     let order = doc::Change::Put(Json(format!(r#""{}""#, "x".repeat(order_bytes + seat))));
     let seat = seat.to_string();
     vec![ops::take("block", &seat, &seat.repeat(3)), ops::doc("ann", &seat, order, None)]
 }
 
 impl Script {
-    fn seats_nodes(&self) -> Vec<NodeId> {
+    pub fn seats_nodes(&self) -> Vec<NodeId> {
         let topology = &self.setup.topology;
         topology.group(topology.stores()[0].shards[0]).members.to_vec()
     }
 
-    fn stall_the_seats_logs(&mut self) {
+    pub fn stall_the_seats_logs(&mut self) {
         self.seats_nodes().into_iter().for_each(|node| self.cluster.stall(node, &[Lane::Log]));
     }
 
     /// The shard restarts with none of those sales in its log, and halts unless each body gives the writes that it voted for.
-    fn have_the_seats_replay(&mut self, sales: u64) -> Result<()> {
+    pub fn have_the_seats_replay(&mut self, sales: u64) -> Result<()> {
         let nodes = self.seats_nodes();
         for &node in &nodes {
             self.cluster.crash(node);

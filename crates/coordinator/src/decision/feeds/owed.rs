@@ -9,10 +9,10 @@ use std::{collections::VecDeque, ops::Range, sync::Arc};
 use bytes::Bytes;
 use ledgerline_model::{Term, Timestamp, TxnId};
 use ledgerline_protocol::{FeedOffset, WritesHash, work};
-use ledgerline_replica::Annex;
+use ledgerline_replica::{Annex, ParcelId};
 use smallvec::SmallVec;
 
-use crate::decision::bodies::Located;
+use crate::decision::bodies::{self, Located, Source};
 use crate::shared::budget::cost;
 
 /// At least what a commit takes besides its body.
@@ -35,13 +35,14 @@ pub struct Head {
 pub struct Listed {
     pub head: Head,
     pub writes: WritesHash,
-    pub source: Annex,
+    pub source: Source,
     pub range: Range<u32>,
 }
 
 impl Listed {
-    pub fn body(&self) -> Bytes {
-        self.source.bytes().slice(self.range.start as usize..self.range.end as usize)
+    /// `None` if it is in a parcel.
+    pub fn body(&self) -> Option<Bytes> {
+        Some(bodies::slice(self.source.whole()?, &self.range))
     }
 }
 
@@ -50,7 +51,8 @@ impl Listed {
 pub struct Batch {
     heads: Vec<Head>,
     parts: Vec<Part>,
-    sources: SmallVec<[Annex; 2]>,
+    sources: SmallVec<[Source; 3]>,
+    oldest_parcel: Option<ParcelId>,
     /// The memory that it keeps from being freed.
     bytes: usize,
 }
@@ -90,11 +92,12 @@ impl Batch {
     /// Leaves an empty one, with room for as many commits again.
     pub fn take(&mut self) -> Arc<Self> {
         let Self { heads, parts, sources, .. } = self;
-        let bytes = sources.iter().map(Annex::size).sum::<usize>()
+        let bytes = sources.iter().filter_map(Source::whole).map(Annex::size).sum::<usize>()
             + size_of_val(&heads[..])
             + size_of_val(&parts[..]);
         let (heads, parts) = (heads.split_off(0), parts.split_off(0));
-        Arc::new(Self { heads, parts, sources: std::mem::take(sources), bytes })
+        let oldest_parcel = sources.iter().filter_map(Source::parcel).min();
+        Arc::new(Self { heads, parts, sources: std::mem::take(sources), oldest_parcel, bytes })
     }
 
     fn listed(&self, Noted { part, length }: Noted) -> Listed {
@@ -110,10 +113,12 @@ pub struct Owed {
     /// The place of the oldest, if there is any.
     start: FeedOffset,
     listed: VecDeque<Listed>,
-    /// These follow. Each batch is with the place of the first that it has.
+    /// These follow. Each batch is with the place of the last that it has.
     noted: VecDeque<Noted>,
     batches: VecDeque<(FeedOffset, Arc<Batch>)>,
     batch_bytes: usize,
+    /// After each of these places, no commit refers to a parcel before the next one's. After the last, none refers to any.
+    parcels: VecDeque<(FeedOffset, ParcelId)>,
     bytes: usize,
 }
 
@@ -149,6 +154,7 @@ impl Owed {
     /// Only while none has been pushed.
     pub fn restore(&mut self, place: FeedOffset, listed: Listed) {
         self.make_room_at(place, listed.range.len());
+        self.note_parcel(place, listed.source.parcel());
         self.listed.push_back(listed);
     }
 
@@ -161,41 +167,88 @@ impl Owed {
         self.bytes += COMMIT_BYTES + body_bytes;
     }
 
-    /// Those that were pushed from that place on are in this batch.
-    pub fn share(&mut self, first: FeedOffset, batch: &Arc<Batch>) {
-        self.batches.push_back((first, batch.clone()));
+    /// Those that have been pushed since the last call are in this batch.
+    pub fn share(&mut self, batch: &Arc<Batch>) {
+        if self.noted.is_empty() {
+            return;
+        }
+        let last = self.place(self.len() - 1);
+        self.batches.push_back((last, batch.clone()));
         self.batch_bytes += batch.bytes;
-        self.drop_unused_batches();
+        self.note_parcel(last, batch.oldest_parcel);
         while self.batch_bytes > WHOLE_BYTES && self.batches.len() > 1 {
             self.trim_oldest_batch();
         }
     }
 
-    /// Lists its commits, and copies their bodies unless they are most of it.
-    fn trim_oldest_batch(&mut self) {
-        let first = self.listed.len();
-        let whole_bytes = self.batches[0].1.bytes;
-        self.list_first(self.count_through(self.batches[1].0.previous()));
-        let size: usize = self.listed.range(first..).map(|it| it.range.len()).sum();
-        if 2 * size < whole_bytes {
-            let mut bodies = Vec::with_capacity(size);
-            for listed in self.listed.range_mut(first..) {
-                let start = bodies.len() as u32;
-                bodies.extend_from_slice(&listed.body());
-                listed.range = start..bodies.len() as u32;
-                work::charge(cost::VISIT + listed.range.len() as u64 / 4);
-            }
-            let source = Annex::from(Bytes::from(bodies));
-            self.listed.range_mut(first..).for_each(|it| it.source = source.clone());
-        }
+    fn note_parcel(&mut self, last: FeedOffset, parcel: Option<ParcelId>) {
+        let Some(parcel) = parcel else { return };
+        while self.parcels.pop_back_if(|it| it.1 >= parcel).is_some() {}
+        self.parcels.push_back((last, parcel));
     }
 
-    fn list_first(&mut self, count: usize) {
-        while self.listed.len() < count {
-            self.listed.push_back(self.get(self.listed.len()));
-            self.noted.pop_front();
+    /// No commit refers to an earlier one.
+    pub fn oldest_parcel(&self) -> Option<ParcelId> {
+        self.parcels.front().map(|it| it.1)
+    }
+
+    /// No commit after that place refers to a parcel before this one. `None` if none does at all.
+    pub fn last_with_a_parcel_before(&self, parcel: ParcelId) -> Option<FeedOffset> {
+        let later = self.parcels.partition_point(|it| it.1 < parcel);
+        Some(self.parcels[later.checked_sub(1)?].0)
+    }
+
+    /// No commit up to that place refers to a parcel any more.
+    pub fn forget_parcels_through(&mut self, place: FeedOffset) {
+        while self.parcels.pop_front_if(|it| it.0 <= place).is_some() {}
+    }
+
+    /// Says where the body of the commit at that place is from now on, if that is still here.
+    pub fn relocate(&mut self, place: FeedOffset, source: Source, start: u32) {
+        let Some(number) = self.number_of(place) else { return };
+        while self.listed.len() <= number {
+            self.trim_oldest_batch();
         }
-        self.drop_unused_batches();
+        let listed = &mut self.listed[number];
+        (listed.source, listed.range) = (source, start..start + listed.range.len() as u32);
+    }
+
+    /// The same, for one that a checkpoint has left without its body. They must come in order.
+    pub fn refer(&mut self, place: FeedOffset, parcel: ParcelId, range: Range<u32>) -> Option<()> {
+        let number = self.number_of(place)?;
+        let listed = self.listed.get_mut(number)?;
+        self.bytes += range.len();
+        (listed.source, listed.range) = (Source::Parcel(parcel), range);
+        self.note_parcel(place, Some(parcel));
+        Some(())
+    }
+
+    fn number_of(&self, place: FeedOffset) -> Option<usize> {
+        let number = place.0.checked_sub(self.start.0)?.try_into().ok()?;
+        (number < self.len()).then_some(number)
+    }
+
+    /// Lists its commits, and copies the bodies that it has, unless they are most of it.
+    fn trim_oldest_batch(&mut self) {
+        let (last, batch) = self.batches.pop_front().expect("some commits are only noted");
+        let (first, count) = (self.listed.len(), self.count_through(last));
+        self.listed.extend(self.noted.drain(..count - first).map(|it| batch.listed(it)));
+        self.batch_bytes -= batch.bytes;
+        let is_whole = |it: &Listed| it.source.whole().is_some();
+        let size =
+            self.listed.range(first..).filter(|it| is_whole(it)).map(|it| it.range.len()).sum();
+        if 2 * size < batch.bytes {
+            let mut bodies = Vec::with_capacity(size);
+            for listed in self.listed.range_mut(first..) {
+                let (start, Some(body)) = (bodies.len() as u32, listed.body()) else { continue };
+                bodies.extend_from_slice(&body);
+                listed.range = start..bodies.len() as u32;
+                work::charge(cost::VISIT + body.len() as u64 / 4);
+            }
+            let source = Source::from(Bytes::from(bodies));
+            let copied = self.listed.range_mut(first..).filter(|it| is_whole(it));
+            copied.for_each(|it| it.source = source.clone());
+        }
     }
 
     /// Returns how much room that makes.
@@ -206,16 +259,11 @@ impl Owed {
             lengths.chain(self.noted.drain(..count - listed).map(|it| it.length as usize));
         let freed = count * COMMIT_BYTES + lengths.sum::<usize>();
         (self.start, self.bytes) = (self.place(count), self.bytes - freed);
-        self.drop_unused_batches();
-        freed
-    }
-
-    fn drop_unused_batches(&mut self) {
-        let first = self.place(self.listed.len());
-        while self.noted.is_empty() || self.batches.get(1).is_some_and(|next| next.0 <= first) {
-            let Some((_, batch)) = self.batches.pop_front() else { return };
+        while let Some((_, batch)) = self.batches.pop_front_if(|it| it.0 < self.start) {
             self.batch_bytes -= batch.bytes;
         }
+        self.forget_parcels_through(self.start.previous());
+        freed
     }
 
     pub fn get(&self, number: usize) -> Listed {
@@ -233,15 +281,15 @@ impl Owed {
     }
 
     fn find_noted(&self, number: usize) -> (&Batch, Noted) {
-        let later = self.batches.partition_point(|it| it.0 <= self.place(number));
-        (&self.batches[later - 1].1, self.noted[number - self.listed.len()])
+        let earlier = self.batches.partition_point(|it| it.0 < self.place(number));
+        (&self.batches[earlier].1, self.noted[number - self.listed.len()])
     }
 
-    /// Where the bodies up to that place lie, and perhaps some others.
-    pub fn sources_through(&self, place: FeedOffset) -> impl Iterator<Item = &Annex> {
-        let batches = self.batches.iter().take_while(move |it| it.0 <= place);
+    /// Where the whole bodies up to that place lie, and perhaps some others.
+    pub fn annexes_through(&self, place: FeedOffset) -> impl Iterator<Item = &Annex> {
+        let batches = self.batches.iter().take(self.batches.partition_point(|it| it.0 < place) + 1);
         let listed = self.listed.iter().take(self.count_through(place)).map(|it| &it.source);
-        listed.chain(batches.flat_map(|it| &it.1.sources))
+        listed.chain(batches.flat_map(|it| &it.1.sources)).filter_map(Source::whole)
     }
 
     pub fn count_listed_as(&mut self, count: u64) {

@@ -17,7 +17,7 @@ impl Feeds {
 
     /// Applies an entry with these bodies, the first of which is that attempt's.
     fn push(&mut self, (term, first): (u64, u64), entry: Bytes, bodies: &[Range<u32>]) {
-        let (source, writes) = (&entry.into(), WritesHash([0; 8]));
+        let (source, writes) = (&Source::from(entry), WritesHash([0; 8]));
         for (sequence, range) in (first..).zip(bodies.iter().cloned()) {
             let (txn, at) = (TxnId::from_parts(1, 0), Timestamp(sequence));
             let head = Head { attempt: (Term(term), sequence), txn, at, count: sequence + 1 };
@@ -32,7 +32,7 @@ impl Feeds {
 
     fn sources(&self) -> Vec<Annex> {
         let feed = self.of(SHARD);
-        let mut sources = Vec::from_iter(feed.commits.sources_through(feed.end).cloned());
+        let mut sources = Vec::from_iter(feed.commits.annexes_through(feed.end).cloned());
         sources.dedup_by(|one, other| one.is(other));
         sources
     }

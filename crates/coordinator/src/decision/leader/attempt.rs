@@ -18,7 +18,7 @@ use smallvec::{SmallVec, smallvec};
 
 use super::blame::{self, Blame};
 use super::contention::{Contention, Target};
-use super::{Context, load::Load, picking::Claiming};
+use super::{Context, load::Load, parcelling::Slot, picking::Claiming};
 use crate::shared::budget::cost;
 use crate::shared::deposits::Pledged;
 
@@ -32,6 +32,8 @@ pub struct Attempt {
     /// Of the same. A reply or a decision finds all that it needs here, without a cache miss in the plan.
     targets: SmallVec<[Target; 4]>,
     pub blame: Blame,
+    /// Of the bodies that it has sent.
+    pub slot: Option<Slot>,
     /// What the votes so far demand of its timestamp.
     pub above: Timestamp,
     /// Of the replies so far. Nobody is told what those say until these are cleared.
@@ -106,6 +108,7 @@ impl Attempt {
             progress: SmallVec::new(),
             targets: SmallVec::new(),
             blame: Blame::default(),
+            slot: None,
             above: Timestamp::default(),
             pledges: SmallVec::new(),
             refusal: None,
@@ -150,7 +153,7 @@ impl Attempt {
             let shard_term = match *progress {
                 Progress::Idle if front.is_none_or(|front| front == at) => {
                     load.note_sent(branch.shard, id.sequence, branch.body.len(), cx.now);
-                    *progress = Progress::Sent(leader.term);
+                    (*progress, self.slot) = (Progress::Sent(leader.term), None);
                     leader.term
                 }
                 Progress::Sent(term) if again && waited >= time_on_the_way(branch.body.len()) => {

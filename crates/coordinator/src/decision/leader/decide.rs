@@ -63,6 +63,9 @@ impl DecisionLeader {
             // Once this node has it too, `reroute` plans the attempt again if need be.
             probe!("a timer's commit waits for a later layout");
             None
+        } else if self.parcelling.holds_back(sequence, attempt.slot) {
+            probe!("a commit waits for its parcel");
+            return self.load.note_stamped(sequence, cx.now);
         } else {
             self.stamping.take(attempt.above, timestamp_client)
         };
@@ -92,7 +95,10 @@ impl DecisionLeader {
     pub(super) fn stamp_waiting(&mut self, cx: &mut Context) {
         let slice = cx.shared.budget.slice();
         while cx.shared.budget.allows(slice)
-            && let Some(sequence) = self.stamping.pop_ready(&cx.shared.timestamp_client)
+            && let Some(sequence) = self
+                .parcelling
+                .pop_ready()
+                .or_else(|| self.stamping.pop_ready(&cx.shared.timestamp_client))
         {
             self.foresee_concluding();
             self.conclude(sequence, cx);
@@ -144,7 +150,7 @@ impl DecisionLeader {
         txn: TxnKey,
         digest: Option<ContentDigest>,
         outcome: Outcome,
-        cx: &Context,
+        cx: &mut Context,
     ) {
         self.begin_to_count(cx);
         let pending = self.pending.get_mut(&txn).expect("it was taken on");
@@ -158,14 +164,15 @@ impl DecisionLeader {
         let decided = Decided { outcome, digest, is_outdated };
         if cx.shared.topology.layout().versions.active >= ClusterVersion::HEADS {
             let branches = voted.iter().map(|&(it, hash)| (it.shard, it.body.len() as u32, hash));
-            let head = Record::Head { txn, decided, sequence, branches: branches.collect() };
-            let claimed = self.attempts.get(sequence).and_then(|it| it.claimed());
-            self.proposals.push_with(
-                claimed,
-                &head,
-                voted.iter().map(|it| &it.0.body[..]),
-                to_apply,
-            );
+            let (attempt, bodies) =
+                (self.attempts.get(sequence), voted.iter().map(|it| &it.0.body[..]));
+            let (slot, bytes) =
+                (attempt.and_then(|it| it.slot), bodies.clone().map(<[u8]>::len).sum());
+            let name = self.parcelling.name(slot, bytes, &mut cx.stats.waits);
+            let head = Record::Head { txn, decided, sequence, branches: branches.collect(), name };
+            let (claimed, carried) =
+                (attempt.and_then(|it| it.claimed()), bodies.filter(|_| name.is_none()));
+            self.proposals.push_with(claimed, &head, carried, to_apply);
         } else {
             let branches = voted.iter().map(|&(it, hash)| (it.shard, it.body[..].into(), hash));
             let whole = Record::Decide { txn, decided, sequence, branches: branches.collect() };
@@ -174,15 +181,22 @@ impl DecisionLeader {
         work::charge(cost::STEP);
     }
 
+    /// A tick's entry waits for the commits that wait for their parcel.
+    fn is_time_for_an_entry(&mut self, cx: &mut Context) -> bool {
+        let wish = self.parcelling.wants_an_entry();
+        wish != Some(false) && cx.shared.waves.grant_entry(&mut self.last_entry, cx.now)
+            || wish == Some(true)
+    }
+
     /// Hands the records that have gathered to Raft as one entry, as a rule once in each tick.
     pub(super) fn propose_entry(&mut self, cx: &mut Context) {
         self.proposals.note_intake(cx.shared.budget.intake());
         if !self.proposals.is_empty()
             && cx.replica.can_propose()
-            && (self.proposals.has_backlog()
-                || cx.shared.waves.grant_entry(&mut self.last_entry, cx.now))
+            && (self.proposals.has_backlog() || self.is_time_for_an_entry(cx))
             && let Some(entry) = self.proposals.pop()
         {
+            self.parcelling.note_entry();
             work::charge(entry.bytes() as u64);
             self.wait_timer.note_entry(cx);
             match cx.shared.cores {

@@ -46,6 +46,11 @@ impl Following {
     pub fn new(mark: Timestamp) -> Self {
         Self { released: mark, ..Self::default() }
     }
+
+    /// Whether a hold has been asked for that has not come back from the log.
+    pub fn has_callers(&self) -> bool {
+        !self.callers.is_empty()
+    }
 }
 
 impl DecisionLeader {

@@ -10,7 +10,7 @@
 //!
 //! On the way, `contention` says which branch goes first, `stamping` gives a commit its timestamp, `blame` gives an
 //! abort its reason, `aborts` says when that frees its keys, and `proposals` gathers records into entries. `picking` gets a
-//! claim its seats.
+//! claim its seats. `parcelling` logs the bodies ahead, and `relogging` logs them again for a shard that is slow.
 //!
 //! Nothing else is needed to follow one. `load`, with its `admission` and `feed_budget`, is told of each step. It can delay a commit,
 //! turn it away, have a branch for an overdue shard go first, or have it aborted as busy if the feeds are full.
@@ -36,10 +36,12 @@ mod finish;
 mod following;
 mod foresight;
 mod load;
+pub(super) mod parcelling;
 mod picking;
 mod prepare;
 mod proposals;
 mod recovery;
+mod relogging;
 mod reopening;
 mod requests;
 mod resolving;
@@ -93,6 +95,8 @@ pub struct DecisionLeader {
     layout: Timestamp,
     proposals: Proposals,
     last_entry: LastEntry,
+    parcelling: parcelling::Parcelling,
+    relogging: relogging::Relogging,
     /// "No outcome yet" is a read, which a deposed leader must not answer.
     lookups: VecDeque<(Round, Caller, Request)>,
     aborts: aborts::Aborts,
@@ -168,6 +172,8 @@ impl DecisionLeader {
             layout: Timestamp::default(),
             proposals: Proposals::new(shared.tuning.turn_work, shared.tuning.entry_bytes),
             last_entry: LastEntry::default(),
+            parcelling: <_>::default(),
+            relogging: relogging::Relogging::new(term, shared.clock.now),
             lookups: VecDeque::new(),
             aborts: <_>::default(),
             cold: ColdRequests::default(),
@@ -197,7 +203,13 @@ impl DecisionLeader {
 
     /// Runs after each batch of messages. A commit needs only `start_commits`, `stamp_waiting` and `propose_entry`.
     pub fn turn(&mut self, cx: &mut Context) -> Result<(), Fault> {
-        if self.chores.is_due(cx.now) {
+        let are_chores_due = self.chores.is_due(cx.now);
+        self.watch_parcels(cx);
+        if are_chores_due || self.relogging.is_behind {
+            self.relog_overdue_bodies(cx);
+        }
+        if are_chores_due {
+            self.log_closed_parcels(cx.now);
             self.move_horizon(cx);
             self.survey(cx);
             self.load.send_probes(&mut self.proposals, cx);

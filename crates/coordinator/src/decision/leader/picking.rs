@@ -100,6 +100,7 @@ impl DecisionLeader {
             work::charge(cost::BINDING);
             attempt.note_bound(awaited.at);
             attempt.send_prepares((id, floor), false, &mut self.load, cx);
+            self.parcel(id.sequence, cx);
         }
     }
 }

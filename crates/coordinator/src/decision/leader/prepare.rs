@@ -55,6 +55,7 @@ impl DecisionLeader {
         }
         pending.charge.note_attempt(sequence);
         self.attempts.push(attempt);
+        self.parcel(sequence, cx);
     }
 
     pub fn handle_reply(&mut self, id: AttemptId, shard: GroupId, reply: Reply, cx: &mut Context) {
@@ -112,6 +113,7 @@ impl DecisionLeader {
             }
             _ if attempt.has_unsent_branches() => {
                 attempt.send_prepares((id, floor), false, &mut self.load, cx);
+                self.parcel(sequence, cx);
             }
             _ if attempt.awaited_shards().next().is_some() => {}
             _ => self.decide(sequence, cx),

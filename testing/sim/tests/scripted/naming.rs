@@ -1,0 +1,329 @@
+//! Commits that name a parcel have their bodies whole on no disk. Whoever needs one must still get it, and the parcel must go.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, ensure};
+use ledgerline_archive::Source;
+use ledgerline_model::layout::ClusterVersion;
+use ledgerline_model::status::Standing;
+use ledgerline_model::{GroupId, Json, NodeId, doc};
+use ledgerline_protocol::lending::Hold;
+use ledgerline_protocol::{Admin, Tuning, probe};
+use ledgerline_sim::cluster::platter::Directory;
+use ledgerline_sim::readers::{Consumer, Shelf};
+use ledgerline_sim::{Setup, Shape, clients::ops, ms, probes};
+use ledgerline_storage::Lane;
+
+use crate::heads::checkout;
+use crate::{C0, C2, LOST_TRACK, Script};
+
+const DECISION: GroupId = GroupId(1);
+const LEADER: NodeId = C2;
+const NAMED: &str = "a commit names a parcel";
+const REBUILT: &str = "a parcel is rebuilt from pieces";
+const CATCH_UP_BYTES: usize = 32 << 10;
+
+/// Every wave is a parcel, and a few commits make a checkpoint.
+fn setup() -> Setup {
+    let setup = Setup::steady(Shape { coordinators: 12, replicas: 12, ..Shape::default() });
+    let tuning = Tuning {
+        parcel_bytes: 1,
+        checkpoint_log_bytes: 32 << 10,
+        catch_up_bytes: CATCH_UP_BYTES,
+        ..setup.tuning
+    };
+    Setup { tuning, ..setup }
+}
+
+/// So many of the leader's followers, none of which the scripts' clients use.
+fn followers(skip: usize, count: usize) -> Vec<NodeId> {
+    (0..12).rev().map(NodeId).filter(|&it| it != LEADER).skip(skip).take(count).collect()
+}
+
+fn has_happened(what: &str) -> bool {
+    probe::take().contains(what)
+}
+
+impl Script {
+    /// Its log is no longer young, and its last commit has named a parcel.
+    fn naming() -> Result<Self> {
+        let mut script = Self::with(setup());
+        script.outgrow_the_beginning()?;
+        probes::demand("a commit names a parcel")?;
+        Ok(script)
+    }
+
+    fn outgrow_the_beginning(&mut self) -> Result<()> {
+        (0..CATCH_UP_BYTES / 128).try_for_each(|it| self.add_an_order(it))?;
+        probe::take();
+        self.commit(C0, checkout(1_000, 100))
+    }
+
+    /// With no branch for the seats.
+    fn add_an_order(&mut self, number: usize) -> Result<()> {
+        let (key, order) = (format!("o{number}"), doc::Change::Put(Json(number.to_string())));
+        let account = format!("a{}", self.now().as_micros());
+        self.commit_unlogged(
+            C0,
+            vec![ops::open(&account, true), ops::doc("bob", &key, order, None)],
+        )
+    }
+
+    /// The seats' log will have none of them.
+    fn sell_unlogged(&mut self, count: usize) -> Result<()> {
+        self.stall_the_seats_logs();
+        (0..count).try_for_each(|seat| self.commit_unlogged(C0, checkout(seat, 100)))
+    }
+
+    fn lose_disks(&mut self, nodes: &[NodeId]) {
+        nodes.iter().for_each(|&node| self.cluster.crash(node));
+        for &node in nodes {
+            self.cluster.swap_files(node, DECISION, Directory::default());
+            self.cluster.start(node);
+        }
+    }
+
+    fn lose_the_leader_and_four_more(&mut self) {
+        self.lose_disks(&[followers(0, 4), vec![LEADER]].concat());
+    }
+
+    /// Starts a sale in each millisecond, and waits for none.
+    fn keep_selling(&mut self, seats: std::ops::Range<usize>) {
+        for seat in seats {
+            let ask = self.transaction(checkout(seat, 10));
+            self.send(C0, ask, ms(5_000));
+            self.run_for(ms(1));
+        }
+    }
+
+    /// The most that any member keeps in memory.
+    fn uncut_log_bytes(&mut self) -> u64 {
+        let replicas = (0..12).filter_map(|it| self.cluster.replica(NodeId(it), DECISION));
+        replicas.map(|it| it.storage.log_memory_bytes).max().expect(LOST_TRACK)
+    }
+}
+
+#[test]
+fn a_takeover_gets_its_bodies_after_the_decision_leader_and_four_more_have_lost_their_disks()
+-> Result<()> {
+    let mut script = Script::naming()?;
+    script.sell_unlogged(20)?;
+    script.lose_the_leader_and_four_more();
+    probe::take();
+    script.have_the_seats_replay(20)?;
+    ensure!(
+        probe::take().is_superset(&BTreeSet::from([REBUILT, "a page has a body from a parcel"]))
+    );
+    script.finish()
+}
+
+#[test]
+fn a_refounding_gets_its_bodies_after_the_decision_leader_has_died() -> Result<()> {
+    let mut script = Script::naming()?;
+    script.sell_unlogged(20)?;
+    let [first, second, third] = script.seats_nodes()[..] else { unreachable!() };
+    let seats = script.group_of(first);
+    [LEADER, first, second].into_iter().for_each(|node| script.cluster.crash(node));
+    script.cluster.cut_power(third);
+    [first, second, third].into_iter().for_each(|node| script.cluster.stall(node, &[]));
+    script.cluster.swap_files(second, seats, Directory::default());
+    [second, third].into_iter().for_each(|node| script.cluster.start(node));
+    script.until(script.now() + ms(5_000), "it serves", |it| it.cluster.leader(seats).is_some())?;
+    ensure!(script.cluster.era(seats).0 > 0, "{LOST_TRACK}");
+    ensure!(script.shard_stats(third).map(|it| it.replayed) == Some(20));
+    probes::demand("a page waits for a parcel")?;
+    script.finish()
+}
+
+/// With five behind, the other seven would have two pieces left.
+#[test]
+fn a_commit_whose_parcel_is_on_fewer_than_ten_carries_its_bodies() -> Result<()> {
+    for (behind, is_named) in [(2, true), (3, false), (5, false)] {
+        let mut script = Script::naming()?;
+        followers(4, behind).into_iter().for_each(|it| script.cluster.stall(it, &[Lane::Log]));
+        let began = script.now();
+        script.sell_unlogged(1)?;
+        ensure!(script.now() - began < ms(60), "it waited for members that are not needed");
+        let probes = probe::take();
+        ensure!(probes.contains("a parcel is logged"), "{LOST_TRACK}");
+        for node in followers(4, behind) {
+            script.cluster.crash(node);
+            script.cluster.stall(node, &[]);
+        }
+        script.lose_the_leader_and_four_more();
+        followers(4, behind).into_iter().for_each(|it| script.cluster.start(it));
+        script.have_the_seats_replay(1)?;
+        ensure!(probes.contains(NAMED) == is_named, "with {behind} behind");
+        script.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_checkpoint_refers_to_parcels_whose_pieces_outlast_it_and_a_restart() -> Result<()> {
+    let mut script = Script::naming()?;
+    script.sell_unlogged(10)?;
+    // Each member then has a checkpoint after those sales, and would have cut its log.
+    (0..100).try_for_each(|it| script.add_an_order(it))?;
+    probes::demand("a checkpoint refers to a parcel")?;
+    (0..12).for_each(|it| script.cluster.crash(NodeId(it)));
+    (0..12).for_each(|it| script.cluster.start(NodeId(it)));
+    script.have_the_seats_replay(10)?;
+    ensure!(has_happened(REBUILT), "{LOST_TRACK}");
+    script.finish()
+}
+
+#[test]
+fn a_stalled_shard_keeps_no_log_from_being_cut_and_then_needs_no_pieces() -> Result<()> {
+    for loses_its_leader in [false, true] {
+        let mut script = Script::naming()?;
+        script.sell_unlogged(10)?;
+        if loses_its_leader {
+            script.lose_the_leader_and_four_more();
+        }
+        script.run_for(ms(4_000));
+        (0..300).try_for_each(|it| script.add_an_order(it))?;
+        script.run_for(ms(200));
+        let bytes = script.uncut_log_bytes();
+        ensure!(bytes <= 2 * CATCH_UP_BYTES as u64, "{bytes} bytes of log cannot be cut");
+        probes::demand("bodies that a shard is still owed are logged whole")?;
+        script.have_the_seats_replay(10)?;
+        ensure!(!has_happened("a page has a body from a parcel"));
+        script.finish()?;
+    }
+    Ok(())
+}
+
+/// The attempt's parcel has been released by the time that it commits.
+#[test]
+fn a_slow_attempt_names_no_parcel_that_has_been_closed() -> Result<()> {
+    let mut script = Script::naming()?;
+    script.stall_the_seats_logs();
+    script.hold(|_, it| it.is_vote());
+    let call = script.begin(C0, checkout(1, 100));
+    script.run_for(ms(700));
+    script.release();
+    script.until(script.now() + ms(1_000), "it is decided", |it| it.response(call).is_some())?;
+    script.lose_the_leader_and_four_more();
+    script.have_the_seats_replay(1)?;
+    script.finish()
+}
+
+#[test]
+fn parcels_pause_while_their_attempts_are_refused_and_then_go_on() -> Result<()> {
+    let mut script = Script::naming()?;
+    // Of several branches, the one that is likely to be refused would go first, and in no parcel.
+    for _ in 0..60 {
+        let ask = script.transaction(vec![ops::take("block", "1000", "bob")]);
+        script.call(C0, ask, ms(5_000));
+    }
+    probes::demand("parcels pause, since few are named")?;
+    script.run_for(ms(1_000));
+    (0..3).try_for_each(|it| script.add_an_order(it))?;
+    ensure!(has_happened(NAMED));
+    script.finish()
+}
+
+#[test]
+fn a_new_clusters_feed_can_be_read_from_its_beginning() -> Result<()> {
+    let mut script = Script::with(setup());
+    (0..10).try_for_each(|seat| script.commit(C0, checkout(seat, 100)))?;
+    script.read_the_whole_feed()?;
+    script.finish()
+}
+
+#[test]
+fn no_parcel_is_made_before_the_upgrade_is_finished() -> Result<()> {
+    let mut script = Script::with(setup().with_first_version(ClusterVersion::OLDEST));
+    script.outgrow_the_beginning()?;
+    ensure!(!has_happened("a parcel is logged"));
+    script.finish()
+}
+
+#[test]
+fn a_feed_that_is_first_read_under_load_has_every_commit_after_its_hold() -> Result<()> {
+    let mut script = Script::naming()?;
+    script.keep_selling(0..50);
+    let (consumer, world) = (Consumer::default(), script.tasks().world.clone());
+    let follow = consumer.clone().follow(world.clone());
+    script.tasks().spawn(async move {
+        world.follow(vec![(DECISION, Hold::Feed)]).await.expect(LOST_TRACK);
+        follow.await;
+    });
+    script.keep_selling(50..400);
+    script.lose_the_leader_and_four_more();
+    script.finish()?;
+    consumer.check(&mut script)?;
+    ensure!(consumer.expiries() == 1, "only the commits before its hold may be gone");
+    Ok(())
+}
+
+#[test]
+fn an_archive_that_begins_under_load_has_the_bodies_that_a_shard_was_owed() -> Result<()> {
+    let mut script = Script::naming()?;
+    let shelf = Shelf::new(script.tasks().world.clone());
+    // They stay in the feed, though the shard has logged them.
+    script.hold(|_, it| it.is_any_survey_answer());
+    script.keep_selling(0..50);
+    let archiver = shelf.clone();
+    script.tasks().spawn(async move {
+        _ = archiver.archive_during(async |_| std::future::pending::<()>().await).await;
+    });
+    script.keep_selling(50..400);
+    script.run_for(ms(1_000));
+    script.tasks().kill_all();
+    script.archive_to(&shelf)?;
+    script.lose_held();
+    ensure!(script.finish_archive(&shelf)? == 1, "the archive has a gap");
+    Ok(())
+}
+
+/// The bodies cannot be logged again, since the group has no leader that has them.
+#[test]
+fn a_checkpoint_that_refers_to_a_parcel_goes_into_no_archive() -> Result<()> {
+    let mut script = Script::naming()?;
+    let shelf = Shelf::new(script.tasks().world.clone());
+    script.hold(|_, it| it.is_any_survey_answer() || it.contains("WantParcel"));
+    (0..10).try_for_each(|seat| script.commit_unlogged(C0, checkout(seat, 100)))?;
+    script.run_for(ms(100));
+    script.cluster.crash(LEADER);
+    script.await_leader(DECISION)?;
+    let archiver = shelf.clone();
+    script.tasks().spawn(async move {
+        let task = async |it: &ledgerline_archive::Archiver<_, _>| it.take_base().await;
+        _ = archiver.archive_during(task).await;
+    });
+    script.run_for(ms(1_500));
+    probes::demand("a checkpoint that refers to a parcel is withheld")?;
+    script.lose_held();
+    script.run_for(ms(5_000));
+    script.tasks().kill_all();
+    ensure!(script.finish_archive(&shelf)? == 1, "the archive has a gap");
+    Ok(())
+}
+
+/// That is beyond the promises, but it must neither hang nor pass unnoticed.
+#[test]
+fn a_shard_halts_if_an_operator_goes_on_with_too_few_pieces_of_its_commits() -> Result<()> {
+    let mut script = Script::naming()?;
+    script.sell_unlogged(5)?;
+    script.run_for(ms(50));
+    script.cluster.has_lost_data = true;
+    script.lose_disks(&[followers(0, 9), vec![LEADER]].concat());
+    for node in script.seats_nodes() {
+        script.cluster.crash(node);
+        script.cluster.stall(node, &[]);
+        script.cluster.start(node);
+    }
+    script.run_for(ms(1_000));
+    for node in (0..12).map(NodeId) {
+        if script.cluster.replica(node, DECISION).is_some_and(|it| it.standing != Standing::Sound) {
+            script.cluster.admin(node, Admin::Vouch(DECISION));
+        }
+    }
+    let nodes = script.seats_nodes();
+    script.until(script.now() + ms(20_000), "the shard halts", |script| {
+        nodes.iter().any(|&node| script.shard_stats(node).is_some_and(|it| it.halt.is_some()))
+    })?;
+    probes::demand("a commit's bodies are lost")
+}
