@@ -137,6 +137,7 @@ The code of a design that lost is often a patch beside its page.
 - [Where a checkout's CPU goes, and what did not shrink it](where-the-cpu-goes.md)
 - [Waves](waves.md)
 - [Heads apart from bodies](heads-apart-from-bodies.md)
+- [Cheap heads](cheap-heads.md)
 - [Where the time goes](where-the-time-goes.md)
 - [One clock for a coordinator](one-clock.md)
 - [Frames, and a flatter decision leader](frames.md)

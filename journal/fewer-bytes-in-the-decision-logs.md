@@ -1,7 +1,7 @@
 # Fewer bytes in the decision logs
 
-Each member of a decision group of twelve logs a quarter of the bodies, as part of a Raft entry. That was calculated to take a checkout from 6.5 KB in the decision logs to 2.7.
-This page has the choice and the replica's rules. [What is only argued](#evidence) is listed at the end.
+Each member of a decision group of twelve logs a quarter of the bodies, as part of a Raft entry. That [took a checkout](#measurements) from 10.7 KB in all to 7.3.
+It saves nothing while the change feed or an archiver has the log kept. [What is only argued](#evidence) is listed at the end.
 
 ## The problem
 
@@ -87,6 +87,23 @@ These choices affect only speed:
 - The leader frees the other members' pieces once all have them. If one then loses its disk, the leader gathers as a successor would.
 - A leader waits two ticks for pieces before it acts on denials. That costs a rare election 50 ms. It also means that machines which were resumed unnoticed, and pass for sound, seldom end a parcel.
 
+### The coordinator's part
+
+It is in `crates/coordinator/src/decision/parcels.rs`, and in `leader/parcelling.rs` and `leader/relogging.rs` beside that.
+
+| question | answer |
+|---|---|
+| Which bodies? | An attempt's, once its last branch is sent. A buyer who loses a race never gets so far. A wave needs 16 KiB of them. |
+| How long do commits wait for the tenth member? | As long again as the seventh took, and at least 5 ms. Then they carry their bodies. The tick's entry waits for them, so that they need no second one. |
+| When is a parcel closed? | Once its attempts are over, or after half a second. |
+| When do parcels pause? | If under half of the bytes of sixteen were named, whether they were late or refused. The pause doubles from 0.25 to 16 s. |
+| Who gives a shard its bodies? | Whoever is asked, after gathering what its page needs. The leader has them at hand, so it answers first. |
+| And a stalled shard? | Two seconds after the close, its own bodies are logged whole. |
+| And if they cannot be rebuilt? | That is beyond the promises. The commit leaves its feed, so a shard that lacks it halts as after any loss, and the log can be cut. |
+| What do readers get? | A trail begins anew after each entry that names a parcel. The leader closes every parcel as soon as it is asked for a hold, and logs what is still owed whole. A checkpoint that refers to a parcel is not lent. |
+| And a feed from `now`? | The hold is logged first, and then the timestamp is taken. A cursor from before the first hold gets 410 at once, where it used to have 8 MiB of grace. |
+| And a new cluster's feed? | No parcel is made until some group on the node has logged 64 MiB. Then no group need keep its beginning. |
+
 ### Why pieces must be in the log
 
 An earlier design sent pieces beside the log, where `check_floor` does not look. It has two ways to lose a commit:
@@ -107,6 +124,21 @@ Nor does waiting for a leader's pieces, since after a power cut there is no lead
 - A new leader cannot simply send bare whatever its own log does not name. An earlier leader may have the naming entry, and be elected again. Hence the denials. They need no look at the log, since they show that ten never had the parcel.
 - The first model took all denials at one instant, and so accepted them from any later term. Taken one by one, they fail: a deposed leader adds up those of bad disks that its successor has since repaired, and those of disks that were lost afterwards. It then sends the entry bare to a follower that is still in its term.
 - The design said that vouching would not change. But of seven that are vouched for after a power cut, only those with the longest log are sound. If up to three have its last parcel, the rest are too few to deny it, and the group waits for ever. So a vouch makes a denial sound.
+- The first build waited 5 ms for the tenth member, whatever the seventh had taken. At the peak a checkout still wrote 10.6 KB. On a busy machine the tenth is often later than that: 8.5 ms at the 90th percentile, in the next run.
+
+## Measurements
+
+Short runs of the peak on 32 cores, with builds running beside them. One binary had parcels on and off.
+
+| parcels | bytes a checkout | all logs, MB/s | syncs a second | CPU, µs | carried |
+|---|--:|--:|--:|--:|---|
+| Off | 10,702 | 676 | 5,005 | 196 | No: the disk stalled |
+| On | 7,316 | 398 | 9,303 | 173 | Yes |
+
+Nine tenths of the parcels' bytes were named, and 21 of 3,314 parcels never reached ten in time. The seventh member took 28 ms at the median, and the tenth 30.
+**The waits in those runs say nothing**, since the machine's load was over 200. A parcel takes as long as any entry, so it adds to a commit's wait whenever that is longer than the votes and the timestamp.
+
+On four cores at 16,000 a second, a decision leader was killed, 50 ms later a shard's leader, and then another. Nobody gave up, and the audit passed, also after killing every node.
 
 ## Costs
 
@@ -120,7 +152,7 @@ Nor does waiting for a leader's pieces, since after a power cut there is no lead
 | A decision leader fails | One more round trip before its successor can send a follower an entry that it lacks, or give a shard's new leader its bodies. In the simulator that was 2 ms. Rebuilding took 3.8 µs a commit in one trial of `reed-solomon-simd`, and coding 0.11. |
 | A member skips | It skips less far, and logs its live pieces. |
 | A member is moved under load | The newcomer waits for the parcels up to its floor, twice. |
-| The change feed is read, or an archive is kept | Nothing is saved. |
+| The change feed has been read in the last day, or an archive is kept | Nothing is saved. To change that, the trail must keep pieces for a day, members must backfill their own, and a lender must attach bodies to entries that archives checksum. None of that is built. |
 | Faults beyond the promises | Four disks must be there where one sufficed. With five empty disks *and* five members away, the last half second's bodies wait for two to return. |
 | A power cut, after which members leave again before the leader has asked them | The leader may wait for eleven with floors, or six sound ones. Without parcels any seven would do. It logs an error after two seconds, and `vouch --rebooted` ends the wait. |
 
@@ -145,5 +177,7 @@ Nor does waiting for a leader's pieces, since after a power cut there is no lead
 
 **The simulator** checks after every turn that at most two good disks lack their piece of any parcel that has been on ten and is not released (`testing/sim/src/cluster/parcels.rs`). It goes by each replica's sealed log, and takes the coordinator's word for the release.
 Only one routine seed in 200 has groups of twelve, so `cargo xtask sim --twelve` runs those alone. `testing/sim/tests/scripted/pieces.rs` has both histories, each number of holders after an election, a power cut and a vouch, and bursts of faults that fall within a parcel's life.
+
+`testing/sim/tests/scripted/naming.rs` has the coordinator's rules, which have no model.
 
 **Only argued:** proofs of release; a newcomer's wait when its rounds overlap an election; and three or more machines that are resumed unnoticed from snapshots, whose denials pass for sound.

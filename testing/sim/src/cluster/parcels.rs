@@ -29,12 +29,16 @@ impl Cluster {
     pub(super) fn check_parcels(&mut self, node: NodeId, census: Census) {
         let (group, life) = (census.group, self.host(node).life);
         let is_holder = self.is_present_holder(node, group);
+        let is_harmed = self.host(node).doubts.get(&group) == Some(&Doubt::Harmed);
         let OfGroup { promised, released_before, latest } =
             self.parcels.0.entry(group).or_default();
         *released_before = census.released_before.max(*released_before);
         promised.extend(&census.on_ten);
         promised.retain(|it| it >= released_before);
-        if is_holder {
+        // A disk that was taken away may be put back, and then has what it had. Its stand-in does not count until it is sound.
+        let is_stand_in =
+            is_harmed && !census.is_sound && latest.get(&node).is_some_and(|it| it.1 != life);
+        if is_holder && !is_stand_in {
             latest.insert(node, (census, life));
         }
         if promised.is_empty() || self.has_lost_data {
