@@ -125,6 +125,7 @@ Nor does waiting for a leader's pieces, since after a power cut there is no lead
 - The first model took all denials at one instant, and so accepted them from any later term. Taken one by one, they fail: a deposed leader adds up those of bad disks that its successor has since repaired, and those of disks that were lost afterwards. It then sends the entry bare to a follower that is still in its term.
 - The design said that vouching would not change. But of seven that are vouched for after a power cut, only those with the longest log are sound. If up to three have its last parcel, the rest are too few to deny it, and the group waits for ever. So a vouch makes a denial sound.
 - The first build waited 5 ms for the tenth member, whatever the seventh had taken. At the peak a checkout still wrote 10.6 KB. On a busy machine the tenth is often later than that: 8.5 ms at the 90th percentile, in the next run.
+- A leader may put off the round that lets it count its own sync. With five members stalled, a parcel then reached seven a tick late, and its commits waited as long again: 92 ms in a script. With two away it would have missed ten. So that round is never put off for a parcel.
 
 ## Measurements
 

@@ -238,6 +238,11 @@ impl Waves {
         is_granted
     }
 
+    /// A leader puts its entry off until then, for reasons of its own.
+    pub fn await_entry(&mut self, due: Moment) {
+        self.entry_due = Some(self.entry_due.map_or(due, |it| it.min(due)));
+    }
+
     /// Whether the catalog may be asked for timestamps now.
     pub fn grant_batch(&mut self, demand: Demand, now: Moment) -> bool {
         let is_granted = match demand {

@@ -64,6 +64,8 @@ impl Replica {
     /// Clients do wait for a decision, so that needs followers to spare.
     fn may_put_off(&self, index: u64) -> bool {
         let (earlier, spare) = match self.group.kind {
+            // A parcel needs ten, so it has no followers to spare.
+            _ if self.count_parcels_after(self.raft.matched(self.me)).0 > 0 => return false,
             // The entry before may be a parcel that left with this one.
             GroupKind::Decision => (self.raft.log().committed().min(index - 1), SPARE_FOLLOWERS),
             _ if self.is_streaming() => (index - 1, 0),

@@ -181,7 +181,7 @@ impl DecisionLeader {
     }
 
     /// Finds which parcels may be named in this turn, and closes those that will be no more.
-    pub(super) fn watch_parcels(&mut self, cx: &Context) {
+    pub(super) fn watch_parcels(&mut self, cx: &mut Context) {
         if self.parcelling.open.is_empty() {
             return;
         }
@@ -204,8 +204,12 @@ impl DecisionLeader {
             }
             let is_on_ten = spread == Spread::Ten;
             parcel.on_ten_since = parcel.on_ten_since.or(Some(cx.now)).filter(|_| is_on_ten);
-            let is_long_ago = |it: Moment| cx.now - it >= LEAST_PATIENCE.max(it - parcel.made);
-            parcel.is_late = parcel.on_majority_since.is_some_and(is_long_ago);
+            let late_at =
+                parcel.on_majority_since.map(|it| it + LEAST_PATIENCE.max(it - parcel.made));
+            parcel.is_late = late_at.is_some_and(|it| it <= cx.now);
+            if let Some(due) = late_at.filter(|_| !is_on_ten && !parcel.is_late) {
+                cx.shared.waves.await_entry(due);
+            }
             if is_on_ten || parcel.is_late {
                 if !is_on_ten && !parcel.waiting.is_empty() {
                     probe!("commits stop waiting for a tenth member");
