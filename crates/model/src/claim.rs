@@ -222,6 +222,19 @@ mod tests {
     }
 
     #[test]
+    fn a_claim_needs_to_read_and_to_write_its_partition() {
+        let [partition, from, value] = ["gala", "free", "ann"].map(Text::from);
+        let claim = Claim { partition, count: 1, from, value, list_in: None, release_in: None };
+        let without = |lacked: Option<Right>| {
+            claim
+                .needs(|right, name| form::require(Some(right) != lacked && name == "gala", "", ""))
+        };
+        let is_allowed =
+            [None, Some(Right::Read), Some(Right::Write)].map(|it| without(it).is_ok());
+        assert_eq!(is_allowed, [true, false, false]);
+    }
+
+    #[test]
     fn a_list_leaves_the_body_canonical_and_its_nulls_alone() {
         let list_in = ListIn { op: 1, field: "b\n".into() };
         let body = Json(r#"{"a":null,"c":{"b\n":1}}"#.into());

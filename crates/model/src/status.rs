@@ -328,7 +328,7 @@ pub struct ShardStats {
     pub parked: Vec<GroupId>,
     /// Why a new leader that has heard from them all serves nobody until an operator vouches.
     pub halt: Option<Halt>,
-    /// Attempts that hold keys now.
+    /// Attempts that hold keys now, or have been picked seats.
     pub holders: u64,
     /// Those of them that have gone so long without a decision that the shard is asking.
     pub in_doubt: u64,

@@ -14,7 +14,7 @@ pub fn tell(seed: u64) -> Result<Sim> {
     let mut dice = Dice::new(seed ^ u64::from_be_bytes(*b"...carts"));
     let mut setup = Setup::random(&mut dice, group_size(seed));
     // Small limits are where pages end in every way, but they leave no room for a timer.
-    let has_timers = dice.percent(65);
+    let has_timers = dice.percent(65) || crate::claiming::is_told();
     if !has_timers {
         setup = setup.with_small_limits(&mut dice);
     }

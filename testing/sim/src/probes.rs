@@ -13,12 +13,17 @@ use crate::Story;
 const ROUTINE_SEEDS: u64 = 20_000;
 const OTHER_SEEDS: u64 = 2_000;
 
-/// The routine stories have no timers, no spares and no successions.
+/// The routine stories have no timers, no claims, no spares and no successions.
 const OF_OTHER_STORIES: &[(Story, &str)] = &[
     (Story::Carts, "a scan in reverse is paused"),
     (Story::Carts, "a timer fails"),
     (Story::Carts, "a timer has fired"),
     (Story::Carts, "a timer is offered again"),
+    (Story::Claims, "a claim is bound"),
+    (Story::Claims, "a mark ends without a finish"),
+    (Story::Claims, "a pick ends the mark of its last attempt"),
+    (Story::Claims, "a pick is repeated"),
+    (Story::Claims, "a pick waits for its rivals"),
     (Story::Heal, "a member is given to another node"),
     (Story::Heal, "a peer tells a former holder of its successor"),
     (Story::Split, "a commit is planned again for its shards' heirs"),

@@ -54,7 +54,8 @@ impl Setup {
     /// `replicas` is the size of the groups of coordinators.
     pub fn random(dice: &mut Dice, replicas: usize) -> Self {
         let mut retention = Retention::default();
-        if dice.percent(40) {
+        // No receipt could show which seats were claimed under an id that has expired.
+        if dice.percent(40) && !crate::claiming::is_told() {
             retention.outcomes_s = dice.u64(1..=6);
         }
         if dice.percent(60) {

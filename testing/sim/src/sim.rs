@@ -14,7 +14,7 @@ use ledgerline_protocol::{
     Admin, CommitPlan, MissingStore, ReadPlan, Request, RequestId, Response, TxnKey,
 };
 
-use crate::clients::ops;
+use crate::clients::{Claims, ops};
 use crate::cluster::Cluster;
 use crate::readers::Tasks;
 use crate::{Dice, History, Setup, Time, both, ms, recovery, trace, unix_ms};
@@ -31,6 +31,7 @@ pub struct Sim {
     /// Whether everything was read at the end, so that no part of the history went unjudged.
     pub is_wholly_checked: bool,
     pub(crate) tasks: Option<Tasks>,
+    pub(crate) claims: Option<Claims>,
     dice: Dice,
 }
 
@@ -72,6 +73,7 @@ impl Sim {
             unsettled: BTreeSet::new(),
             is_wholly_checked: false,
             tasks: None,
+            claims: None,
             dice,
         }
     }
@@ -142,6 +144,9 @@ impl Sim {
                 .map(Request::Read)
                 .or_else(|bad| MissingStore::in_reads(topology, &read.reads, bad)),
         };
+        if self.is_too_early_to_claim() {
+            self.history.refuses_claims_until = Some(self.now());
+        }
         let id = self.history.sent(ask, Some(node), self.now());
         trace!(self.now(), "client -> {node} {id:?} {:?}", self.history.call(id).ask);
         match request {
@@ -214,7 +219,8 @@ impl Sim {
     /// Heals everything, settles every id, reads all the data, and checks the whole history.
     pub fn finish(&mut self) -> Result<()> {
         let converged = recovery::converges(self).context("converging");
-        both(converged, self.check_history())
+        let lone_claims = converged.and_then(|()| self.claim_alone());
+        both(lone_claims, self.check_history()).and_then(|ids| self.check_lone_claims(&ids))
     }
 
     fn check_history(&mut self) -> Result<()> {

@@ -11,6 +11,9 @@ impl Story {
     /// Forms a random cluster, loads it, demands that it recovers from whatever was done to it, and
     /// checks everything that its clients were told.
     pub fn tell(self, seed: u64) -> Result<Sim> {
+        if self == Self::Claims {
+            return crate::claiming::tell(seed);
+        }
         if self == Self::Carts {
             return crate::carts::tell(seed);
         }
@@ -54,6 +57,7 @@ impl Story {
             | Self::Upheaval
             | Self::Upgrade
             | Self::Attrition
+            | Self::Claims
             | Self::Tangle
             | Self::Carts
             | Self::Archive => setup,
@@ -86,6 +90,7 @@ impl Story {
             | Self::Upheaval
             | Self::Upgrade
             | Self::Attrition
+            | Self::Claims
             | Self::Tangle
             | Self::Carts
             | Self::Archive => {

@@ -19,7 +19,7 @@ impl Leader {
         let ages = || self.holders.iter().map(|holder| now - holder.since);
         stats.in_doubt = ages().filter(|age| *age >= IN_DOUBT_AFTER).count() as u64;
         stats.oldest_lock_ms = ages().max().unwrap_or_default().as_millis() as u64;
-        stats.holders = self.holders.iter().count() as u64;
+        stats.holders = (self.holders.iter().count() + self.keys.picking.marks.len()) as u64;
         if let Phase::TakingOver(takeover) = &self.phase {
             stats.awaited = takeover.awaited().collect();
             stats.halt = takeover.halt();

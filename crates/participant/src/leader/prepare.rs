@@ -84,7 +84,7 @@ impl Leader {
         match self.evaluate(&mut branch, cx)? {
             Verdict::Valid(intent) => {
                 let vote = intent.reply(self.issued);
-                self.keys.picking.note_vote(&intent, cx.setup);
+                self.keys.picking.note_vote(branch.attempt, &intent, cx.setup);
                 self.holders.insert(branch.attempt, intent, cx.now);
                 self.answer(branch, vote, cx);
             }

@@ -1,4 +1,4 @@
-//! The runs that have been suggested to attempts which have not finished. Other picks keep away from those.
+//! The runs that have been suggested to attempts which have neither been voted for nor finished. Other picks keep away from those.
 
 use std::collections::VecDeque;
 
@@ -43,6 +43,10 @@ impl Marks {
         self.ages.is_empty()
     }
 
+    pub fn len(&self) -> usize {
+        self.by_txn.len()
+    }
+
     pub fn get(&self, attempt: AttemptId) -> Option<&Mark> {
         self.marks.get(attempt).map(|mark| &**mark)
     }
@@ -56,7 +60,7 @@ impl Marks {
         self.marks.first_of(group).map(|it| it.0)
     }
 
-    /// One whose attempt has been given up by now, unless it holds the keys themselves.
+    /// One whose attempt has been given up by now.
     pub fn overdue(&self, now: Moment) -> Option<AttemptId> {
         self.ages.front().filter(|(since, _)| now - *since >= GIVE_UP_AFTER).map(|it| it.1)
     }

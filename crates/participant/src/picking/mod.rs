@@ -139,11 +139,12 @@ impl Picking {
         }
     }
 
-    /// To be told of every intent that begins.
+    /// To be told of every intent that begins. It takes the place of its attempt's mark.
     #[inline]
-    pub fn note_vote(&mut self, intent: &Intent, setup: &Setup) {
+    pub fn note_vote(&mut self, attempt: AttemptId, intent: &Intent, setup: &Setup) {
         if !self.blocks.is_empty() {
             self.note(intent, Event::Voted, setup);
+            self.unmark(attempt);
         }
     }
 
@@ -227,3 +228,6 @@ impl Picking {
         Some(result)
     }
 }
+
+#[cfg(test)]
+mod tests;

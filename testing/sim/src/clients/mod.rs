@@ -4,6 +4,7 @@
 //! bursts around the moments when a fault begins or ends, because that is where bugs live.
 
 mod carts;
+mod claims;
 mod crowd;
 mod everyday;
 mod extremes;
@@ -18,13 +19,14 @@ use std::time::Duration;
 use ledgerline_history::{Ask, RECEIPTS};
 use ledgerline_model::cluster::Retention;
 use ledgerline_model::{
-    Basis, Op, Outcome, Read, ReadRequest, ReadResponse, Timestamp, Topology, Transaction, TxnId,
+    Basis, Limits, Op, Outcome, Read, ReadRequest, ReadResponse, Timestamp, Topology, Transaction,
+    TxnId,
 };
 use ledgerline_protocol::{RequestId, Response};
 
-pub use self::{carts::Carts, variations::Variations};
+pub use self::{carts::Carts, claims::Claims, variations::Variations};
 pub use self::{crowd::Crowd, everyday::Everyday, extremes::Extremes, tiny::Tiny};
-use crate::{Agenda, Dice, Sim, Time, ms, us};
+use crate::{Agenda, Dice, Sim, Time, claiming, ms, us};
 
 /// What clients ask for. When and how they ask is up to [`Clients`].
 pub trait Workload {
@@ -94,7 +96,12 @@ impl Clients {
             is_forgetful: topology.file().retention.outcomes_s < Retention::default().outcomes_s,
             curiosity_percent: None,
         };
-        for ops in clients.workload.opening() {
+        // Small limits leave no room for what binding adds.
+        if claiming::is_told() && *topology.limits() == Limits::DEFAULT {
+            sim.claims = Some(Claims::new(clients.dice.fork()));
+        }
+        let seats = sim.claims.iter_mut().flat_map(Claims::opening);
+        for ops in Vec::from_iter(clients.workload.opening().into_iter().chain(seats)) {
             let id = sim.new_id(0);
             let opening = clients.prepare(sim, id, ops, None);
             sim.call(topology.coordinators()[0], opening, ms(2_000));
@@ -166,7 +173,10 @@ impl Clients {
     fn commit(&mut self, sim: &mut Sim, basis: Option<Basis>) {
         let id = sim.new_id(0);
         let only_checks = basis.is_some() && self.dice.percent(10);
-        let ops = if only_checks { Vec::new() } else { self.workload.transaction() };
+        let mut ops = if only_checks { Vec::new() } else { self.workload.transaction() };
+        if let Some(claims) = &mut sim.claims {
+            ops = claims.vary(ops, basis.is_some());
+        }
         let ask = self.prepare(sim, id, ops, basis);
         self.send(sim, ask);
         if self.dice.percent(8) {
@@ -183,13 +193,19 @@ impl Clients {
         sim.history.add(Transaction { id, ops, basis })
     }
 
+    fn reads(&mut self, sim: &mut Sim) -> Vec<Read> {
+        let mut reads = self.workload.reads();
+        reads.extend(sim.claims.as_mut().and_then(Claims::read));
+        reads
+    }
+
     fn read(&mut self, sim: &mut Sim, snapshot: Option<Timestamp>) {
-        let reads = self.workload.reads();
+        let reads = self.reads(sim);
         self.send(sim, Ask::Read(ReadRequest { snapshot, reads }));
     }
 
     fn read_in_session(&mut self, sim: &mut Sim, snapshot: Option<Timestamp>, all: Vec<Read>) {
-        let reads = self.workload.reads();
+        let reads = self.reads(sim);
         self.send_read(sim, ReadRequest { snapshot, reads }, Some(all));
     }
 

@@ -1,6 +1,7 @@
 //! Short ways to write operations and reads for the three stores.
 
 use ledgerline_history::FIRINGS;
+use ledgerline_model::claim::Claim;
 use ledgerline_model::{
     Action, Answer, Condition, Json, Op, Query, Read, Store, StoreKind, doc, kv, ledger, timer,
 };
@@ -28,6 +29,10 @@ pub fn take(partition: &str, key: &str, value: &str) -> Op {
 
 pub fn add(partition: &str, key: &str, delta: i64, min: Option<i64>, max: Option<i64>) -> Op {
     kv(partition, key, kv::Change::Add { delta, min, max }, None)
+}
+
+pub fn claim(claim: Claim) -> Op {
+    Op { store: SEATS.into(), action: Action::Claim(claim.into()) }
 }
 
 pub fn open(account: &str, overdraft: bool) -> Op {

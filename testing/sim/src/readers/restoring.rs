@@ -191,7 +191,10 @@ fn compare(old: &Sim, new: &mut Sim, through: Timestamp, dice: &mut Dice) -> Res
         let is_far_ahead = id.unix_ms() > unix_ms(old.now() + limits::ID_AHEAD);
         let is_recent = id.unix_ms() + 3_600_000 >= unix_ms(old.now());
         let is_right = match answer {
-            Response::Decided(it) if Some(it) == fate.outcome => is_kept || committed.is_none(),
+            Response::Decided(it) if Some(it) == fate.outcome => {
+                let claimed = &new.history.calls.last().expect("it was just made").claimed;
+                (is_kept || committed.is_none()) && *claimed == fate.claimed
+            }
             // Nobody had heard its outcome.
             Response::Decided(Outcome::Aborted { .. }) if fate.outcome.is_none() => true,
             Response::Rejected(Rejection::IdExpired) => !(is_kept && keeps_outcomes && is_recent),

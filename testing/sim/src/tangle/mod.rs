@@ -71,7 +71,7 @@ fn setup(replicas: usize, dice: &mut Dice) -> Setup {
     if dice.percent(20) {
         retention.versions_s = dice.u64(1..=3);
     }
-    if dice.percent(15) {
+    if dice.percent(15) && !crate::claiming::is_told() {
         retention.outcomes_s = dice.u64(1..=4);
     }
     let shape = Shape {

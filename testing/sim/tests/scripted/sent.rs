@@ -39,6 +39,7 @@ impl<'a> Sent<'a> {
         is_prepare: Shard(ToShard::Prepare(_)),
         is_reply: Coordinator(ToCoordinator::Reply(..)),
         is_vote: Coordinator(ToCoordinator::Reply(_, Reply::Voted(_))),
+        is_pick: Coordinator(ToCoordinator::Reply(_, Reply::Picked(_))),
         is_stamp: Coordinator(ToCoordinator::Stamp { .. }),
         is_stamped: Coordinator(ToCoordinator::Stamped { .. }),
         is_finish: Shard(ToShard::Finish(_)),
@@ -68,7 +69,7 @@ impl<'a> Sent<'a> {
         is_forwarded_order:
             protocol::Message::Request(_, Request::Reshape(_) | Request::Pin(_) | Request::Stamped(_) | Request::Aged(..), _),
         is_committed_response:
-            protocol::Message::Response(_, Response::Decided(Outcome::Committed(_))),
+            protocol::Message::Response(_, Response::Decided(Outcome::Committed(_)) | Response::Claimed(..)),
     }
 
     pub fn is_any_survey_answer(&self) -> bool {
