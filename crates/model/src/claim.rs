@@ -32,8 +32,8 @@ pub struct ListIn {
     pub field: Text,
 }
 
-/// A key that ends in a number. Seats are ordered so that adjacent ones are neighbours, which is not the order of keys.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// A key that ends in a number.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Seat {
     stem: Text,
     digits: u8,
@@ -82,6 +82,11 @@ impl Seat {
         self.number.checked_sub(first.number).filter(|_| is_in_line)
     }
 
+    /// The first that could have its stem and as many digits.
+    pub fn zero(&self) -> Self {
+        Self { number: 0, ..self.clone() }
+    }
+
     pub fn stem_bytes(&self) -> usize {
         self.stem.len()
     }
@@ -98,12 +103,12 @@ impl Run {
         &self.first
     }
 
-    pub fn seats(&self) -> impl Iterator<Item = Seat> {
-        (0..self.count).filter_map(|index| self.first.plus(index.into()))
+    pub fn count(&self) -> u8 {
+        self.count
     }
 
     pub fn keys(&self) -> impl Iterator<Item = Text> {
-        self.seats().map(|seat| seat.key())
+        (0..self.count).filter_map(|index| Some(self.first.plus(index.into())?.key()))
     }
 }
 

@@ -98,7 +98,10 @@ impl Block {
         let class = self.classes.last_mut().expect("it is the builder's");
         let State::Building(progress) = &mut class.state else { unreachable!("it was just seen") };
         class.state = match build(progress, &mut class.map) {
-            Ok(()) => State::Built,
+            Ok(()) => {
+                class.map.is_complete = true;
+                State::Built
+            }
             Err(Stop::TooLarge) => {
                 self.dropped.maps.push(std::mem::take(&mut class.map));
                 State::TooLarge {
@@ -169,7 +172,7 @@ impl Class {
         Ok(match self.map.prospect(count) {
             Prospect::NoneLeft => Pick::NoneLeft,
             Prospect::Open(first) if is_first => {
-                let run = Run::new(first, count).expect("the map has those seats");
+                let run = Run::new(&first, count).expect("the map has those seats");
                 self.map.mark(&run);
                 Pick::Run(run)
             }

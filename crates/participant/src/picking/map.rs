@@ -6,21 +6,26 @@ use ledgerline_model::Text;
 use ledgerline_model::claim::{Run, Seat};
 use ledgerline_protocol::work::{self, Work};
 
+use super::rows::{Place, Rows};
 use super::runs::{FirstKeys, Runs};
 
-/// The measured cost of changing one seat.
+/// The estimated cost of changing one seat.
 const SEAT_WORK: Work = 200;
 /// About what an unsettled seat takes.
-const UNSETTLED_BYTES: usize = 128;
+const UNSETTLED_BYTES: usize = 48;
 
 #[derive(Default)]
 pub struct SeatMap {
+    /// It has found every seat of the table.
+    pub is_complete: bool,
+    rows: Rows,
     /// Committed as `from`, with no undecided write and no mark.
-    open: Runs<FirstKeys>,
+    open: Runs,
+    first_keys: FirstKeys,
     /// Committed as `from`, or else an undecided write would make it so.
-    possible: Runs<usize>,
+    possible: Runs,
     /// Any other seat is in both sets or in neither.
-    unsettled: BTreeMap<Seat, Standing>,
+    unsettled: BTreeMap<Place, Standing>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -44,9 +49,9 @@ pub enum Event {
 
 /// What a claim can have just now.
 #[derive(Debug, PartialEq, Eq)]
-pub enum Prospect<'a> {
+pub enum Prospect {
     /// The run that begins with this key.
-    Open(&'a Text),
+    Open(Text),
     /// That depends on how other attempts end.
     Undecided,
     /// Nothing, however they end.
@@ -68,8 +73,8 @@ impl Standing {
 }
 
 impl SeatMap {
-    pub fn prospect(&self, count: u32) -> Prospect<'_> {
-        match self.open.best(count) {
+    pub fn prospect(&self, count: u32) -> Prospect {
+        match self.first_keys.best(count, &self.rows) {
             Some(first) => Prospect::Open(first),
             None if self.possible.has(count) => Prospect::Undecided,
             None => Prospect::NoneLeft,
@@ -78,7 +83,12 @@ impl SeatMap {
 
     /// An event may be told twice, and a seat may be found before or after its other events.
     pub fn note(&mut self, seat: &Seat, event: Event) {
-        self.change(seat, |it| match event {
+        // A partition may have any number of other keys that end in digits.
+        let may_pass =
+            self.is_complete && !matches!(event, Event::Voted(true) | Event::Committed(true));
+        let place = if may_pass { self.rows.find(seat) } else { Some(self.rows.find_or_add(seat)) };
+        let Some(place) = place else { return };
+        self.change(place, |it| match event {
             Event::Found(is_free) => it.is_free = is_free,
             Event::Voted(is_from) => it.write = Some(is_from),
             Event::Committed(is_free) => (it.is_free, it.write) = (is_free, None),
@@ -88,29 +98,31 @@ impl SeatMap {
 
     /// The run must be open.
     pub fn mark(&mut self, run: &Run) {
+        let (first, count) = (self.rows.find_or_add(run.first()), run.count().into());
         let marked = Standing { is_free: true, write: None, is_marked: true };
-        let count = run.seats().map(|seat| self.unsettled.insert(seat, marked)).count() as u64;
-        self.open.remove(run.first(), count);
+        self.unsettled.extend((first..first + Place::from(count)).map(|place| (place, marked)));
+        self.open.remove(first, count, |it| self.first_keys.note(it, &self.rows));
         work::charge(SEAT_WORK * count);
     }
 
     pub fn unmark(&mut self, run: &Run) {
-        run.seats().for_each(|seat| self.change(&seat, |it| it.is_marked = false));
+        let Some(first) = self.rows.find(run.first()) else { return };
+        for place in first..first + Place::from(run.count()) {
+            self.change(place, |it| it.is_marked = false);
+        }
     }
 
     pub fn bytes(&self) -> usize {
-        let unsettled = UNSETTLED_BYTES * self.unsettled.len();
-        size_of::<Self>() + self.open.bytes() + self.possible.bytes() + unsettled
+        let sets = self.open.bytes() + self.first_keys.bytes() + self.possible.bytes();
+        size_of::<Self>() + self.rows.bytes() + sets + UNSETTLED_BYTES * self.unsettled.len()
     }
 
-    fn change(&mut self, seat: &Seat, change: impl FnOnce(&mut Standing)) {
+    fn change(&mut self, place: Place, change: impl FnOnce(&mut Standing)) {
         work::charge(SEAT_WORK);
-        let entry = self.unsettled.entry(seat.clone());
+        let entry = self.unsettled.entry(place);
         let old = match &entry {
             Entry::Occupied(entry) => *entry.get(),
-            Entry::Vacant(_) => {
-                Standing { is_free: self.open.contains(seat), ..Standing::default() }
-            }
+            Entry::Vacant(_) => Standing { is_free: self.open.contains(place), ..<_>::default() },
         };
         let mut new = old;
         change(&mut new);
@@ -119,11 +131,16 @@ impl SeatMap {
             (Entry::Vacant(_), true) => {}
             (entry, false) => _ = entry.insert_entry(new),
         }
-        if new.is_open() != old.is_open() {
-            self.open.set(seat, new.is_open());
+        let index = |it| self.first_keys.note(it, &self.rows);
+        match (old.is_open(), new.is_open()) {
+            (false, true) => self.open.insert(place, index),
+            (true, false) => self.open.remove(place, 1, index),
+            _ => {}
         }
-        if new.is_possible() != old.is_possible() {
-            self.possible.set(seat, new.is_possible());
+        match (old.is_possible(), new.is_possible()) {
+            (false, true) => self.possible.insert(place, drop),
+            (true, false) => self.possible.remove(place, 1, drop),
+            _ => {}
         }
     }
 }

@@ -10,6 +10,7 @@ mod block;
 mod build;
 mod map;
 mod marks;
+mod rows;
 mod runs;
 
 use std::collections::{BTreeMap, VecDeque};

@@ -1,142 +1,114 @@
-//! A set of seats, kept as its longest runs.
+//! A set of seats, kept as its longest runs, and an index of those by length.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledgerline_model::claim::Seat;
 use ledgerline_model::{Text, limits};
+
+use super::rows::{Place, Rows};
 
 /// No claim tells longer runs apart.
 const LENGTHS: usize = limits::CLAIM_SEATS as usize;
-/// About what a run takes in a tree that is half full, apart from a stem that is too long to lie inline.
-const RUN_BYTES: usize = 96;
+/// About what a run takes in a tree that is half full.
+const RUN_BYTES: usize = 48;
 
-/// What is known of all the runs of one length.
-pub trait Index: Default {
-    const BYTES: usize;
-
-    fn add(&mut self, first: &Seat);
-    fn remove(&mut self, first: &Seat);
-    fn is_empty(&self) -> bool;
-}
-
-/// Only how many there are.
-impl Index for usize {
-    const BYTES: usize = 0;
-
-    fn add(&mut self, _: &Seat) {
-        *self += 1;
-    }
-
-    fn remove(&mut self, _: &Seat) {
-        *self -= 1;
-    }
-
-    fn is_empty(&self) -> bool {
-        *self == 0
-    }
-}
-
-pub type FirstKeys = BTreeSet<Text>;
-
-impl Index for FirstKeys {
-    const BYTES: usize = 2 * size_of::<Text>();
-
-    fn add(&mut self, first: &Seat) {
-        self.insert(first.key());
-    }
-
-    fn remove(&mut self, first: &Seat) {
-        BTreeSet::remove(self, &first.key());
-    }
-
-    fn is_empty(&self) -> bool {
-        BTreeSet::is_empty(self)
-    }
-}
+/// The run that begins at a place has left one class of lengths, or joined one, or both.
+pub type Move = (Place, [Option<usize>; 2]);
 
 #[derive(Default)]
-pub struct Runs<I> {
-    /// Each one's first seat, and its length. No two are adjacent.
-    runs: BTreeMap<Seat, u64>,
-    by_length: [I; LENGTHS],
-    bytes: usize,
+pub struct Runs {
+    /// Each one's first place, and its length. No two are adjacent.
+    runs: BTreeMap<Place, u64>,
+    /// How many there are of each length.
+    counts: [usize; LENGTHS],
 }
 
-impl<I: Index> Runs<I> {
-    pub fn contains(&self, seat: &Seat) -> bool {
-        self.last_up_to(seat).is_some_and(|(_, length, place)| place < length)
+impl Runs {
+    pub fn contains(&self, place: Place) -> bool {
+        self.last_up_to(place).is_some_and(|(_, end)| place < end)
     }
 
     /// Whether it has so many adjacent seats.
     pub fn has(&self, count: u32) -> bool {
-        self.at_least(count).iter().any(|it| !it.is_empty())
+        self.counts[count as usize - 1..].iter().any(|&it| it > 0)
     }
 
-    pub fn set(&mut self, seat: &Seat, is_in: bool) {
-        if is_in { self.insert(seat) } else { self.remove(seat, 1) }
+    /// It must not be there.
+    pub fn insert(&mut self, place: Place, mut note: impl FnMut(Move)) {
+        let first = self.last_up_to(place).filter(|it| it.1 == place).map_or(place, |it| it.0);
+        let after = self.resize(place + 1, 0, &mut note);
+        self.resize(first, (place + 1 - first) as u64 + after, &mut note);
     }
 
-    fn insert(&mut self, seat: &Seat) {
-        let (first, before) = match self.last_up_to(seat) {
-            Some((_, length, place)) if place < length => return,
-            Some((first, length, place)) if place == length => (first.clone(), length),
-            _ => (seat.clone(), 0),
-        };
-        let after = seat.plus(1).map_or(0, |next| self.resize(&next, 0));
-        self.resize(&first, before + 1 + after);
-    }
-
-    /// The seats must be all in it, or else the first must not be, and then nothing changes.
-    pub fn remove(&mut self, seat: &Seat, count: u64) {
-        let Some((first, length, place)) = self.last_up_to(seat).filter(|it| it.2 < it.1) else {
-            return;
-        };
-        self.resize(&first.clone(), place);
-        if let (rest @ 1.., Some(next)) = (length - place - count, seat.plus(count)) {
-            self.resize(&next, rest);
+    /// They must all be there.
+    pub fn remove(&mut self, place: Place, count: u64, mut note: impl FnMut(Move)) {
+        let ((first, end), next) =
+            (self.last_up_to(place).expect("it is there"), place + Place::from(count));
+        self.resize(first, (place - first) as u64, &mut note);
+        if next < end {
+            self.resize(next, (end - next) as u64, &mut note);
         }
     }
 
     pub fn bytes(&self) -> usize {
-        self.bytes
+        RUN_BYTES * self.runs.len()
     }
 
-    /// The last run that begins at or before the seat and could reach it, its length, and how far before.
-    fn last_up_to(&self, seat: &Seat) -> Option<(&Seat, u64, u64)> {
-        let (first, &length) = self.runs.range(..=seat).next_back()?;
-        Some((first, length, seat.beyond(first)?))
-    }
-
-    fn at_least(&self, count: u32) -> &[I] {
-        &self.by_length[count as usize - 1..]
+    /// The start and the end of the last run that begins there or before.
+    fn last_up_to(&self, place: Place) -> Option<(Place, Place)> {
+        let (&first, &length) = self.runs.range(..=place).next_back()?;
+        Some((first, first + Place::from(length)))
     }
 
     /// Returns the length that the run had. One of zero does not exist.
-    fn resize(&mut self, first: &Seat, length: u64) -> u64 {
+    fn resize(&mut self, first: Place, length: u64, note: &mut impl FnMut(Move)) -> u64 {
         let old = match length {
-            0 => self.runs.remove(first),
-            _ => self.runs.insert(first.clone(), length),
+            0 => self.runs.remove(&first),
+            _ => self.runs.insert(first, length),
         };
         let old = old.unwrap_or(0);
         let [was, is] = [old, length].map(|it| LENGTHS.min(it as usize).checked_sub(1));
         if was != is {
-            let bytes = RUN_BYTES + I::BYTES + 2 * first.stem_bytes();
-            if let Some(index) = was {
-                self.by_length[index].remove(first);
-                self.bytes -= bytes;
-            }
-            if let Some(index) = is {
-                self.by_length[index].add(first);
-                self.bytes += bytes;
-            }
+            was.into_iter().for_each(|class| self.counts[class] -= 1);
+            is.into_iter().for_each(|class| self.counts[class] += 1);
+            note((first, [was, is]));
         }
         old
     }
 }
 
-impl Runs<FirstKeys> {
+/// The first key of each run of a set.
+#[derive(Default)]
+pub struct FirstKeys {
+    by_length: [BTreeSet<Text>; LENGTHS],
+    /// The run that has moved last is kept apart. As a rule it moves next too, while a row is read or sold.
+    latest: Option<(Place, usize)>,
+    bytes: usize,
+}
+
+impl FirstKeys {
+    pub fn note(&mut self, (first, [was, is]): Move, rows: &Rows) {
+        let bytes_of = |key: &Text| 2 * size_of::<Text>() + key.len();
+        if let Some(class) = was
+            && self.latest.take_if(|it| it.0 == first).is_none()
+        {
+            let key = self.by_length[class].take(&rows.key_at(first)).expect("it was noted");
+            self.bytes -= bytes_of(&key);
+        }
+        if let Some((earlier, class)) = is.and_then(|class| self.latest.replace((first, class))) {
+            let key = rows.key_at(earlier);
+            self.bytes += bytes_of(&key);
+            self.by_length[class].insert(key);
+        }
+    }
+
     /// The lowest key with which so many adjacent seats begin.
-    pub fn best(&self, count: u32) -> Option<&Text> {
-        self.at_least(count).iter().filter_map(BTreeSet::first).min()
+    pub fn best(&self, count: u32, rows: &Rows) -> Option<Text> {
+        let least = count as usize - 1;
+        let latest = self.latest.filter(|it| it.1 >= least).map(|it| rows.key_at(it.0));
+        self.by_length[least..].iter().filter_map(BTreeSet::first).chain(&latest).min().cloned()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 }

@@ -89,7 +89,10 @@ proptest! {
     ) {
         let (mut map, mut marks, keys) = (SeatMap::default(), Vec::<Run>::new(), keys());
         let (mut free, mut writes) = (BTreeSet::from_iter(keys.clone()), BTreeMap::new());
+        keys.iter().for_each(|key| map.note(&seat(key), Event::Found(false)));
+        let empty_bytes = map.bytes();
         keys.iter().for_each(|key| map.note(&seat(key), Event::Found(true)));
+        map.is_complete = true;
         for (at, kind, is_from, count) in steps {
             let (key, count) = (&keys[at], if is_from { count % 4 + 1 } else { count });
             match kind {
@@ -102,7 +105,7 @@ proptest! {
                     _ = kind > 0 && if is_from { free.insert(key.clone()) } else { free.remove(key) };
                 }
                 5 if let Prospect::Open(first) = map.prospect(count) => {
-                    marks.extend(Run::new(first, count));
+                    marks.extend(Run::new(&first, count));
                     map.mark(marks.last().unwrap());
                 }
                 _ => marks.pop().iter().for_each(|run| map.unmark(run)),
@@ -113,10 +116,10 @@ proptest! {
             let (open, possible) = (open.cloned().collect(), free.iter().chain(freed).cloned().collect());
             let first = best(&open, count).map(Text::from);
             let otherwise = best(&possible, count).map_or(Prospect::NoneLeft, |_| Prospect::Undecided);
-            prop_assert_eq!(map.prospect(count), first.as_ref().map_or(otherwise, Prospect::Open));
+            prop_assert_eq!(map.prospect(count), first.map_or(otherwise, Prospect::Open));
         }
         marks.iter().for_each(|run| map.unmark(run));
         keys.iter().for_each(|key| map.note(&seat(key), Event::Committed(false)));
-        prop_assert_eq!(map.bytes(), size_of::<SeatMap>());
+        prop_assert_eq!(map.bytes(), empty_bytes);
     }
 }
