@@ -171,6 +171,8 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [starved-winner-keeps-its-groups](starved-winner-keeps-its-groups.md): A starved node that had just been elected kept its groups
 - [takeover-asks-jam-links](takeover-asks-jam-links.md): A shard's new leader jammed a slow link with repeated questions
 - [two-busy-keys-starve](two-busy-keys-starve.md): A transaction that needed two busy keys starved
+- [many-busy-keys-starve](many-busy-keys-starve.md): So did one on many
+- [waiter-holds-another-shards-key](waiter-holds-another-shards-key.md): A waiter held a key in another shard
 - [slow-link-gets-no-timestamps](slow-link-gets-no-timestamps.md): A coordinator behind a slow link got no timestamps
 - [no-date-no-new-ids](no-date-no-new-ids.md): Commits without an id got 504 while half of the coordinators were down
 - [restarted-coordinator-is-never-ready](restarted-coordinator-is-never-ready.md): A restarted coordinator was never ready while one shard was down

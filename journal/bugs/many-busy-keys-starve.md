@@ -1,17 +1,16 @@
-# A transaction on many busy keys starves
+# A transaction on many busy keys starved
 
-**What you would see.** A commit that writes or scans many keys of a block can get `busy` on every try, for as long as some sale of one is always undecided.
+**How it showed.** Up to 1,000 sales a second each took one of a block's 1,000 seats, while two other stores paused in turn for 180 ms. A commit that wrote all of those seats got `busy` on every try. So did an interactive one whose
+`doc.scan` with `where` covered as many busy keys. No data was wrong. An independent check of the API found it, as what remained of [two-busy-keys-starve](two-busy-keys-starve.md).
 
-**What to do.** Use fewer keys in each commit, or stop that block's sale first.
+**Cause.** A branch keeps its places only when it returns to a key that it has seen come free. Each new key made it give them all up. So it committed only at an instant when no sale was undecided.
 
-**Open. Found by** an independent check of the API. It is what remains of [two-busy-keys-starve](two-busy-keys-starve.md). No data is wrong.
+**Fix.** A branch with over 16 steps, or with reads, gets the *right of way* once it has seen three keys come free in vain (`crates/participant/src/leader/right_of_way.rs`). Younger branches that name one of its keys then wait, so the holders drain.
 
-**How it shows.** Up to 1,000 sales a second each take one of a block's 1,000 seats, while two other stores pause in turn for 180 ms. A commit that writes all of those seats gets `busy` on every try. So does an interactive one whose
-`doc.scan` with `where` covers as many busy keys. With three keys both commit. Without the pauses, on one machine, they waited up to 1.2 s and committed.
+To reserve keys like that could let one seat in doubt stop the sale of a whole block, for as long as the large commit is retried. So it is not given while any holder in the shard is in doubt. It lasts for 500 ms at most, and a branch has it once.
 
-**Cause.** `wait_for_key` (`crates/participant/src/leader/waiting.rs`) keeps a branch's places only when it returns to a key that it has seen come free. Each new key makes it give them all up. So it commits only at an instant when no sale is undecided.
+**Cost.** Sales of those keys wait for about one commit. If one of them falls into doubt just then, it is half a second, once.
 
-**Why it is open.** No new fix has been tried. To keep the places after a few moves is the attempt that failed for two keys: those who waited for a key in doubt then stopped a busy one. To reserve all of the branch's keys would let
-one seat in doubt stop the sale of a whole block, for as long as the large commit is retried.
+**What remains.** While the shard has a holder in doubt, even of another block, such a commit can still get `busy`. One branch in a shard has the right of way at a time.
 
-**Test.** `testing/defects/many-busy-keys-starve.py`.
+**Tests.** `starvation::a_transaction_gets_five_hundred_keys_of_which_some_are_always_held`, `starvation::one_that_also_needs_a_key_in_doubt_does_not_stop_the_sale_of_the_rest`, and `testing/defects/many-busy-keys-starve.py`.

@@ -62,6 +62,8 @@ impl ClusterVersion {
     pub const ENDORSEMENTS: Self = Self(18);
     /// A shard's entry of large values is packed in chunks, and a run may point into the log that has it.
     pub const VALUE_LOGS: Self = Self(18);
+    /// A shard says for how long a waiting branch's key has not changed hands.
+    pub const STANDSTILLS: Self = Self(18);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
     pub const NEWEST: Self = Self(18);

@@ -325,6 +325,9 @@ pub enum Reply {
     Probed,
     /// The answer to a branch with a claim: the first key of the seats that it suggests. It needs cluster version 18.
     Picked(Text),
+    /// The answer to a repeated request: its branch still waits, for a key that has not changed hands for so long. It needs
+    /// cluster version 18.
+    Standstill(Duration),
 }
 
 impl Reply {
@@ -334,7 +337,7 @@ impl Reply {
             Self::Voted(_) | Self::Failed { .. } => true,
             Self::Refused { reason, .. } => !reason.is_transient() || *reason == Reason::Conflict,
             Self::Expired | Self::Blocked | Self::Freed | Self::Queued | Self::Probed => false,
-            Self::Picked(_) => false,
+            Self::Picked(_) | Self::Standstill(_) => false,
         }
     }
 }

@@ -51,6 +51,9 @@ pub const ASK_FOR_HELP_AFTER: Duration = Duration::from_secs(1);
 /// A transaction that has waited this long for admission is shed. That is long enough for an
 /// election, and after it the client had better hear that it is not being served.
 pub const ADMISSION_WAIT: Duration = Duration::from_secs(1);
+/// An attempt that holds keys waits so long for one that does not change hands. It then gives them up, and waits twice as
+/// long the next time. So it still finishes where every commit is slower than this.
+pub const STANDSTILL_WAIT: Duration = Duration::from_millis(200);
 /// A branch is refused as busy once it has waited for this long, or has had the long branches' slot
 /// for this long.
 pub const BRANCH_WAIT: Duration = Duration::from_secs(2);

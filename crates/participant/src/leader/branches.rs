@@ -53,6 +53,9 @@ pub struct Branch {
     pub kept_places: Vec<Obstacle>,
     /// Its coordinator has been told that it waits for a key.
     pub is_reported: bool,
+    pub has_had_right_of_way: bool,
+    /// How often its key had changed hands when that was last seen to differ, and when that was.
+    pub last_move: (u32, Moment),
 }
 
 impl Branch {
@@ -94,6 +97,8 @@ impl Branch {
             missed_keys: Vec::new(),
             kept_places: Vec::new(),
             is_reported: false,
+            has_had_right_of_way: false,
+            last_move: (0, now),
         })
     }
 
@@ -131,6 +136,10 @@ impl Branches {
         next.next().and_then(|it| it.body.steps.first()).into_iter().for_each(prefetch);
         next.next().into_iter().for_each(prefetch);
         Some(branch)
+    }
+
+    pub fn get_mut(&mut self, ticket: Ticket) -> Option<&mut Branch> {
+        self.by_ticket.get_mut(ticket).map(|branch| &mut **branch)
     }
 
     pub fn contains(&self, ticket: Ticket) -> bool {

@@ -7,13 +7,16 @@ use std::collections::{BTreeMap, VecDeque};
 
 use ledgerline_model::{ByGroup, GroupId, Timestamp};
 use ledgerline_protocol::timing::IN_DOUBT_AFTER;
-use ledgerline_protocol::work::Work;
+use ledgerline_protocol::work::{self, Work};
 use ledgerline_protocol::{
     AttemptId, Decision, FeedOffset, Moment, prefetch, prefetch_range, probe,
 };
 
 use crate::branch::effect::Intent;
 use crate::sorted_queue::ByAttempt;
+
+/// The estimated cost of looking at one.
+const GLANCE_WORK: Work = 20;
 
 pub struct Holder {
     pub intent: Intent,
@@ -62,6 +65,10 @@ impl Holders {
     /// What a replay would cost if all the group's holders committed.
     pub fn work_of(&self, group: GroupId) -> Work {
         self.work[group]
+    }
+
+    pub fn oldest_since(&self) -> Option<Moment> {
+        self.iter().inspect(|_| work::charge(GLANCE_WORK)).map(|it| it.since).min()
     }
 
     /// Queues a decision. Returns false if the attempt holds nothing.

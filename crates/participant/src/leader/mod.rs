@@ -6,7 +6,8 @@
 //! Nothing else is needed to follow one:
 //!
 //! - `phase` says which messages are heard at all.
-//! - A branch that cannot be voted on at once is `waiting` among the `branches`, and comes back to `prepare`.
+//! - A branch that cannot be voted on at once is `waiting` among the `branches`, and comes back to `prepare`. One on many busy
+//!   keys gets the `right_of_way`.
 //! - `turn`, `schedule`, `fairness`, `long_branches` and `replay_limit` share out the thread and memory under load.
 //! - `recovery`, `takeover`, `adoption`, `inquiry`, `parking` and `session` are for failures, and for late messages.
 //! - `picks` suggests seats for claims.
@@ -31,6 +32,7 @@ mod prepare;
 mod reads;
 mod recovery;
 mod replay_limit;
+mod right_of_way;
 mod schedule;
 mod session;
 mod takeover;
@@ -86,6 +88,7 @@ pub struct Leader {
     deferred_wakes: Every,
     run_queue: Schedule,
     long_branches: long_branches::LongBranches,
+    right_of_way: Option<Box<right_of_way::RightOfWay>>,
     fetches: Fetches,
     memory: Memory,
     batches: batch::Batches,
@@ -141,6 +144,7 @@ impl Leader {
             deferred_wakes: Every::new(DEFERRED_WAKES_EVERY),
             run_queue: Schedule::default(),
             long_branches: <_>::default(),
+            right_of_way: None,
             fetches: <_>::default(),
             memory: Memory::new(PENDING_BACKLOGS * setup.tuning.backlog_bytes),
             batches: batch::Batches::new(

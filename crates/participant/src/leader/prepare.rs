@@ -59,7 +59,10 @@ impl Leader {
             }
             AttemptState::Open => match self.holders.get(attempt) {
                 Some(it) => reply(cx.out, from, attempt, it.intent.reply(self.issued)),
-                None => return self.branches.ticket_of(attempt).is_none(),
+                None => match self.branches.ticket_of(attempt) {
+                    Some(ticket) => self.report_standstill(ticket, cx),
+                    None => return true,
+                },
             },
         }
         false
@@ -120,6 +123,8 @@ impl Leader {
                 if let Some(room) = self.lack_of_room(branch, cx) {
                     probe!("a shard's backlog is full");
                     return Ok(Verdict::Blocked(room));
+                } else if let Some(gate) = self.gate_for(branch, cx) {
+                    return Ok(Verdict::Blocked(gate));
                 }
                 let owner = Owner { above: self.issued, ticket: branch.ticket };
                 Evaluation::new(branch.txn, owner, cx.setup.topology.limits())

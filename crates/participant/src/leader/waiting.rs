@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use ledgerline_model::Reason;
+use ledgerline_model::{Reason, layout::ClusterVersion};
 use ledgerline_protocol::timing::BRANCH_WAIT;
 use ledgerline_protocol::work::{self, Work};
 use ledgerline_protocol::{Moment, Reply, probe};
@@ -107,6 +107,8 @@ impl Leader {
                 branch.missed_keys.push(key.clone());
             }
         }
+        self.consider_right_of_way(&mut branch, cx);
+        let locks = &mut self.keys.locks;
         let keeps_places =
             branch.missed_keys.contains(&obstacle.key) && !replay_limit::is_room(&obstacle);
         let is_same_key = |place: &Obstacle| place.key == obstacle.key;
@@ -149,8 +151,25 @@ impl Leader {
             report(&mut branch, cx);
         }
         self.keys.locks.queues.join(&obstacle, branch.ticket);
+        branch.last_move = (self.keys.locks.queues.moves_of(&obstacle.key), cx.now);
         branch.obstacle = Some(obstacle);
         self.branches.insert(branch);
+    }
+
+    /// The request has come again. If the branch's key has not changed hands meanwhile, its coordinator is told.
+    pub(super) fn report_standstill(&mut self, ticket: Ticket, cx: &mut Context) {
+        let branch = self.branches.get_mut(ticket).expect("it was just seen");
+        let is_known = cx.setup.topology.layout().versions.active >= ClusterVersion::STANDSTILLS;
+        let obstacle = branch.obstacle.as_ref().filter(|it| is_known && !replay_limit::is_room(it));
+        let Some(moves) = obstacle.map(|it| self.keys.locks.queues.moves_of(&it.key)) else {
+            return;
+        };
+        if moves == branch.last_move.0 {
+            let standstill = Reply::Standstill(cx.now - branch.last_move.1);
+            reply(cx.out, branch.coordinator, branch.attempt, standstill);
+        } else {
+            branch.last_move = (moves, cx.now);
+        }
     }
 
     /// A pick has taken its place in a line for seats.
@@ -195,6 +214,7 @@ impl Leader {
 
     /// Wakes the waiters whom no finish will wake.
     pub(super) fn wake_waiters(&mut self, cx: &Context) {
+        self.expire_right_of_way(cx.now);
         if self.keys.locks.queues.waiters() > 0 {
             if self.deferred_wakes.is_due(cx.now) {
                 self.keys.locks.queues.wake_deferred();
@@ -269,6 +289,7 @@ impl Leader {
         }
         self.leave_queues(branch);
         self.leave_picking(branch);
+        self.end_right_of_way(branch.ticket);
         self.long_branches.release(branch.ticket);
         self.fetches.forget(branch.ticket);
         self.memory.release(&mut branch.share);

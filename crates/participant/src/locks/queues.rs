@@ -83,6 +83,8 @@ struct Queue {
     /// From here on, those in [`LockMode::Stuck`] have not tried since then.
     untried_from: Option<Ticket>,
     is_awake: bool,
+    /// How often the key has changed hands. It wraps.
+    moves: u32,
 }
 
 impl Queue {
@@ -138,6 +140,11 @@ impl WaitQueues {
         self.queues.get(key).map_or(0, Queue::len)
     }
 
+    /// It changes whenever the key changes hands, for as long as anybody waits for it.
+    pub fn moves_of(&self, key: &[u8]) -> u32 {
+        self.queues.get(key).map_or(0, |queue| queue.moves)
+    }
+
     pub fn join(&mut self, obstacle: &Obstacle, ticket: Ticket) {
         let queue = self.queues.entry(obstacle.key.clone()).or_default();
         queue.modes[obstacle.mode as usize].insert(ticket);
@@ -167,6 +174,7 @@ impl WaitQueues {
         match urgency {
             Urgency::Now => {
                 (queue.is_confirm_blocked, queue.untried_from) = (false, Some(0));
+                queue.moves = queue.moves.wrapping_add(1);
                 self.keep_awake(key);
             }
             Urgency::Later => drop(self.deferred.insert(Key::from_bytes(key))),

@@ -1,12 +1,14 @@
 //! Requests that must not wait for ever, or be worked on for nobody.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use ledgerline_history::Ask;
-use ledgerline_model::{Condition, GroupId, NodeId, Op, Outcome, Query, ReadRequest, kv, ledger};
-use ledgerline_protocol::Response;
-use ledgerline_sim::{clients::ops, ms, us};
+use ledgerline_model::{
+    Condition, GroupId, Json, NodeId, Op, Outcome, Query, ReadRequest, doc, kv, ledger,
+};
+use ledgerline_protocol::{RequestId, Response};
+use ledgerline_sim::{Setup, Shape, clients::ops, ms, probes, us};
 
-use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
+use crate::{C0, C1, C2, LOST_TRACK, ORDERS, SEATS, Script};
 
 impl Script {
     /// Each counter's buyers use a decision group of their own. The shard hears how they end in turn,
@@ -140,5 +142,104 @@ fn reads_of_two_balances_that_are_never_free_at_once_are_confirmed() -> Result<(
     churn(&mut script, 500);
     let response = script.response(call);
     ensure!(matches!(response, Some(Response::Decided(Outcome::Committed(_)))), "{response:?}");
+    script.finish()
+}
+
+const WIDE_KEYS: usize = 500;
+
+fn write_seat(number: usize) -> Op {
+    ops::put("gala", &format!("{:03}", number % WIDE_KEYS), "")
+}
+
+impl Script {
+    /// A sale of another seat begins in each round. As in [`Self::keep_both_busy`], one is always held.
+    fn keep_a_block_busy(&mut self, rounds: std::ops::Range<usize>) -> Vec<RequestId> {
+        let mut calls = Vec::new();
+        for round in rounds {
+            let [leader, other] = [round, round + 1].map(|it| COUNTERS[it % 2].0);
+            let ask = self.led_by(leader, vec![write_seat(round * 37)]);
+            calls.push(self.send(leader, ask, ms(5_000)));
+            self.run_for(ms(20));
+            for (link, bytes) in
+                Vec::from_iter(self.cluster.held.extract_if(.., |it| it.0.0 == other))
+            {
+                self.cluster.release(link, bytes);
+            }
+        }
+        calls
+    }
+
+    fn is_told_committed(&self, call: RequestId) -> bool {
+        matches!(self.response(call), Some(Response::Decided(Outcome::Committed(_))))
+    }
+}
+
+#[test]
+fn a_transaction_gets_five_hundred_keys_of_which_some_are_always_held() -> Result<()> {
+    let mut script = Script::with_two_decision_groups();
+    script.hold(|_, message| message.is_finish());
+    let mut sales = script.keep_a_block_busy(0..4);
+    let ask = script.led_by(C0, (0..WIDE_KEYS).map(write_seat).collect());
+    let call = script.send(C0, ask, ms(5_000));
+    sales.extend(script.keep_a_block_busy(4..30));
+    ensure!(script.is_told_committed(call), "it was told {:?}", script.response(call));
+    probes::demand("a branch on many busy keys gets the right of way")?;
+    script.release();
+    script.run_for(ms(100));
+    ensure!(sales.into_iter().all(|it| script.is_told_committed(it)), "a sale was turned away");
+    script.finish()
+}
+
+#[test]
+fn one_that_also_needs_a_key_in_doubt_does_not_stop_the_sale_of_the_rest() -> Result<()> {
+    let mut script = Script::with(Setup::steady(Shape { decision_groups: 3, ..Shape::default() }));
+    script.hold(|_, message| message.carries_a_finish());
+    let ask = script.led_by(C1, vec![ops::put("gala", "in doubt", "")]);
+    script.decide(C1, ask)?;
+    script.run_for(ms(600));
+    script.keep_a_block_busy(0..4);
+    let all = (0..WIDE_KEYS).map(write_seat).chain([ops::put("gala", "in doubt", "")]);
+    let ask = script.led_by(C0, all.collect());
+    script.send(C0, ask, ms(5_000));
+    for round in 4..30 {
+        let sale = script.keep_a_block_busy(round..round + 1)[0];
+        ensure!(script.is_told_committed(sale), "sale {round} has had to wait");
+    }
+    script.release();
+    script.finish()
+}
+
+#[test]
+fn one_that_was_blocked_twice_gives_up_its_seat_while_its_order_stays_held() -> Result<()> {
+    let mut script = Script::with_two_decision_groups();
+    let order = ops::doc("ann", "1", doc::Change::Put(Json("1".into())), None);
+    // The seat's holder is of one group, and the order's of the other.
+    script.hold(|_, message| message.carries_a_finish());
+    for (leader, op) in [(C0, write_seat(1)), (C2, order.clone())] {
+        let ask = script.led_by(leader, vec![op]);
+        script.decide(leader, ask)?;
+    }
+    script.run_for(ms(20));
+    let finishes = script.lose_held();
+    let is_a_commit = |it: &crate::Sent| it.carries_a_finish() && it.contains("Commit {");
+    script.hold(move |(_, to), it| ORDERS.contains(&to) && (it.is_prepare() || is_a_commit(it)));
+    let ask = script.led_by(C0, vec![write_seat(1), order]);
+    let call = script.send(C0, ask, ms(5_000));
+    script.run_for(ms(20));
+    script.lose_held();
+    script.hold(move |(_, to), it| ORDERS.contains(&to) && is_a_commit(it));
+    for (link, bytes) in finishes.into_iter().filter(|it| it.0.1 == SEATS[0]) {
+        script.cluster.release(link, bytes);
+    }
+    let holders =
+        |it: &mut Script| it.shard_stats(SEATS[0]).context(LOST_TRACK).map(|it| it.holders);
+    script.run_for(ms(100));
+    ensure!(holders(&mut script)? == 1, "{LOST_TRACK}");
+    script.run_for(ms(200));
+    ensure!(holders(&mut script)? == 0, "it holds the seat while it waits for the order");
+    probes::demand("an attempt gives up its keys, since the queue that it is in stands still")?;
+    script.cluster.hold = None;
+    script.run_for(ms(1_000));
+    ensure!(script.is_told_committed(call), "it was told {:?}", script.response(call));
     script.finish()
 }

@@ -5,12 +5,13 @@
 //! costs one message. That one may queue, since the attempt holds nothing yet. If a branch that may
 //! not queue is blocked, the attempt is undone and that branch goes first. If that fails too, the
 //! branches go one at a time in the global order of shards, in which waiting can close no cycle. So
-//! there is neither deadlock nor livelock, and the application sees none of this.
+//! there is neither deadlock nor livelock, and the application sees none of this. Only then does an attempt
+//! wait while it holds keys, and it gives them up if the queue that it is in stands still.
 
 use std::time::Duration;
 
 use ledgerline_model::{ByGroup, GroupId, Reason, Term, Timestamp, claim::Run};
-use ledgerline_protocol::timing::time_on_the_way;
+use ledgerline_protocol::timing::{STANDSTILL_WAIT, time_on_the_way};
 use ledgerline_protocol::{
     AttemptId, Branch, CommitPlan, Moment, Prepare, Reply, WritesHash, probe, work,
 };
@@ -42,6 +43,8 @@ pub struct Attempt {
     pub refusal: Option<(Reason, Option<u16>)>,
     /// One of its branches has met another transaction's keys, in this attempt or an earlier one.
     has_met_conflict: bool,
+    /// How often it has given up keys because a queue stood still.
+    standstills: u8,
     phase: Phase,
     /// When the first branch was sent, by the earliest of the attempts that were lost one after
     /// another with a shard's leader. An election must not give it the same keys for as long again.
@@ -113,6 +116,7 @@ impl Attempt {
             pledges: SmallVec::new(),
             refusal: None,
             has_met_conflict: false,
+            standstills: 0,
             phase: Phase::Validating,
             trying_since: None,
             phase_began: Moment::default(),
@@ -272,6 +276,19 @@ impl Attempt {
                 Order::OneByOne
             }
         };
+    }
+
+    /// For how long a queue may stand still, if the attempt waits there while it holds keys elsewhere.
+    pub fn patience(&self) -> Option<Duration> {
+        let holds_keys = || self.progress.iter().any(|it| matches!(it, Progress::Voted(..)));
+        let waits = matches!(self.order, Order::OneByOne) && self.awaited_shards().next().is_some();
+        (waits && holds_keys()).then(|| STANDSTILL_WAIT * (1 << self.standstills.min(8)))
+    }
+
+    /// The next attempt will wait with that branch first, and so hold nothing meanwhile.
+    pub fn note_standstill(&mut self, at: usize) {
+        self.standstills = self.standstills.saturating_add(1);
+        (self.order, self.trying_since) = (Order::Learned(at as u16), None);
     }
 
     pub fn has_unsent_branches(&self) -> bool {

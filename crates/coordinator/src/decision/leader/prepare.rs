@@ -1,6 +1,8 @@
 //! The first phase: start an attempt, send its branches to their shards, and count the votes. `decide` goes on from
 //! the last vote, or from a refusal.
 
+use std::time::Duration;
+
 use ledgerline_model::{GroupId, Reason};
 use ledgerline_protocol::timing::RESEND_AFTER;
 use ledgerline_protocol::{AttemptId, Branch, CommitPlan, Moment, Reply, probe, work};
@@ -67,7 +69,8 @@ impl DecisionLeader {
             // These two are not about a branch: a sign of life, and the receipt for an abort that is being timed.
             Reply::Probed => {}
             Reply::Freed => self.undo_timer.note_freed(id.sequence, cx.now, &mut cx.stats.undo),
-            Reply::Queued => self.handle_queued(id.sequence, shard),
+            Reply::Queued => self.handle_queued(id.sequence, shard, cx.now),
+            Reply::Standstill(lasted) => self.handle_standstill(id.sequence, shard, lasted, cx),
             Reply::Picked(first) => self.handle_pick(id, shard, &first, cx),
             _ => self.handle_vote(id, shard, reply, cx),
         }
@@ -121,13 +124,36 @@ impl DecisionLeader {
     }
 
     /// The branch waits at its shard for another transaction's key. Its vote will follow.
-    fn handle_queued(&mut self, sequence: u64, shard: GroupId) {
+    fn handle_queued(&mut self, sequence: u64, shard: GroupId, now: Moment) {
         work::charge(cost::VISIT);
         let Some(attempt) = self.attempts.get_mut(sequence) else { return };
         let pending = self.pending.get_mut(&attempt.plan.key).expect("it was taken on");
         self.load.note_waiting_for_a_key(&mut pending.charge);
         if let Some(Awaited { at, .. }) = attempt.awaited_from(shard) {
             attempt.report_contention(at, &Reply::Queued, &mut self.contention);
+            // Its request then goes again, which asks whether the queue has moved.
+            if let Some(patience) = attempt.patience() {
+                self.timers.set(now + patience, sequence);
+            }
+        }
+    }
+
+    /// The key that the branch waits for has not changed hands for so long.
+    fn handle_standstill(
+        &mut self,
+        sequence: u64,
+        shard: GroupId,
+        lasted: Duration,
+        cx: &mut Context,
+    ) {
+        work::charge(cost::VISIT);
+        if let Some(attempt) = self.attempts.get_mut(sequence)
+            && let Some(Awaited { at, .. }) = attempt.awaited_from(shard)
+            && attempt.patience().is_some_and(|it| lasted >= it)
+        {
+            probe!("an attempt gives up its keys, since the queue that it is in stands still");
+            attempt.note_standstill(at);
+            self.restart(sequence, cx);
         }
     }
 

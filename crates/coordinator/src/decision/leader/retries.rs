@@ -60,7 +60,8 @@ impl DecisionLeader {
                 probe!("an attempt gets nowhere and gives up");
                 self.give_up(sequence, cx);
             } else {
-                self.timers.set(deadline.min(cx.now + 2 * RESEND_AFTER), sequence);
+                let period = attempt.patience().unwrap_or(Duration::MAX).min(2 * RESEND_AFTER);
+                self.timers.set(deadline.min(cx.now + period), sequence);
                 self.send(sequence, true, cx);
             }
         }
