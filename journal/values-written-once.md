@@ -39,6 +39,9 @@ A table that is seldom read merges 32 to 64 layers at a time. At the peak that b
 That is 1,400 bytes and 6 µs a checkout. One shard by itself, at the same rate for 28 s, went from 7.4 MB/s of runs to 1.4. There a segment had to be 66% values, and two flushes in twenty-two
 missed that because of tallies' frames. So the share is now 50%. A run can therefore take twice its room until it is merged, and none is made unless a quarter of the disk is free, or 10 GiB.
 
+One shard with orders of 3 to 9 KB, for 48 s, had its leader killed twice and one disk emptied. A checkout wrote 45.8 KB before and 38.1 after, merges and the copy included. The p99s were 138 and 136 ms.
+Those are single runs with clean audits. A first try shared the machine with a whole peak, and 83,000 buyers gave up. Its audit was clean too.
+
 ## What it costs
 
 `time_value_logs`, one run on a busy machine, with values of 600 bytes and layers of 16 MB in memory. Each cell has µs without and with value logs.
