@@ -21,7 +21,7 @@ An attempt has gained one pointer, and has lost more by narrower indexes in its 
 
 ## What it costs
 
-All figures are from a shared machine whose load was between 130 and 250, so they are upper bounds.
+All figures are from a shared machine whose load was between 40 and 250, so they are upper bounds.
 
 `cargo bench -p ledgerline-steps --bench binding`, for four seats:
 
@@ -43,8 +43,10 @@ At 30,000 a second that is 7% of one decision leader's thread, so binding simply
 | claims, with the first map | 48 µs | 33 µs | 529 ms | 1.7 s |
 | claims | 41 µs | 34 µs | 335 ms | 1.0 s |
 | the same, again | 42 µs | 35 µs | 526 ms | 1.3 s |
+| the same, at a load of 40 | 33 µs | 30 µs | 26 ms | 127 ms |
 
-**So the goal of 30,000 a second with a p99 of 50 ms was missed there,** and has not been tried on a quiet machine. At that rate the backlog grew throughout. The p99 of 5,000 racers for 100 seats was 63 to 104 ms.
+**So the goal of 30,000 a second with a p99 of 50 ms was missed there,** and has not been tried on a quiet machine. At that rate the backlog grew throughout, and on those four cores it did for sales by name too.
+At 10,000 a second the p99 was still 107 ms, probably because the first buyers of each block wait for its map. The p99 of 5,000 racers for 100 seats was 51 to 104 ms.
 
 A claim costs the seats' leader about 15 µs more than a sale by name. A profile gives the map about half of that, with its build. The table's lookups and scans take a quarter of the thread. Three things remain to be tried:
 
