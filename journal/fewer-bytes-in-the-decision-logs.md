@@ -125,7 +125,8 @@ Nor does waiting for a leader's pieces, since after a power cut there is no lead
 - The first model took all denials at one instant, and so accepted them from any later term. Taken one by one, they fail: a deposed leader adds up those of bad disks that its successor has since repaired, and those of disks that were lost afterwards. It then sends the entry bare to a follower that is still in its term.
 - The design said that vouching would not change. But of seven that are vouched for after a power cut, only those with the longest log are sound. If up to three have its last parcel, the rest are too few to deny it, and the group waits for ever. So a vouch makes a denial sound.
 - The first build waited 5 ms for the tenth member, whatever the seventh had taken. At the peak a checkout still wrote 10.6 KB. On a busy machine the tenth is often later than that: 8.5 ms at the 90th percentile, in the next run.
-- A leader may put off the round that lets it count its own sync. With five members stalled, a parcel then reached seven a tick late, and its commits waited as long again: 92 ms in a script. With two away it would have missed ten. So that round is never put off for a parcel.
+- A leader may put off the round that lets it count its own sync. With five members stalled, a parcel then reached seven a tick late, and its commits waited as long again: 92 ms in a script. So that round is never put off for a parcel, at 22 messages for each sync.
+  A count of ten does not need it, since nine followers are a majority by themselves. But when the count alone did without, that script still waited too long. Each write lets the round be put off anew, and parcels keep the writes coming.
 
 ## Measurements
 
@@ -180,5 +181,7 @@ On four cores at 16,000 a second, a decision leader was killed, 50 ms later a sh
 Only one routine seed in 200 has groups of twelve, so `cargo xtask sim --twelve` runs those alone. `testing/sim/tests/scripted/pieces.rs` has both histories, each number of holders after an election, a power cut and a vouch, and bursts of faults that fall within a parcel's life.
 
 `testing/sim/tests/scripted/naming.rs` has the coordinator's rules, which have no model.
+
+Sixty seeds of those bursts passed, and with a leader that sends live parcels bare, three of four failed.
 
 **Only argued:** proofs of release; a newcomer's wait when its rounds overlap an election; and three or more machines that are resumed unnoticed from snapshots, whose denials pass for sound.
