@@ -1,5 +1,7 @@
 //! What it costs to catch up after an absence, and after an interruption of that.
 
+use std::{cell::Cell, rc::Rc};
+
 use anyhow::{Context, Result, ensure};
 use ledgerline_model::NodeId;
 use ledgerline_model::status::{Standing, StorageStats};
@@ -297,13 +299,22 @@ fn with_an_overruled_batch() -> Result<(Absence, Held)> {
     let mut setup = Setup::steady(Shape::default());
     setup.tuning.turn_work = 500;
     let mut it = Absence::begin_with(setup)?;
+    // A tally may or may not have followed the last large row.
+    let small_entries = Rc::new(Cell::new(0));
+    let count = small_entries.clone();
+    it.script.hold(move |link, sent| {
+        if link == (LEADER, OTHER) && sent.contains("entries: [(") {
+            count.set(if sent.len() as u64 > ROW_BYTES { 0 } else { count.get() + 1 });
+        }
+        false
+    });
     it.write(MISSED_ROWS)?;
     let script = &mut it.script;
     let shard = script.group_of(AWAY);
     let last_index =
         |it: &mut Script, node| it.cluster.replica(node, shard).map_or(0, |it| it.last_index);
-    // It begins right after the last large row, which a tally has followed.
-    let first = last_index(script, LEADER) + u64::from(script.cluster.swallows_tallies);
+    // It begins right after the last large row.
+    let first = last_index(script, LEADER) + 1 - small_entries.get();
     let last_batch = format!("FetchLog {{ index: {first},");
     (10..40).try_for_each(|seat| script.sell_seat(&seat.to_string()).map(drop))?;
     let [_, backup, _] = script.back_up(shard);
