@@ -33,6 +33,22 @@ no such noise, each of the three holds up a commit for under 500 ms. It has not 
 For needless elections, `surge.toml` ran at a tenth of its rate with all 30 nodes and the generator on four cores, which is far beyond what they can carry.
 The old build had 33 elections, and logged 28 handovers for ill health. The new one had 4 elections, and logged none. So a node that gets no core for a third of a second can still be deposed.
 
+## Wide groups
+
+With five of twelve dead, the fifth in line stood after 500 ms, and two dead shards added 70 ms of roll call. The script that demands under 500 ms had passed only
+because its seed drew the hint that the leader's connections had closed. When that draw changed, it took 559 ms.
+
+The first two followers keep their 50 ms, so groups of three are as they were. The others now stand 25 ms apart. That is too little beside a slow sync, so one that hears
+a pre-vote with a log as long as its own goes back to its old place in line. Each cell is the longest stop of reads in 60 seeds of that script, with the two shards dead, in ms.
+
+| the later followers stand | three dead | four | five |
+|---|--:|--:|--:|
+| [two in each tick](quick-failover-two-in-a-tick.patch) | **736** | 448 | 472 |
+| one in each tick | 448 | 473 | 498 |
+
+Two in a tick split the vote in at least three runs of the first cell. A rival gives way by ignoring the other's grant, which settles nothing where members are to spare.
+The margin with five dead is thin. The roll call's grace of 50 ms ends only with a tick, so 20 ms more are to be had there.
+
 ## Keeping one's place in admission
 
 After a failover every window is small, so a transaction waits in several lanes in turn. It went to the back of each, so those who had waited longest could be begun last.

@@ -12,7 +12,7 @@
 //! majority has lost the leader too. And a node's turns are bounded, so a leader that is merely busy
 //! still sends its heartbeats. `journal/quick-failover.md` has the measurements.
 
-use std::{ops::Range, time::Duration};
+use std::{mem, ops::Range, time::Duration};
 
 use crate::basics::TICK;
 
@@ -33,6 +33,9 @@ const LONGEST_LEASE_TICKS: usize = 30;
 const FORGETTING_TICKS: usize = 20;
 /// Followers then stand in turn, this far apart, so that they seldom split the vote.
 const STAGGER_TICKS: usize = 2;
+/// So many keep that distance. A wide group may have lost those too, and several more, so the others stand a tick
+/// apart. One that hears an able candidate goes back to its place in line. See `journal/quick-failover.md`.
+const UNHURRIED_RANKS: usize = 2;
 /// Between pre-votes that came to nothing.
 const RETRY_TICKS: Range<usize> = 4..10;
 /// How long an election is given once it has begun, since its votes must be synced.
@@ -69,6 +72,8 @@ pub struct ElectionTimer {
     is_leader_late: bool,
     /// Until it stands. This runs only while it has no leader.
     ticks_left: usize,
+    /// How much that is short of its place in line.
+    hurry_ticks: usize,
     rng: fastrand::Rng,
 }
 
@@ -84,6 +89,7 @@ impl ElectionTimer {
             caution: 0,
             is_leader_late: false,
             ticks_left,
+            hurry_ticks: 0,
             rng,
         }
     }
@@ -91,8 +97,7 @@ impl ElectionTimer {
     /// A tick with a leader. Returns whether that has been silent for too long.
     pub fn tick_with_leader(&mut self, term: u64, silent_ticks: usize) -> bool {
         self.caution = self.caution.saturating_sub(1);
-        let has_stumbled =
-            silent_ticks < self.silent_ticks && !std::mem::take(&mut self.is_leader_late);
+        let has_stumbled = silent_ticks < self.silent_ticks && !mem::take(&mut self.is_leader_late);
         if has_stumbled && term == self.term && self.elections == 0 {
             let lease = LONGEST_LEASE_TICKS.min(3 * self.silent_ticks);
             self.caution = self.caution.max(lease * FORGETTING_TICKS);
@@ -117,12 +122,22 @@ impl ElectionTimer {
     /// `rank` is how many of the other followers stand before this one.
     pub fn lose_leader(&mut self, term: u64, rank: usize) {
         (self.term, self.elections) = (term, 0);
-        self.ticks_left = STAGGER_TICKS * (1 + rank);
+        let in_line = STAGGER_TICKS * (1 + rank);
+        self.ticks_left = match rank.checked_sub(UNHURRIED_RANKS) {
+            None => in_line,
+            Some(beyond) => STAGGER_TICKS * UNHURRIED_RANKS + 1 + beyond,
+        };
+        self.hurry_ticks = in_line - self.ticks_left;
+    }
+
+    /// Another stands, with a log that this replica would vote for. Its sync may take longer than a tick.
+    pub fn stop_hurrying(&mut self) {
+        self.ticks_left += mem::take(&mut self.hurry_ticks);
     }
 
     /// The whole group has probably just started. The preferred leader has `rank` 0. A `write` to the log takes that long.
     pub fn expect_no_leader(&mut self, term: u64, rank: usize, write: Duration) {
-        self.term = term;
+        (self.term, self.hurry_ticks) = (term, 0);
         let lag_ticks = (LAG_WRITES * write).min(LONGEST_LAG).div_duration_f32(TICK) as usize;
         self.ticks_left = match rank {
             0 => 1,
@@ -169,12 +184,12 @@ impl ElectionTimer {
                 true => allowed.start,
                 false => self.rng.usize(allowed.start + STAGGER_TICKS..allowed.end),
             };
-            (self.term, self.elections) = (term, self.elections + 1);
+            (self.term, self.elections, self.hurry_ticks) = (term, self.elections + 1, 0);
         }
         self.ticks_left -= 1;
         let is_due = self.ticks_left == 0;
         if is_due {
-            self.ticks_left = self.rng.usize(RETRY_TICKS);
+            (self.ticks_left, self.hurry_ticks) = (self.rng.usize(RETRY_TICKS), 0);
         }
         is_due
     }
@@ -195,9 +210,20 @@ mod tests {
             assert!(!timer.tick_with_leader(7, LEASE_TICKS - 1));
             assert!(timer.tick_with_leader(7, LEASE_TICKS));
             timer.lose_leader(7, rank);
+            timer.stop_hurrying();
             assert_eq!(ticks_until_it_stands(&mut timer, 7), [2, 4, 6, 8][rank]);
             assert!(RETRY_TICKS.contains(&ticks_until_it_stands(&mut timer, 7)));
         }
+    }
+
+    #[test]
+    fn the_later_followers_hurry_while_nobody_stands() {
+        let waits = Vec::from_iter((0..11).map(|rank| {
+            let mut timer = ElectionTimer::new(false, 7, fastrand::Rng::with_seed(0));
+            timer.lose_leader(7, rank);
+            ticks_until_it_stands(&mut timer, 7)
+        }));
+        assert_eq!(waits, [2, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13]);
     }
 
     #[test]

@@ -358,9 +358,11 @@ impl Replica {
             StateRole::Follower => raft.log().is_up_to_date(request.index, request.log_term),
             _ => self.links[from.0].outbid_at == Some(self.ticks),
         };
-        if is_first
-            && request.term == raft.term() + 1
-            && self.leadership.ceded_term < request.term
+        if !is_first || request.term != raft.term() + 1 {
+            return;
+        }
+        self.leadership.timer.stop_hurrying();
+        if self.leadership.ceded_term < request.term
             && self.leader().is_none()
             && self.recent_write() >= SLOW_SYNC
             && !self.is_syncing_vote()

@@ -253,9 +253,9 @@ fn no_read_misses_a_sale_after_the_loss_of_every_coordinators_disk_is_accepted()
 }
 
 /// How long reads stop for, once the catalog's leader is killed with so many others of twelve.
-fn failover_ms(others: usize, dead_stores: &[usize]) -> Result<u128> {
+fn failover_ms(others: usize, dead_stores: &[usize], seed: u64) -> Result<u128> {
     let shape = Shape { coordinators: 12, replicas: 12, decision_groups: 4, ..Shape::default() };
-    let mut script = Script::with(Setup::steady(shape));
+    let mut script = Script::seeded(Setup::steady(shape), seed);
     let (topology, via) = (script.setup.topology.clone(), NodeId(11));
     let stores = dead_stores.iter().flat_map(|&it| topology.shards()[it].members);
     stores.for_each(|node| script.cluster.crash(node));
@@ -272,11 +272,21 @@ fn failover_ms(others: usize, dead_stores: &[usize]) -> Result<u128> {
 #[test]
 fn a_failover_stays_short_with_five_of_twelve_dead_and_with_dead_shards() -> Result<()> {
     for (others, dead_stores) in [(0, &[][..]), (4, &[]), (0, &[1, 2]), (4, &[1, 2])] {
-        let took = failover_ms(others, dead_stores)?;
+        let took = failover_ms(others, dead_stores, 0)?;
         ensure!(
             took < 500,
             "without {others} others and stores {dead_stores:?}, it took {took} ms"
         );
+    }
+    Ok(())
+}
+
+/// Whether the followers hear that the leader's connections have closed is a toss of a coin.
+#[test]
+fn a_failover_to_the_fifth_in_line_is_short_on_other_seeds_too() -> Result<()> {
+    for seed in 1..=8 {
+        let took = failover_ms(4, &[1, 2], seed)?;
+        ensure!(took < 500, "with seed {seed}, it took {took} ms");
     }
     Ok(())
 }

@@ -300,7 +300,13 @@ fn members_that_have_passed_a_parcel_bare_prove_its_release() -> Result<()> {
     it.each(1..2, crash);
     it.each(8..9, start);
     it.script.lose_held();
+    // The next leader is the last of the holders.
+    let holder = it.members[2];
+    it.script.hold(move |(from, _), it| {
+        from != holder && it.is_within(DECISION) && it.contains("MsgRequestPreVote,")
+    });
     it.await_a_leader(ms(1_000))?;
+    it.script.cluster.hold = None;
     probes::demand("a member proves that a parcel is released")?;
     it.ends_with_a_sale()
 }
