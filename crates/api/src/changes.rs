@@ -169,13 +169,6 @@ impl Api {
             }
             after = Some(through);
         }
-        let holds = || {
-            Vec::from_iter(self.topology().decision_groups().iter().map(|it| (it.id, Hold::Feed)))
-        };
-        // What a busy group logs before it has the hold may never be lent, so the present is after that.
-        if after.is_none() && awaited.is_none() {
-            self.follow(holds(), Timestamp::default()).await?;
-        }
         let latest = match awaited.filter(|&it| after <= Some(it)) {
             Some(latest) => latest,
             None => *awaited.insert(fresh().await?),
@@ -188,7 +181,9 @@ impl Api {
                 Invalid::new("after", "has not been issued yet").into(),
             ));
         }
-        self.follow(holds(), latest).await?;
+        let holds = topology.decision_groups().iter().map(|it| (it.id, Hold::Feed)).collect();
+        // A first hold may have come too late for that mark.
+        self.follow(holds, latest).await.inspect_err(|_| *awaited = None)?;
         let backlog = match kept {
             Some((rest, _)) => rest.extended_to(latest),
             None => Backlog::new(&topology, after, latest),

@@ -1,7 +1,7 @@
 //! Applies the entries that a majority has on disk, on every replica, and hands the leader each outcome in them.
 
 use bytes::Bytes;
-use ledgerline_model::{Outcome, Term};
+use ledgerline_model::{Outcome, Term, Timestamp};
 use ledgerline_protocol::{Moment, work::Allowance};
 use ledgerline_replica::{Annex, Event};
 
@@ -61,7 +61,9 @@ impl DecisionReplica {
                 next_claimed = Some(run);
                 continue;
             }
-            has_names |= matches!(record, Record::Head { name: Some(_), .. });
+            if let Record::Head { name: Some(_), .. } = record {
+                (has_names, self.state.named_through) = (true, Some(Timestamp::MAX));
+            }
             let (branches, claimed) = (bodies.locate(&record), next_claimed.take());
             let table = self.replica.table_mut();
             let applied = self.state.apply(record, term, &branches, claimed.as_ref(), table);
@@ -83,7 +85,9 @@ impl DecisionReplica {
         // The first release logged commits in any order.
         if !is_sorted {
             self.replica.lender.trail.leave_gap();
-        } else if has_names {
+        }
+        if has_names {
+            self.state.named_through = Some(self.state.newest);
             self.replica.lender.trail.begin_anew();
         }
     }

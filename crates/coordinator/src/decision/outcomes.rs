@@ -190,6 +190,9 @@ pub struct State {
     /// The parcels before this one are closed. `None` until one has been named or closed.
     #[serde(skip)]
     pub first_open: Option<ParcelId>,
+    /// No entry with a higher mark names a parcel. It is the highest timestamp while one that does is being applied.
+    #[serde(skip)]
+    pub named_through: Option<Timestamp>,
 }
 
 /// Any number of these follow a [`State`]. Format 11 has none.
@@ -227,6 +230,7 @@ impl State {
             authors,
             tallied,
             first_open: None,
+            named_through: None,
         }
     }
 
@@ -257,7 +261,8 @@ impl State {
                 Tail::Count(count) => state.count = count,
                 Tail::Authors(authors) => state.authors = authors,
                 Tail::Parcels { first_open, references } => {
-                    state.first_open = Some(first_open);
+                    (state.first_open, state.named_through) =
+                        (Some(first_open), Some(state.newest));
                     state.feeds.restore_references(references)?;
                 }
                 Tail::Breaks(breaks) => state.breaks = breaks,

@@ -3,11 +3,9 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
-use ledgerline_archive::Source;
 use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::status::Standing;
 use ledgerline_model::{GroupId, Json, NodeId, doc};
-use ledgerline_protocol::lending::Hold;
 use ledgerline_protocol::{Admin, Tuning, probe};
 use ledgerline_sim::cluster::platter::Directory;
 use ledgerline_sim::readers::{Consumer, Shelf};
@@ -245,17 +243,14 @@ fn a_feed_that_is_first_read_under_load_has_every_commit_after_its_hold() -> Res
     let mut script = Script::naming()?;
     script.keep_selling(0..50);
     let (consumer, world) = (Consumer::default(), script.tasks().world.clone());
-    let follow = consumer.clone().follow(world.clone());
-    script.tasks().spawn(async move {
-        world.follow(vec![(DECISION, Hold::Feed)]).await.expect(LOST_TRACK);
-        follow.await;
-    });
-    script.keep_selling(50..400);
+    script.tasks().spawn(consumer.clone().follow(world));
+    script.keep_selling(50..1_000);
+    let is_told_to_retry = probes::demand("a feed's first hold comes too late for its timestamp");
     script.lose_the_leader_and_four_more();
     script.finish()?;
     consumer.check(&mut script)?;
     ensure!(consumer.expiries() == 1, "only the commits before its hold may be gone");
-    Ok(())
+    is_told_to_retry
 }
 
 #[test]

@@ -10,7 +10,7 @@ use std::time::Duration;
 use ledgerline_model::{Term, Timestamp, Topology};
 use ledgerline_protocol::lending::{Follow, Hold};
 use ledgerline_protocol::timing::RESEND_AFTER;
-use ledgerline_protocol::{Moment, Response, Unavailable};
+use ledgerline_protocol::{Moment, Response, Unavailable, probe};
 
 use super::{Context, DecisionLeader};
 use crate::Caller;
@@ -31,7 +31,7 @@ pub struct Following {
     /// Yet to be proposed.
     holds: Vec<Hold>,
     /// Who waits for a hold to be logged, oldest first.
-    callers: Vec<(Caller, Hold)>,
+    callers: Vec<(Caller, Follow)>,
     /// The oldest wish that the mark has not met, and when it came.
     unmet: Option<(Timestamp, Moment)>,
     through: Timestamp,
@@ -59,7 +59,7 @@ impl DecisionLeader {
             (&mut self.following, follow.hold);
         *through = follow.through.max(*through);
         // An earlier hold of the same reader may be on its way to the log.
-        let latest = callers.iter().map(|it| it.1).rfind(|it| it.reader() == hold.reader());
+        let latest = callers.iter().map(|it| it.1.hold).rfind(|it| it.reader() == hold.reader());
         if let Hold::Log { reader, .. } = hold
             && follow.through < *released
             && latest.map_or(!cx.state.holds.would_change(Hold::Release { reader }), is_release)
@@ -69,20 +69,20 @@ impl DecisionLeader {
         if is_release(hold) {
             *released = follow.through.max(*released);
         } else if latest.is_none() && !cx.state.holds.would_change(hold) {
-            return cx.shared.respond(caller, Response::Done);
+            return answer(caller, follow, cx);
         }
         let is_new = latest != Some(hold);
         if callers.len() >= MOST_CALLERS || is_new && holds.len() >= MOST_HOLDS {
             return cx.shared.respond(caller, Response::Unavailable(Unavailable::Overloaded));
         }
         holds.extend(is_new.then_some(hold));
-        callers.push((caller, hold));
+        callers.push((caller, follow));
     }
 
     /// The hold has come back from the log.
     pub fn handle_held(&mut self, hold: Hold, cx: &mut Context) {
-        for (caller, _) in self.following.callers.extract_if(.., |it| it.1 == hold) {
-            cx.shared.respond(caller, Response::Done);
+        for (caller, follow) in self.following.callers.extract_if(.., |it| it.1.hold == hold) {
+            answer(caller, follow, cx);
         }
     }
 
@@ -130,6 +130,16 @@ impl DecisionLeader {
             self.proposals.push(&Record::Watermark(*through), cost::VISIT);
         }
     }
+}
+
+/// The hold is in the log. A consumer will go on from its timestamp, so it must take a later one if some commits
+/// since then are in no trail. Parcels have ended by now, so once is enough.
+fn answer(caller: Caller, Follow { through, hold, .. }: Follow, cx: &mut Context) {
+    if hold == Hold::Feed && Some(through) <= cx.state.named_through {
+        probe!("a feed's first hold comes too late for its timestamp");
+        return cx.shared.respond(caller, Response::Unavailable(Unavailable::TimedOut));
+    }
+    cx.shared.respond(caller, Response::Done);
 }
 
 fn is_release(hold: Hold) -> bool {
