@@ -22,6 +22,8 @@ Every head is still counted as it is applied. So one whose id has expired, or a 
 
 ## What it gains
 
+A member applies a commit in 0.4 µs, or at most 0.6 with the unpacking, by a flat profile of the peak. The shares above come to about 1.3. That profile also has parcels, and a quicker codec for ids.
+
 The bytes that a checkout writes did not change beyond the noise: 11,070 in one short run, against 10,965. The packing had already removed most of what the differences do.
 
 ## What lost

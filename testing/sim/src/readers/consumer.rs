@@ -112,7 +112,11 @@ impl Consumer {
         let (node, after) = (world.any_coordinator(), self.0.borrow().cursor);
         let topology = world.topology_of(node);
         let holds = topology.decision_groups().iter().map(|it| (it.id, Hold::Feed));
-        let (latest, _) = world.follow(holds.collect()).await?;
+        let is_first = self.0.borrow().held_from.is_none();
+        let latest = match is_first {
+            true => world.begin_to_follow(holds.collect()).await?,
+            false => world.follow(holds.collect()).await?.0,
+        };
         let most =
             world.roll(|dice| (dice.scale(1, 10_000) as usize, dice.scale(1, 1 << 24) as usize));
         let reader = FeedReader::new(&topology, node);

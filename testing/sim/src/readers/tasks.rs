@@ -176,9 +176,15 @@ impl Replicas for World {
 
 impl World {
     /// As the API does. Returns a fresh timestamp, its date if there are no holds, and the layout.
+    /// For a consumer's first read, which the API fails unless every group has the hold.
+    pub async fn begin_to_follow(&self, holds: Vec<(GroupId, Hold)>) -> Result<Timestamp> {
+        Ok(self.pass_holds(holds, true).await?.0)
+    }
+
     async fn pass_holds(
         &self,
         holds: Vec<(GroupId, Hold)>,
+        must_be_done: bool,
     ) -> Result<(Timestamp, Option<u64>, Arc<Layout>)> {
         let node = self.any_coordinator();
         let nothing = Request::Read(ReadPlan::default());
@@ -194,18 +200,21 @@ impl World {
         }
         let follow =
             |(group, hold)| self.call(node, Request::Follow(Follow { group, through, hold }));
-        join_all(holds.into_iter().map(follow)).await;
+        let answers = join_all(holds.into_iter().map(follow)).await;
+        if must_be_done && !answers.iter().all(|it| matches!(it, Some(Response::Done))) {
+            bail!("the holds were answered with {answers:?}");
+        }
         Ok((through, second, Arc::new(self.topology_of(node).layout().clone())))
     }
 }
 
 impl Source for World {
     async fn follow(&self, holds: Vec<(GroupId, Hold)>) -> Result<(Timestamp, Arc<Layout>)> {
-        self.pass_holds(holds).await.map(|(through, _, layout)| (through, layout))
+        self.pass_holds(holds, false).await.map(|(through, _, layout)| (through, layout))
     }
 
     async fn present_second(&self) -> Result<(Option<u64>, Arc<Layout>)> {
-        self.pass_holds(Vec::new()).await.map(|(_, second, layout)| (second, layout))
+        self.pass_holds(Vec::new(), false).await.map(|(_, second, layout)| (second, layout))
     }
 
     fn now(&self) -> Duration {
