@@ -101,7 +101,7 @@ It is in `crates/coordinator/src/decision/parcels.rs`, and in `leader/parcelling
 | And a stalled shard? | Two seconds after the close, its own bodies are logged whole. |
 | And if they cannot be rebuilt? | That is beyond the promises. The commit leaves its feed, so a shard that lacks it halts as after any loss, and the log can be cut. |
 | What do readers get? | A trail begins anew after each entry that names a parcel. The leader closes every parcel as soon as it is asked for a hold, and logs what is still owed whole. A checkpoint that refers to a parcel is not lent. |
-| And a feed from `now`? | A hold that is logged too late for its reader's timestamp is refused, and the reader takes another. A cursor from before the first hold gets 410 at once, where it used to have 8 MiB of grace. |
+| And a feed from `now`? | A hold that is logged too late for its reader's timestamp is refused, and the reader takes another. For a cursor from just before, the leader keeps its last 32 MiB of entries and parcels. Those are in its memory only, so a consumer that has not passed them gets 410 if it restarts. |
 | And a new cluster's feed? | No parcel is made until some group on the node has logged 64 MiB. Then no group need keep its beginning. |
 
 ### Why pieces must be in the log
@@ -129,6 +129,7 @@ Nor does waiting for a leader's pieces, since after a power cut there is no lead
   A count of ten does not need it, since nine followers are a majority by themselves. But when the count alone did without, that script still waited too long. Each write lets the round be put off anew, and parcels keep the writes coming.
 - A leader may put off the round that lets it count its own sync. With five members stalled, a parcel then reached seven a tick late, and its commits waited as long again: 92 ms in a script. With two away it would have missed ten. So that round is never put off for a parcel.
 - At first only a read from `now` waited for its hold before it took a timestamp. Any other first read could succeed, and leave its consumer just before a gap. `--seed 12429756022396 --story archive` found that.
+- Over gRPC, `now` is a snapshot that the client takes first. On real processes under load `changes --after now` got 410, though every script passed. Hence the leader's 32 MiB.
 
 ## Measurements
 

@@ -8,7 +8,7 @@ use ledgerline_protocol::changes::LoggedCommit;
 use ledgerline_protocol::codec::{self, Malformed};
 use ledgerline_protocol::lending::{AppliedEntry, ChangePage};
 use ledgerline_protocol::{Commit, FeedOffset, Fence, PageSize, TxnKey, WritesHash};
-use ledgerline_replica::lending::{annex_of, content_of};
+use ledgerline_replica::lending::{Named, annex_of, content_of};
 use ledgerline_storage::Table;
 use ledgerline_storage::table::{Retention, Verdict};
 use smallvec::SmallVec;
@@ -86,12 +86,23 @@ impl SavedFeed {
 
 /// Those that took effect.
 pub fn decisions_in(entry: &AppliedEntry) -> Result<Vec<(Decision, Branches)>, Malformed> {
+    decisions_with(entry, &Named::new())
+}
+
+fn decisions_with(
+    entry: &AppliedEntry,
+    named: &Named,
+) -> Result<Vec<(Decision, Branches)>, Malformed> {
     let decided =
         |it| if let Fact::Decided(it, branches) = it { Some((it, branches)) } else { None };
-    Ok(facts_in(entry)?.into_iter().filter_map(decided).collect())
+    Ok(facts_with(entry, named)?.into_iter().filter_map(decided).collect())
 }
 
 pub fn facts_in(entry: &AppliedEntry) -> Result<Vec<Fact>, Malformed> {
+    facts_with(entry, &Named::new())
+}
+
+fn facts_with(entry: &AppliedEntry, named: &Named) -> Result<Vec<Fact>, Malformed> {
     let (content, mut facts) = (Bytes::from(content_of(entry).unwrap_or_default()), Vec::new());
     let mut bodies = Bodies::of(Term(entry.term), &content, annex_of(entry));
     let mut next_claimed = None;
@@ -105,7 +116,8 @@ pub fn facts_in(entry: &AppliedEntry) -> Result<Vec<Fact>, Malformed> {
                 continue;
             }
             Record::Decide { txn, decided, .. } | Record::Head { txn, decided, .. } => {
-                let branches = branches.iter().map(|it| Some((it.shard, it.body()?, it.writes)));
+                let branches =
+                    branches.iter().map(|it| Some((it.shard, it.body(named)?, it.writes)));
                 let branches = branches.collect::<Option<_>>().ok_or(REFERS_TO_A_PARCEL)?;
                 Fact::Decided(Decision { txn, decided, claimed }, branches)
             }
@@ -138,12 +150,13 @@ pub fn facts_in(entry: &AppliedEntry) -> Result<Vec<Fact>, Malformed> {
 /// As [`Extract`](ledgerline_replica::lending::Extract) says.
 pub fn changes(
     entries: &[AppliedEntry],
+    named: &Named,
     within: Range<Timestamp>,
     most_bytes: usize,
 ) -> ChangePage {
     let (mut through, mut commits) = (within.start, Vec::new());
     for entry in &entries[entries.partition_point(|it| it.mark <= within.start)..] {
-        for (decision, branches) in decisions_in(entry).expect("it has been applied") {
+        for (decision, branches) in decisions_with(entry, named).expect("it has been applied") {
             let is_wanted = |&at: &Timestamp| within.start < at && at <= within.end;
             let Some(at) = decision.committed_at().filter(is_wanted) else { continue };
             let branches = branches.iter().map(|(shard, it, _)| (*shard, it[..].into())).collect();

@@ -1,9 +1,11 @@
 //! Applies the entries that a majority has on disk, on every replica, and hands the leader each outcome in them.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use ledgerline_model::{Outcome, Term, Timestamp};
 use ledgerline_protocol::{Moment, work::Allowance};
-use ledgerline_replica::{Annex, Event};
+use ledgerline_replica::{Annex, Event, ParcelId};
 
 use super::DecisionReplica;
 use crate::Shared;
@@ -53,7 +55,8 @@ impl DecisionReplica {
     ) {
         let mut bodies = Bodies::of(term, entry, annex);
         // For archives and the change feed, which read the same entry: the records that had no effect.
-        let (mut void, mut is_sorted, mut has_names) = (Vec::new(), true, false);
+        let (mut void, mut is_sorted, mut named) = (Vec::new(), true, BTreeSet::new());
+        let previous = self.state.newest;
         let mut next_claimed = None;
         for (number, record) in (0..).zip(Records::of(entry)) {
             let (record, mark) = (record.expect("checksummed"), self.state.newest);
@@ -61,8 +64,9 @@ impl DecisionReplica {
                 next_claimed = Some(run);
                 continue;
             }
-            if let Record::Head { name: Some(_), .. } = record {
-                (has_names, self.state.named_through) = (true, Some(Timestamp::MAX));
+            if let Record::Head { name: Some(name), .. } = record {
+                named.insert(ParcelId { term, number: name.number });
+                self.state.named_through = Some(Timestamp::MAX);
             }
             let (branches, claimed) = (bodies.locate(&record), next_claimed.take());
             let table = self.replica.table_mut();
@@ -86,7 +90,8 @@ impl DecisionReplica {
         if !is_sorted {
             self.replica.lender.trail.leave_gap();
         }
-        if has_names {
+        self.keep_for_a_first_reader(previous, &named);
+        if !named.is_empty() {
             self.state.named_through = Some(self.state.newest);
             self.replica.lender.trail.begin_anew();
         }

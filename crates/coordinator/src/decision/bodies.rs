@@ -9,7 +9,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use ledgerline_model::{GroupId, Term};
 use ledgerline_protocol::WritesHash;
-use ledgerline_replica::{Annex, ParcelId};
+use ledgerline_replica::{Annex, ParcelId, lending::Named};
 use smallvec::SmallVec;
 
 use crate::decision::outcomes::Record;
@@ -70,9 +70,10 @@ pub fn slice(annex: &Annex, range: &Range<u32>) -> Bytes {
 }
 
 impl Located<'_> {
-    /// `None` if it is in a parcel.
-    pub fn body(&self) -> Option<Bytes> {
-        Some(slice(self.source.whole()?, &self.range))
+    /// `None` if it is in some other parcel than these.
+    pub fn body(&self, named: &Named) -> Option<Bytes> {
+        let annex = self.source.whole().or_else(|| named.get(&self.source.parcel()?))?;
+        Some(slice(annex, &self.range))
     }
 }
 

@@ -8,8 +8,10 @@
 //! Readers outside the group get no entry and no checkpoint that refers to one. `journal/fewer-bytes-in-the-decision-logs.md`
 //! has the design.
 
-use ledgerline_model::Term;
-use ledgerline_replica::ParcelId;
+use std::collections::BTreeSet;
+
+use ledgerline_model::{Term, Timestamp};
+use ledgerline_replica::{Gathered, ParcelId};
 
 use super::DecisionReplica;
 use crate::Shared;
@@ -37,6 +39,24 @@ impl State {
 }
 
 impl DecisionReplica {
+    /// The entry that has just been applied names these. Only their own leader has them at hand.
+    pub(super) fn keep_for_a_first_reader(
+        &mut self,
+        previous: Timestamp,
+        named: &BTreeSet<ParcelId>,
+    ) {
+        if self.decision_leader.is_none() || named.is_empty() && self.state.holds.is_any_kept() {
+            return;
+        }
+        let bodies = named.iter().map(|&id| match self.replica.parcel_bodies(id) {
+            Gathered::Ready(bodies) => Some((id, bodies)),
+            Gathered::NotYet | Gathered::Gone => None,
+        });
+        if let Some(named) = bodies.collect() {
+            self.replica.lender.keep_for_a_first_reader(previous, named);
+        }
+    }
+
     /// Only once the replica has been polled to the end, so that the state is that of its applied entry.
     pub(super) fn release_parcels(&mut self, shared: &mut Shared) {
         if self.replica.first_live_parcel().is_some() {

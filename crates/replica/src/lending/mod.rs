@@ -3,6 +3,7 @@
 //! - `trail`: the entries that it has applied, kept for as long as its owner says, and their `files`;
 //! - `backfill`: fetching those that it lacks from the other members;
 //! - `custody`: what keeps them on a majority of the disks meanwhile;
+//! - `recent`: what a first reader needs of the entries that no trail has;
 //! - `loans`: checkpoints, held open while they are copied;
 //! - `image`: a checkpoint apart from any replica, and a directory that begins with one.
 //!
@@ -13,6 +14,7 @@ mod custody;
 pub(crate) mod files;
 pub mod image;
 mod loans;
+mod recent;
 pub mod trail;
 
 use std::{collections::VecDeque, ops::Range, sync::Arc};
@@ -25,6 +27,8 @@ use ledgerline_storage::{Fault, Job, Lane};
 use self::custody::Custody;
 use self::image::Image;
 use self::loans::Loans;
+pub use self::recent::Named;
+use self::recent::Recent;
 use self::trail::{Saved, Trail};
 use crate::durable::manifest::Checkpoint;
 use crate::rollback::content;
@@ -40,7 +44,7 @@ pub type Reader = (RequestId, Option<NodeId>);
 
 /// Gives the commits of these entries that are above the range's start and not above its end, or
 /// as many as come to the size given. Only the log's owner knows how.
-pub type Extract = fn(&[AppliedEntry], Range<Timestamp>, usize) -> ChangePage;
+pub type Extract = fn(&[AppliedEntry], &Named, Range<Timestamp>, usize) -> ChangePage;
 
 pub struct Lender {
     pub trail: Trail,
@@ -53,6 +57,8 @@ pub struct Lender {
     /// No checkpoint from before this index is lent.
     least_checkpoint: u64,
     loans: Loans,
+    recent: Recent,
+    recent_bytes: usize,
     chunk_bytes: usize,
     asked: Vec<(Reader, Moment, Borrow, Extract)>,
     /// Who waits for each job in the lane of copies, and until when.
@@ -115,6 +121,8 @@ impl Lender {
             may_be_old: false,
             least_checkpoint: 1,
             loans,
+            recent: Recent::default(),
+            recent_bytes: tuning.catch_up_bytes / 2,
             chunk_bytes: tuning.chunk_bytes,
             asked,
             reads,
@@ -130,6 +138,14 @@ impl Lender {
     /// One that has been taken so far is of no use without the group's log. A reader that asks has another taken.
     pub fn withhold_checkpoints(&mut self) {
         self.least_checkpoint = self.trail.end().index + 1;
+    }
+
+    /// For a leader that has no hold yet, or has just applied an entry that names these parcels. `previous` is the mark before that.
+    pub fn keep_for_a_first_reader(&mut self, previous: Timestamp, named: Named) {
+        let is_needed = !named.is_empty() || !self.recent.is_empty();
+        if let Some(entry) = self.trail.last_entry().filter(|_| is_needed) {
+            self.recent.push(previous, entry, named, self.recent_bytes);
+        }
     }
 
     pub(crate) fn is_asked_for_log(&self) -> bool {
@@ -214,8 +230,18 @@ impl Lender {
             Borrow::Changes { until, .. } if end.mark < until => Err(Lent::NotYet),
             Borrow::Changes { after, until } => {
                 let read = self.trail.read_beyond(after.0, |it| it.mark.0);
-                let page =
-                    move |it: Arc<Stretch>| extract(&it.entries, after..until, 2 * chunk_bytes);
+                let page = move |entries: &[_], named: &_| {
+                    extract(entries, named, after..until, 2 * chunk_bytes)
+                };
+                if read.is_none()
+                    && let Some((entries, named)) = self.recent.beyond(after, 4 * chunk_bytes)
+                {
+                    probe!("a first reader is given commits that named parcels");
+                    return Ok(Job::new(Lane::Copy, move || {
+                        Ok(Lent::Changes(page(&entries, &named)))
+                    }));
+                }
+                let page = move |it: Arc<Stretch>| page(&it.entries, &Named::new());
                 Ok(read
                     .ok_or(Lent::NotKept)?
                     .map(move |stretch| Ok(stretch.map(page).map_or(Lent::NotKept, Lent::Changes))))

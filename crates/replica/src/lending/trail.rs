@@ -26,7 +26,7 @@ use crate::rollback::content;
 use crate::space::disk_space::DiskSpace;
 
 /// What an entry counts for besides its content.
-const ENTRY_BYTES: usize = 128;
+pub(super) const ENTRY_BYTES: usize = 128;
 /// A file has about this many of [`Tuning::chunk_bytes`], which makes 4 MiB by default.
 const CHUNKS_PER_FILE: usize = 8;
 /// Beyond this, entries that the disk has no room for are given up. A disk that is only slow holds its replica back.
@@ -203,6 +203,10 @@ impl Trail {
         self.saving_bytes > 0
             && self.closed_bytes as u64 > most_bytes
             && self.closed.iter().filter(waits).map(|it| it.span.bytes).sum::<u64>() > most_bytes
+    }
+
+    pub(super) fn last_entry(&self) -> Option<&AppliedEntry> {
+        self.open.entries.last()
     }
 
     pub(crate) fn end(&self) -> LogCursor {

@@ -46,6 +46,10 @@ impl Consumer {
         Self(RefCell::new(Consumed { keeps_its_backlog: true, ..Consumed::default() }).into())
     }
 
+    pub fn after(cursor: Timestamp) -> Self {
+        Self(RefCell::new(Consumed { cursor, ..Consumed::default() }).into())
+    }
+
     /// Another consumer, at one of the cursors that this one has had.
     pub fn set_back(&self, dice: &mut Dice) -> Self {
         let Consumed { pages, cursor, .. } = &*self.0.borrow();

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
+use ledgerline_archive::Source;
 use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::status::Standing;
 use ledgerline_model::{GroupId, Json, NodeId, doc};
@@ -254,6 +255,23 @@ fn a_feed_that_is_first_read_under_load_has_every_commit_after_its_hold() -> Res
     consumer.check(&mut script)?;
     ensure!(consumer.expiries() == 1, "only the commits before its hold may be gone");
     is_told_to_retry
+}
+
+/// That is how a client reads from `now`.
+#[test]
+fn a_feed_is_first_read_from_a_snapshot_of_a_moment_ago() -> Result<()> {
+    let mut script = Script::naming()?;
+    let world = script.tasks().world.clone();
+    let reader = world.clone();
+    let (snapshot, _) = script.complete(async move { reader.follow(Vec::new()).await })??;
+    script.keep_selling(0..10);
+    let consumer = Consumer::after(snapshot);
+    script.tasks().spawn(consumer.clone().follow(world));
+    script.keep_selling(10..200);
+    script.finish()?;
+    consumer.check(&mut script)?;
+    ensure!(consumer.expiries() == 0, "the commits since the snapshot are gone");
+    probes::demand("a first reader is given commits that named parcels")
 }
 
 #[test]
