@@ -127,7 +127,6 @@ Nor does waiting for a leader's pieces, since after a power cut there is no lead
 - The first build waited 5 ms for the tenth member, whatever the seventh had taken. At the peak a checkout still wrote 10.6 KB. On a busy machine the tenth is often later than that: 8.5 ms at the 90th percentile, in the next run.
 - A leader may put off the round that lets it count its own sync. With five members stalled, a parcel then reached seven a tick late, and its commits waited as long again: 92 ms in a script. So that round is never put off for a parcel, at 22 messages for each sync.
   A count of ten does not need it, since nine followers are a majority by themselves. But when the count alone did without, that script still waited too long. Each write lets the round be put off anew, and parcels keep the writes coming.
-- A leader may put off the round that lets it count its own sync. With five members stalled, a parcel then reached seven a tick late, and its commits waited as long again: 92 ms in a script. With two away it would have missed ten. So that round is never put off for a parcel.
 - At first only a read from `now` waited for its hold before it took a timestamp. Any other first read could succeed, and leave its consumer just before a gap. `--seed 12429756022396 --story archive` found that.
 - Over gRPC, `now` is a snapshot that the client takes first. On real processes under load `changes --after now` got 410, though every script passed. Hence the leader's 32 MiB.
 
@@ -141,7 +140,8 @@ Short runs of the peak on 32 cores, with builds running beside them. One binary 
 | On | 7,316 | 398 | 9,303 | 173 | Yes |
 
 Nine tenths of the parcels' bytes were named, and 21 of 3,314 parcels never reached ten in time. The seventh member took 28 ms at the median, and the tenth 30.
-**The waits in those runs say nothing**, since the machine's load was over 200. A parcel takes as long as any entry, so it adds to a commit's wait whenever that is longer than the votes and the timestamp.
+On a quiet machine, two shortened peaks with parcels had a median of 37 and 35 ms, winners' p99s of 81 and 110, and 6.7 KB. Two without had 50 and 80 ms, and 167 and 3,370.
+**The waits in the table's runs say nothing**, since the machine's load was over 200. A parcel takes as long as any entry, so it adds to a commit's wait whenever that is longer than the votes and the timestamp.
 
 On four cores at 16,000 a second, a decision leader was killed, 50 ms later a shard's leader, and then another. Nobody gave up, and the audit passed, also after killing every node.
 

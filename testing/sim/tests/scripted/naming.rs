@@ -234,7 +234,7 @@ fn a_new_clusters_feed_can_be_read_from_its_beginning() -> Result<()> {
 #[test]
 fn no_parcel_is_made_before_the_upgrade_is_finished() -> Result<()> {
     let mut script = Script::with(setup().with_first_version(ClusterVersion::OLDEST));
-    script.outgrow_the_beginning()?;
+    (0..CATCH_UP_BYTES / 64).try_for_each(|it| script.add_an_order(it))?;
     ensure!(!has_happened("a parcel is logged"));
     script.finish()
 }
