@@ -50,7 +50,8 @@ def schema(method: str, blocks: int, block_seats: int) -> str:
         create table seats (block int, seat int, owner bigint);
         insert into seats select block, seat
             from generate_series(0, {blocks - 1}) block, generate_series(0, {block_seats - 1}) seat;
-        alter table seats add primary key (block, seat);
+        -- In the other order, the planner would search this index, and step over every sold seat.
+        alter table seats add primary key (seat, block);
         create index on seats (block, seat) where owner is null {only_firsts};
         create table accounts (id int primary key, balance bigint check (balance >= 0));
         insert into accounts select generate_series(1, {ACCOUNTS}), 1000000;
