@@ -186,7 +186,7 @@ The code of a design that lost is often a patch beside its page.
 **Users and security**
 
 - [Timers that a store node cannot forge](timers.md)
-- [Best available seats](best-available-seats.md)
+- [Best available seats](best-available-seats.md), and [under load, beside PostgreSQL](best-available-beside-postgres.md)
 - [Why carts lapsed late](late-lapses.md)
 - [A Python client that cannot mislead, and a console that costs little](clients-that-cannot-mislead.md)
 - [Clients for Go, TypeScript and Java](three-more-clients.md)

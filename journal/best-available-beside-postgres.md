@@ -1,0 +1,59 @@
+# Best available seats under load, and beside PostgreSQL
+
+**The question.** Does [`kv.claim`](best-available-seats.md) stay right while leaders die, and is it twice as fast as `SKIP LOCKED`?
+Every figure here is one short run on a shared machine whose load was between 20 and 180, so the waits are upper bounds.
+
+## Beside PostgreSQL, on the same four cores
+
+Parties of four buy from successive blocks of 50,000. Each system's load generator shares the cores.
+
+```sh
+taskset -c 28-31 testing/skip-locked.py --seconds 5
+taskset -c 28-31 ledgerline bench workloads/best-available-one-block.toml --shape groups=1,seats=1,payments=1,orders=1 \
+    --accounts 300000 --time-scale 0.4 --rate-scale 0.6
+```
+
+| system | connections | bought/s | p99, ms | not adjacent | 5,000 racers, s |
+|---|--:|--:|--:|--:|--:|
+| `SKIP LOCKED`, any four | 16 | 4,500 | 16 | 8% | 0.08 |
+| | 200 | 670 | 4,200 | 16% | 0.43 |
+| `SKIP LOCKED`, fixed fours | 16 | 6,700 | 10 | none | 0.11 |
+| | 200 | 1,400 | 1,300 | none | 0.63 |
+| One lock, any adjacent four | 16 | 900 | 49 | none | 0.84 |
+| | 200 | 480 | 580 | none | 2.2 |
+| Ledgerline, offered 12,000 | | 12,000 | 69 | none | |
+| Ledgerline, offered 18,000 | | 18,000 | 215 | none | |
+
+So it sells 2.7 times PostgreSQL's best, with three replicas of everything against none. It does not wait less: PostgreSQL's few clients each wait for their answer, so no queue is counted.
+Two earlier runs of fixed fours, on a busier machine, gave 4,700 and 5,100. Ledgerline's rows had the map with numbered rows.
+
+**A wrong start.** With the primary key `(block, seat)`, "any four" sold 750 to 820 a second. With the key reversed, so that only the index of free seats suits the search, it sells 4,500.
+
+## The goals, on the shape `brambleway`
+
+These had the first map, with trees of text.
+
+| workload | bought/s | median, ms | p99, ms |
+|---|--:|--:|--:|
+| One block, two runs | 30,000, with no repeats | 193, 217 | 390, 514 |
+| 5,000 racers: winners | | 14 | 29 |
+| 5,000 racers: losers | | 16 | 54 |
+
+The block's shard leader had a full thread. The audits of those two runs failed, because the benchmark read only a block's first page. That is mended, and later runs at lower rates passed.
+
+## With leaders killed
+
+| workload | kills | audit |
+|---|---|---|
+| One block at 4,500 a second, with holds and refunds | two of the shard's leaders, two decision leaders | passed |
+| The race, with holds and refunds | two of the shard's leaders, one decision leader | passed |
+| `best-available.toml` at three tenths of its rate | three shard leaders, three decision leaders | **20 lone buyers missed the best seats.** The other rules held. |
+
+Each got the run just after the best. Its decision leader had died after the shard's vote, and the resend's pick took its own intent for a rival's.
+The simulator makes lone claims only once the faults are over, and the model's lone buyer is no longer alone once an attempt is unfinished.
+
+## How the benchmark does it
+
+- **The book only counts.** It cannot know which seats are being claimed. A `none_left` writes its seats off, or a block with only scattered seats would never sell out.
+- **A hold always lapses.** Its timer leaves a key whose version is the firing's timestamp, so the audit treats it as a refund. Payments that race a lapse are left to the shop's tests.
+- **`none_left` is judged at one instant.** It is not enough that each seat was taken at some time during the request.
