@@ -185,7 +185,11 @@ impl Run {
             (self.round)(self, &workload)?;
         }
         self.runtime.block_on(load.finish())?;
-        self.demand(&workload, "the load has ended")
+        self.demand(&workload, "the load has ended")?;
+        // A demand drops its later canaries once one has committed, and they may commit all the same.
+        let demand =
+            Demand { operator: &self.operator, machines: &self.machines, workload: &workload };
+        self.runtime.block_on(demand.resolve(&recorder.unsettled()))
     }
 
     fn round(&mut self, workload: &Workload) -> Result<()> {

@@ -84,7 +84,7 @@ impl Demand<'_> {
         Ok(Recovery { serving, total, ..recovery })
     }
 
-    async fn resolve(&self, ids: &[TxnId]) -> Result<()> {
+    pub async fn resolve(&self, ids: &[TxnId]) -> Result<()> {
         let deadline = Instant::now() + PATIENCE;
         let resolve = async |&id| {
             while self.workload.recorder.resolve(WAY, id).await.is_none() {
