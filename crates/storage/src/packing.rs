@@ -15,7 +15,7 @@ pub enum Packing {
     /// to undo. Each call also builds tables, which costs as much as 2 KiB of input does.
     Tight,
     /// One of those for each chunk of this size, so that a part can be read without the rest. It needs
-    /// [`VALUE_LOGS`](ledgerline_model::ClusterVersion::VALUE_LOGS).
+    /// `ClusterVersion::VALUE_LOGS`.
     Chunked { chunk_bytes: usize },
 }
 
