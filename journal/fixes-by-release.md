@@ -37,6 +37,10 @@
 - The PostgreSQL mirror refuses tables that do not go with its cursor.
 - The example shop and the guide let a cart be paid for after its seat had been released. If you copied them, have the payment check its seats.
 - The clients, `ledgerline id` and `send` date no id ahead of the cluster, so one from a fast clock does not run again after a restore. A client's first id waits for the cluster's date.
+- New commits take less of a decision leader's time while it has a backlog of ids in doubt.
+- A shard that goes back to its preferred leader no longer stops for half a second now and then, or for seconds behind large entries.
+- A shard whose disks hang no longer fills the coordinators' memory.
+- A commit of many contended keys no longer starves, and a blocked transaction gives up its keys in other shards.
 
 ## c05bddb9
 

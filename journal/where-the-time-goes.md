@@ -68,3 +68,59 @@ The ceiling is about 105,000, with the leaders' threads at 0.87, each sending 25
 | Every machine loses power, and the nodes start 3 to 5 s after the first | They gave up | The median was 378 within 2 s of the last start, but the p99 was over 1 s for 11 s more |
 
 Five of that cluster's nineteen minutes were wasted. A wiped cluster would not form, because its nodes' witnesses in `/dev/shm` rightly showed that their disks had been lost.
+
+## After: `53b7e7af`
+
+That build has eleven groups, parcels, value logs and timestamps in one round. The coordinators had 8 cores instead of 4, there were five generators, and the hosts were others. So **this is no comparison in turns.** One run of each, and every audit was clean.
+
+**The whole peak: 81,312 a second, nobody gave up, and the typical checkout took 77, where the limit is about 31.** The slowest 1% of winners took 150, and of losers 279.
+The limit is now six and a half round trips, at these hosts' 4.5 for coordinators and 3.1 for stores, and four syncs at 1.2.
+
+| step | limit | typical | slowest 1% | half of the machines | 90% | the last | what it waited for |
+|---|--:|--:|--:|--:|--:|--:|---|
+| Client and API, by subtraction | 4.5 | 8 | | | | | |
+| Until the first vote | 3 | 10 | 49 | 45 | 49 | 53 | The wave, 2.8 of it |
+| Until the last | 0 | 4.6 | 49 | 49 | 49 | 53 | The slowest shard, and contended seats |
+| Timestamp, and the rest of the parcel | 6.5 | 18 | 41 | 41 | 45 | 53 | The parcel |
+| *A parcel is on ten, counted from the wave* | 7 | 25 | 53 | 49 | 57 | 82 | The tenth member, while two lost over 40% of their cores |
+| Replicated on seven | 7 | 16 | 33 | 31 | 37 | 49 | Followers' turns and syncs |
+| Tally | 10 | 16 | 31 | 29 | 37 | 49 | Two round trips and two syncs |
+
+| % of a machine's time, in the timed minute | coordinators: half | 90% | highest | stores: half | 90% | highest |
+|---|--:|--:|--:|--:|--:|--:|
+| Cores computing in the nodes | 11 | 13 | 17 | 12 | 17 | 24 |
+| Cores in the nodes' calls to sockets and files | 7 | 8 | 8 | 6 | 9 | 10 |
+| Cores in other programs, mostly the tunnels | 19 | 21 | 22 | 22 | 28 | 31 |
+| Cores taken by the hypervisor | 11 | 41 | 46 | 7 | 31 | 47 |
+| Cores idle | 47 | 55 | 57 | 47 | 57 | 65 |
+| Its busiest thread at work | **70** | **79** | **80** | 16 | 21 | 26 |
+| Its disk at work | **79** | **91** | **93** | 25 | 40 | 57 |
+| *MB/s sent* | 42 | 83 | 92 | 2.5 | 6.9 | 7.0 |
+
+- **The work is now spread, and mostly fixed.** The cluster made 45,000 syncs a second, where four groups made 9,700. A core thread is 70% busy with a tenth of the load, because it follows every open group's ticks.
+- **A parcel waits for the tenth of twelve**, so it no longer leaves the slow machines out, and it is the longest step. On these hosts it hides what the shorter timestamp gained.
+- The last leader in every step was one machine, with a tenth of the usual work: it had handed its group over.
+
+### Pushed further
+
+| new buyers a second, on a fresh cluster | 100,000 | 120,000 | 144,000 | 173,000 | 207,000 | 249,000 | 299,000 | 430,000 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Commits a second | 100,000 | 118,000 | 142,000 | 168,000 | 196,000 | 213,000 | 207,000 | 207,000 |
+| Median | 120 | 114 | 131 | 161 | 215 | 281 | 658 | 4,159 |
+| Gave up, in 5 s | 0 | 0 | 1 | 2 | 1,356 | 110,520 | 453,891 | 373,259 |
+
+**The ceiling doubled, to about 210,000, which is far from 500,000.** The generators' hosts took 23% of their cores, and from 249,000 they ran over a second late.
+An earlier ladder, on the cluster that still held the peak's 30 million accounts, **jammed at 120,000**, and 4.9 million gave up. What stands in the way:
+
+1. **One payments shard, probably.** In both ladders the p99 of votes went to 1 or 2 s while their median stayed at 10, and commits were refused as busy. In the earlier one, the hottest payee's leader had moved off a robbed machine to one of two cores
+   that led two other shards. That machine was 96% used, and the leader's thread ran for 0.37 of the time and queued for 0.57. The later ladder has no record of the machines, whose recorders the power cut had ended.
+2. **[Leaders pile up](bugs/leaders-pile-up.md).** After the later ladder, four coordinators led all eleven groups, and one of them five.
+3. **The coordinators' core threads**, at 0.8 from 120,000 on. Their sockets moved to a thread of their own and back 160 times in two minutes, so that switch flaps.
+
+| fault at the peak | the worst second's median and p99 | afterwards |
+|---|--:|---|
+| The first coordinator's machine is cut off for 4 s | 104, 408 | Nothing showed, so it may no longer have been leading |
+| A zone is cut off for 6 s | 965, 1,981 | Nobody gave up. Its return had a p99 of 2,326 |
+| Every machine loses power, and the nodes start some seconds later | 6,774; 91,048 gave up | The p99 was over 1 s until 20 s after the cut |
+
+So the first two no longer overload the cluster, but a zone's loss misses the goal of one second, and a power cut that of five. The two clusters took 103 core-hours.

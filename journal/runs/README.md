@@ -46,6 +46,7 @@ Each page records runs as they went, failures included, with the commit and the 
 - [Trying to break the fix for the feed's lost commits](breaking-the-feeds-custody.md)
 - [Reading bodies back, on real processes](reading-bodies-back.md)
 - [The first fixes after c05bddb9, and what is worse](first-fixes-after-c05bddb9.md)
+- [The rebuilt commit path](the-rebuilt-commit-path.md)
 
 Three of their results have not been explained or cured:
 
