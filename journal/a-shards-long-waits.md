@@ -81,5 +81,24 @@ With batches packed a moment later, another replica won the election in `takeove
 and the test failed. That leader began to hand the shard back while the preferred one still lacked 6 MB of log, on a link of 10 Mbit/s. The handover
 lapsed after its farewell, so the shard served nobody for three seconds. An heir counted as close behind by its entries, whatever their size.
 
-A hand-back now waits while the preferred leader lacks an entry that goes in pieces. The test is unchanged. A handover from a leader that is
-drained, unfit or outdone does not wait, and can still lapse in that way.
+The first fix had a hand-back wait while the preferred leader lacked an entry that goes in pieces. That left the leaders that are drained, unfit or outdone.
+It is worse for those, since a follower that fetches such entries counts as an heir just when it has finished one, and lacks the rest.
+
+Now every handover of a shard has one rule, in `crates/node/src/placement/heir.rs`. The leader serves on until its heir lacks at most 256 KiB, or
+until a round of catching up has shown that the rest would take under 250 ms. It also waits while the farewell itself would log a larger intent or batch.
+Neither the takeover's test nor its limits changed.
+
+| option | why not |
+|---|---|
+| Give the handover longer | The shard serves nobody after the farewell, so the wait is the outage. |
+| Count no follower as an heir while it lacks many bytes | A distant follower of a busy shard always does, though it would have them in a round trip. |
+| Always wait | A leader behind a narrow link never gets its entries out, and one that is cut off or out of disk serves nobody meanwhile. |
+
+These were reasoned, and not built. So the wait has ends:
+
+- A leader that is of no use goes at once, as before: it is outdone and misses some other leader, adds over 150 ms, or has a stalled or full disk.
+- One that is outdone, and has slow round trips, waits only for what a majority has. Its own link is the likely cause, and the heir can be elected without the rest.
+- After 10 s it goes anyway. A hand-back is given up after 250 ms instead, and offered again.
+
+In the first two cases and after the 10 s, a handover [can still lapse](bugs/sick-leaders-handover-lapses.md). We take that for cheaper than staying, and have not measured it. A node that gets SIGTERM
+still exits after a second, with or without an heir.

@@ -13,6 +13,14 @@ use crate::label::entry_checksum;
 /// reads what has arrived before it concludes that nothing has.
 pub const TICK: Duration = Duration::from_millis(25);
 
+/// The entries that a follower has yet to acknowledge.
+#[derive(Clone, Copy, Debug)]
+pub struct Lack {
+    pub after: u64,
+    pub through: u64,
+    pub bytes: usize,
+}
+
 /// A job of which only a failure need be heard.
 pub type Chore = Job<io::Result<()>>;
 

@@ -8,10 +8,12 @@
 //! - `prober` and `cpu` measure;
 //! - `policy` decides;
 //! - `hand_back` finds a safe moment for a shard's return to its preferred leader;
+//! - `heir` has a shard's leader go on serving until its heir has nearly all of the log;
 //! - this file carries their messages, and transfers leadership.
 
 mod cpu;
 mod hand_back;
+mod heir;
 mod policy;
 mod prober;
 
@@ -25,6 +27,7 @@ use serde::{Deserialize, Serialize};
 
 use self::cpu::CpuMeter;
 use self::hand_back::{HandBack, Offer};
+use self::heir::{Heir, Step};
 use self::policy::{Health, Policy, Reason};
 use self::prober::{FOLLOWERS_FRESH_ROUNDS, FRESH_ROUNDS, Gaps, Pong, Prober};
 use crate::role::Role;
@@ -47,6 +50,8 @@ const SLOW_READ: Duration = Duration::from_millis(50);
 const HUNG_READ: Duration = BRANCH_WAIT;
 /// A shard's handover waits so long at most for the log to take its leader's [farewell](ledgerline_protocol::closing).
 const FAREWELL_PATIENCE: Duration = Duration::from_millis(100);
+/// With these, its own link may be why a leader is outdone. It is half of the policy's margin.
+const SLOW_ROUND_TRIPS: Duration = Duration::from_millis(20);
 
 /// Each goes with a group: the one that is pinged or checked, or else the sender's own.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -88,8 +93,8 @@ pub struct Placement {
     prober: Prober,
     replicas: BTreeMap<GroupId, Watched>,
     hand_back: HandBack,
-    /// Whom this node's shard is to be handed to, and since when.
-    shards_heir: Option<(NodeId, Moment)>,
+    /// Whom this node's shard is to be handed to.
+    shards_heir: Option<Heir>,
     /// On a coordinator: who has asked for a check, and the round of confirmation that will answer it.
     checks: BTreeMap<(GroupId, NodeId), (Offer, Round)>,
     /// Each may be for this node itself.
@@ -246,15 +251,28 @@ impl Placement {
     }
 
     pub fn hand_the_shard_over(&mut self, role: &mut Role) -> Result<(), Fault> {
-        let (Some((heir, since)), Role::Store(shard)) = (self.shards_heir.take(), role) else {
+        let (Some(mut heir), Role::Store(shard)) = (self.shards_heir.take(), role) else {
             return Ok(());
         };
-        if shard.replica.is_still_an_heir(heir) {
-            let waited = (self.now - since).max(shard.replica.disk_wait());
-            if shard.bid_farewell()? || waited >= FAREWELL_PATIENCE {
-                shard.replica.transfer_leadership(heir);
-            } else {
-                self.shards_heir = Some((heir, since));
+        if !shard.replica.is_still_an_heir(heir.node) {
+            return Ok(());
+        }
+        let is_of_use = shard.is_serving()
+            && !shard.replica.is_held_up()
+            && self.watched(shard.replica.group()).policy.is_of_use();
+        let (fitness, lack) =
+            (shard.replica.fitness_of(heir.node), shard.replica.lack_of(heir.node));
+        heir.largest_unlogged_bytes = shard.largest_unlogged_bytes();
+        match heir.step(fitness, lack, is_of_use, self.now) {
+            Step::GiveUp => {}
+            Step::Wait => self.shards_heir = Some(heir),
+            Step::BidFarewell { since } => {
+                let waited = (self.now - since).max(shard.replica.disk_wait());
+                if shard.bid_farewell()? || waited >= FAREWELL_PATIENCE {
+                    shard.replica.transfer_leadership(heir.node);
+                } else {
+                    self.shards_heir = Some(heir);
+                }
             }
         }
         Ok(())
@@ -343,9 +361,7 @@ impl Placement {
                 }
             }
             (Signal::Accept(offer), Some(replica)) if from == group.members[0] => {
-                // The shard serves nobody from its farewell until the heir has the whole log.
-                let is_prompt = !replica.lacks_a_large_entry(from);
-                self.place(replica, is_prompt && self.hand_back.stands(offer, self.now));
+                self.place(replica, self.hand_back.stands(offer, self.now));
             }
             // The sender has no business sending that.
             _ => {}
@@ -379,7 +395,13 @@ impl Placement {
             }
         }
         match is_shard(self.topology.group(replica.group())) {
-            true => self.shards_heir = Some((heir, self.now)),
+            true => {
+                let mut heir = Heir::new(heir, replica.fitness_of(heir), reason, self.now);
+                let group = self.topology.group(replica.group());
+                heir.is_link_to_blame = reason == Reason::Outdone
+                    && self.prober.round_trips(group, &self.topology) >= SLOW_ROUND_TRIPS;
+                self.shards_heir = Some(heir);
+            }
             false => replica.transfer_leadership(heir),
         }
     }

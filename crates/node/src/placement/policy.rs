@@ -30,6 +30,8 @@ const CROWDED: u16 = 200;
 /// A disk with this delay has as good as stalled. A decision waits for two syncs, and so outlasts a
 /// client's timeout of 400 ms. Other groups' delays are divided by three, so theirs takes 600 ms to sync.
 const STALLED_DISK_MS: u16 = 200;
+/// A leader that adds this wait still answers well within that timeout.
+const USEFUL_WAIT_MS: u16 = 150;
 /// The preferred leader gets its group back after this many good rounds. It is sent an entry a little
 /// earlier, because in an idle group nobody would know that its disk is slow.
 const PROBATION_ROUNDS: u32 = 10;
@@ -392,6 +394,15 @@ impl Policy {
             return Some((self.preferred, Reason::Preferred));
         }
         None
+    }
+
+    /// Whether this leader serves in time. Its gaps count only if it is outdone, since others may have them too.
+    pub fn is_of_use(&self) -> bool {
+        self.term.as_ref().is_some_and(|Tenure { mine, was_outdone, .. }| {
+            (mine.gaps.leaders == 0 || !was_outdone)
+                && mine.waiting_ms <= USEFUL_WAIT_MS
+                && mine.disk_ms < STALLED_DISK_MS
+        })
     }
 
     /// The leader's own health and this follower's, for the log.

@@ -128,6 +128,11 @@ impl Batches {
         !self.closed.is_empty() && cx.replica.can_propose()
     }
 
+    /// Of the full batch that is next for the log, if there is one.
+    pub fn next_bytes(&self) -> usize {
+        self.closed.front().map_or(0, |(entry, _)| entry.len())
+    }
+
     /// Whether the log could take all that has been committed so far, in one entry and at once.
     pub fn can_propose_all(&self, cx: &Context) -> bool {
         self.closed.is_empty() && cx.replica.can_propose()

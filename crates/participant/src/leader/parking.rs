@@ -111,6 +111,11 @@ impl Leader {
         !self.has_left || self.parked.unlogged.is_empty()
     }
 
+    pub fn largest_unlogged_bytes(&self, can_propose: bool) -> usize {
+        let batch = if can_propose { self.batches.next_bytes() } else { 0 };
+        self.holders.iter().map(|it| it.intent.effects.len()).fold(batch, usize::max)
+    }
+
     pub fn is_past_its_farewell(&self, now: Moment) -> bool {
         let ParkedGroups { unlogged, farewell_began, .. } = &self.parked;
         self.has_left && (unlogged.is_empty() || now - *farewell_began >= CLEARANCE_PATIENCE)

@@ -1,7 +1,6 @@
 //! Sends and fetches what is large a piece at a time. See [`crate::catch_up::large_entry`] and [`crate::catch_up::pacing`].
 
 use bytes::Bytes;
-use ledgerline_model::NodeId;
 use raft::eraftpb::{self, Entry, MessageType};
 
 use super::Replica;
@@ -17,16 +16,6 @@ use crate::message::Message;
 const PIECE_CHUNKS: usize = 2;
 
 impl Replica {
-    /// Whether this leader's follower has yet to get an entry that goes in pieces. On a slow link that takes seconds.
-    pub fn lacks_a_large_entry(&self, follower: NodeId) -> bool {
-        let Some(peer) = self.member_of(follower).filter(|_| self.is_leader()) else {
-            return false;
-        };
-        let lacked = (self.raft.matched(peer) + 1..=self.last_index()).rev();
-        let mut lacked = lacked.map_while(|index| self.raft.store().entry(index));
-        lacked.any(|entry| entry.data.len() > self.piece_bytes())
-    }
-
     /// What to send for one of Raft's messages.
     pub(super) fn wrap(&self, mut message: eraftpb::Message) -> Option<Message> {
         let entry_id = self.entry_id_for(&message);

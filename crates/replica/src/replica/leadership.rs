@@ -10,7 +10,7 @@ use raft::StateRole;
 use raft::eraftpb::{self, MessageType};
 
 use super::{Event, Replica, WINDOW};
-use crate::basics::{Fitness, Member, Round, TICK, reached_by};
+use crate::basics::{Fitness, Lack, Member, Round, TICK, reached_by};
 use crate::consensus::election::{
     ElectionTimer, LEASE_TICKS, PROMPT_TICKS, TIMELY_TICKS, would_be_quicker,
 };
@@ -195,6 +195,20 @@ impl Replica {
             && self.member_of(heir).is_some_and(|it| self.raft.is_close_behind(it))
     }
 
+    /// What this leader's follower has yet to acknowledge: of the log that is replicated, and of all that is proposed.
+    pub fn lack_of(&self, follower: NodeId) -> [Lack; 2] {
+        let matched = self.raft.matched(self.member_of(follower).expect("a follower is a member"));
+        let through = |index| {
+            let entries = (matched + 1..=index).filter_map(|it| self.raft.store().entry(it));
+            Lack { after: matched, through: index, bytes: entries.map(|it| it.data.len()).sum() }
+        };
+        let mut of_all = through(self.last_index());
+        if let Some(drafting) = &self.drafting {
+            (of_all.through, of_all.bytes) = (of_all.through + 1, of_all.bytes + drafting.bytes);
+        }
+        [through(self.raft.log().committed()), of_all]
+    }
+
     /// Only a leader can tell: a follower does not know what it has missed.
     pub(super) fn lags(&self, peer: Member) -> bool {
         let due = self.leadership.replicated_lately[0].unwrap_or(u64::MAX);
@@ -237,14 +251,19 @@ impl Replica {
         self.member_of(peer).map_or(Fitness::Unfit, |member| self.links[member.0].fitness)
     }
 
+    /// By its disk, so that it would serve nobody as a leader.
+    pub fn is_held_up(&self) -> bool {
+        self.is_stopped_by_a_hung_job()
+            || self.is_behind_with_outcomes()
+            || self.is_held_up_by_room()
+    }
+
     pub fn fitness(&self) -> Fitness {
         let is_unfit = match self.is_leader() {
             true => self.leadership.unwanted_term == Some(self.raft.term()),
             false => self.disk_wait().max(self.write_ended_within(2 * STALL)) >= STALL,
         } || self.leadership.is_leaving
-            || self.is_stopped_by_a_hung_job()
-            || self.is_behind_with_outcomes()
-            || self.is_held_up_by_room();
+            || self.is_held_up();
         if self.is_hollow() {
             Fitness::Hollow
         } else if is_unfit || self.leadership.draining || !self.standing.is_sound() {

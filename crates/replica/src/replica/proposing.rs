@@ -20,6 +20,8 @@ const TURN_WORK_PER_BYTE: Work = 64;
 pub struct Drafting {
     /// A result that comes after this term's end is dropped.
     term: u64,
+    /// Before packing.
+    pub bytes: usize,
     packed: Option<(Proposal, Draft)>,
 }
 
@@ -54,7 +56,7 @@ impl Replica {
         assert!(self.can_propose());
         probe!("an entry is packed on another thread");
         let (term, copies) = (self.raft.term(), self.group.members.len());
-        self.drafting = Some(Drafting { term, packed: None });
+        self.drafting = Some(Drafting { term, bytes: entry.bytes(), packed: None });
         let pack = move || Ok::<_, Fault>((Draft::new(&entry, packing, copies), entry));
         let finished = move |(draft, entry)| Finished::Packed { term, entry, draft };
         self.spawn(Job::new(Lane::Pack, pack), finished);

@@ -43,7 +43,7 @@ impl Script {
     }
 
     /// The node had a tenth of a core, of which it used this much.
-    fn starve_finely(&mut self, node: NodeId, worked: Duration) {
+    pub fn starve_finely(&mut self, node: NodeId, worked: Duration) {
         let clocks = &mut self.cluster.host(node).clocks;
         (clocks.worked, clocks.queued) = (clocks.worked + worked, clocks.queued + 9 * worked);
     }
