@@ -52,6 +52,9 @@ The block's shard leader had a full thread. The audits of those two runs failed,
 Each got the run just after the best. Its decision leader had died after the shard's vote, and the resend's pick took its own intent for a rival's.
 The simulator makes lone claims only once the faults are over, and the model's lone buyer is no longer alone once an attempt is unfinished.
 
+Such a pick is now given the same run, and its puts wait for the dead attempt as any resend's do. In a smaller run with five kills, the build before
+failed that rule, and this one passed its audit. The shard remembers the run only in memory, so if its leader changes too and the intent was parked, the buyer can still get the next best.
+
 ## How the benchmark does it
 
 - **The book only counts.** It cannot know which seats are being claimed. A `none_left` writes its seats off, or a block with only scattered seats would never sell out.

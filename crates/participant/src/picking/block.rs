@@ -134,8 +134,13 @@ impl Block {
         maps.for_each(|it| it.map.note(seat, event(build::holds(value, &it.from))));
     }
 
+    /// Of a run that an earlier attempt of the same transaction holds.
+    pub fn mark_again(&mut self, from: &str, run: &Run) {
+        self.class_of(from).into_iter().for_each(|it| it.map.set_marked(run, true));
+    }
+
     pub fn unmark(&mut self, from: &str, run: &Run) {
-        self.class_of(from).into_iter().for_each(|it| it.map.unmark(run));
+        self.class_of(from).into_iter().for_each(|it| it.map.set_marked(run, false));
     }
 
     pub fn drop_oldest_map(&mut self) {

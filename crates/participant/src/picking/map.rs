@@ -105,10 +105,10 @@ impl SeatMap {
         work::charge(SEAT_WORK * count);
     }
 
-    pub fn unmark(&mut self, run: &Run) {
+    pub fn set_marked(&mut self, run: &Run, is_marked: bool) {
         let Some(first) = self.rows.find(run.first()) else { return };
         for place in first..first + Place::from(run.count()) {
-            self.change(place, |it| it.is_marked = false);
+            self.change(place, |it| it.is_marked = is_marked);
         }
     }
 

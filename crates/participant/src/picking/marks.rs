@@ -2,18 +2,28 @@
 
 use std::collections::VecDeque;
 
-use ledgerline_model::claim::Run;
+use ledgerline_model::claim::{Claim, Run};
 use ledgerline_model::{GroupId, Text, TxnId};
 use ledgerline_protocol::timing::GIVE_UP_AFTER;
 use ledgerline_protocol::{AttemptId, HashMap, Moment};
 
 use crate::sorted_queue::ByAttempt;
 
+#[derive(Clone)]
 pub struct Mark {
     pub txn: TxnId,
     pub partition: Text,
     pub from: Text,
     pub run: Run,
+}
+
+impl Mark {
+    /// An id that has no outcome yet may come again with another claim.
+    pub fn is_for(&self, claim: &Claim) -> bool {
+        self.partition == claim.partition
+            && self.from == claim.from
+            && u32::from(self.run.count()) == claim.count
+    }
 }
 
 #[derive(Default)]

@@ -50,6 +50,8 @@ pub struct Picking {
     /// Those that have changed while picks wait in them.
     stirred: VecDeque<Text>,
     pub marks: Marks,
+    /// The marks that have become intents, until those end. A transaction that begins again must not pass over its own seats.
+    voted: HashMap<TxnId, Box<Mark>>,
     dropped: Dropped,
 }
 
@@ -96,6 +98,16 @@ impl Picking {
             self.unmark(earlier);
         }
         let Claim { partition, from, .. } = claim;
+        if let Some(mark) =
+            self.voted.get(&txn).filter(|it| it.is_for(claim)).map(|it| Mark::clone(it))
+        {
+            // The bound puts will wait for that attempt's end, as those of any other resend do.
+            probe!("a pick is given the run that its last attempt holds");
+            let run = mark.run.clone();
+            self.with_block(partition, |block| block.mark_again(from, &run));
+            self.marks.insert(attempt, mark, now);
+            return Ok(Pick::Run(run));
+        }
         self.note_use(partition);
         let begin = || Build::new(partition, view.setup.topology.limits().examined_bytes);
         let build = |build: &mut Build, map: &mut SeatMap| {
@@ -133,10 +145,8 @@ impl Picking {
     /// The attempt is over, and so is its mark, if it has one.
     #[inline]
     pub fn unmark(&mut self, attempt: AttemptId) {
-        if !self.marks.is_empty()
-            && let Some(mark) = self.marks.remove(attempt)
-        {
-            self.with_block(&mark.partition, |block| block.unmark(&mark.from, &mark.run));
+        if !self.marks.is_empty() {
+            self.take_mark(attempt);
         }
     }
 
@@ -145,13 +155,18 @@ impl Picking {
     pub fn note_vote(&mut self, attempt: AttemptId, intent: &Intent, setup: &Setup) {
         if !self.blocks.is_empty() {
             self.note(intent, Event::Voted, setup);
-            self.unmark(attempt);
+            if let Some(mark) = self.take_mark(attempt) {
+                self.voted.insert(intent.txn, mark);
+            }
         }
     }
 
     /// And of every one that ends.
     #[inline]
     pub fn note_end(&mut self, intent: &Intent, is_written: bool, setup: &Setup) {
+        if !self.voted.is_empty() {
+            self.voted.remove(&intent.txn);
+        }
         if !self.blocks.is_empty() {
             self.note(
                 intent,
@@ -169,6 +184,12 @@ impl Picking {
     /// A pick whose map has been dropped for lack of memory. It may have ended since.
     pub fn next_to_refuse(&mut self) -> Option<Ticket> {
         self.dropped.picks.pop()
+    }
+
+    fn take_mark(&mut self, attempt: AttemptId) -> Option<Box<Mark>> {
+        let mark = self.marks.remove(attempt)?;
+        self.with_block(&mark.partition, |block| block.unmark(&mark.from, &mark.run));
+        Some(mark)
     }
 
     fn note(&mut self, intent: &Intent, event: fn(bool) -> Event, setup: &Setup) {

@@ -108,7 +108,7 @@ proptest! {
                     marks.extend(Run::new(&first, count));
                     map.mark(marks.last().unwrap());
                 }
-                _ => marks.pop().iter().for_each(|run| map.unmark(run)),
+                _ => marks.pop().iter().for_each(|run| map.set_marked(run, false)),
             }
             let is_marked = |key: &str| marks.iter().flat_map(Run::keys).any(|it| *it == *key);
             let open = free.iter().filter(|it| !writes.contains_key(*it) && !is_marked(it));
@@ -118,7 +118,7 @@ proptest! {
             let otherwise = best(&possible, count).map_or(Prospect::NoneLeft, |_| Prospect::Undecided);
             prop_assert_eq!(map.prospect(count), first.map_or(otherwise, Prospect::Open));
         }
-        marks.iter().for_each(|run| map.unmark(run));
+        marks.iter().for_each(|run| map.set_marked(run, false));
         keys.iter().for_each(|key| map.note(&seat(key), Event::Committed(false)));
         prop_assert_eq!(map.bytes(), empty_bytes);
     }

@@ -186,6 +186,26 @@ fn a_new_leader_picks_only_once_it_has_replayed_the_claims_and_refunds() -> Resu
 }
 
 #[test]
+fn a_lone_claim_that_is_sent_again_does_not_pass_over_the_seats_of_its_dead_attempt() -> Result<()>
+{
+    let mut script = Script::new().with_seats("1 2 3 4")?;
+    script.hold(|(_, to), it| it.carries_a_finish() || it.is_prepare() && to == PAYMENTS[0]);
+    let first = script.begin(C2, vec![claim(2), ops::open("ann", false)]);
+    let again = script.history.call(first).ask.clone();
+    script.cluster.crash(C2);
+    script.lose_held();
+    // So that the shard learns of that attempt's end only after the next has picked.
+    script.hold(|_, it| it.carries_a_finish() || it.is_page());
+    let call = script.send(C0, again, ms(10_000));
+    script.run_for(ms(1_000));
+    script.release();
+    script.run_for(ms(2_000));
+    script.expect_told(call, got("1 2"))?;
+    probes::demand("a pick is given the run that its last attempt holds")?;
+    script.finish()
+}
+
+#[test]
 fn a_deposed_leader_is_not_believed_that_none_is_left() -> Result<()> {
     let mut script = Script::with_two_decision_groups().with_seats("1")?;
     let call = script.ask_in(C0, vec![claim(2)], 100);
