@@ -2,6 +2,8 @@
 //!
 //! To the replica they have only been slow on their way. A failed disk job never waits, since nothing may leave after it.
 
+use std::collections::BTreeSet;
+
 use ledgerline_model::{GroupId, NodeId};
 use ledgerline_protocol::probe;
 use ledgerline_replica::{Done, Envelope};
@@ -16,6 +18,7 @@ const MOST_HELD: usize = 256;
 pub enum Input {
     Message(NodeId, Box<Envelope>),
     Done(Done),
+    Gone(NodeId),
 }
 
 impl Node {
@@ -28,6 +31,16 @@ impl Node {
         }
         self.release(group)?;
         self.deliver(group, input)
+    }
+
+    /// A hint that the peer's process is gone: its connection was closed or refused. It only
+    /// makes an election start sooner, so it may be wrong.
+    ///
+    /// A leader's last messages would undo the news, so whoever has yet to hear those hears it again afterwards.
+    pub fn handle_peer_gone(&mut self, peer: NodeId) {
+        self.role.replicas().for_each(|replica| replica.handle_peer_gone(peer));
+        let behind = BTreeSet::from_iter(self.held.iter().map(|it| it.0));
+        self.held.extend(behind.into_iter().map(|group| (group, Input::Gone(peer))));
     }
 
     /// A replica that has been taken back must hear what has arrived before it counts a tick.
@@ -58,6 +71,9 @@ impl Node {
         match input {
             Input::Message(from, envelope) => self.deliver_message(group, from, *envelope),
             Input::Done(done) => self.deliver_done(group, done)?,
+            Input::Gone(peer) => {
+                self.role.replica(group).into_iter().for_each(|it| it.handle_peer_gone(peer));
+            }
         }
         Ok(())
     }

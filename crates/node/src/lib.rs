@@ -281,12 +281,6 @@ impl Node {
         Ok(())
     }
 
-    /// A hint that the peer's process is gone: its connection was closed or refused. It only
-    /// makes an election start sooner, so it may be wrong.
-    pub fn handle_peer_gone(&mut self, peer: NodeId) {
-        self.role.replicas().for_each(|replica| replica.handle_peer_gone(peer));
-    }
-
     /// To be called before any message that came on a new connection.
     pub fn handle_connection(&mut self) {
         if let Role::Store(shard) = &mut self.role {

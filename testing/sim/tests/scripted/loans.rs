@@ -64,6 +64,31 @@ fn a_starved_thread_holds_up_one_sale_for_a_tick_and_no_other() -> Result<()> {
     script.finish()
 }
 
+#[test]
+fn a_lent_follower_hears_that_its_leader_is_gone_after_that_leaders_last_message() -> Result<()> {
+    let mut script = Script::with(lending(Setup::steady(Shape::default())));
+    script.sell_in_the_group_of(C2, 0)?;
+    script.run_for(ms(500));
+    [C0, C1].into_iter().for_each(|node| script.cluster.stall(node, &[Lane::Apply]));
+    script.sell_in_the_group_of(C2, 1)?;
+    // Its entry tells the followers to apply the last, and the heartbeats or entries after that must wait.
+    for seat in ["2", "3", "4"] {
+        let sale = script.led_by(C2, vec![ops::take("block", seat, "ann")]);
+        script.send(C2, sale, ms(5_000));
+        script.run_for(ms(4));
+    }
+    probes::demand("an input waits for a lent replica")?;
+    // After a crash the dice might give a second hint.
+    script.cluster.pause(C2);
+    [C0, C1].into_iter().for_each(|node| script.cluster.hint_gone(C2, node));
+    script.until(script.now() + ms(150), "another leads", |script| {
+        script.cluster.replica(C0, GroupId(1)).and_then(|it| it.leader).is_some_and(|it| it != C2)
+    })?;
+    script.cluster.crash(C2);
+    [C0, C1].into_iter().for_each(|node| script.cluster.stall(node, &[]));
+    script.finish()
+}
+
 /// `C1` is down, so `C0` has acknowledged every sale that a buyer has heard of.
 #[test]
 fn a_notary_whose_replica_is_lent_still_names_every_commit_that_it_has_acknowledged() -> Result<()>
