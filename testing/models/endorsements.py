@@ -13,6 +13,7 @@ Run it with `python3 testing/models/endorsements.py`. It fails unless just the s
 
 import sys
 from collections.abc import Iterator
+from itertools import combinations
 from typing import NamedTuple
 
 from explore import explore
@@ -45,6 +46,8 @@ class Follower(NamedTuple):
 class Leader(NamedTuple):
     issued: int = 0
     log: tuple[Entry, ...] = ()
+    # In an upgrade it goes from "withholding" through "ending".
+    way: str = "endorsing"
 
 
 class World(NamedTuple):
@@ -75,8 +78,7 @@ def check(size: int, most_ranges: int, bug: str) -> str:
         after = follower._replace(highest=max(follower.highest, sent.stamp))
         if bug == "by-a-detour":
             return after
-        # The leader's entry came first, and a follower that has another in its place sees the fork.
-        if follower.log and sent.log and follower.log != sent.log:
+        if follower.log and sent.log and follower.log != sent.log and bug != "any-entry":
             return None
         return hears(after, sent)
 
@@ -104,9 +106,25 @@ def check(size: int, most_ranges: int, bug: str) -> str:
             if sum(it.log == leader.log for it in world.followers) >= size // 2:
                 yield "replicate", world._replace(replicated=leader.log[0])
 
-        if len(world.ranges) < most_ranges:
+        if leader.way == "withholding":
+            way = "endorsing" if bug == "upgrade-without-a-round" else "ending"
+            yield "upgrade", world._replace(leader=leader._replace(way=way))
+        elif leader.way == "ending":
+            question = Entry(world.life, 0, is_after)
+            for some in combinations(range(size - 1), needed):
+                heard = [
+                    hears(it, question) if at in some else it
+                    for at, it in enumerate(world.followers)
+                ]
+                if None not in heard:
+                    followers = tuple(sorted(it for it in heard if it is not None))
+                    ended = leader._replace(way="endorsing")
+                    yield "last round", world._replace(followers=followers, leader=ended)
+
+        if len(world.ranges) < most_ranges and leader.way != "ending":
             newest = max((it.stamp for it in world.ranges if it.counts), default=0)
-            for is_withheld in (False, True) if bug == "withheld-when-late" else (False,):
+            ways = (leader.way == "withholding",)
+            for is_withheld in (False, True) if bug == "withheld-when-late" else ways:
                 new = Range(issuing.issued, world.life, is_after, leader.log, newest, is_withheld)
                 name = "withhold" if is_withheld else "issue"
                 yield name, world._replace(leader=issuing, ranges=(*world.ranges, new))
@@ -136,13 +154,16 @@ def check(size: int, most_ranges: int, bug: str) -> str:
             or any(entry and it.stamp >= entry.at and entry not in it.log for it in used)
         )
 
-    return explore(World((Follower(),) * (size - 1)), steps, is_broken)
+    first = Leader(way="withholding" if bug.startswith("upgrade") else "endorsing")
+    return explore(World((Follower(),) * (size - 1), first), steps, is_broken)
 
 
-SOUND = [(4, 3, "as-built"), (6, 2, "as-built"), (12, 1, "as-built")]
+SOUND = [(4, 3, "as-built"), (6, 2, "as-built"), (12, 1, "as-built"), (4, 2, "upgrade")]
 UNSOUND = [
     (4, 2, "any-order"),
     (4, 2, "any-log"),
+    (4, 2, "any-entry"),
+    (4, 2, "upgrade-without-a-round"),
     (4, 2, "by-a-detour"),
     (4, 2, "one-follower-fewer"),
     (4, 2, "withheld-when-late"),

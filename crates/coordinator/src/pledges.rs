@@ -5,6 +5,7 @@ use ledgerline_protocol::endorsement::{Members, Range};
 use ledgerline_protocol::pledge::{AboutPledges, Chain, ForNotary, FromNotary, Pledge};
 use ledgerline_protocol::{ShardRead, ToCoordinator, ToShard, work};
 
+use crate::catalog::endorser::Endorser;
 use crate::shared::{answers::Answer, budget::cost, stamper};
 use crate::{Coordinator, Shared};
 
@@ -41,8 +42,8 @@ impl Coordinator {
             (AboutPledges::StampWith { batch, count, notary, endorsers }, None) => {
                 self.handle_stamp(from, batch, count, Some(notary), Some(endorsers));
             }
-            (AboutPledges::Endorse { asker, batch, range, notary }, None) => {
-                self.handle_endorse(from, asker, batch, range, &notary);
+            (AboutPledges::Endorse { asker, batch, range, tail, notary }, None) => {
+                self.handle_endorse(from, asker, batch, (range, &tail), &notary);
             }
             (AboutPledges::Endorsed { batch, range, stamps, seen, notary }, None) => {
                 let (term, range) = (range.first.term(), Some(range));
@@ -90,6 +91,10 @@ impl Coordinator {
         // The asker's layout may be behind, and no range may leave in the earlier way once any has left in this one.
         let all = stamper::goes_by_endorsements(&self.shared.topology).then_some(Members::ALL);
         if let Some((stamps, endorsers)) = stamps.as_ref().zip(endorsers.or(all)) {
+            if !catalog.withheld.has_ended() {
+                return;
+            }
+            let tail = Endorser::tail_of(&catalog.replica);
             let (first, logged) = (stamps.first, catalog.replica.last_index());
             let last = Timestamp(first.0 + u64::from(count.saturating_sub(1)));
             let (range, stamps) = (Range { first, last, logged }, Some(stamps.clone()));
@@ -97,9 +102,9 @@ impl Coordinator {
             let members = self.shared.topology.group(Topology::CATALOG).members;
             for (member, node) in members.into_iter().enumerate() {
                 if endorsers.contains(member) && Some(node) != catalog.replica.leader() {
-                    let notary = asked.clone();
+                    let (asker, tail, notary) = (from, tail.clone(), asked.clone());
                     self.shared
-                        .send(node, AboutPledges::Endorse { asker: from, batch, range, notary });
+                        .send(node, AboutPledges::Endorse { asker, batch, range, tail, notary });
                 }
             }
             return self
@@ -124,14 +129,14 @@ impl Coordinator {
         from: NodeId,
         asker: NodeId,
         batch: u64,
-        range: Range,
+        (range, tail): (Range, &[u32]),
         asked: &ForNotary,
     ) {
         let topology = &self.shared.topology;
         if let Some(catalog) = &mut self.catalog
             && topology.group(Topology::CATALOG).members.contains(&from)
             && topology.has_node(asker)
-            && catalog.endorser.endorses(range, &catalog.replica)
+            && catalog.endorser.endorses(range, tail, &catalog.replica)
         {
             let (seen, notary) = (catalog.replica.seen(), self.answer_as_notary(asked));
             self.shared

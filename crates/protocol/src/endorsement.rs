@@ -6,7 +6,7 @@
 //!
 //! - has heard both ranges from the leader itself, so its receipt would have exposed a second life;
 //! - endorses a range only above all that it has endorsed in the term, in case the first life's message comes late;
-//! - endorses none from a leader that had less of the log than it has, for the same reason.
+//! - endorses none from a leader that lacked one of its entries, or had another in its place, for the same reason.
 //!
 //! A request that is sent again goes the same way, to more followers. No range counts by any other proof, since that
 //! would get round the last two rules. `testing/models/endorsements.py` models them. Change it first.

@@ -99,6 +99,8 @@ pub enum AboutPledges {
         asker: NodeId,
         batch: u64,
         range: Range,
+        /// The checksums of the leader's entries that it did not know to be replicated, the last first.
+        tail: Vec<u32>,
         notary: ForNotary,
     },
     /// A `Stamped` that counts for this range only.

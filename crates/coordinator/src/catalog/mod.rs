@@ -11,7 +11,7 @@ pub mod calendar;
 pub mod census;
 mod closing;
 mod dating;
-mod endorser;
+pub mod endorser;
 mod log;
 mod opening;
 mod orders;
@@ -317,7 +317,7 @@ impl Catalog {
 
     pub fn turn(&mut self, shared: &mut Shared) -> Result<(), Fault> {
         self.follow_log(shared);
-        self.withheld.release(&self.replica, shared);
+        self.withheld.release(&mut self.replica, shared);
         self.hold_roll_calls(shared);
         if let Some(Reign { census, is_plan_due, .. }) = &mut self.reign {
             let unix_s = self.calendar.latest().unwrap_or_default().unix_s;

@@ -63,6 +63,10 @@ impl Answers {
             answer.seen = first.seen;
             answer.seen[member] = own;
             answer.notary.newest = first.notary.newest;
+            // Reads must be shown the pledges as of their range or later, in whatever order the answers come.
+            if first.range.map(|it| it.first) > answer.range.map(|it| it.first) {
+                (answer.range, answer.notary.tips) = (first.range, first.notary.tips);
+            }
         }
         self.by_member[member] = Some(answer);
     }
@@ -118,5 +122,43 @@ impl Answers {
             self.offers.len() - 1
         });
         &mut self.offers[at]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_model::{GroupId, Timestamp};
+    use ledgerline_protocol::pledge::Pledge;
+
+    use super::*;
+
+    fn range(number: u64) -> Range {
+        let first = Timestamp::new(Term(1), number);
+        Range { first, last: first, logged: 1 }
+    }
+
+    /// From a leader that had recorded so many pledges by then.
+    fn answer(number: u64) -> Answer {
+        let (first, (fences, layout, closings)) = (range(number).first, Default::default());
+        let tip = Pledge { term: Term(1), number, digest: [0; 4] };
+        let own = Seen { tenure: Timestamp::default(), generation: 1, index: 1, life: 1, tick: 1 };
+        Answer {
+            term: Term(1),
+            stamps: Some(Stamps { first, fences, layout, closings }),
+            range: Some(range(number)),
+            seen: vec![own],
+            notary: FromNotary { tips: vec![(GroupId(2), tip)], ..FromNotary::default() },
+        }
+    }
+
+    #[test]
+    fn a_range_comes_with_no_pledges_from_before_it_was_issued() {
+        for order in [[1, 2, 3], [3, 1, 2], [3, 2, 1]] {
+            let mut answers = Answers::default();
+            order.into_iter().for_each(|it| answers.note(0, answer(it)));
+            let (_, behind) = answers.behind(Term(1), Some(range(3))).expect("it was issued");
+            let tips = Vec::from_iter(behind.flat_map(|it| &it.notary.tips).map(|it| it.1.number));
+            assert_eq!(tips, [3], "{order:?}");
+        }
     }
 }

@@ -55,7 +55,7 @@ use self::persist::Persistence;
 use self::proposing::Drafting;
 use self::refounding::{Refounder, Refounding};
 use crate::annex::{Annex, Proposal};
-use crate::basics::{Chore, Member, Position};
+use crate::basics::{Chore, EntryId, Member, Position};
 use crate::bundling::Bundling;
 use crate::catch_up::archiving::Archiving;
 use crate::catch_up::check::Checks;
@@ -264,6 +264,18 @@ impl Replica {
 
     pub fn last_term(&self) -> Term {
         Term(self.raft.store().end().term)
+    }
+
+    /// The last entry that is known to be replicated, synced here or not.
+    pub fn committed_index(&self) -> u64 {
+        self.raft.log().committed()
+    }
+
+    /// It tells apart two entries that a leader has logged at one index, before and after it was resumed.
+    pub fn checksum_at(&self, index: u64) -> Option<u32> {
+        let unstored = self.raft.log().unstable_entries().iter().find(|it| it.index == index);
+        let id = unstored.map(EntryId::of).or_else(|| self.raft.store().entry_id(index));
+        id.map(|it| it.checksum)
     }
 
     /// The last of the owner's entries in the log, unless it has been applied. It may never be.

@@ -2,10 +2,10 @@
 
 use std::{cell::RefCell, rc::Rc};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use ledgerline_history::Ask;
 use ledgerline_model::layout::{Change, ClusterVersion, Versions};
-use ledgerline_model::{NodeId, ReadRequest, Timestamp, Topology};
+use ledgerline_model::{Membership, NodeId, ReadRequest, Timestamp, Topology};
 use ledgerline_protocol::{Request, RequestId, Response};
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::cluster::network::Link;
@@ -133,6 +133,93 @@ fn nor_one_that_lacks_a_fence_which_the_second_life_has_logged() -> Result<()> {
     deliver_the_late_range(&mut script, members[0]);
     ensure!(script.snapshot_given_to(read).is_none(), "timestamps count without the fence");
     probes::demand("a range comes to a follower after a later entry")
+}
+
+/// Two shards want fences, and each life logs one. The first life's messages come in order, or without its entry.
+#[test]
+fn nor_if_the_first_life_has_logged_another_entry_in_its_place() -> Result<()> {
+    let fencing = || {
+        let (mut script, members) = settled(6);
+        let (leader, shards) = (members[0], script.setup.topology.shards().to_vec());
+        script.hold(move |(_, to), message| to == leader && message.is_fence());
+        shards[1..3].iter().for_each(|it| script.cluster.crash(it.members[0]));
+        script.run_for(ms(900));
+        (script, members, [shards[1].members, shards[2].members])
+    };
+    for is_entry_lost in [false, true] {
+        let (mut script, members, [one, other]) = fencing();
+        let (leader, asker, coordinators) = (members[0], members[1], members.clone());
+        script.cluster.has_lost_data = true;
+        script.expect_exposure(&members, Topology::CATALOG);
+        let fences = script.lose_held();
+        let fence = |script: &mut Script, shard: Membership, logger| {
+            let end = |it: &mut Script| {
+                it.cluster.replica(logger, Topology::CATALOG).map(|it| it.last_index)
+            };
+            let before = end(script);
+            let (link, bytes) =
+                fences.iter().rfind(|it| shard.contains(&it.0.0)).context(LOST_TRACK)?;
+            script.cluster.release(*link, bytes.clone());
+            script.run_for(ms(5));
+            ensure!(end(script) == before.map(|it| it + 1), "{LOST_TRACK}");
+            Ok(())
+        };
+        script.hold(move |(from, to), it| {
+            from == leader && to != asker || to == leader && it.is_fence()
+        });
+        fence(&mut script, one, leader)?;
+        script.cluster.held.retain(|it| it.0.0 == leader && !is_entry_lost);
+        let read = script.ask_for_a_snapshot(asker);
+        script.run_for(ms(4));
+
+        script.hold(move |(from, to), it| {
+            from == asker && coordinators.contains(&to) || to == leader && it.is_fence()
+        });
+        script.cut(&[leader], &[asker]);
+        script.cluster.thaw(fencing().0.cluster.freeze(leader), Behind);
+        fence(&mut script, other, members[2])?;
+        deliver_the_late_range(&mut script, leader);
+        ensure!(script.snapshot_given_to(read).is_none(), "timestamps count without the fence");
+    }
+    probes::demand("a range comes to a follower after another life's entry")
+}
+
+/// The followers have the entry that finishes it. Only the first life hears so.
+#[test]
+fn nor_if_the_snapshot_is_from_just_before_the_upgrade_was_finished() -> Result<()> {
+    let newest = ClusterVersion::NEWEST;
+    let finishing = || {
+        let (mut script, members) = settled_at(6, ClusterVersion::OLDEST);
+        let change = Change::Upgrade(Versions { required: newest, active: newest });
+        script.hold(|_, it| it.is_within(Topology::CATALOG) && it.contains("MsgAppendResponse"));
+        script.cluster.ask(members[0], Request::Reshape(change.into()));
+        script.run_for(ms(15));
+        (script, members)
+    };
+    let (mut script, members) = finishing();
+    let (leader, asker, coordinators) = (members[0], members[1], members.clone());
+    script.release();
+    script.hold(move |(from, to), _| match from == leader {
+        true => to != asker,
+        false => from == asker && to != leader && coordinators.contains(&to),
+    });
+    script.run_for(ms(2));
+    let first = script.ask_for_a_snapshot(asker);
+    script.run_for(ms(4));
+    let has_heard = script.cluster.topology_of(leader).layout().versions.active;
+    ensure!(has_heard == newest, "{LOST_TRACK}");
+
+    script.cut(&[leader], &[asker]);
+    script.cluster.thaw(finishing().0.cluster.freeze(leader), Behind);
+    let coordinators = members.clone();
+    script.hold(move |(from, to), _| from == asker && coordinators.contains(&to));
+    let second = script.ask_for_a_snapshot(members[2]);
+    script.run_for(ms(6));
+    ensure!(script.snapshot_given_to(second).is_some(), "{LOST_TRACK}");
+    deliver_the_late_range(&mut script, leader);
+    let given = [first, second].map(|it| script.snapshot_given_to(it));
+    ensure!(given[0].is_none(), "both lives' timestamps count: {given:?}");
+    Ok(())
 }
 
 /// The leader's first answer is lost, and its second range reaches only the asker.
