@@ -50,7 +50,9 @@ followers, who answer the asker: three hops and 16. `crates/protocol/src/endorse
 - **The first design fell back on the round after 8 ms.** A resumed leader could then get one range through each way. One repair has the round name its
   range. It was simpler to have no second way: a late request goes the same way, to all followers. The model keeps that fault as `withheld-when-late`.
 - **Order among ranges is not enough.** The first life's range may come after the second has logged a fence or a closing that it lacks. So a follower also refuses
-  a range from a shorter log than its own. That compares lengths only. If both lives have logged an entry, it relies on the first life's entry coming before its range, as on one connection it does.
+  a range from a shorter log than its own. At first that compared lengths only, and relied on the first life's entry coming before its range. [A test showed](runs/breaking-rounds-and-threads.md) that a follower
+  endorses the range even then. So a range now brings the checksums of the leader's unreplicated entries.
+- **An upgrade has both ways for a moment.** So a leader that has used the round endorses nothing before one last round.
 - **Six followers would do.** The seventh takes turns, and costs 18% more messages. It saved only 0.1 ms here, where no follower is slow for long. It is there for the one that is.
 - A test of five paused followers showed that an idle node did not wake for a late batch, so the 8 ms were up to 25. It does now.
 

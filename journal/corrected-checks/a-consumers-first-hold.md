@@ -7,4 +7,4 @@ That refusal is the fix for `--seed 12429756022396 --story archive`, and a consu
 
 **Is it as strict?** The checks are the same. They go by the consumer's first answer, taking it that the groups had its hold by then, which is now true. Where the first hold fails, that answer comes later.
 
-It has had no review yet.
+**Review,** by reading, by somebody who did not write it. As strict. The API's `follow` does fail a read unless each group answers a feed's hold with "done".

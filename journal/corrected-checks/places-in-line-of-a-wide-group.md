@@ -12,4 +12,5 @@ followers' links, so the first pre-votes are lost, and whoever next stands wins.
 the sixth in line stood before that, and the proof that the script demands was not reached. The script now holds back the others' pre-votes, so the holder wins as before.
 Its faults, limits and demands are the same.
 
-**Review.** It has had none yet.
+**Review,** by reading, by somebody who did not write it. As strict. The failover script's seed was 0 before too, and eight more are added.
+The parcel script still fails unless its proof is reached. The limit of 500 ms is met by only 2 ms in the author's 60 seeds, so a later change may well break it again.

@@ -10,4 +10,5 @@ The script waited for a request for 885, and failed before it had made its fault
 **Is it as strict?** The workload, faults, limits, seed and checks are the same, and it holds the same request.
 `fetched-batch-outlasts-its-era` and `missed-log-outlasts-its-era` are still caught.
 
-**Review.** It has had none yet.
+**Review,** by reading, by somebody who did not write it. As strict. Only the index of the awaited request changes, and a wrong one still fails the script.
+The two planted mistakes were not run again.

@@ -8,4 +8,6 @@ Each demand resolves the ids that earlier ones left, but nothing followed the la
 
 **The change.** After the last demand, the run resolves whatever is still unsettled. No limit, seed, fault or workload changed, and the checker now knows one more outcome.
 
-It has had no review yet.
+**Review,** by somebody who did not write it. The run's history has that row's commit once, with no answer, and no `resolve` of its id.
+The change is as strict. The last demand has already resolved the load's ids within its limit, so this reaches only that demand's own canaries.
+A row whose id turns out aborted still fails the scan.

@@ -445,7 +445,7 @@ mod tests {
                 assert!(groups.iter().map(|group| group.members[seat]).all_unique());
             }
             let busy = topology.decision_groups()[..4].iter().flat_map(|it| &it.members[..2]);
-            assert!(busy.chain(&topology.group(Topology::CATALOG).members[..1]).all_unique());
+            assert!(busy.chain(&topology.group(Topology::CATALOG).members[..2]).all_unique());
         }
     }
 
