@@ -6,7 +6,7 @@ rule one absent machine would still keep every rebooted one waiting.
 
 **Decision.** `--coordinator-replicas 5`, chosen when a cluster is made. A replica that doubts its disk goes on after three verified answers
 of four, or after all four. At first any three counted, which [lost commits](bugs/two-old-disks-of-five.md). Each replica numbers the rejoining lives that it has answered, and a higher number on any message makes the receiver
-forget what the others have told it: `crates/replica/src/rollback/hearsay.rs` has the argument.
+forget what the others have told it: `crates/replica/src/guard/hearsay.rs` has the argument.
 
 ## The rule
 

@@ -12,7 +12,7 @@ This page has the rule as built. Each bug has a page of its own: [two old disks 
 ## The rule
 
 A replica that cannot vouch for its disk asks the others how far the group got, in rounds. It takes the furthest position as its
-*floor*, and neither stands nor votes for a shorter log until it is there (`crates/replica/src/rollback/rejoin.rs`).
+*floor*, and neither stands nor votes for a shorter log until it is there (`crates/replica/src/guard/rejoin.rs`).
 
 | | part | planted bug | model without it |
 |---|---|---|---|

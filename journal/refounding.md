@@ -5,7 +5,7 @@
 With one of six hosts dead, three of five ordinary reboots stopped 44%, 56% and 100% of checkouts until somebody ran `vouch`.
 A rebooted replica cannot tell its disk from an old copy, and [no rule among the replicas alone can](bugs/rebooted-replica-waits.md).
 But a shard has witnesses outside itself. A commit leaves a feed only once the shard has replicated it, so a log that reaches the start of every feed has lost nothing.
-The rules are at the top of `crates/replica/src/replica/refounding.rs`. They follow Vertical Paxos and FoundationDB's recovery.
+The rules are at the top of `crates/replica/src/guard/refounding.rs`. They follow Vertical Paxos and FoundationDB's recovery.
 
 ## Options
 

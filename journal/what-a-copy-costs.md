@@ -24,7 +24,7 @@ All runs on real processes had the drill's cluster, with TLS, and with the gener
 To get out of the noise, we made 21 moves in one run, at 10,000 a second and with the data in memory. Calm seconds had a p99 of 17 at the median and 25 at worst.
 Those with a copy had 20 at the median, but one had **59**. Its reads were quick, the generator was on time, and no turn was long. Three decision groups had just got a member each.
 
-In a group of five, the news of a rejoining has every replica [renew its links](../crates/replica/src/rollback/hearsay.rs), and what is under way on them is dropped. That is meant to cost a round trip or two.
+In a group of five, the news of a rejoining has every replica [renew its links](../crates/replica/src/guard/hearsay.rs), and what is under way on them is dropped. That is meant to cost a round trip or two.
 But the leader sent a dropped entry again only after the answer to its next heartbeat, and those are 50 ms apart. Any coordinator that came back from a reboot did the same.
 
 **Decision** (`7a6c9f80`). The leader asks again at once. It sends only what it would have sent a tick or two later, so no rule and no message has changed.

@@ -31,7 +31,7 @@ and is repaired. The original then finishes its write, counts the old acknowledg
 | After that, with acknowledgments or answers read, on their way or in its socket | The copy has the entry. Whoever rejoins hears of it from the successor. If the successor is empty instead, it is a bad disk like any other, and the rest of the majority tells it. |
 
 Followers that are a majority by themselves need no such answer. But the model then found a sibling in groups of three. One follower acknowledges, loses its disk, and rejoins by the word of the other and of a successor that has taken no generation yet.
-The original wakes, the other acknowledges too, and that makes two. So a leader of three with open entries now heeds the news that somebody has rejoined, as larger groups always did (`crates/replica/src/rollback/hearsay.rs`).
+The original wakes, the other acknowledges too, and that makes two. So a leader of three with open entries now heeds the news that somebody has rejoined, as larger groups always did (`crates/replica/src/guard/hearsay.rs`).
 
 **Tests.** `gone_back::nor_does_one_whose_clocks_have_both_missed_the_pause` and its two neighbours, and `a_replaced_leader_hears_from_the_third_that_a_follower_has_rejoined`. Each fails with its planted bug.
 [The model](../old-disks.md) loses a commit without either rule. Random seeds again bring back a replaced leader at any moment, with clocks that miss the pause.

@@ -1,4 +1,4 @@
-//! A model of refounding a shard (`crates/replica/src/replica/refounding.rs`). Change it before the rules.
+//! A model of refounding a shard (`crates/replica/src/guard/refounding.rs`). Change it before the rules.
 //!
 //!     rustc -O --edition 2024 testing/models/refounding.rs -o target/refounding && target/refounding
 //!

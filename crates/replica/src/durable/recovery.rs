@@ -16,8 +16,21 @@ use crate::durable::superseded::Superseded;
 use crate::rollback::history::History;
 use crate::rollback::marks::Marks;
 use crate::rollback::quarantine::Quarantine;
-use crate::rollback::rejoin::DiskPast;
+
 use crate::rollback::tenures::Tenures;
+
+/// What a start has found out about the disk.
+#[derive(Clone, Copy)]
+pub struct DiskPast {
+    pub provenance: Provenance,
+    pub lost: bool,
+    /// Nothing on the disk says that it was ever part of a working group.
+    pub unused: bool,
+    pub is_exposed: bool,
+    pub is_overruled: bool,
+    /// The log ends in a frame that is not intact.
+    pub has_broken_end: bool,
+}
 
 pub struct Recovered {
     pub log: Log,

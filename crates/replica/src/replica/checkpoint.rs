@@ -376,7 +376,7 @@ impl Replica {
             self.table.set_obsolete_aside()
         });
         self.applied = manifest.position;
-        self.detector.adopt(&manifest.outline, &manifest.samples);
+        self.guard.detector_mut().adopt(&manifest.outline, &manifest.samples);
         self.to_restore = Some(manifest.state.clone());
         self.stats.snapshots_installed += 1;
         probe!("a snapshot is installed");
@@ -409,9 +409,11 @@ impl Replica {
     fn record_checkpoint(&mut self, position: Position, state: Bytes) {
         let (runs, layers): (Vec<_>, _) =
             (self.table.runs().cloned().collect(), self.table.layers().collect());
-        let (infos, outline) =
-            (runs.iter().map(|run| run.info), self.detector.history().through(position.index));
-        let samples = Box::new(self.detector.history().samples.through(position.index));
+        let (infos, outline) = (
+            runs.iter().map(|run| run.info),
+            self.guard.detector().history().through(position.index),
+        );
+        let samples = Box::new(self.guard.detector().history().samples.through(position.index));
         let manifest =
             Manifest { position, runs: infos.collect(), layers, state, outline, samples };
         let latest = Checkpoint { manifest: manifest.clone(), runs };

@@ -1,23 +1,21 @@
-//! What every message says beside its content, and which messages are believed. The rules are in `link` and `tenures`.
+//! What every message says beside its content, and which messages are believed. The rules are in `link` and the `guard`.
 
 use super::Replica;
-use crate::basics::{Fitness, Member};
+use crate::basics::{EntryId, Fitness, Member};
+use crate::guard::{Act, Evidence};
 use crate::link::Link;
 use crate::message::{Envelope, Message};
-use crate::rollback::tenures::Tenures;
+use crate::rollback::marks::Marks;
 
 impl Replica {
     pub(super) fn introduce(&mut self) {
-        for peer in self.peers() {
-            self.send(peer, Message::Hello);
-        }
+        self.send_to_all(|| Message::Hello);
     }
 
     /// To the others, this looks like a restart.
     pub(super) fn begin_new_life(&mut self) {
         let incarnation = self.rng.u64(1..);
         self.links.fill_with(|| Link::new(incarnation));
-        self.hearsay = Default::default();
         self.introduce();
     }
 
@@ -26,28 +24,32 @@ impl Replica {
         self.output.messages.push((self.group.members[to.0], envelope));
     }
 
+    pub(super) fn send_to_all(&mut self, message: impl Fn() -> Message) {
+        self.peers().for_each(|peer| self.send(peer, message()));
+    }
+
     pub(super) fn envelope(&self, to: Member, message: Message) -> Envelope {
         let link = &self.links[to.0];
         let (fitness, holding) = (self.fitness(), self.holding());
-        let rejoins = self.hearsay.rejoins();
+        let rejoins = self.guard.rejoins();
         let (tick, echo, is_busy) = (self.ticks, link.their_tick, self.effort.is_busy());
         let (mine, theirs) = link.ends();
         Envelope {
             from: mine,
             to: theirs,
             member: self.me,
-            tenures: self.tenures,
+            tenures: self.guard.tenures(),
             rejoins,
             tick,
             echo,
             is_busy,
             fitness,
             holding,
-            marks: *self.detector.marks(),
+            marks: *self.guard.detector().marks(),
             last: self.raft.store().entry_id(self.raft.store().end().index),
-            history: self.detector.history().excerpt(link.reach),
+            history: self.guard.detector().history().excerpt(link.reach),
             is_in_use: self.is_in_use(),
-            is_excused: self.is_excused,
+            is_excused: self.guard.is_excused(),
             losses: self.losses.news_for(to),
             message,
         }
@@ -59,33 +61,15 @@ impl Replica {
         from: Member,
         envelope: &mut Envelope,
     ) -> bool {
-        if envelope.tenures != self.tenures {
-            self.note_tenures(envelope.tenures);
-            let replaced = self.tenures.later_than(envelope.tenures);
+        if envelope.tenures != self.guard.tenures() {
+            self.observe(Evidence::Tenures(envelope.tenures));
+            let replaced = self.guard.tenures().later_than(envelope.tenures);
             replaced.for_each(|member| envelope.marks.forget_generation(member));
         }
-        let theirs = envelope.tenures.of(from);
-        envelope.member == from
-            && theirs == self.tenures.of(from)
-            && theirs == self.group.tenure(from.0).since
-            && !self.has_successor()
+        envelope.member == from && self.may(Act::Hear(from, envelope.tenures.of(from)))
     }
 
-    pub(super) fn note_tenures(&mut self, theirs: Tenures) {
-        for member in theirs.later_than(self.tenures) {
-            if member.0 >= self.links.len() {
-                return;
-            }
-            self.tenures.adopt(member, &theirs);
-            self.detector.forget_generation(member);
-            self.log_generations();
-            if member != self.me {
-                self.forget_holder(member);
-            }
-        }
-    }
-
-    fn forget_holder(&mut self, member: Member) {
+    pub(super) fn forget_holder(&mut self, member: Member) {
         self.links[member.0].forget_holder();
         self.renew_link(member);
         self.handle_peer_gone(self.group.members[member.0]);
@@ -94,28 +78,13 @@ impl Replica {
     pub(super) fn unwrap_envelope(&mut self, from: Member, envelope: Envelope) -> Option<Message> {
         self.losses.hear(from, &envelope.losses);
         self.links[from.0].reach = envelope.history.reach();
-        let is_astray = self.compare_histories(from, &envelope.history, &envelope.marks)
-            || envelope.last.is_some_and(|it| self.detector.has_forked(from, it, &envelope.marks));
-        if self.links[from.0].is_for_this_life(envelope.to) && !is_astray {
-            if envelope.echo > self.ticks {
-                self.doubt_disk(
-                    "the others have heard from this process at a later time than this",
-                );
+        let Envelope { ref history, ref marks, last, .. } = envelope;
+        let is_astray = !self.accepts(Evidence::History { from, history, marks, last });
+        if self.links[from.0].is_for_this_life(envelope.to) {
+            match is_astray {
+                true => self.observe(Evidence::StrayMarks(history, marks)),
+                false => self.note_what_it_has_seen(from, &envelope),
             }
-            let was_held_back = !self.standing.is_sound() && self.may_have_a_second_life();
-            self.links[from.0].last = envelope.last;
-            if envelope.last.is_some_and(|it| self.own_log().has_a_false_entry_at(it)) {
-                self.links[from.0].contradiction = envelope.last;
-            }
-            envelope.last.into_iter().for_each(|last| self.note_last_entry(last));
-            self.note_marks(&envelope.marks);
-            if was_held_back {
-                self.check_floor();
-            }
-        } else if self.links[from.0].is_for_this_life(envelope.to)
-            && self.detector.has_overruled(&envelope.history)
-        {
-            self.note_marks(&envelope.marks.only_generations());
         }
         if self.links[from.0].is_from_the_past(envelope.from, envelope.to) {
             self.correct_past_life(from, &envelope);
@@ -129,15 +98,10 @@ impl Replica {
         }
         // A stale envelope brings news too. Each member's news makes the others' envelopes stale, so a
         // large group would otherwise need a round trip for each member before anything counted again.
-        let life = self.links[from.0].their_incarnation();
-        let is_news = !is_astray && self.hearsay.is_news(from, life, envelope.rejoins);
-        if is_news && (self.may_go_unasked() || self.awaits_acknowledgments()) {
-            for peer in self.peers().filter(|&peer| peer != from) {
-                self.renew_link(peer);
-                self.repeat_unanswered(peer);
-            }
+        if !is_astray {
+            self.observe(Evidence::Rejoins(from, envelope.rejoins));
         }
-        let has_hearsay = self.may_go_unasked();
+        let has_hearsay = self.view().may_go_unasked();
         let link = &mut self.links[from.0];
         if link.is_stale(envelope.to) || is_astray {
             // Any envelope tells one that is astray so. Once a tick, since it answers a `Hello` with a question.
@@ -155,9 +119,42 @@ impl Replica {
         link.lateness = if envelope.is_busy { 0 } else { self.ticks.saturating_sub(envelope.echo) };
         (link.fitness, link.is_hollow) = (envelope.fitness, envelope.fitness == Fitness::Hollow);
         self.note_holding(from, envelope.holding);
-        self.is_excused |= envelope.is_excused;
-        self.hear_of_use(from, envelope.is_in_use);
+        let Envelope { is_in_use, is_excused, .. } = envelope;
+        self.observe(Evidence::Service { from, is_in_use, is_excused });
         Some(envelope.message)
+    }
+
+    /// The envelope is for this life, and from this history.
+    fn note_what_it_has_seen(&mut self, from: Member, envelope: &Envelope) {
+        self.observe(Evidence::Echo(envelope.echo));
+        let was_held_back = self.guard.awaits_a_peers_log(&self.view());
+        self.links[from.0].last = envelope.last;
+        if let Some(last) = envelope.last {
+            if self.view().log.has_a_false_entry_at(last) {
+                self.links[from.0].contradiction = Some(last);
+            }
+            self.observe(Evidence::LastEntry(last));
+        }
+        self.observe(Evidence::Marks(&envelope.marks));
+        if was_held_back {
+            self.observe(Evidence::Progress);
+        }
+    }
+
+    /// Whether Raft must not see the message, because it would take two entries for one.
+    pub(super) fn is_from_a_fork(
+        &mut self,
+        from: Member,
+        message: &Message,
+        marks: &Marks,
+        last: Option<EntryId>,
+    ) -> bool {
+        let (message, announced) = match message {
+            Message::Raft(raft) => (raft, None),
+            Message::Announce(it) => (&it.append, Some(it.entry)),
+            _ => return false,
+        };
+        !self.accepts(Evidence::Raft { from, message, announced, marks, last })
     }
 
     /// Tells the peer that its message was dropped. The correction may be dropped and answered in its turn,
@@ -180,13 +177,9 @@ impl Replica {
         }
     }
 
-    fn awaits_acknowledgments(&self) -> bool {
-        self.is_leader() && self.raft.log().committed() < self.last_index()
-    }
-
     /// The peer has restarted, or may have. It may no longer have what it said it had, or remember
     /// its vote, so only what it says from now on counts.
-    fn renew_link(&mut self, peer: Member) {
+    pub(super) fn renew_link(&mut self, peer: Member) {
         self.links[peer.0].renew();
         self.raft.forget_peer(peer);
     }

@@ -7,6 +7,7 @@ use ledgerline_storage::{Fault, Job, Lane};
 use super::Replica;
 use crate::annex::Annex;
 use crate::basics::{EntryId, Member};
+use crate::guard::Act;
 use crate::job::Finished;
 use crate::label::{self, Label};
 use crate::message::Message;
@@ -97,7 +98,7 @@ impl Replica {
         } else if index <= entries.base().index || self.parcels.is_released(id, index) {
             Reply::Released
         } else if self.may_deny(entry) {
-            let is_sound = self.standing.is_sound() || self.standing.is_vouched_for();
+            let is_sound = self.may(Act::Deny);
             Reply::Denial { term: self.raft.term(), is_sound }
         } else {
             return;
@@ -106,7 +107,7 @@ impl Replica {
     }
 
     fn may_deny(&self, EntryId { position, .. }: EntryId) -> bool {
-        !self.is_aloof()
+        self.may(Act::TakePart)
             && !self.raft.log().match_term(position.index, position.term)
             && self.has_sealed_a_term_after(position.term)
     }

@@ -172,7 +172,6 @@ impl Replica {
     /// To whoever has one of the real entries, that is another history.
     pub(super) fn go_on_from_the_table(&mut self) {
         tracing::warn!(group = self.group.name, self.applied.index, "going on from the old table");
-        self.void_marks();
         if let Some((bytes, rename)) = self.download.set_aside() {
             self.set_aside.note_more(bytes);
             self.spawn_chores([rename]);
@@ -182,7 +181,7 @@ impl Replica {
         self.raft.spend_vote();
         self.raft.drop_messages();
         self.raft.replace_log(end);
-        self.detector.replace_after(self.applied.index, end);
+        self.guard.detector_mut().replace_after(self.applied.index, end);
         self.take_ready();
         self.applied = end;
     }

@@ -14,6 +14,7 @@ use crate::basics::{Fitness, Lack, Member, Round, TICK, reached_by};
 use crate::consensus::election::{
     ElectionTimer, LEASE_TICKS, PROMPT_TICKS, TIMELY_TICKS, would_be_quicker,
 };
+use crate::guard::{Act, Evidence};
 use crate::message::Message;
 use crate::rollback::content::{Author, Tag};
 
@@ -167,12 +168,8 @@ impl Replica {
     }
 
     /// Somebody outside the group knows that it has had this term. Raft does the same on hearing so.
-    pub fn hear_of_term(&mut self, Term(term): Term) {
-        if self.standing.is_suspect() {
-            self.standing.hear_of_term(term);
-        } else if term > self.raft.term() {
-            self.raft.follow_in(term);
-        }
+    pub fn hear_of_term(&mut self, term: Term) {
+        self.observe(Evidence::Term(term));
     }
 
     /// The followers that could take over at once, the furthest along first. `None` unless this
@@ -266,7 +263,7 @@ impl Replica {
             || self.is_held_up();
         if self.is_hollow() {
             Fitness::Hollow
-        } else if is_unfit || self.leadership.draining || !self.standing.is_sound() {
+        } else if is_unfit || self.leadership.draining || !self.may(Act::Lead) {
             Fitness::Unfit
         } else {
             Fitness::Fit
@@ -276,8 +273,8 @@ impl Replica {
     /// Gives Raft a message. A late one from the leader is obeyed and answered, but does not keep that
     /// leader in office.
     pub(super) fn step(&mut self, from: Member, message: eraftpb::Message) {
-        self.refounder().note_term(Term(message.term));
-        if !self.standing.admits(&message)
+        self.observe(Evidence::PeersTerm(Term(message.term)));
+        if !self.may(Act::Step(&message))
             || self.has_no_room_for(&message)
             || self.has_a_wrong_piece(&message)
         {
@@ -285,7 +282,7 @@ impl Replica {
         }
         match message.msg_type {
             MessageType::MsgRequestPreVote | MessageType::MsgRequestVote
-                if self.awaits_a_founders_log() =>
+                if !self.may(Act::Vote) =>
             {
                 return;
             }
@@ -301,7 +298,7 @@ impl Replica {
             MessageType::MsgRequestVoteResponse => self.reopen_election(from, &message),
             _ => {}
         }
-        if message.msg_type == MessageType::MsgTimeoutNow && self.lacks_a_marked_entry() {
+        if message.msg_type == MessageType::MsgTimeoutNow && !self.may(Act::TakeOver) {
             return;
         }
         let lateness = self.links[from.0].lateness;
@@ -429,9 +426,7 @@ impl Replica {
         assert!(std::mem::replace(&mut self.leadership.won_term, term) < term, "won twice");
         let tag = Tag::new(self.me, self.links[self.me.0].my_incarnation(), self.unix_ms);
         self.leadership.author = Author::new(tag);
-        if !self.are_enough_in_use() {
-            self.detector.suspend_use();
-        }
+        self.observe(Evidence::Elected);
         // Its first check for a majority may come before their first answers can.
         for peer in self.peers().filter(|peer| self.links[peer.0].is_distant) {
             self.raft.presume_active(peer);
@@ -485,7 +480,7 @@ impl Replica {
         }
         if self.is_leader() {
             self.tick_as_leader(is_late);
-        } else if !self.is_aloof() {
+        } else if self.may(Act::TakePart) {
             self.tick_as_follower();
         }
     }
@@ -509,19 +504,14 @@ impl Replica {
             }
         } else if is_syncing_vote {
             // No vote counts before it is sealed, so the election's time has yet to begin.
-            if self.may_go_unasked() && self.has_slow_syncs() {
+            if self.view().may_go_unasked() && self.has_slow_syncs() {
                 self.ask_again_for_votes();
             }
-        } else if !is_waiting
-            && timer.tick(raft.term())
-            && self.standing.is_sound()
-            && !self.lacks_a_marked_entry()
-            && !self.may_have_a_second_life()
-        {
+        } else if !is_waiting && timer.tick(raft.term()) && self.may(Act::Stand) {
             self.leadership.stood = self.ticks;
             self.skip_unlogged_terms();
             self.raft.campaign();
-        } else if self.may_go_unasked() {
+        } else if self.view().may_go_unasked() {
             self.ask_again_for_votes();
         }
     }
@@ -529,7 +519,10 @@ impl Replica {
     /// A rebooted catalog must serve from beyond them. To go there first saves it a second election.
     fn skip_unlogged_terms(&mut self) {
         let last = self.raft.log().last_term();
-        if self.group.id == Topology::CATALOG && last > 0 && !self.detector.has_been_in_use() {
+        if self.group.id == Topology::CATALOG
+            && last > 0
+            && !self.guard.detector().has_been_in_use()
+        {
             self.hear_of_term(Term(last + Timestamp::UNLOGGED_TERMS));
         }
     }

@@ -6,7 +6,7 @@
 //! - `persist`, `checkpoint`, `fetches` and `scrub`: writing and reading its disk;
 //! - `space` and `log_files`: as that fills;
 //! - `hollow`, `missed_log`, `transfer`, `replacing` and `backfill`: catching up;
-//! - `rollback`, `rejoin`, `refounding` and `quarantine`: old and empty disks.
+//! - `guarding`, `rollback`, `rejoin`, `refounding` and `quarantine`: old and empty disks.
 //!
 //! An entry's way from a proposal to its owner is in `proposing`, `turn` and `persist`.
 
@@ -16,6 +16,7 @@ mod checkpoint;
 mod envelopes;
 pub mod fetches;
 mod gathering;
+mod guarding;
 mod hollow;
 mod large_entry;
 mod leadership;
@@ -53,7 +54,7 @@ use self::leadership::Leadership;
 use self::own_sync::OwnSyncs;
 use self::persist::Persistence;
 use self::proposing::Drafting;
-use self::refounding::{Refounder, Refounding};
+use self::refounding::Refounder;
 use crate::annex::{Annex, Proposal};
 use crate::basics::{Chore, EntryId, Member, Position};
 use crate::bundling::Bundling;
@@ -67,18 +68,15 @@ use crate::consensus::effort::Effort;
 use crate::consensus::pulse::Pulse;
 use crate::consensus::raft::Raft;
 use crate::durable::scrub::Scrub;
+use crate::guard::{Act, Evidence, Guard};
 use crate::job::{Done, Finished};
 use crate::lending::{Lender, backfill::Backfill};
 use crate::link::Link;
 use crate::message::Envelope;
 use crate::parcels::Parcels;
 use crate::rollback::content;
-use crate::rollback::detector::Detector;
-use crate::rollback::hearsay::Hearsay;
 use crate::rollback::losses::Losses;
 use crate::rollback::quarantine::Quarantine;
-use crate::rollback::rejoin::Standing;
-use crate::rollback::tenures::Tenures;
 use crate::space::ballast::Ballast;
 use crate::space::disk_space::DiskSpace;
 use crate::space::log_files::Rewriting;
@@ -118,21 +116,7 @@ pub struct Replica {
 
     /// By member. This replica's own is not used.
     links: Vec<Link>,
-    hearsay: Hearsay,
-    standing: Standing,
-    refounding: Refounding,
-    /// A tick. See [`Self::stand_back`].
-    stands_back_until: u64,
-    /// The first tick since this process last stood still. A message that echoes an earlier one may be of any age.
-    awake_since: u64,
-    /// This machine has rebooted, and so had every peer that it heard from while it was suspect.
-    has_rebooted_with_all: bool,
-    /// It is a former holder that a stale layout has opened again, and it has promised nothing since.
-    has_kept_witness: bool,
-    detector: Detector,
-    tenures: Tenures,
-    is_discarding_log: bool,
-    is_excused: bool,
+    guard: Guard,
     losses: Losses,
     persistence: Persistence,
     own_syncs: OwnSyncs,
@@ -197,7 +181,7 @@ impl Replica {
     /// The group as a later layout has it, in which this node has the same tenure.
     pub fn set_group(&mut self, group: &Group) {
         self.group = group.clone();
-        self.note_tenures(group.into());
+        self.observe(Evidence::Tenures(group.into()));
     }
 
     pub fn tenure(&self) -> Timestamp {
@@ -206,7 +190,7 @@ impl Replica {
 
     /// Another node has been given its member. It must be dropped at once, with all that it has yet to say.
     pub fn has_successor(&self) -> bool {
-        self.tenures.of(self.me) > self.tenure()
+        self.guard.has_successor(&self.view())
     }
 
     pub fn refounder(&mut self) -> Refounder<'_> {
@@ -300,7 +284,7 @@ impl Replica {
 
     /// This replica has voted in no later term. `None` while it cannot be sure of that.
     pub fn term(&self) -> Option<Term> {
-        (!self.is_aloof()).then_some(Term(self.raft.term()))
+        self.may(Act::TakePart).then_some(Term(self.raft.term()))
     }
 
     pub fn leader(&self) -> Option<NodeId> {

@@ -26,14 +26,12 @@ use crate::consensus::election::ElectionTimer;
 use crate::consensus::pulse::Pulse;
 use crate::consensus::raft::Raft;
 use crate::durable::recovery::recover;
+use crate::guard::{Evidence, Found, Guard, Standing};
 use crate::lending::Lender;
 use crate::lending::trail::Trail;
 use crate::link::Link;
 use crate::parcels::Parcels;
-use crate::rollback::detector::Detector;
-use crate::rollback::hearsay::Hearsay;
 use crate::rollback::losses::Losses;
-use crate::rollback::rejoin::Standing;
 use crate::space::ballast::Ballast;
 use crate::space::disk_space::DiskSpace;
 use crate::space::log_files::Rewriting;
@@ -75,20 +73,12 @@ impl Replica {
         archiving.note_checkpoint(me, applied.index);
         let may_fetch_log = applied.index < found.entries.base().index && found.copied.is_empty();
         let source = found.source.unwrap_or(Member((me.0 + 1) % size));
-        let mut standing = Standing::at_start(found.past, &mut rng);
+        let standing = Standing::at_start(found.past, &mut rng);
         if !standing.is_suspect() && tenure::has_kept_witness(&*disk)? {
             tenure::drop_kept_witness(&*disk)?;
         }
-        let is_shard = group.store().is_some();
-        let may_be_a_guest = is_shard
-            && group.tenure(me.0).is_new
-            && found.entries.end().term < Term(found.entries.recovered.term).era().0;
-        standing.has_only_inherited = group.tenure(me.0).since.0 > 0
-            && standing.is_suspect()
-            && !standing.is_lost()
-            && (found.marks.generation_of(me) == 0 || may_be_a_guest);
-        let detector =
-            Detector::new(me, size, is_shard, found.marks, found.history, found.is_in_use);
+        let (term, last_term) =
+            (Term(found.entries.recovered.term), Term(found.entries.end().term));
         let base_index = found.entries.base().index;
         let trail = Trail::open(disk.clone(), group.kind, applied, base_index, &tuning)?;
         let mut replica = Self {
@@ -112,17 +102,21 @@ impl Replica {
             proposed: VecDeque::new(),
             to_restore: (applied.index > 0).then(|| found.checkpoint.state.clone()),
             links: Vec::from_iter((0..size).map(|_| Link::new(incarnation))),
-            hearsay: Hearsay::default(),
-            standing,
-            refounding: Default::default(),
-            stands_back_until: 0,
-            awake_since: 0,
-            has_kept_witness: tenure::has_kept_witness(&*disk)?,
-            has_rebooted_with_all: !found.is_in_use && found.past.provenance == Provenance::Unknown,
-            detector,
-            tenures: found.tenures,
-            is_discarding_log: false,
-            is_excused: false,
+            guard: Guard::new(
+                &group,
+                me,
+                standing,
+                Found {
+                    provenance: found.past.provenance,
+                    marks: found.marks,
+                    history: found.history,
+                    tenures: found.tenures,
+                    is_in_use: found.is_in_use,
+                    has_kept_witness: tenure::has_kept_witness(&*disk)?,
+                    term,
+                    last_term,
+                },
+            ),
             losses: Losses::open(&*disk, size, incarnation)?,
             checkpoints: Checkpoints::new(found.checkpoint, &found.table, &mut rng),
             gap: Gap::after(&found.table).filter(|_| may_fetch_log),
@@ -160,7 +154,7 @@ impl Replica {
         replica.free_once_sealed(&found.superseded);
         replica.look_for_another_home(topology);
         replica.measure_room();
-        replica.note_tenures((&replica.group).into());
+        replica.observe(Evidence::Tenures((&replica.group).into()));
         if found.past.provenance == Provenance::Behind {
             // Only the witness knows, and a reboot would silence it.
             replica.log_durable_state();

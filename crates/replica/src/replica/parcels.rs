@@ -139,7 +139,7 @@ impl Replica {
             let live = self.parcels.live().map(|it| it.id);
             Census {
                 group: self.group.id,
-                is_sound: self.standing.is_sound(),
+                is_sound: self.guard.standing().is_sound(),
                 released_before: self.parcels.released_before(),
                 pieces: kept.filter(has_piece).filter_map(ParcelId::of).collect(),
                 on_ten: live.filter(|&it| self.parcel_spread(it) == Spread::Ten).collect(),

@@ -6,12 +6,13 @@ use std::{collections::VecDeque, time::Duration};
 
 use ledgerline_model::{GroupKind, NodeId};
 use ledgerline_protocol::{Moment, timing};
-use ledgerline_storage::{Job, Lane, PAGE_BYTES};
+use ledgerline_storage::{Job, Lane, Log, PAGE_BYTES};
 use raft::eraftpb::{self, MessageType};
 
 use super::{Replica, leadership::SLOW_SYNC};
 use crate::basics::{Member, Position};
 use crate::durable::record::{DurableState, Record};
+use crate::guard::Evidence;
 use crate::job::Finished;
 use crate::message::Envelope;
 use crate::rollback::content;
@@ -94,6 +95,12 @@ impl Persistence {
             last_batch_bytes: 0,
             witnessed_from,
         }
+    }
+
+    /// Who has each seat, as a restart would find it. `None` until what the start found is sealed.
+    pub fn sealed_seats(&self, log: &Log) -> Option<(&Tenures, &Marks)> {
+        (self.found_frame <= log.sealed_frame())
+            .then_some((&self.sealed.tenures, &self.sealed.marks))
     }
 
     /// The replica is no longer sound, so nothing that waits for a sync may be said.
@@ -202,15 +209,6 @@ impl Replica {
         self.persistence.generations_frame > self.log.sealed_frame()
     }
 
-    /// Whether a restart would find all that is known of who has that seat.
-    pub(super) fn has_sealed_generation_of(&self, member: Member) -> bool {
-        let (Persistence { found_frame, sealed, .. }, marks) =
-            (&self.persistence, self.detector.marks());
-        *found_frame <= self.log.sealed_frame()
-            && (sealed.tenures, sealed.marks.era()) == (self.tenures, marks.era())
-            && marks.with_generation_of(member, &sealed.marks) == *marks
-    }
-
     /// Whether this is a shard whose last frame had a batch of many commits, so that more are likely to follow.
     pub(super) fn is_streaming(&self) -> bool {
         matches!(self.group.kind, GroupKind::Shard { .. })
@@ -231,9 +229,10 @@ impl Replica {
         // The others' marks never stop moving, and would fill the disk of a log that cannot be reused.
         let has_room = !self.room.is_short() || !self.log.is_outgrowing_its_file();
         // Until the group is in use no mark moves, and only the outline can show a fork after a restart.
-        let outlined = self.detector.history().reach().end();
+        let outlined = self.guard.detector().history().reach().end();
         let has_outlined = !self.is_in_use() && written.outlined.is_some_and(|it| it < outlined);
-        let has_news = (written.marks != *self.detector.marks() || has_outlined) && has_room;
+        let has_news =
+            (written.marks != *self.guard.detector().marks() || has_outlined) && has_room;
         // A shard's log is not quiet merely because it is between two batches of a stream.
         let usual_gap = if self.is_streaming() { timing::SHARD_LOGS_AFTER } else { Duration::ZERO };
         self.now >= *write_ended + usual_gap + MARKS_AFTER && has_news
@@ -258,39 +257,43 @@ impl Replica {
         if !has_news && !needs_seal {
             return;
         }
-        if self.tenures != Tenures::default() {
-            self.log.append(&Record::Tenures(self.tenures));
+        if self.guard.tenures() != Tenures::default() {
+            self.log.append(&Record::Tenures(self.guard.tenures()));
         }
         let raft = &self.raft;
         self.log.append(&Record::DurableState(Box::new(DurableState {
             term: raft.term(),
             vote: raft.vote(),
             replicated_index: self.applied.index,
-            lost: self.standing.is_lost(),
-            is_exposed: self.standing.is_exposed(),
+            lost: self.guard.standing().is_lost(),
+            is_exposed: self.guard.standing().is_exposed(),
             last_loss: self.set_aside.last_loss(),
             segments: self.log.segment_count(),
             scrubbed: self.scrub.progress(),
-            marks: *self.detector.marks(),
-            history: self.detector.history().excerpt(self.detector.history().reach()),
+            marks: *self.guard.detector().marks(),
+            history: self
+                .guard
+                .detector()
+                .history()
+                .excerpt(self.guard.detector().history().reach()),
             is_in_use: self.is_in_use(),
-            has_broken_end: self.standing.has_broken_end(),
+            has_broken_end: self.guard.standing().has_broken_end(),
         })));
-        if self.standing.is_sound() {
+        if self.guard.standing().is_sound() {
             self.persistence.witnessed_from.get_or_insert(self.log.open_frame());
         }
         let (bytes, job) = match has_news && self.writes_twice() {
-            true => self.log.write_twice(self.standing.is_sound()),
-            false => self.log.write(self.standing.is_sound()),
+            true => self.log.write_twice(self.guard.standing().is_sound()),
+            false => self.log.write(self.guard.standing().is_sound()),
         };
         self.spawn(job, |()| Finished::Frame);
         self.persistence.write_began = self.now;
         self.persistence.written = Logged {
             term: self.raft.term(),
             end: self.raft.store().end(),
-            marks: *self.detector.marks(),
-            tenures: self.tenures,
-            outlined: Some(self.detector.history().reach().end()),
+            marks: *self.guard.detector().marks(),
+            tenures: self.guard.tenures(),
+            outlined: Some(self.guard.detector().history().reach().end()),
         };
         if has_news {
             self.persistence.last_batch_bytes = bytes;
@@ -330,9 +333,9 @@ impl Replica {
         if was_logging_generations && !self.is_logging_generations() {
             // Whoever has asked meanwhile asks again.
             self.introduce();
-            self.tick_rejoin();
+            self.observe(Evidence::GenerationsSealed);
         }
-        self.check_floor();
+        self.observe(Evidence::Progress);
     }
 
     /// The witness is in memory, so this does not wait. An error stops the node before its next frame counts.
@@ -413,7 +416,7 @@ impl Replica {
 
     /// A generation that others knew of, and its own disk did not, would expose that disk after a crash.
     pub(super) fn marks_to_send(&self) -> Marks {
-        self.detector.marks().with_generation_of(self.me, &self.persistence.sealed.marks)
+        self.guard.detector().marks().with_generation_of(self.me, &self.persistence.sealed.marks)
     }
 
     pub(super) fn logged_marks(&self) -> Vec<u64> {

@@ -1,89 +1,9 @@
-//! How a shard gets a leader when too few of its replicas can trust their disks to elect one.
-//!
-//! A commit leaves a decision group's feed only once the shard has replicated it. So any log that reaches
-//! the start of every feed has lost nothing, whatever has happened to its disk. The decision groups can
-//! therefore stand in for the voters:
-//!
-//! 1. The *founder* (see `muster`) picks an *era* of terms, and just enough *guests* for a majority.
-//! 2. Its owner has every decision group log that era as a fence. From then on no feed drops anything on an earlier
-//!    leader's word. Only then does the owner hold the log against the feeds.
-//! 3. It invites the guests in the lives that they had before: a later one may have forgotten entries of this era. Each enters
-//!    the era. One that doubts its disk takes a generation of that era, which shuts out any twin, and makes the era its floor.
-//! 4. Once all have accepted, the founder voids the marks and leads. So whoever gets its entry hears of their generations.
-//! 5. An invited replica that is not sound neither votes nor gives a verified answer until it has synced that entry.
-//!    If a later era begins first, it is suspect again: that founder may know nothing of its generation.
-//! 6. Only a log that ends in the present era may stand. If a founder fails halfway, it takes another.
-//! 7. Nobody joins an era through a leader that lacks a generation which the joiner knows of (see `forks`).
-//!    Nor does anybody give up its files for such a replica.
-//! 8. A replica that gives up a log of an earlier era is not one of the bad disks when its peers rejoin, or in a roll call.
-//!    It has acknowledged nothing in this era, and by the sixth rule no leader needs what it acknowledged before.
-//!    But one that may have voted in this era has forgotten something that matters.
-//! 9. After a power cut of everything, the feeds may be from the same backup as the log. A founder then begins a new *age*
-//!    of eras, and overrules nobody: a replica that returns with more stops the shard, which then has two histories.
-//!
-//! A hollow founder, like any hollow leader, only brings a whole replica up to date and hands over.
-//!
-//! Unless some disk was bad or new, the founder's log has all that was replicated. Otherwise a replica that returns
-//! with more sets its files aside (see `forks`). What it had came again from the feeds.
-//!
-//! So two of Raft's certainties hold only within an era: that a replicated entry is final, and that a majority knows of all
-//! that an earlier one did. Whatever a replica keeps that rests on either must name its era, or be checked when it is used.
-//!
-//! `testing/models/refounding.rs` models these rules. Change it first.
+//! The owner's part in refounding a shard: it holds the log against the feeds. The rules are in `guard::refounding`.
 
-use ledgerline_model::{Quorums, Term};
-use ledgerline_protocol::probe;
+use ledgerline_model::Term;
 
 use super::Replica;
-use super::leadership::STALL;
-use crate::basics::{Member, Position};
-use crate::consensus::election::LEASE_TICKS;
-use crate::message::Message;
-use crate::rollback::muster::{Muster, Report};
-
-/// A peer whose echo is older than this does not hear this replica, and is of no use to it.
-const DEAF_TICKS: u64 = 40;
-
-#[derive(Default)]
-pub struct Refounding {
-    muster: Muster,
-    bid: Option<Bid>,
-    /// The latest era whose invitation this replica has accepted.
-    accepted: Term,
-}
-
-/// One try at being the founder.
-struct Bid {
-    number: u64,
-    /// Of the log that is held against the feeds.
-    end: Position,
-    stage: Stage,
-}
-
-enum Stage {
-    /// Nothing has been changed anywhere.
-    Glancing,
-    Fencing(Era),
-    Inviting(Era),
-}
-
-#[derive(Clone)]
-struct Era {
-    first: Term,
-    /// Each with a life that had begun before any fence of this era was asked for.
-    guests: Vec<(Member, u64)>,
-}
-
-impl Refounding {
-    pub fn accepted(&self) -> Term {
-        self.accepted
-    }
-
-    /// Whether a log that ends there has yet to fetch the entry of a founder that has invited it.
-    pub fn is_awaited_by(&self, end: Position) -> bool {
-        end.term < self.accepted.0
-    }
-}
+use crate::guard::Evidence;
 
 /// A replica's part in refounding, for the length of one call.
 pub struct Refounder<'a>(pub(crate) &'a mut Replica);
@@ -91,240 +11,31 @@ pub struct Refounder<'a>(pub(crate) &'a mut Replica);
 impl Refounder<'_> {
     /// Names this replica's try at being the founder. Its log does not change while the name lasts.
     pub fn bid(&self) -> Option<u64> {
-        self.0.refounding.bid.as_ref().map(|it| it.number)
+        self.0.guard.bid()
     }
 
     /// Whether this replica or a guest could not vote for its log in an ordinary election.
     pub fn has_suspects(&self) -> bool {
-        let (own, muster) = (self.report(), &self.0.refounding.muster);
-        let guests = muster.guests(own, self.0.links.len());
-        !own.would_vote_for(own.end)
-            || muster.reports().any(|(member, life, it)| {
-                !it.would_vote_for(own.end) && guests.contains(&(member, life))
-            })
+        self.0.guard.has_suspects(&self.0.view())
     }
 
     /// Whether the furthest log among those that report has all that was replicated, unless a disk is old unawares.
     pub fn has_met_every_quorum(&self) -> bool {
-        let reports = self.0.refounding.muster.reports();
-        let size = self.0.links.len();
-        reports.clone().count() == size - 1
-            || Quorums::of(size).is_majority(reports.filter(|(.., it)| !it.is_lost).count() + 1)
+        self.0.guard.has_met_every_quorum(&self.0.view())
     }
 
     /// The log seems to meet the feeds. Returns the era that they are to log, which is later than `fence`.
     pub fn pick_era(&mut self, fence: Term, follows_a_power_cut: bool) -> Option<Term> {
-        let (own, size) = (self.as_founder(), self.0.links.len());
-        let Refounding { muster, bid, .. } = &mut self.0.refounding;
-        let bid = bid.as_mut().filter(|_| muster.has_a_following(own, size))?;
-        let terms = muster.reports().map(|(.., it)| it.term);
-        let latest = terms.fold(own.term.max(fence), Term::max);
-        let first = if follows_a_power_cut { latest.next_age() } else { latest.next_era() }?;
-        bid.stage = Stage::Fencing(Era { first, guests: muster.guests(own, size) });
-        muster.begin_founding();
-        probe!("a replica fences an era");
-        self.send_reports();
-        Some(first)
+        let has_picked = self.0.accepts(Evidence::FeedsSeemMet { fence, follows_a_power_cut });
+        self.0.guard.era_to_fence().filter(|_| has_picked)
     }
 
     /// Every decision group has logged the era at this replica's request, and the log meets every feed.
     pub fn note_proof(&mut self) {
-        let Some(Bid { stage, .. }) = &mut self.0.refounding.bid else { return };
-        let Stage::Fencing(era) = stage else { return };
-        let first = era.first;
-        *stage = Stage::Inviting(era.clone());
-        self.accept(first);
-        self.invite();
+        self.0.observe(Evidence::Fenced);
     }
 
     pub fn give_up(&mut self) {
-        self.0.refounding.bid = None;
-        self.0.refounding.muster.end_founding();
-    }
-
-    pub(super) fn tick(&mut self) {
-        if self.0.group.store().is_none() {
-            return;
-        } else if !self.may_take_part() {
-            (self.0.refounding.muster, self.0.refounding.bid) = Default::default();
-            return;
-        }
-        let own = self.as_founder();
-        if !self.0.refounding.muster.tick(own.is_outdated) {
-            return;
-        }
-        self.send_reports();
-        self.reconsider(own);
-        self.invite();
-        self.found_if_followed();
-    }
-
-    pub(super) fn handle_report(&mut self, from: Member, report: Report) {
-        let link = &self.0.links[from.0];
-        if link.lateness < DEAF_TICKS {
-            self.0.refounding.muster.hear(from, link.their_incarnation(), report);
-            self.found_if_followed();
-        }
-    }
-
-    /// Its link has shown that the invitation is for this life.
-    pub(super) fn handle_invitation(&mut self, era: Term) {
-        if self.0.group.store().is_some() && self.may_take_part() {
-            self.accept(era);
-        }
-    }
-
-    /// To be called before Raft sees a message of this term.
-    pub(super) fn note_term(&mut self, term: Term) {
-        if self.0.awaits_a_founders_log() && term.era() > self.0.refounding.accepted {
-            probe!("an invitation lapses");
-            self.0.refounding.accepted = Term::default();
-            self.0.resume_inquiry();
-        }
-    }
-
-    fn send_reports(&mut self) {
-        let own = self.report();
-        self.0.peers().for_each(|peer| self.0.send(peer, Message::Leaderless(own)));
-    }
-
-    fn may_take_part(&self) -> bool {
-        let replica = &self.0;
-        replica.leader().is_none()
-            && !replica.detector.is_forked()
-            && !replica.is_discarding_log
-            && replica.ticks >= replica.stands_back_until
-    }
-
-    fn report(&self) -> Report {
-        let replica = &self.0;
-        let is_synced = !replica.is_logging_generations() && !replica.standing.is_suspect();
-        Report {
-            term: Term(replica.raft.term()),
-            end: replica.raft.store().end(),
-            floor: match replica.standing.floor() {
-                // A founder's invitation has replaced it, and the feeds were asked about that.
-                Some(floor) if !replica.awaits_a_founders_log() => floor,
-                _ => Position::default(),
-            },
-            is_sound: replica.standing.is_sound(),
-            is_suspect: replica.standing.is_suspect(),
-            is_lost: replica.standing.is_lost(),
-            is_whole: replica.is_whole()
-                && !replica.is_hollow()
-                && replica.to_restore.is_none()
-                && !replica.may_have_a_second_life(),
-            is_outdated: replica.detector.is_of_a_past_era(&replica.raft),
-            is_stalled: replica.disk_wait() >= STALL,
-            is_founding: replica.refounding.muster.is_founding(),
-            accepted: if is_synced { replica.refounding.accepted } else { Term::default() },
-        }
-    }
-
-    /// Its report, for its own use. A hollow replica is as good as whole if its log continues a whole guest's.
-    fn as_founder(&self) -> Report {
-        let (replica, own, muster) = (&self.0, self.report(), &self.0.refounding.muster);
-        let is_continued = |it: &Report| {
-            let log = replica.raft.store();
-            let is_within = (log.base().index..own.end.index).contains(&it.end.index);
-            it.is_whole && !it.is_lost && is_within && log.position_of(it.end.index) == it.end
-        };
-        let has_a_whole_guest = || {
-            let guests = muster.guests(own, replica.links.len());
-            muster
-                .reports()
-                .any(|(member, life, it)| guests.contains(&(member, life)) && is_continued(&it))
-        };
-        let will_do =
-            || replica.is_hollow() && !replica.may_have_a_second_life() && has_a_whole_guest();
-        Report { is_whole: own.is_whole || will_do(), ..own }
-    }
-
-    /// Begins a bid, or ends one.
-    fn reconsider(&mut self, own: Report) {
-        let Replica { refounding: Refounding { muster, bid, .. }, links, me, rng, .. } = self.0;
-        // Such a peer has just come back, or has a leader. Either way no founder may be needed.
-        let is_undecided = |peer: Member| {
-            links[peer.0].silent_ticks < LEASE_TICKS as u32
-                && links[peer.0].lateness < DEAF_TICKS
-                && muster.reports().all(|(member, ..)| member != peer)
-        };
-        let has_undecided = me.others(links.len()).any(is_undecided);
-        let is_wanted = match bid {
-            Some(Bid { end, .. }) if *end != own.end => false,
-            Some(Bid { stage: Stage::Inviting(era), .. })
-                if muster.passes_over(&era.guests, own, links.len()) =>
-            {
-                probe!("a founder passes over a guest whose disk has stalled");
-                false
-            }
-            Some(Bid { stage: Stage::Fencing(era) | Stage::Inviting(era), .. }) => {
-                own.term <= era.first && !own.is_lost && era.has_guests(muster, own, |_| true)
-            }
-            _ => !has_undecided && muster.is_called(*me, own, links.len()),
-        };
-        if !is_wanted {
-            self.give_up();
-        } else if bid.is_none() {
-            *bid = Some(Bid { number: rng.u64(..), end: own.end, stage: Stage::Glancing });
-        }
-    }
-
-    fn invite(&mut self) {
-        let Some(Bid { stage: Stage::Inviting(era), .. }) = &self.0.refounding.bid else { return };
-        let Era { first, guests } = era.clone();
-        for (guest, life) in guests {
-            if self.0.links[guest.0].their_incarnation() == life {
-                self.0.send(guest, Message::Invite(first));
-            }
-        }
-    }
-
-    fn accept(&mut self, era: Term) {
-        if era <= self.0.refounding.accepted {
-            return;
-        }
-        probe!("a replica accepts a founder's invitation");
-        self.0.refounding.accepted = era;
-        self.0.hear_of_term(era);
-        self.0.catch_up_to(Position { term: era.0, index: 0 });
-        // Its acceptance waits for this, so that no crash can take it back to an earlier leader.
-        self.0.log_generations();
-    }
-
-    fn found_if_followed(&mut self) {
-        let Some(Bid { stage: Stage::Inviting(era), end, .. }) = &self.0.refounding.bid else {
-            return;
-        };
-        let (own, log) = (self.report(), self.0.raft.log());
-        let has_accepted = |it: &Report| it.accepted == era.first && it.term == era.first;
-        let (first, end) = (era.first.0, *end);
-        let is_unchanged =
-            own.end == end && log.last_index() == end.index && log.persisted() == end.index;
-        if self.may_take_part()
-            && is_unchanged
-            && has_accepted(&own)
-            && !own.is_lost
-            && era.has_guests(&self.0.refounding.muster, own, has_accepted)
-        {
-            probe!("a shard is refounded");
-            tracing::warn!(group = self.0.group.name, era = first, "refounding the shard");
-            self.give_up();
-            self.0.detector.overrule_earlier_histories(first);
-            self.0.become_sound();
-            self.0.raft.seize_next_term();
-            self.0.note_victory();
-            self.0.raft.send_appends();
-        }
-    }
-}
-
-impl Era {
-    /// Whether every guest, in the life that was noted, can follow the founder and has said so.
-    fn has_guests(&self, muster: &Muster, founder: Report, is: impl Fn(&Report) -> bool) -> bool {
-        let guests =
-            muster.reports().filter(|&(member, life, _)| self.guests.contains(&(member, life)));
-        let can_follow = |it: &Report| it.is_within(founder.end) && it.term <= self.first && is(it);
-        guests.filter(|(.., it)| can_follow(it)).count() == self.guests.len()
+        self.0.observe(Evidence::BidFailed);
     }
 }

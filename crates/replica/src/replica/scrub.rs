@@ -32,7 +32,7 @@ impl Replica {
             }
         }
         // One that is not sound may just have condemned its directory, and is no last copy.
-        if !has_identity && self.standing.is_sound() {
+        if !has_identity && self.guard.standing().is_sound() {
             tracing::error!(group, "the identity is damaged or missing: writing it again");
             self.spawn_chores([self.scrub.write_identity(self.disk.clone())]);
         }

@@ -90,7 +90,7 @@ impl Replica {
                 message.commit > self.last_index() && !has_room_to_log()
             }
             MessageType::MsgAppend if self.room.is_crowded_out() => true,
-            MessageType::MsgAppend if is_replacing || !self.standing.is_sound() => {
+            MessageType::MsgAppend if is_replacing || !self.guard.standing().is_sound() => {
                 !has_room_to_log()
             }
             MessageType::MsgAppend => {

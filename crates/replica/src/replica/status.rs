@@ -36,12 +36,12 @@ impl Replica {
                 disk_free_bytes: self.room.space().free_bytes,
                 disk_short: self.room.is_short(),
                 marks: self.logged_marks(),
-                generation: self.detector.marks().generation_of(self.me),
-                has_lost_data: self.counts_as_lost(),
-                is_forked: self.detector.is_forked(),
-                lacks_a_marked_entry: self.lacks_a_marked_entry(),
+                generation: self.guard.detector().marks().generation_of(self.me),
+                has_lost_data: self.guard.counts_as_lost(&self.view()),
+                is_forked: self.guard.detector().is_forked(),
+                lacks_a_marked_entry: self.guard.lacks_a_marked_entry(&self.view()),
                 is_hollow: !self.is_whole(),
-                has_broken_end: self.standing.has_broken_end(),
+                has_broken_end: self.guard.standing().has_broken_end(),
                 losses: self.losses.standing().collect(),
                 scrub_age_s: self.scrub.age_s(self.unix_ms),
                 ..self.stats.clone()
@@ -51,11 +51,11 @@ impl Replica {
     }
 
     fn describe_standing(&self) -> status::Standing {
-        if self.standing.is_suspect() {
-            let silent = self.peers().filter(|&peer| !self.standing.has_heard(peer));
+        if self.guard.standing().is_suspect() {
+            let silent = self.peers().filter(|&peer| !self.guard.standing().has_heard(peer));
             let silent = silent.map(|peer| self.group.members[peer.0]).collect();
-            status::Standing::Suspect { lost: self.counts_as_lost(), silent }
-        } else if let Some(floor) = self.standing.floor() {
+            status::Standing::Suspect { lost: self.guard.counts_as_lost(&self.view()), silent }
+        } else if let Some(floor) = self.guard.standing().floor() {
             status::Standing::CatchingUp { floor_index: floor.index }
         } else if !self.is_witnessed() {
             // An operator takes "sound" to mean that the node can be restarted without help.

@@ -12,6 +12,7 @@ use crate::basics::{EntryId, Fitness, Member, Position, TICK};
 use crate::catch_up::gap::Gap;
 use crate::consensus::election::LEASE_TICKS;
 use crate::consensus::pulse::Outlook;
+use crate::guard::{Act, Evidence};
 use crate::job::{Done, Finished};
 use crate::message::{Envelope, Message};
 use crate::rollback::content;
@@ -25,7 +26,7 @@ impl Replica {
             self.tick(false);
         }
         if clock.now - self.now > TICK * LEASE_TICKS as u32 {
-            self.awake_since = self.ticks + 1;
+            self.observe(Evidence::StoodStill);
         }
         self.now = clock.now;
         self.effort.observe(clock);
@@ -42,17 +43,20 @@ impl Replica {
             Message::Hello => {
                 // The peer has dropped a message.
                 self.repeat_unanswered(from);
-                self.ask(from);
+                self.ask_again(from);
             }
-            Message::Ask { nonce } => self.answer_rejoiner(from, nonce),
-            Message::Answer { nonce, answer } => self.handle_answer(from, nonce, answer),
+            Message::Ask { nonce } => self.observe(Evidence::Question { from, nonce }),
+            Message::Answer { nonce, answer } => {
+                self.observe(Evidence::Answer { from, nonce, answer })
+            }
             Message::AnswerAmidParcels { nonce, answer, last_free_index } => {
-                self.handle_answer(from, nonce, answer.amid_parcels_after(last_free_index))
+                let answer = answer.amid_parcels_after(last_free_index);
+                self.observe(Evidence::Answer { from, nonce, answer })
             }
             Message::WantParcel { id, entry } => self.handle_want_parcel(from, id, entry),
-            Message::Leaderless(report) => self.refounder().handle_report(from, report),
-            Message::Invite(era) => self.refounder().handle_invitation(era),
-            _ if self.is_aloof() || self.is_from_a_fork(from, &message, &marks, last) => {}
+            Message::Leaderless(report) => self.observe(Evidence::Report(from, report)),
+            Message::Invite(era) => self.observe(Evidence::Invitation(era)),
+            _ if !self.may(Act::TakePart) || self.is_from_a_fork(from, &message, &marks, last) => {}
             Message::Raft(message) => {
                 self.step(from, message.into_raft(from, self.me, self.links.len()))
             }
@@ -212,7 +216,7 @@ impl Replica {
         self.ask_for_pieces();
         self.send_confirm();
         self.continue_gap();
-        self.detector.raise_marks(&self.raft);
+        self.guard.detector_mut().raise_marks(&self.raft);
         let job = self.losses.write(&self.disk);
         self.spawn_chores(job);
         self.write_frame();
@@ -224,8 +228,8 @@ impl Replica {
         // Only now, because an acknowledgment may have waited for its sync while an answer left.
         let marks = self.marks_to_send();
         for (_, envelope) in &mut self.output.messages {
-            (envelope.rejoins, envelope.marks) = (self.hearsay.rejoins(), marks);
-            envelope.tenures = self.tenures;
+            (envelope.rejoins, envelope.marks) = (self.guard.rejoins(), marks);
+            envelope.tenures = self.guard.tenures();
         }
         self.bundling.sift(&self.raft, self.me, &self.group.members, &mut self.output.messages);
         self.has_left_entries = self.next_to_apply().is_some();
@@ -236,7 +240,7 @@ impl Replica {
     }
 
     pub(super) fn is_trusted_to_lend(&self) -> bool {
-        self.standing.is_sound() && !self.detector.is_forked() && self.to_restore.is_none()
+        self.may(Act::Lend) && self.to_restore.is_none()
     }
 
     fn lend(&mut self) {
@@ -269,9 +273,7 @@ impl Replica {
         };
         let is_calm = self.is_serving() && !is_late && self.peers().all(keeps_up);
         self.pulse.count_tick((self.last_index(), self.next_round()), is_calm);
-        self.standing.tick();
-        self.tick_rejoin();
-        self.refounder().tick();
+        self.observe(Evidence::Tick);
         self.tick_leadership(is_late);
         self.bundling.tick(&self.raft, self.me, &self.group.members);
         self.reading.tick();
@@ -283,7 +285,7 @@ impl Replica {
         self.tick_scrub();
         self.tidy_set_aside();
         self.trim_entries();
-        self.detector.thin_samples(self.raft.store());
+        self.guard.detector_mut().thin_samples(self.raft.store());
         if self.raft.has_just_beaten() && !self.pulse.keeps_heartbeat() {
             self.raft.drop_heartbeats();
         }

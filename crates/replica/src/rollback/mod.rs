@@ -1,8 +1,6 @@
-//! Coming back safely with an old or empty disk, which Raft assumes away.
+//! The evidence by which a replica comes back safely with an old or empty disk. The `guard` judges it.
 //!
-//! - `detector`: judging whether a disk has gone back or a log has forked;
-//! - `rejoin`, `hearsay` and `marks`: finding out what this replica may have forgotten;
-//! - `muster`: whether a shard should go on by the word of the decision groups;
+//! - `marks`: how far each member has been seen to go;
 //! - `history`, `samples` and `forks`: telling whether two logs have parted;
 //! - `tenures`: shutting out a member's former holders;
 //! - `content`: what an entry holds;
@@ -10,14 +8,10 @@
 //! - `quarantine`: when files that a start could not use may be deleted.
 
 pub mod content;
-pub mod detector;
 pub mod forks;
-pub mod hearsay;
 pub mod history;
 pub mod losses;
 pub mod marks;
-pub mod muster;
 pub mod quarantine;
-pub mod rejoin;
 pub mod samples;
 pub mod tenures;

@@ -6,7 +6,7 @@
 //! 1. Every message and every frame carries the tenures. A replica logs a newcomer's before it answers it.
 //! 2. A replica that learns of a later tenure forgets the former holder's votes and acknowledgments, and
 //!    ignores it. A former holder that learns of one stops.
-//! 3. A newcomer [rejoins](super::rejoin) like a lost disk, but only on verified answers. It answers nobody
+//! 3. A newcomer rejoins (see `guard`) like a lost disk, but only on verified answers. It answers nobody
 //!    until it has that floor, and helps nobody to lower a floor until it has reached its own.
 //!
 //! By the third rule a newcomer's empty disk is not one of the bad disks that a group can survive.

@@ -36,6 +36,7 @@ use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
 use crate::basics::{Member, Position};
+use crate::durable::recovery::DiskPast;
 use crate::rollback::history::LEAPS;
 
 /// Half a second, for which an even group waits for its last member too. That one could expose even half of the disks.
@@ -50,11 +51,11 @@ pub struct Standing {
     is_overruled: bool,
     has_broken_end: bool,
     /// The tick at which a newcomer last got a piece of its predecessor's files.
-    pub inherited_at: u64,
+    pub(super) inherited_at: u64,
     /// Its files are a predecessor's, and it has taken no generation on them, except as a founder's guest.
-    pub has_only_inherited: bool,
+    pub(super) has_only_inherited: bool,
     /// The last two ticks at which another disk took its seat while it was taking part.
-    pub displaced_at: [Option<u64>; 2],
+    pub(super) displaced_at: [Option<u64>; 2],
 }
 
 /// Who asks. See `tenures`.
@@ -66,19 +67,6 @@ pub enum Asker {
     Newcomer,
     /// A newcomer that could still inherit its predecessor's files, which it gives up by joining.
     Legatee,
-}
-
-/// What a start has found out about the disk.
-#[derive(Clone, Copy)]
-pub struct DiskPast {
-    pub provenance: Provenance,
-    pub lost: bool,
-    /// Nothing on the disk says that it was ever part of a working group.
-    pub unused: bool,
-    pub is_exposed: bool,
-    pub is_overruled: bool,
-    /// The log ends in a frame that is not intact.
-    pub has_broken_end: bool,
 }
 
 /// What a replica knows of itself when it is asked, apart from its standing.
@@ -271,16 +259,16 @@ impl Standing {
     }
 
     /// Whether it has lost anything that the group may have been counting on.
-    pub fn is_bad(&self) -> bool {
+    pub(super) fn is_bad(&self) -> bool {
         self.is_lost() && !self.is_overruled
     }
 
-    pub fn is_overruled(&self) -> bool {
+    pub(super) fn is_overruled(&self) -> bool {
         self.is_overruled
     }
 
     /// Whether Raft may see the message.
-    pub fn admits(&self, message: &eraftpb::Message) -> bool {
+    pub(super) fn admits(&self, message: &eraftpb::Message) -> bool {
         let Phase::CatchingUp { floor, .. } = &self.phase else { return self.is_sound() };
         match message.msg_type {
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => {
@@ -309,14 +297,14 @@ impl Standing {
     }
 
     /// Takes an unused disk for new rather than lost. Returns whether it is unused.
-    pub fn bootstrap(&mut self) -> bool {
+    pub(super) fn bootstrap(&mut self) -> bool {
         let Phase::Suspect { lost, unused: true, .. } = &mut self.phase else { return false };
         *lost = false;
         true
     }
 
     /// The others have proved the disk old.
-    pub fn doubt(&mut self, rng: &mut fastrand::Rng) {
+    pub(super) fn doubt(&mut self, rng: &mut fastrand::Rng) {
         self.is_exposed |= !self.is_lost();
         self.is_overruled = false;
         self.phase =
@@ -324,52 +312,52 @@ impl Standing {
     }
 
     /// It needs the others' answers after all, though nothing new is known against its disk.
-    pub fn resume_inquiry(&mut self, rng: &mut fastrand::Rng) {
+    pub(super) fn resume_inquiry(&mut self, rng: &mut fastrand::Rng) {
         let (lost, rejoin_round) = (self.is_lost(), RejoinRound::new(rng));
         self.phase = Phase::Suspect { lost, unused: false, rejoin_round };
     }
 
     /// Has a suspect forget its rounds, and the generation that it has taken.
-    pub fn restart_inquiry(&mut self, rng: &mut fastrand::Rng) {
+    pub(super) fn restart_inquiry(&mut self, rng: &mut fastrand::Rng) {
         if let Phase::Suspect { rejoin_round, .. } = &mut self.phase {
             *rejoin_round = RejoinRound::new(rng);
         }
     }
 
     /// A suspect will adopt this term, or a later one.
-    pub fn hear_of_term(&mut self, term: u64) {
+    pub(super) fn hear_of_term(&mut self, term: u64) {
         if let Phase::Suspect { rejoin_round, .. } = &mut self.phase {
             rejoin_round.hear_of_term(term);
         }
     }
 
     /// A suspect will adopt a term that shows other groups that it was vouched for.
-    pub fn leap_beyond(&mut self, term: u64, rng: &mut fastrand::Rng) {
+    pub(super) fn leap_beyond(&mut self, term: u64, rng: &mut fastrand::Rng) {
         if let Phase::Suspect { rejoin_round, .. } = &mut self.phase {
             rejoin_round.term = rejoin_round.term.max(term) + rng.u64(LEAPS);
         }
     }
 
     /// A suspect will take this floor, or a higher one.
-    pub fn hear_of_floor(&mut self, floor: Position) {
+    pub(super) fn hear_of_floor(&mut self, floor: Position) {
         if let Phase::Suspect { rejoin_round, .. } = &mut self.phase {
             rejoin_round.floor = rejoin_round.floor.max(floor);
         }
     }
 
     /// One that is catching up may lower its floor on unverified answers from now on.
-    pub fn note_vouch(&mut self) {
+    pub(super) fn note_vouch(&mut self) {
         if let Phase::CatchingUp { rejoin_round, .. } = &mut self.phase {
             rejoin_round.is_vouched_for = true;
         }
     }
 
     /// It is catching up, and an operator has said that it has lost nothing.
-    pub fn is_vouched_for(&self) -> bool {
+    pub(super) fn is_vouched_for(&self) -> bool {
         matches!(&self.phase, Phase::CatchingUp { rejoin_round, .. } if rejoin_round.is_vouched_for)
     }
 
-    pub fn tick(&mut self) {
+    pub(super) fn tick(&mut self) {
         if let Phase::Suspect { rejoin_round, .. } | Phase::CatchingUp { rejoin_round, .. } =
             &mut self.phase
         {
@@ -378,7 +366,7 @@ impl Standing {
     }
 
     /// The nonce of its question, if it has one.
-    pub fn question(&self, may_lower_floor: bool) -> Option<u64> {
+    pub(super) fn question(&self, may_lower_floor: bool) -> Option<u64> {
         match &self.phase {
             Phase::Suspect { rejoin_round, .. } => Some(rejoin_round.nonce),
             Phase::CatchingUp { rejoin_round, lost: false, .. } if may_lower_floor => {
@@ -389,7 +377,7 @@ impl Standing {
     }
 
     /// What to tell another that asks, if anything.
-    pub fn answer(&self, own: Answerer) -> Option<Answer> {
+    pub(super) fn answer(&self, own: Answerer) -> Option<Answer> {
         let Answerer { term, synced, has_leader, is_whole, has_forked, .. } = own;
         let (floor, worth) = match self.phase {
             Phase::Suspect { .. } => (Position::default(), Worth::Unverified),
@@ -423,7 +411,7 @@ impl Standing {
     }
 
     /// Takes the answer of a member in that life. `None` unless it ends a round.
-    pub fn hear(
+    pub(super) fn hear(
         &mut self,
         (from, life): (Member, u64),
         nonce: u64,
@@ -491,7 +479,11 @@ impl Standing {
     }
 
     /// Whether it is a suspect that every peer has answered, and at most so many of them from a bad disk.
-    pub fn has_heard_all(&self, peers: impl Iterator<Item = Member>, most_bad: usize) -> bool {
+    pub(super) fn has_heard_all(
+        &self,
+        peers: impl Iterator<Item = Member>,
+        most_bad: usize,
+    ) -> bool {
         self.answers_of(peers).is_some_and(|all| {
             all.iter().filter(|it| it.worth <= Worth::Exposed).count() <= most_bad
         })
@@ -504,14 +496,18 @@ impl Standing {
     }
 
     /// Whether it is a suspect that has lost data, every peer has answered, and one that has lost none has all up to that index.
-    pub fn is_covered(&self, peers: impl Iterator<Item = Member>, marked_index: u64) -> bool {
+    pub(super) fn is_covered(
+        &self,
+        peers: impl Iterator<Item = Member>,
+        marked_index: u64,
+    ) -> bool {
         let has_all =
             |it: &Answer| it.worth > Worth::Exposed && it.is_whole && it.end.index >= marked_index;
         self.is_lost() && self.answers_of(peers).is_some_and(|it| it.iter().any(has_all))
     }
 
     /// Whether it was overruled, every peer has answered, and each that has lost nothing has a whole log of that era.
-    pub fn is_dispensable(&self, mut peers: impl Iterator<Item = Member>, era: u64) -> bool {
+    pub(super) fn is_dispensable(&self, mut peers: impl Iterator<Item = Member>, era: u64) -> bool {
         let Phase::Suspect { rejoin_round, .. } = &self.phase else { return false };
         let answer = |peer: Member| rejoin_round.answers[peer.0].or(rejoin_round.earlier[peer.0]);
         let will_do = |it: Answer| it.worth <= Worth::Exposed || it.is_whole && it.end.term > era;
@@ -521,12 +517,16 @@ impl Standing {
     }
 
     /// Whether it is a suspect whose first round is not over.
-    pub fn needs_generation(&self) -> bool {
+    pub(super) fn needs_generation(&self) -> bool {
         matches!(&self.phase, Phase::Suspect { rejoin_round, .. } if !rejoin_round.has_claimed)
     }
 
     /// Has a suspect begin to catch up. Returns the highest term that it has heard of.
-    pub fn end_inquiry(&mut self, is_informed: bool, rng: &mut fastrand::Rng) -> Option<u64> {
+    pub(super) fn end_inquiry(
+        &mut self,
+        is_informed: bool,
+        rng: &mut fastrand::Rng,
+    ) -> Option<u64> {
         let Phase::Suspect { lost, ref rejoin_round, .. } = self.phase else { return None };
         let term = rejoin_round.term;
         let (floor, rejoin_round) = (rejoin_round.floor, RejoinRound::new(rng));
@@ -534,7 +534,7 @@ impl Standing {
         Some(term)
     }
 
-    pub fn become_sound(&mut self) {
+    pub(super) fn become_sound(&mut self) {
         *self = Self {
             phase: Phase::Sound,
             is_exposed: false,

@@ -1,7 +1,7 @@
 //! Judges whether this replica's disk has gone back, or its log has forked.
 //!
 //! The evidence is the group's `marks` and this replica's `history`, and the reasoning is in those and in `forks`.
-//! Nothing is done here: each judgment is a [`Finding`], which the replica acts on.
+//! Nothing is done here: each judgment is a [`Finding`], which `findings` acts on.
 
 use std::{cmp::Ordering, mem, ops::RangeInclusive};
 
@@ -13,12 +13,12 @@ use crate::basics::{EntryId, Member, Position};
 use crate::consensus::entries::Entries;
 use crate::consensus::raft::Raft;
 use crate::consensus::raft_message::RaftMessage;
+use crate::guard::rejoin::Standing;
 use crate::rollback::content;
 use crate::rollback::content::Tag;
 use crate::rollback::forks::OwnLog;
 use crate::rollback::history::{Fork, History, Span};
 use crate::rollback::marks::Marks;
-use crate::rollback::rejoin::Standing;
 use crate::rollback::samples::Samples;
 
 pub struct Detector {
@@ -64,7 +64,7 @@ pub struct MarksNews {
 
 /// Keeping the evidence.
 impl Detector {
-    pub fn new(
+    pub(super) fn new(
         me: Member,
         size: usize,
         is_shard: bool,
@@ -98,7 +98,7 @@ impl Detector {
     }
 
     /// Returns whether that is news.
-    pub fn note_forked(&mut self) -> bool {
+    pub(super) fn note_forked(&mut self) -> bool {
         !mem::replace(&mut self.history.is_forked, true)
     }
 
@@ -107,7 +107,7 @@ impl Detector {
     }
 
     /// Returns whether that is news.
-    pub fn note_in_use(&mut self) -> bool {
+    pub(super) fn note_in_use(&mut self) -> bool {
         let is_news = !mem::replace(&mut self.is_in_use, true);
         if is_news {
             self.history.note_in_use();
@@ -119,19 +119,19 @@ impl Detector {
         self.is_in_use || self.is_use_suspended
     }
 
-    pub fn suspend_use(&mut self) {
+    pub(super) fn suspend_use(&mut self) {
         self.is_use_suspended |= mem::take(&mut self.is_in_use);
     }
 
-    pub fn forget_use(&mut self) {
+    pub(super) fn forget_use(&mut self) {
         (self.is_in_use, self.is_use_suspended) = (false, false);
     }
 
-    pub fn claim_generation(&mut self, era: Term, unix_ms: u64) {
+    pub(super) fn claim_generation(&mut self, era: Term, unix_ms: u64) {
         self.marks.claim(self.me, era, unix_ms);
     }
 
-    pub fn forget_generation(&mut self, member: Member) {
+    pub(super) fn forget_generation(&mut self, member: Member) {
         self.marks.forget_generation(member);
     }
 
@@ -157,7 +157,7 @@ impl Detector {
     }
 
     /// Unless they are the same as its own, [`Self::judge_marks`] must follow.
-    pub fn merge_marks(&mut self, theirs: &Marks) -> Option<MarksNews> {
+    pub(super) fn merge_marks(&mut self, theirs: &Marks) -> Option<MarksNews> {
         if *theirs == self.marks {
             return None;
         }
@@ -173,13 +173,13 @@ impl Detector {
     }
 
     /// An operator has let this replica go on without what it has lost.
-    pub fn void_marks(&mut self, raft: &Raft, unix_ms: u64) {
+    pub(super) fn void_marks(&mut self, raft: &Raft, unix_ms: u64) {
         self.overrule_earlier_histories(self.present_era(raft) + 1);
         self.claim_generation(Term::default(), unix_ms);
     }
 
     /// This replica's history is the group's from now on, in an era of the marks that is at least this.
-    pub fn overrule_earlier_histories(&mut self, least: u64) {
+    pub(super) fn overrule_earlier_histories(&mut self, least: u64) {
         self.begin_era(self.marks.era().saturating_add(1).max(least));
         self.history.era = self.marks.era();
     }
@@ -253,7 +253,7 @@ impl Detector {
 
 /// Judging by it.
 impl Detector {
-    pub fn judge_marks(
+    pub(super) fn judge_marks(
         &self,
         theirs: &Marks,
         is_superseded: bool,
@@ -284,7 +284,7 @@ impl Detector {
     }
 
     /// Any finding means that the sender has another history, so that nothing which it says counts in this one.
-    pub fn judge_history(
+    pub(super) fn judge_history(
         &mut self,
         theirs: &History,
         their_marks: &Marks,
@@ -317,7 +317,7 @@ impl Detector {
 
     /// Any finding means that Raft must not see the message, because it would take two entries for one.
     /// The sender has those `marks`, and its log ends in `last`.
-    pub fn judge_message(
+    pub(super) fn judge_message(
         &self,
         from: Member,
         message: &RaftMessage,
@@ -373,36 +373,36 @@ impl Detector {
     }
 
     /// Raft goes by position, so it takes an entry that follows another than this replica has applied.
-    pub fn judge_entry(&self, index: u64, data: &[u8]) -> Option<Finding> {
+    pub(super) fn judge_entry(&self, index: u64, data: &[u8]) -> Option<Finding> {
         let (own, named) = self.history.samples.at(index - 1).zip(content::previous(data))?;
         (own != named).then_some(Finding::FalseLog)
     }
 
     /// Whether the sender's log ends in a later term than its mark, and no further on. It has then gone on
     /// from an old disk, and nothing that it has done or heard since belongs to this history.
-    pub fn has_forked(&self, from: Member, last: EntryId, theirs: &Marks) -> bool {
+    pub(super) fn has_forked(&self, from: Member, last: EntryId, theirs: &Marks) -> bool {
         let (last, mark) = (last.position, self.marks.of(from).position);
         theirs.era() <= self.marks.era() && last.term > mark.term && last.index <= mark.index
     }
 
     /// Whether that history is from before a refounding that this one has.
-    pub fn has_overruled(&self, theirs: &History) -> bool {
+    pub(super) fn has_overruled(&self, theirs: &History) -> bool {
         self.is_shard && Term(self.history.era).era() > Term(theirs.era).era()
     }
 
-    pub fn is_below_mark(&self, log: OwnLog) -> bool {
+    pub(super) fn is_below_mark(&self, log: OwnLog) -> bool {
         let mark = self.marks.of(self.me);
         log.synced.index < mark.position.index || log.lacks(mark)
     }
 
     /// Only old disks could elect such a replica. A founder's entry counts as marked.
-    pub fn lacks_a_marked_entry(&self, log: OwnLog) -> bool {
+    pub(super) fn lacks_a_marked_entry(&self, log: OwnLog) -> bool {
         self.marks.held(self.size).iter().any(|&mark| log.lacks(mark))
             || self.is_of_a_past_era(log.raft)
     }
 
     /// Whether it lacks the entry of a founder, and has no operator's leave to do without. See `refounding`.
-    pub fn is_of_a_past_era(&self, raft: &Raft) -> bool {
+    pub(super) fn is_of_a_past_era(&self, raft: &Raft) -> bool {
         let era = self.present_era(raft);
         raft.log().last_term() < era && self.history.era <= era
     }

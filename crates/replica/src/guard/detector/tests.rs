@@ -4,9 +4,9 @@ use ledgerline_storage::Provenance;
 use raft::eraftpb::{Entry, Message, MessageType};
 
 use super::*;
+use crate::durable::recovery::DiskPast;
 use crate::fixtures::entry;
 use crate::rollback::content::Author;
-use crate::rollback::rejoin::DiskPast;
 
 const ME: Member = Member(0);
 const LEADER: Member = Member(1);
