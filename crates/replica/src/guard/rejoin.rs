@@ -95,18 +95,39 @@ pub enum AfterRound {
 
 enum Phase {
     Suspect {
-        lost: bool,
-        unused: bool,
+        disk: Disk,
         rejoin_round: Box<RejoinRound>,
     },
     /// It `is_informed` if verified answers gave it its floor, or an operator has said that those will do.
     CatchingUp {
-        lost: bool,
+        disk: Disk,
         floor: Position,
         is_informed: bool,
         rejoin_round: Box<RejoinRound>,
     },
     Sound,
+}
+
+/// What is known against the disk of a replica that is not sound.
+#[derive(Clone, Copy)]
+enum Disk {
+    /// Nothing on it says that it was ever part of a working group, and it may stand in for one that was.
+    Empty,
+    /// The same, but an operator has said that it stands in for none.
+    New,
+    /// It looks whole, but the witness cannot vouch for it.
+    Unverified,
+    Lost,
+}
+
+impl Disk {
+    fn used(is_lost: bool) -> Self {
+        if is_lost { Self::Lost } else { Self::Unverified }
+    }
+
+    fn is_lost(self) -> bool {
+        matches!(self, Self::Empty | Self::Lost)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -228,8 +249,13 @@ impl Standing {
         let phase = if provenance == Provenance::Current && !lost {
             Phase::Sound
         } else {
-            let (behind, rejoin_round) = (provenance == Provenance::Behind, RejoinRound::new(rng));
-            Phase::Suspect { lost: lost || behind, unused: unused && !behind, rejoin_round }
+            let disk = match (provenance, unused, lost) {
+                (Provenance::Behind, ..) => Disk::Lost,
+                (_, true, true) => Disk::Empty,
+                (_, true, false) => Disk::New,
+                (_, false, _) => Disk::used(lost),
+            };
+            Phase::Suspect { disk, rejoin_round: RejoinRound::new(rng) }
         };
         let (inherited_at, has_only_inherited, displaced_at) = Default::default();
         Self {
@@ -254,7 +280,7 @@ impl Standing {
     pub fn is_lost(&self) -> bool {
         matches!(
             self.phase,
-            Phase::Suspect { lost: true, .. } | Phase::CatchingUp { lost: true, .. }
+            Phase::Suspect { disk, .. } | Phase::CatchingUp { disk, .. } if disk.is_lost()
         )
     }
 
@@ -298,8 +324,10 @@ impl Standing {
 
     /// Takes an unused disk for new rather than lost. Returns whether it is unused.
     pub(super) fn bootstrap(&mut self) -> bool {
-        let Phase::Suspect { lost, unused: true, .. } = &mut self.phase else { return false };
-        *lost = false;
+        let Phase::Suspect { disk: disk @ (Disk::Empty | Disk::New), .. } = &mut self.phase else {
+            return false;
+        };
+        *disk = Disk::New;
         true
     }
 
@@ -307,14 +335,13 @@ impl Standing {
     pub(super) fn doubt(&mut self, rng: &mut fastrand::Rng) {
         self.is_exposed |= !self.is_lost();
         self.is_overruled = false;
-        self.phase =
-            Phase::Suspect { lost: true, unused: false, rejoin_round: RejoinRound::new(rng) };
+        self.phase = Phase::Suspect { disk: Disk::Lost, rejoin_round: RejoinRound::new(rng) };
     }
 
     /// It needs the others' answers after all, though nothing new is known against its disk.
     pub(super) fn resume_inquiry(&mut self, rng: &mut fastrand::Rng) {
-        let (lost, rejoin_round) = (self.is_lost(), RejoinRound::new(rng));
-        self.phase = Phase::Suspect { lost, unused: false, rejoin_round };
+        let (disk, rejoin_round) = (Disk::used(self.is_lost()), RejoinRound::new(rng));
+        self.phase = Phase::Suspect { disk, rejoin_round };
     }
 
     /// Has a suspect forget its rounds, and the generation that it has taken.
@@ -369,7 +396,7 @@ impl Standing {
     pub(super) fn question(&self, may_lower_floor: bool) -> Option<u64> {
         match &self.phase {
             Phase::Suspect { rejoin_round, .. } => Some(rejoin_round.nonce),
-            Phase::CatchingUp { rejoin_round, lost: false, .. } if may_lower_floor => {
+            Phase::CatchingUp { rejoin_round, disk: Disk::Unverified, .. } if may_lower_floor => {
                 Some(rejoin_round.nonce)
             }
             Phase::CatchingUp { .. } | Phase::Sound => None,
@@ -422,7 +449,8 @@ impl Standing {
     ) -> Option<AfterRound> {
         let (lost, is_newcomer) =
             (self.is_bad(), matches!(asker, Asker::Newcomer | Asker::Legatee));
-        let is_blank = self.is_lost() || matches!(self.phase, Phase::Suspect { unused: true, .. });
+        let is_blank =
+            self.is_lost() || matches!(self.phase, Phase::Suspect { disk: Disk::New, .. });
         let (rejoin_round, floor, verified, reach) = match &mut self.phase {
             Phase::Suspect { rejoin_round, .. } => {
                 (rejoin_round, None, Worth::Floor, answer.end.max(answer.floor))
@@ -527,10 +555,10 @@ impl Standing {
         is_informed: bool,
         rng: &mut fastrand::Rng,
     ) -> Option<u64> {
-        let Phase::Suspect { lost, ref rejoin_round, .. } = self.phase else { return None };
-        let term = rejoin_round.term;
+        let Phase::Suspect { disk, ref rejoin_round } = self.phase else { return None };
+        let (term, disk) = (rejoin_round.term, Disk::used(disk.is_lost()));
         let (floor, rejoin_round) = (rejoin_round.floor, RejoinRound::new(rng));
-        self.phase = Phase::CatchingUp { lost, floor, is_informed, rejoin_round };
+        self.phase = Phase::CatchingUp { disk, floor, is_informed, rejoin_round };
         Some(term)
     }
 
