@@ -55,9 +55,19 @@ pub struct Backfill {
     /// Since the last progress.
     waited_ticks: u32,
     pace: Pace,
+    /// By member: whether a job is reading a piece for that member's own backfill.
+    reads_for: [bool; Membership::MOST],
 }
 
 impl Backfill {
+    pub fn is_reading_for(&self, peer: Member) -> bool {
+        self.reads_for[peer.0]
+    }
+
+    pub fn set_reading_for(&mut self, peer: Member, is_reading: bool) {
+        self.reads_for[peer.0] = is_reading;
+    }
+
     /// Whether one of these members may yet fill the gap that ends there.
     pub fn has_hope(&self, gap: u64, mut peers: impl Iterator<Item = Member>) -> bool {
         self.gap != Some(gap) || peers.any(|it| self.refusals[it.0].is_none())

@@ -73,13 +73,15 @@ impl Replica {
         }
         let mut peers = Vec::from_iter(self.peers());
         peers.sort_by_key(|&it| self.raft.leader() == Some(it));
-        if let Some((to, wish, most)) = self.backfill.ask(self.gap_in_trail(), &peers, self.ticks) {
+        if let Some((to, wish, most)) =
+            self.backfill.ask(self.gap_in_trail(), &peers, self.time.ticks())
+        {
             self.send(to, Message::WantTrail { wish, most });
         }
     }
 
     pub(super) fn handle_want_trail(&mut self, to: Member, wish: Wish, most: usize) {
-        if self.reads_trail_for[to.0]
+        if self.backfill.is_reading_for(to)
             || self.has_just_answered(to, Large::Trail { index: wish.index, offset: wish.offset })
         {
             return;
@@ -87,7 +89,7 @@ impl Replica {
         let most = most.min(self.tuning.chunk_bytes.div_ceil(PIECES_PER_CHUNK));
         match self.lender.trail.read_piece(wish, most) {
             Some(read) if self.is_trusted_to_lend() => {
-                self.reads_trail_for[to.0] = true;
+                self.backfill.set_reading_for(to, true);
                 let finished = move |piece| Finished::TrailRead { to, wish, piece };
                 self.spawn(read.map(Ok::<_, Fault>), finished);
             }
@@ -105,7 +107,7 @@ impl Replica {
         wish: Wish,
         piece: Result<Piece, Fault>,
     ) {
-        self.reads_trail_for[to.0] = false;
+        self.backfill.set_reading_for(to, false);
         // Such an error may pass, as when the process is out of descriptors.
         if !matches!(piece, Err(Fault::Io(_))) {
             let answer = Large::Trail { index: wish.index, offset: wish.offset };
@@ -121,10 +123,10 @@ impl Replica {
         let has_room = is_owed || self.room.is_ample();
         let piece =
             piece.filter(|it| has_room && self.lender.trail.would_keep(it.span, &self.room));
-        let Some(piece) = piece else { return self.backfill.note_refusal(from, self.ticks) };
+        let Some(piece) = piece else { return self.backfill.note_refusal(from, self.time.ticks()) };
         self.lender.custody.note_piece();
         self.stats.snapshot_bytes_received += piece.bytes.len() as u64;
-        if let Some((span, file)) = self.backfill.add(from, piece, self.ticks) {
+        if let Some((span, file)) = self.backfill.add(from, piece, self.time.ticks()) {
             // The merges' lane stands back the most.
             let lane = if is_owed { Lane::Copy } else { Lane::Merge };
             self.spawn(self.lender.trail.store(wish.index, span, file, lane), Finished::Backfilled);
@@ -137,7 +139,7 @@ impl Replica {
         if let Filled::Kept(span) = filled {
             self.lender.trail.add_file(span);
         }
-        self.backfill.handle_stored(filled, self.ticks);
+        self.backfill.handle_stored(filled, self.time.ticks());
         if matches!(filled, Filled::Kept(_)) && self.unfiled_gap().is_some() {
             probe!("a replica fetches entries that no majority has filed");
             self.ask_for_trail();

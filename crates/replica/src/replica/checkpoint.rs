@@ -25,6 +25,10 @@ const URGENT_GAP: Duration = Duration::from_secs(2);
 
 pub struct Checkpoints {
     pub latest: Checkpoint,
+    /// The state that was saved with a checkpoint, until the owner has been given it.
+    to_restore: Option<Bytes>,
+    /// The table has been emptied to make room for a copy, and no longer goes with the owner's state.
+    has_given_up_table: bool,
     /// The last frame that records it, if one has been written since the start.
     latest_frame: u64,
     /// What the owner needed as of the latest. A merge must drop no more than that.
@@ -85,6 +89,8 @@ struct Recorded {
 impl Checkpoints {
     pub fn new(manifest: Manifest, table: &Table, rng: &mut fastrand::Rng) -> Self {
         Self {
+            to_restore: (manifest.position.index > 0).then(|| manifest.state.clone()),
+            has_given_up_table: false,
             latest: Checkpoint { manifest, runs: table.runs().cloned().collect() },
             latest_frame: 0,
             retention: Retention::everything(),
@@ -101,6 +107,19 @@ impl Checkpoints {
             compaction: Compaction::Unwanted,
             insists: false,
         }
+    }
+
+    pub fn has_table(&self) -> bool {
+        !self.has_given_up_table
+    }
+
+    /// Whether the owner has been given the state that goes with the table.
+    pub fn is_restored(&self) -> bool {
+        self.to_restore.is_none()
+    }
+
+    pub fn take_state_to_restore(&mut self) -> Option<Bytes> {
+        self.to_restore.take()
     }
 
     /// Even if space is not low by the time that it can begin.
@@ -131,8 +150,8 @@ impl Replica {
     pub fn begin_checkpoint(&mut self, retention: Retention) {
         // On cores that are never idle it would starve, and the table would grow overfull.
         let is_behind = self.table.unflushed_bytes() > 2 * self.tuning.checkpoint_table_bytes
-            || self.checkpoints.hurried.is_some_and(|at| self.now - at < URGENT_GAP);
-        self.checkpoints.hurried = is_behind.then_some(self.now);
+            || self.checkpoints.hurried.is_some_and(|at| self.time.now() - at < URGENT_GAP);
+        self.checkpoints.hurried = is_behind.then_some(self.time.now());
         // Such a run is about a tenth of the log that it releases. To stand back would spare a slow disk that
         // much, and give it new files of the log instead. See `journal/a-slow-spell.md`.
         let releases_much = matches!(self.group.kind, GroupKind::Decision)
@@ -370,14 +389,14 @@ impl Replica {
         let is_replaced = |old: &&Arc<Run>| !runs.iter().any(|run| Arc::ptr_eq(run, old));
         let old_bytes: u64 = self.table.runs().filter(is_replaced).map(|it| it.info.bytes).sum();
         self.replace_table(runs, &manifest.layers);
-        self.has_given_up_table = false;
+        self.checkpoints.has_given_up_table = false;
         let keep = (old_bytes > 0 && !self.set_aside.is_settled()).then(|| {
             self.set_aside.note_more(old_bytes);
             self.table.set_obsolete_aside()
         });
         self.applied = manifest.position;
         self.guard.detector_mut().adopt(&manifest.outline, &manifest.samples);
-        self.to_restore = Some(manifest.state.clone());
+        self.checkpoints.to_restore = Some(manifest.state.clone());
         self.stats.snapshots_installed += 1;
         probe!("a snapshot is installed");
         self.record_checkpoint(manifest.position, manifest.state);
@@ -391,7 +410,7 @@ impl Replica {
         assert!(self.is_copying());
         self.table.drop_later(self.uploads.end_all());
         self.replace_table(Vec::new(), &[]);
-        self.has_given_up_table = true;
+        self.checkpoints.has_given_up_table = true;
         self.record_checkpoint(Position::default(), Bytes::new());
     }
 
@@ -476,7 +495,9 @@ impl Replica {
 
     pub(super) fn continue_merging(&mut self) {
         // A table that is going to be replaced is not worth the room, nor being held open.
-        if self.checkpoints.merged_frame.is_some() || self.is_copying() || self.to_restore.is_some()
+        if self.checkpoints.merged_frame.is_some()
+            || self.is_copying()
+            || !self.checkpoints.is_restored()
         {
             return;
         }

@@ -32,7 +32,7 @@ impl Replica {
         let link = &self.links[to.0];
         let (fitness, holding) = (self.fitness(), self.holding());
         let rejoins = self.guard.rejoins();
-        let (tick, echo, is_busy) = (self.ticks, link.their_tick, self.effort.is_busy());
+        let (tick, echo, is_busy) = (self.time.ticks(), link.their_tick, self.effort.is_busy());
         let (mine, theirs) = link.ends();
         Envelope {
             from: mine,
@@ -107,7 +107,7 @@ impl Replica {
             // Any envelope tells one that is astray so. Once a tick, since it answers a `Hello` with a question.
             // And while hearsay renews links, a `Hello` is often stale itself, so each must not bring another.
             let is_due = match link.is_stale(envelope.to) {
-                true => link.note_correction(self.ticks) || !has_hearsay,
+                true => link.note_correction(self.time.ticks()) || !has_hearsay,
                 false => std::mem::take(&mut link.silent_ticks) > 0,
             };
             if is_due {
@@ -116,7 +116,8 @@ impl Replica {
             return None;
         }
         (link.silent_ticks, link.answers.echo) = (0, envelope.echo);
-        link.lateness = if envelope.is_busy { 0 } else { self.ticks.saturating_sub(envelope.echo) };
+        link.lateness =
+            if envelope.is_busy { 0 } else { self.time.ticks().saturating_sub(envelope.echo) };
         (link.fitness, link.is_hollow) = (envelope.fitness, envelope.fitness == Fitness::Hollow);
         self.note_holding(from, envelope.holding);
         let Envelope { is_in_use, is_excused, .. } = envelope;
@@ -160,14 +161,14 @@ impl Replica {
     /// Tells the peer that its message was dropped. The correction may be dropped and answered in its turn,
     /// so there is a bound on them.
     pub(super) fn correct(&mut self, peer: Member) {
-        if self.links[peer.0].may_correct(self.ticks) {
+        if self.links[peer.0].may_correct(self.time.ticks()) {
             self.send(peer, Message::Hello);
         }
     }
 
     /// It is addressed to that life. Otherwise two that each took the other's for past would never hear each other again.
     fn correct_past_life(&mut self, peer: Member, theirs: &Envelope) {
-        if self.links[peer.0].note_correction(self.ticks) {
+        if self.links[peer.0].note_correction(self.time.ticks()) {
             let hello = Envelope {
                 to: theirs.from,
                 echo: theirs.tick,

@@ -124,7 +124,7 @@ impl Replica {
     pub fn try_read(&mut self) {
         if !std::mem::replace(&mut self.reading.is_under_way, true) {
             self.reading.is_trial = true;
-            self.spawn(self.table.try_read(self.ticks), |()| Finished::Fetched);
+            self.spawn(self.table.try_read(self.time.ticks()), |()| Finished::Fetched);
         }
     }
 }

@@ -29,7 +29,7 @@ impl Replica {
         if let Some(bodies) = &parcel.bodies {
             return Gathered::Ready(bodies.clone());
         }
-        let (may_go_bare, tick) = (parcel.may_go_bare, self.ticks);
+        let (may_go_bare, tick) = (parcel.may_go_bare, self.time.ticks());
         let Some(gather) = self.gather(id) else { return Gathered::NotYet };
         gather.is_for_the_owner = true;
         if may_go_bare && gather.has_lasted_long(tick) { Gathered::Gone } else { Gathered::NotYet }
@@ -46,7 +46,7 @@ impl Replica {
 
     fn gather(&mut self, id: ParcelId) -> Option<&mut Gather> {
         if !self.parcels.gathers.contains_key(&id) {
-            let mut gather = Gather::new(self.ticks);
+            let mut gather = Gather::new(self.time.ticks());
             if let Some(own) = label::piece(self.parcels_entry(id)?.1) {
                 gather.hear(self.me, Reply::Piece(own));
             }
@@ -63,7 +63,7 @@ impl Replica {
 
     /// Each member is asked for about a chunk at a time, and first for what holds up the log.
     pub(super) fn ask_for_pieces(&mut self) {
-        let (mut due, mut bytes, tick) = (Vec::new(), 0, self.ticks);
+        let (mut due, mut bytes, tick) = (Vec::new(), 0, self.time.ticks());
         for (&id, gather) in &self.parcels.gathers {
             let Some((entry, _, label)) = self.parcels_entry(id) else { continue };
             let least_bytes = self.tuning.chunk_bytes / MOST_AT_ONCE;
@@ -153,7 +153,7 @@ impl Replica {
 
     /// The owner's gather goes on regardless. After a loss beyond the group's means, the denials may be false.
     fn try_doing_without(&mut self, id: ParcelId) {
-        let (is_leader, term, tick) = (self.is_leader(), self.raft.term(), self.ticks);
+        let (is_leader, term, tick) = (self.is_leader(), self.raft.term(), self.time.ticks());
         let Some(gather) = self.parcels.gathers.get_mut(&id) else { return };
         if gather.has_proof_of_release() {
             probe!("a member proves that a parcel is released");
@@ -183,7 +183,7 @@ impl Replica {
         for id in Vec::from_iter(self.parcels.gathers.keys().copied()) {
             self.try_doing_without(id);
         }
-        if self.parcels.gathers.values().any(|it| it.has_just_stalled_the_log(self.ticks)) {
+        if self.parcels.gathers.values().any(|it| it.has_just_stalled_the_log(self.time.ticks())) {
             tracing::error!(
                 group = self.group.name,
                 "too few members are here to rebuild a parcel: start the others, or vouch for these"

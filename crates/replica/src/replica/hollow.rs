@@ -54,7 +54,7 @@ impl Replica {
     }
 
     pub fn ticks(&self) -> u64 {
-        self.ticks
+        self.time.ticks()
     }
 
     /// Whether it leads, or has a message that its leader sent after that [tick](Self::ticks).

@@ -45,7 +45,7 @@ impl Replica {
         let is_next = self.raft.log().match_term(append.index, append.log_term);
         let is_wanted = is_next && append.term >= self.raft.term();
         self.step(from, append);
-        if is_wanted && self.links[from.0].assembly.hear(announcement, self.ticks) {
+        if is_wanted && self.links[from.0].assembly.hear(announcement, self.time.ticks()) {
             self.ask_for_piece(from);
         }
     }
@@ -69,7 +69,7 @@ impl Replica {
         offset: usize,
         bytes: Bytes,
     ) {
-        match self.links[from.0].assembly.add(entry, offset, &bytes, self.ticks) {
+        match self.links[from.0].assembly.add(entry, offset, &bytes, self.time.ticks()) {
             Some(Assembled::Partly) => self.ask_for_piece(from),
             Some(Assembled::Wholly(append, entry)) => {
                 let mut append = append.into_raft(from, self.me, self.links.len());
@@ -85,7 +85,7 @@ impl Replica {
     }
 
     fn ask_for_piece(&mut self, leader: Member) {
-        let (entry, offset, most) = self.links[leader.0].assembly.ask(self.ticks);
+        let (entry, offset, most) = self.links[leader.0].assembly.ask(self.time.ticks());
         self.send(leader, Message::WantPiece { entry, offset, most });
     }
 
@@ -108,13 +108,13 @@ impl Replica {
         let answers = &mut self.links[to.0].answers;
         let is_on_its_way = answers.is_on_its_way(append);
         if !is_on_its_way {
-            answers.note_sent(append, self.ticks);
+            answers.note_sent(append, self.time.ticks());
         }
         is_on_its_way
     }
 
     pub(super) fn send_answer(&mut self, to: Member, answer: Large, message: Message) {
-        self.links[to.0].answers.note_sent(answer, self.ticks);
+        self.links[to.0].answers.note_sent(answer, self.time.ticks());
         self.send(to, message);
     }
 

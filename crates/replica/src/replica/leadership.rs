@@ -200,8 +200,8 @@ impl Replica {
             Lack { after: matched, through: index, bytes: entries.map(|it| it.data.len()).sum() }
         };
         let mut of_all = through(self.last_index());
-        if let Some(drafting) = &self.drafting {
-            (of_all.through, of_all.bytes) = (of_all.through + 1, of_all.bytes + drafting.bytes);
+        if let Some(bytes) = self.proposals.drafted_bytes() {
+            (of_all.through, of_all.bytes) = (of_all.through + 1, of_all.bytes + bytes);
         }
         [through(self.raft.log().committed()), of_all]
     }
@@ -310,16 +310,18 @@ impl Replica {
         match message.msg_type {
             MessageType::MsgAppend | MessageType::MsgHeartbeat if is_late_leader => {
                 // One that was only stalled is late just once, as it wakes.
-                let earlier = self.ticks.saturating_sub(LEASE_TICKS as u64)..self.ticks;
+                let earlier =
+                    self.time.ticks().saturating_sub(LEASE_TICKS as u64)..self.time.ticks();
                 if heard_late.is_some_and(|(at, _)| earlier.contains(&at)) {
                     self.leadership.timer.note_late_leader();
                 }
-                *heard_late = Some((self.ticks, lateness));
+                *heard_late = Some((self.time.ticks(), lateness));
                 raft.obey_only(message);
             }
             MessageType::MsgRequestPreVoteResponse
                 if heard_late.is_some_and(|(at, of_leader)| {
-                    self.ticks < at + LEASE_TICKS as u64 && !would_be_quicker(lateness, of_leader)
+                    self.time.ticks() < at + LEASE_TICKS as u64
+                        && !would_be_quicker(lateness, of_leader)
                 }) =>
             {
                 probe!("a follower would lead as late as its leader does");
@@ -361,7 +363,7 @@ impl Replica {
         if request.term == raft.term() + 1
             && (request.log_term, request.index, Reverse(from.0)) > mine
         {
-            self.links[from.0].outbid_at = Some(self.ticks);
+            self.links[from.0].outbid_at = Some(self.time.ticks());
         }
     }
 
@@ -372,7 +374,7 @@ impl Replica {
         let raft = &self.raft;
         let is_first = match raft.role() {
             StateRole::Follower => raft.log().is_up_to_date(request.index, request.log_term),
-            _ => self.links[from.0].outbid_at == Some(self.ticks),
+            _ => self.links[from.0].outbid_at == Some(self.time.ticks()),
         };
         if !is_first || request.term != raft.term() + 1 {
             return;
@@ -399,7 +401,7 @@ impl Replica {
     fn is_rival(&self, peer: Member) -> bool {
         let (link, stood) = (&self.links[peer.0], self.leadership.stood);
         link.outbid_at.is_some_and(|at| {
-            (stood..stood + CROSSING_TICKS).contains(&at) || self.ticks - at < link.lateness
+            (stood..stood + CROSSING_TICKS).contains(&at) || self.time.ticks() - at < link.lateness
         })
     }
 
@@ -424,7 +426,7 @@ impl Replica {
     pub(super) fn note_victory(&mut self) {
         let term = self.raft.term();
         assert!(std::mem::replace(&mut self.leadership.won_term, term) < term, "won twice");
-        let tag = Tag::new(self.me, self.links[self.me.0].my_incarnation(), self.unix_ms);
+        let tag = Tag::new(self.me, self.links[self.me.0].my_incarnation(), self.time.unix_ms());
         self.leadership.author = Author::new(tag);
         self.observe(Evidence::Elected);
         // Its first check for a majority may come before their first answers can.
@@ -474,7 +476,7 @@ impl Replica {
         self.leadership.overfull.tick(self.is_table_overfull(), self.stats.checkpoints);
         self.leadership.flushing.tick(self.is_flushing(), self.stats.checkpoints);
         self.leadership.merging.tick(self.table.is_merging(), self.stats.merges);
-        if self.ticks.is_multiple_of(LAG_TICKS) {
+        if self.time.ticks().is_multiple_of(LAG_TICKS) {
             let replicated = self.is_leader().then(|| self.raft.log().committed());
             self.leadership.replicated_lately = [self.leadership.replicated_lately[1], replicated];
         }
@@ -508,7 +510,7 @@ impl Replica {
                 self.ask_again_for_votes();
             }
         } else if !is_waiting && timer.tick(raft.term()) && self.may(Act::Stand) {
-            self.leadership.stood = self.ticks;
+            self.leadership.stood = self.time.ticks();
             self.skip_unlogged_terms();
             self.raft.campaign();
         } else if self.view().may_go_unasked() {

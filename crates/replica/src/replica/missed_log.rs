@@ -71,7 +71,7 @@ impl Replica {
         let is_wanted = index == self.applied.index + 1 && self.shares_an_era_with(from);
         let Some(gap) = self.gap.as_mut().filter(|_| is_wanted) else { return };
         self.stats.snapshot_bytes_received += bytes.len() as u64;
-        gap.handle_chunk(from, offset, batch_bytes, &bytes, self.applied, self.ticks);
+        gap.handle_chunk(from, offset, batch_bytes, &bytes, self.applied, self.time.ticks());
     }
 
     pub(super) fn handle_not_kept(&mut self, from: Member, index: u64) {
@@ -118,7 +118,7 @@ impl Replica {
         let Some(gap) = &mut self.gap else { return };
         match choose(gap) {
             Some(GapStep::Fetch) => {
-                let (offset, most) = gap.ask(self.ticks);
+                let (offset, most) = gap.ask(self.time.ticks());
                 for peer in Vec::from_iter(peers.filter(|&peer| gap.is_asked(peer))) {
                     self.send(peer, Message::FetchLog { index, offset, most });
                 }

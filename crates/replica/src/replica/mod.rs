@@ -1,6 +1,6 @@
 //! [`Replica`], which joins the parts: it shows each what it needs of the others, and sends and spawns what they ask for.
 //!
-//! - `open`, `turn` and `status`: its life, as its owner sees it;
+//! - `open`, `turn`, `time` and `status`: its life, as its owner sees it;
 //! - `envelopes`, `leadership`, `own_sync`, `callers` and `large_entry`: agreeing on the log;
 //! - `parcels` and `gathering`: logging quarters of the owner's bytes, and getting them back;
 //! - `persist`, `checkpoint`, `fetches` and `scrub`: writing and reading its disk;
@@ -35,17 +35,17 @@ mod rollback;
 mod scrub;
 mod space;
 mod status;
+mod time;
 mod transfer;
 mod turn;
 mod value_log;
 
-use std::{collections::VecDeque, io, sync::Arc};
+use std::{io, sync::Arc};
 
 use bytes::Bytes;
 use ledgerline_model::status::StorageStats;
-use ledgerline_model::{Group, GroupId, Membership, NodeId, Term, Timestamp};
-use ledgerline_protocol::work::Allowance;
-use ledgerline_protocol::{Moment, Tuning};
+use ledgerline_model::{Group, GroupId, NodeId, Term, Timestamp};
+use ledgerline_protocol::Tuning;
 use ledgerline_storage::{Disk, Fault, Job, Log, Table, directory};
 
 use self::checkpoint::Checkpoints;
@@ -53,9 +53,11 @@ use self::fetches::Reading;
 use self::leadership::Leadership;
 use self::own_sync::OwnSyncs;
 use self::persist::Persistence;
-use self::proposing::Drafting;
+use self::proposing::Proposals;
 use self::refounding::Refounder;
-use crate::annex::{Annex, Proposal};
+use self::time::Time;
+use self::turn::Stint;
+use crate::annex::Annex;
 use crate::basics::{Chore, EntryId, Member, Position};
 use crate::bundling::Bundling;
 use crate::catch_up::archiving::Archiving;
@@ -89,29 +91,18 @@ pub struct Replica {
     me: Member,
     tuning: Tuning,
     rng: fastrand::Rng,
-    now: Moment,
-    unix_ms: u64,
+    time: Time,
     pulse: Pulse,
-    /// Since it started.
-    ticks: u64,
     effort: Effort,
 
     raft: Raft,
     disk: Arc<dyn Disk>,
     log: Log,
     table: Table,
-    /// It has been emptied to make room for a copy, and no longer goes with `applied` or with the owner's state.
-    has_given_up_table: bool,
     /// The last entry handed to the owner.
     applied: Position,
-    /// See [`Self::allowance`].
-    allowance: Option<Allowance>,
-    /// The last turn ended with some that it could have applied.
-    has_left_entries: bool,
-    to_restore: Option<Bytes>,
-    /// What the owner has proposed in this reign, by index, so that a leader need not unpack its own entries.
-    proposed: VecDeque<(u64, Proposal)>,
-    drafting: Option<Drafting>,
+    stint: Stint,
+    proposals: Proposals,
     parcels: Parcels,
 
     /// By member. This replica's own is not used.
@@ -138,8 +129,6 @@ pub struct Replica {
 
     pub lender: Lender,
     backfill: Backfill,
-    /// By member: whether a job is reading a piece for its backfill.
-    reads_trail_for: [bool; Membership::MOST],
     reading: Reading,
     /// See [`Self::take_digest`].
     digest: Option<(u64, u64)>,
@@ -170,7 +159,7 @@ pub struct Output {
 impl Replica {
     /// Whether a leader sends heartbeats in this turn, so that its followers wake in any case.
     pub fn is_about_to_beat(&self) -> bool {
-        self.pulse.is_about_to_beat(self.now)
+        self.pulse.is_about_to_beat(self.time.now())
     }
 
     /// The owner has timers of its own running, and needs a turn at every tick for a while.
@@ -198,7 +187,7 @@ impl Replica {
     }
 
     pub fn has_table(&self) -> bool {
-        !self.has_given_up_table
+        self.checkpoints.has_table()
     }
 
     /// A replica that serves has one. Of any other, ask first: no rows would pass for an answer.
@@ -299,12 +288,6 @@ impl Replica {
     /// The last entry that is known to be replicated, and is synced here. Raft takes it for applied.
     fn replicated_index(&self) -> u64 {
         self.raft.log().applied()
-    }
-
-    /// How much this turn may spend on applying entries and on indexing the table, counted from
-    /// the first of those. A backlog takes several turns, so that messages are answered meanwhile.
-    fn allowance(&mut self) -> Allowance {
-        *self.allowance.get_or_insert_with(|| Allowance::of(self.tuning.turn_work))
     }
 
     fn peers(&self) -> impl Iterator<Item = Member> + Clone + use<> {

@@ -1,6 +1,6 @@
 //! Puts a replica together from what its disk holds.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::sync::Arc;
 
 use ledgerline_model::status::StorageStats;
 use ledgerline_model::{GroupId, GroupKind, NodeId, Term, Topology};
@@ -12,6 +12,9 @@ use super::fetches::Reading;
 use super::leadership::Leadership;
 use super::own_sync::OwnSyncs;
 use super::persist::Persistence;
+use super::proposing::Proposals;
+use super::time::Time;
+use super::turn::Stint;
 use super::{Output, Replica};
 use crate::basics::Member;
 use crate::bundling::Bundling;
@@ -96,11 +99,8 @@ impl Replica {
             bundling: Bundling::default(),
             log: found.log,
             applied,
-            allowance: None,
-            has_left_entries: false,
-            drafting: None,
-            proposed: VecDeque::new(),
-            to_restore: (applied.index > 0).then(|| found.checkpoint.state.clone()),
+            stint: Stint::default(),
+            proposals: Proposals::default(),
             links: Vec::from_iter((0..size).map(|_| Link::new(incarnation))),
             guard: Guard::new(
                 &group,
@@ -121,7 +121,6 @@ impl Replica {
             checkpoints: Checkpoints::new(found.checkpoint, &found.table, &mut rng),
             gap: Gap::after(&found.table).filter(|_| may_fetch_log),
             table: found.table,
-            has_given_up_table: false,
             archiving,
             download: Download::new(disk.clone(), source, found.copied),
             uploads: Uploads::default(),
@@ -132,23 +131,20 @@ impl Replica {
             ballast: Ballast::default(),
             rewriting: Rewriting::default(),
             scrub: found.scrub,
-            unix_ms: 0,
             set_aside: found.set_aside,
             lender: Lender::new(trail, &tuning),
             backfill: Default::default(),
-            reads_trail_for: Default::default(),
             reading: Reading::default(),
             digest: None,
             output: Output::default(),
             stats: StorageStats::default(),
             pulse: Pulse::new(now),
-            ticks: 0,
+            time: Time::starting_at(now),
             effort: Effort::default(),
             group,
             me,
             tuning,
             rng,
-            now,
             disk,
         };
         replica.free_once_sealed(&found.superseded);

@@ -82,7 +82,7 @@ impl Replica {
     /// the disk. Otherwise it goes alone as the turn ends, and may be the last entry's seal.
     pub(super) fn append_lone_parcels(&mut self) {
         if self.parcels.outbox.has_packed()
-            && self.drafting.is_none()
+            && !self.proposals.is_drafting()
             && self.may_append()
             && self.has_synced_all_but(0)
         {

@@ -221,7 +221,7 @@ impl Replica {
     }
 
     pub(super) fn since_last_write(&self) -> Duration {
-        self.now - self.persistence.write_ended
+        self.time.now() - self.persistence.write_ended
     }
 
     fn are_marks_due(&self) -> bool {
@@ -235,7 +235,7 @@ impl Replica {
             (written.marks != *self.guard.detector().marks() || has_outlined) && has_room;
         // A shard's log is not quiet merely because it is between two batches of a stream.
         let usual_gap = if self.is_streaming() { timing::SHARD_LOGS_AFTER } else { Duration::ZERO };
-        self.now >= *write_ended + usual_gap + MARKS_AFTER && has_news
+        self.time.now() >= *write_ended + usual_gap + MARKS_AFTER && has_news
     }
 
     fn writes_twice(&self) -> bool {
@@ -287,7 +287,7 @@ impl Replica {
             false => self.log.write(self.guard.standing().is_sound()),
         };
         self.spawn(job, |()| Finished::Frame);
-        self.persistence.write_began = self.now;
+        self.persistence.write_began = self.time.now();
         self.persistence.written = Logged {
             term: self.raft.term(),
             end: self.raft.store().end(),
@@ -317,8 +317,8 @@ impl Replica {
         *sealed =
             if self.log.sealed_frame() == self.log.synced_frame() { *written } else { *synced };
         *synced = *written;
-        self.persistence.write_ended = self.now;
-        let took = took.unwrap_or(self.now - self.persistence.write_began);
+        self.persistence.write_ended = self.time.now();
+        let took = took.unwrap_or(self.time.now() - self.persistence.write_began);
         self.persistence.last_write = took;
         self.stats.log_syncs.record(took);
         if !self.room.is_ample() {
@@ -352,7 +352,11 @@ impl Replica {
 
     /// For how long the frame that is being written has been on its way.
     pub fn write_age(&self) -> Duration {
-        if self.log.is_writing() { self.now - self.persistence.write_began } else { Duration::ZERO }
+        if self.log.is_writing() {
+            self.time.now() - self.persistence.write_began
+        } else {
+            Duration::ZERO
+        }
     }
 
     /// Whether a vote, or a request for votes, waits for the disk.

@@ -4,6 +4,8 @@
 //! thread goes on. Nothing else of the owner's is proposed meanwhile, so entries keep their order. To the owner this
 //! is only an entry that takes longer to come back, and that is lost with its leader like any other.
 
+use std::collections::VecDeque;
+
 use ledgerline_protocol::probe;
 use ledgerline_protocol::work::Work;
 use ledgerline_storage::{Fault, Job, Lane, Packing};
@@ -17,11 +19,35 @@ use crate::rollback::content::Draft;
 /// takes about as long to pack as two wake-ups do.
 const TURN_WORK_PER_BYTE: Work = 64;
 
-pub struct Drafting {
+/// The owner's entries in this reign, until they are applied.
+#[derive(Default)]
+pub struct Proposals {
+    drafting: Option<Drafting>,
+    /// By index, so that a leader need not unpack its own entries.
+    appended: VecDeque<(u64, Proposal)>,
+}
+
+impl Proposals {
+    pub fn is_drafting(&self) -> bool {
+        self.drafting.is_some()
+    }
+
+    /// Of the entry that is being packed, before that.
+    pub fn drafted_bytes(&self) -> Option<usize> {
+        self.drafting.as_ref().map(|it| it.bytes)
+    }
+
+    /// The entry at that index, which is the next to be applied, if it was kept.
+    pub fn take(&mut self, index: u64) -> Option<Proposal> {
+        self.appended.pop_front_if(|it| it.0 == index).map(|it| it.1)
+    }
+}
+
+struct Drafting {
     /// A result that comes after this term's end is dropped.
     term: u64,
     /// Before packing.
-    pub bytes: usize,
+    bytes: usize,
     packed: Option<(Proposal, Draft)>,
 }
 
@@ -29,7 +55,7 @@ impl Replica {
     /// Whether the leader should close its batch. Few entries are under way at a time, so batches
     /// grow with the load.
     pub fn can_propose(&self) -> bool {
-        self.drafting.is_none() && self.can_append()
+        !self.proposals.is_drafting() && self.can_append()
     }
 
     /// The entry will come back as an [`Apply`](super::Event::Apply), unless a [`Yield`](super::Event::Yield) comes first.
@@ -56,7 +82,7 @@ impl Replica {
         assert!(self.can_propose());
         probe!("an entry is packed on another thread");
         let (term, copies) = (self.raft.term(), self.group.members.len());
-        self.drafting = Some(Drafting { term, bytes: entry.bytes(), packed: None });
+        self.proposals.drafting = Some(Drafting { term, bytes: entry.bytes(), packed: None });
         let pack = move || Ok::<_, Fault>((Draft::new(&entry, packing, copies), entry));
         let finished = move |(draft, entry)| Finished::Packed { term, entry, draft };
         self.spawn(Job::new(Lane::Pack, pack), finished);
@@ -67,24 +93,24 @@ impl Replica {
     }
 
     pub(super) fn handle_packed(&mut self, term: u64, entry: Proposal, draft: Draft) {
-        if let Some(drafting) = self.drafting.as_mut().filter(|it| it.term == term) {
+        if let Some(drafting) = self.proposals.drafting.as_mut().filter(|it| it.term == term) {
             drafting.packed = Some((entry, draft));
         }
     }
 
     /// A handover may have begun meanwhile, or the disk have filled. The entry then waits, as the owner's next would.
     pub(super) fn propose_packed(&mut self) {
-        if self.drafting.as_ref().is_some_and(|it| it.packed.is_some())
+        if self.proposals.drafting.as_ref().is_some_and(|it| it.packed.is_some())
             && self.can_append()
-            && let Some((entry, draft)) = self.drafting.take().and_then(|it| it.packed)
+            && let Some((entry, draft)) = self.proposals.drafting.take().and_then(|it| it.packed)
         {
             self.append(entry, draft);
         }
     }
 
     pub(super) fn forget_proposals(&mut self) {
-        self.drafting = None;
-        self.proposed.clear();
+        self.proposals.drafting = None;
+        self.proposals.appended.clear();
         self.parcels.outbox.clear();
     }
 
@@ -95,7 +121,7 @@ impl Replica {
         self.raft.propose_together(entries);
         // The owner may keep what it is given for long, and counts only its length.
         if entry.main.capacity() + entry.annex.capacity() <= 3 * entry.bytes() {
-            self.proposed.push_back((index, entry));
+            self.proposals.appended.push_back((index, entry));
         }
     }
 

@@ -8,13 +8,13 @@ use super::Replica;
 impl Replica {
     /// The group goes on by an operator's word, which may be wrong.
     pub fn keep_set_aside(&mut self) {
-        self.set_aside.accept_loss(self.unix_ms);
+        self.set_aside.accept_loss(self.time.unix_ms());
         self.losses.begin_a_vouch();
     }
 
     /// The group goes on without commits, or may. It reports that until an operator clears it.
     pub fn note_loss(&mut self, cause: Cause) {
-        self.losses.accept(cause, self.unix_ms);
+        self.losses.accept(cause, self.time.unix_ms());
     }
 
     /// Of every loss that the group has gone on from, cleared or not.

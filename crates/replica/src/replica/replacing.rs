@@ -25,8 +25,10 @@ impl Replica {
 
     /// The room that a successor would need, if this replica would rather be moved than copy a table here.
     pub fn cramped_bytes(&self) -> Option<u64> {
-        let offered =
-            self.download.offered_bytes().filter(|_| self.replacing.wants_to_move(self.ticks))?;
+        let offered = self
+            .download
+            .offered_bytes()
+            .filter(|_| self.replacing.wants_to_move(self.time.ticks()))?;
         Some(offered + self.log_bytes_for(0))
     }
 
@@ -35,10 +37,11 @@ impl Replica {
         if self.is_whole() {
             self.replacing.note_no_copy();
         }
-        if self.replacing.reconsider(self.shortage(), &self.room, self.ticks, &mut self.rng) {
+        if self.replacing.reconsider(self.shortage(), &self.room, self.time.ticks(), &mut self.rng)
+        {
             self.continue_download();
         }
-        self.replacing.announce(&self.group.name, self.ticks);
+        self.replacing.announce(&self.group.name, self.time.ticks());
         if !self.replacing.may_fetch() {
             self.peers().for_each(|peer| self.send(peer, Message::WhoKeeps));
         }
@@ -48,7 +51,7 @@ impl Replica {
     }
 
     pub(super) fn decline_if_waiting(&mut self) {
-        if self.replacing.has_waited(self.ticks) {
+        if self.replacing.has_waited(self.time.ticks()) {
             let is_too_large = self.replacing.awaits_room();
             self.send(self.download.source(), Message::Decline { is_too_large });
         }
@@ -100,7 +103,7 @@ impl Replica {
             tracing::warn!(group, "deleting the old table to make room for a copy");
             self.give_up_table();
         }
-        self.replacing.note_deletion(self.ticks);
+        self.replacing.note_deletion(self.time.ticks());
     }
 
     pub(super) fn deletable_bytes(&self) -> u64 {

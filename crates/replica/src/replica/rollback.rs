@@ -45,7 +45,7 @@ impl Replica {
         let of = |(member, link): (usize, &Link)| {
             let member = Member(member);
             let (index, life, tick) = match member == self.me {
-                true => (self.last_index(), link.my_incarnation(), self.ticks),
+                true => (self.last_index(), link.my_incarnation(), self.time.ticks()),
                 false => (marks.index_of(member), link.their_incarnation(), link.their_tick),
             };
             let (tenure, generation) = (tenures.of(member), marks.generation_of(member));

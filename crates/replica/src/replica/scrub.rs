@@ -12,7 +12,7 @@ impl Replica {
         if self.log.is_damaged() {
             self.mend_log();
         }
-        let (chunk_bytes, unix_ms) = (self.tuning.chunk_bytes, self.unix_ms);
+        let (chunk_bytes, unix_ms) = (self.tuning.chunk_bytes, self.time.unix_ms());
         let Self { disk, table, log, scrub, .. } = self;
         if let Some(read) = scrub.tick(&Files { disk, table, log, chunk_bytes, unix_ms }) {
             self.spawn(read, Finished::Scrubbed);

@@ -203,7 +203,7 @@ impl Replica {
                 && !self.is_freeing_room()
                 && self.uploads.offered_below() == 0,
             is_copying: self.is_copying(),
-            is_starting: self.ticks <= 1,
+            is_starting: self.time.ticks() <= 1,
             write_age: self.write_age(),
         };
         for change in self.ballast.tend(&self.room, &needs) {

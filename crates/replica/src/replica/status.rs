@@ -43,7 +43,7 @@ impl Replica {
                 is_hollow: !self.is_whole(),
                 has_broken_end: self.guard.standing().has_broken_end(),
                 losses: self.losses.standing().collect(),
-                scrub_age_s: self.scrub.age_s(self.unix_ms),
+                scrub_age_s: self.scrub.age_s(self.time.unix_ms()),
                 ..self.stats.clone()
             },
             work,

@@ -93,7 +93,7 @@ impl Replica {
 
     pub(super) fn handle_chunk(&mut self, hash: u64, offset: u64, bytes: Bytes) {
         let size = bytes.len() as u64;
-        let Some(arrival) = self.download.add_chunk(hash, offset, bytes, self.ticks) else {
+        let Some(arrival) = self.download.add_chunk(hash, offset, bytes, self.time.ticks()) else {
             return;
         };
         self.stats.snapshot_bytes_received += size;
@@ -127,7 +127,9 @@ impl Replica {
         let source = self.download.source();
         match self.download.tick(self.links[source.0].silent_ticks, self.next_source()) {
             Some(Overdue::NewSource) => self.ask_for_offer(),
-            Some(Overdue::AskAgain) if self.replacing.is_offer_due(self.ticks, REPEAT_TICKS) => {
+            Some(Overdue::AskAgain)
+                if self.replacing.is_offer_due(self.time.ticks(), REPEAT_TICKS) =>
+            {
                 // The source may have restarted, and forgotten what it offered.
                 self.ask_for_offer();
                 self.fetch();
@@ -183,7 +185,7 @@ impl Replica {
         let has_room = self.room.for_catching_up(0) >= missing.min(self.tuning.chunk_bytes as u64);
         if self.replacing.may_fetch()
             && has_room
-            && let Some((run, offset, most)) = self.download.ask(&mut self.table, self.ticks)
+            && let Some((run, offset, most)) = self.download.ask(&mut self.table, self.time.ticks())
         {
             self.send(self.download.source(), Message::Fetch { run, offset, most });
         }

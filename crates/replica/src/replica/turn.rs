@@ -18,17 +18,25 @@ use crate::message::{Envelope, Message};
 use crate::rollback::content;
 use crate::{label, lending};
 
+/// What a turn may spend on applying entries and on indexing the table. A backlog takes several turns, so that
+/// messages are answered meanwhile.
+#[derive(Default)]
+pub struct Stint {
+    allowance: Option<Allowance>,
+    /// The last turn ended with some that it could have applied.
+    has_left_entries: bool,
+}
+
 impl Replica {
     pub fn set_clock(&mut self, clock: Clock) {
-        self.unix_ms = clock.unix_ms;
         while let Some(at) = self.pulse.take_dozed_tick(clock.now) {
-            self.now = at;
+            self.time.set(at, clock.unix_ms);
             self.tick(false);
         }
-        if clock.now - self.now > TICK * LEASE_TICKS as u32 {
+        if clock.now - self.time.now() > TICK * LEASE_TICKS as u32 {
             self.observe(Evidence::StoodStill);
         }
-        self.now = clock.now;
+        self.time.set(clock.now, clock.unix_ms);
         self.effort.observe(clock);
     }
 
@@ -130,7 +138,7 @@ impl Replica {
 
     /// A follower with nothing else to see to stops at an entry of at least `left_bytes`.
     pub fn poll_leaving(&mut self, left_bytes: Option<usize>) -> Option<Event> {
-        if let Some(is_late) = self.pulse.take_tick(self.now) {
+        if let Some(is_late) = self.pulse.take_tick(self.time.now()) {
             self.tick(is_late);
         }
         self.finish_download();
@@ -138,7 +146,7 @@ impl Replica {
         loop {
             self.count_own_syncs();
             // First, because the checkpoint may be what lets a hollow leader serve.
-            if let Some(state) = self.to_restore.take() {
+            if let Some(state) = self.checkpoints.take_state_to_restore() {
                 self.lender.trail.skip_to(self.applied);
                 return Some(Event::Restore(state));
             } else if let Some(change) = self.poll_leadership() {
@@ -170,7 +178,7 @@ impl Replica {
 
     /// Whether the turn that has just been flushed has left entries that [`Self::poll_entry`] may take.
     pub fn has_entries_to_apply_apart(&self) -> bool {
-        self.has_left_entries && self.is_a_plain_follower()
+        self.stint.has_left_entries && self.is_a_plain_follower()
     }
 
     /// Only [`Event::Apply`], between two turns and on any thread.
@@ -193,13 +201,18 @@ impl Replica {
             && self.gap.is_none()
     }
 
+    /// This turn's [`Stint`], counted from the first call.
+    pub(super) fn allowance(&mut self) -> Allowance {
+        *self.stint.allowance.get_or_insert_with(|| Allowance::of(self.tuning.turn_work))
+    }
+
     /// `None` if it has nothing for the owner.
     fn take_entry(&mut self, position: Position, data: Bytes) -> Option<Event> {
         self.note_applied(position, &data);
         self.lender.trail.push(position, &data);
-        let own = self.proposed.pop_front_if(|it| it.0 == position.index);
+        let own = self.proposals.take(position.index);
         let (main, annex) = match own {
-            Some((_, own)) => (Some(own.main), Some(Bytes::from(own.annex).into())),
+            Some(own) => (Some(own.main), Some(Bytes::from(own.annex).into())),
             None => (content::owners(&data), content::annex(&data)),
         };
         if let Some(main) = main {
@@ -211,7 +224,7 @@ impl Replica {
 
     /// Ends a turn. Returns the work to be done, to be drained, and when the next turn is due.
     pub fn flush(&mut self) -> (&mut Output, Moment) {
-        self.allowance = None;
+        self.stint.allowance = None;
         self.append_lone_parcels();
         self.ask_for_pieces();
         self.send_confirm();
@@ -232,20 +245,20 @@ impl Replica {
             envelope.tenures = self.guard.tenures();
         }
         self.bundling.sift(&self.raft, self.me, &self.group.members, &mut self.output.messages);
-        self.has_left_entries = self.next_to_apply().is_some();
-        let has_more = self.has_left_entries || self.is_about_to_lead() || is_indexing;
+        self.stint.has_left_entries = self.next_to_apply().is_some();
+        let has_more = self.stint.has_left_entries || self.is_about_to_lead() || is_indexing;
         let wakes_at = self.pulse.plan(self.outlook());
-        let due = if has_more { self.now } else { wakes_at };
+        let due = if has_more { self.time.now() } else { wakes_at };
         (&mut self.output, due)
     }
 
     pub(super) fn is_trusted_to_lend(&self) -> bool {
-        self.may(Act::Lend) && self.to_restore.is_none()
+        self.may(Act::Lend) && self.checkpoints.is_restored()
     }
 
     fn lend(&mut self) {
         let (is_trusted, is_whole) = (self.is_trusted_to_lend(), self.has_whole_table());
-        let (now, is_flushing) = (self.now, self.is_flushing());
+        let (now, is_flushing) = (self.time.now(), self.is_flushing());
         let expects_trail = self.lender.is_asked_for_log() && self.expects_trail();
         let (Checkpoints { latest, wanted_index, .. }, room) = (&mut self.checkpoints, &self.room);
         let cx = lending::Context {
@@ -264,7 +277,7 @@ impl Replica {
     }
 
     fn tick(&mut self, is_late: bool) {
-        self.ticks += 1;
+        self.time.count_tick();
         let keeps_up = |peer: Member| {
             let link = &self.links[peer.0];
             self.raft.matched(peer) == self.last_index()
@@ -324,7 +337,7 @@ impl Replica {
         matches!(self.group.kind, GroupKind::Decision)
             && self.is_long_work(entry.len())
             && !self.is_leader()
-            && !self.has_left_entries
+            && !self.stint.has_left_entries
             && self.log.has_records()
             && !self.log.is_writing()
     }
