@@ -5,7 +5,7 @@
 **Cause.** A candidate asks for votes only after its sync, and a voter answers only after its own. The others [waited for one sync of theirs](very-slow-syncs-elect-nobody.md#groups-of-five-and-more), and then for a second or two.
 But a sync that queues behind others takes up to four times as long as one that does not. So the quicker replicas stood too, or began the next term just before the slower voters answered.
 
-**Fix** (`crates/replica/src/replica/leadership.rs`). Once an election has failed, a replica with slow syncs gives the next candidate four more syncs of its own, and after its vote gives the other voters four.
+**Fix** (`crates/replica/src/replica/candidacy.rs`). Once an election has failed, a replica with slow syncs gives the next candidate four more syncs of its own, and after its vote gives the other voters four.
 The wait is counted in syncs, so it ends at once when the disks recover, and it ends when a leader is heard. It changes only when a replica stands, never how it votes.
 
 | seconds until a leader serves, the worst of 40 runs | before | after |

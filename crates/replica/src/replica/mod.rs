@@ -1,7 +1,7 @@
 //! [`Replica`], which joins the parts: it shows each what it needs of the others, and sends and spawns what they ask for.
 //!
 //! - `open`, `turn`, `time` and `status`: its life, as its owner sees it;
-//! - `envelopes`, `leadership`, `own_sync`, `callers` and `large_entry`: agreeing on the log;
+//! - `envelopes`, `candidacy`, `leadership`, `own_sync`, `callers` and `large_entry`: agreeing on the log;
 //! - `parcels` and `gathering`: logging quarters of the owner's bytes, and getting them back;
 //! - `persist`, `checkpoint`, `fetches` and `scrub`: writing and reading its disk;
 //! - `space` and `log_files`: as that fills;
@@ -12,6 +12,7 @@
 
 mod backfill;
 pub mod callers;
+mod candidacy;
 mod checkpoint;
 mod envelopes;
 pub mod fetches;

@@ -9,7 +9,7 @@ use ledgerline_protocol::{Moment, timing};
 use ledgerline_storage::{Job, Lane, Log, PAGE_BYTES};
 use raft::eraftpb::{self, MessageType};
 
-use super::{Replica, leadership::SLOW_SYNC};
+use super::{Replica, candidacy::SLOW_SYNC};
 use crate::basics::{Member, Position};
 use crate::durable::record::{DurableState, Record};
 use crate::guard::Evidence;
