@@ -4,10 +4,14 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
 use ledgerline_archive::Source;
+use ledgerline_coordinator::history;
+use ledgerline_follow::Replicas;
 use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::status::Standing;
 use ledgerline_model::{GroupId, Json, NodeId, doc};
-use ledgerline_protocol::{Admin, Tuning, probe};
+use ledgerline_protocol::lending::{Borrow, Lent};
+use ledgerline_protocol::{Admin, Tuning, codec, probe};
+use ledgerline_replica::lending::image::Image;
 use ledgerline_sim::cluster::platter::Directory;
 use ledgerline_sim::readers::{Consumer, Shelf};
 use ledgerline_sim::{Setup, Shape, clients::ops, ms, probes};
@@ -311,6 +315,14 @@ fn a_checkpoint_that_refers_to_a_parcel_goes_into_no_archive() -> Result<()> {
     });
     script.run_for(ms(1_500));
     probes::demand("a checkpoint that refers to a parcel is withheld")?;
+    for node in followers(0, 11) {
+        let (world, any) =
+            (script.tasks().world.clone(), Borrow::Checkpoint { reader: 7, index: 0 });
+        let lent = script.complete(async move { world.borrow(node, DECISION, any).await })??;
+        if let Lent::Checkpoint(image) = lent {
+            history::saved_feeds(&codec::decode::<Image>(&image)?.state)?;
+        }
+    }
     script.lose_held();
     script.run_for(ms(5_000));
     script.tasks().kill_all();
