@@ -137,15 +137,6 @@ impl State {
     }
 }
 
-/// The group's tally in this encoded [`Entry`], if it has one.
-pub fn tally_in(entry: &[u8], group: GroupId) -> Option<Tally> {
-    let (_, tail) = codec::decode_first::<Entry>(entry).expect("checksummed");
-    codec::decode_each(tail).find_map(|part| match part.expect("checksummed") {
-        Tail::Tally(of, tally) if of == group => Some(tally),
-        _ => None,
-    })
-}
-
 impl Progress {
     pub fn place(&self, group: GroupId) -> FeedOffset {
         self.places[group]

@@ -252,12 +252,12 @@ impl Replica {
         id.map(|it| it.checksum)
     }
 
-    /// The last of the owner's entries in the log, unless it has been applied. It may never be.
-    pub fn last_unapplied(&self) -> Option<Vec<u8>> {
-        self.unapplied_after(0).next()
+    /// How far [`Self::unapplied_after`] sees. Entries that have arrived in this turn may lie beyond.
+    pub fn stored_end(&self) -> (Term, u64) {
+        (self.last_term(), self.raft.store().end().index)
     }
 
-    /// All such entries beyond that index, the last first, without their annexes.
+    /// The owner's entries beyond that index that are not applied, and may never be. The last comes first, and none has its annex.
     pub fn unapplied_after(&self, index: u64) -> impl Iterator<Item = Vec<u8>> {
         let entries = self.raft.store();
         let unapplied = (self.applied.index.max(index) + 1..=entries.end().index).rev();
