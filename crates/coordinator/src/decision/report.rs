@@ -49,7 +49,7 @@ impl DecisionReplica {
 
     /// The same with the entries that a follower has yet to apply, which its leader may have.
     pub fn newest_logged(&mut self) -> Timestamp {
-        let end = (self.replica.last_term(), self.replica.last_index());
+        let end = self.replica.stored_end();
         let ((term, index), newest) = self.unapplied;
         if !self.replica.is_serving() && end != (term, index) {
             let last_commit = |entry: Vec<u8>| {
@@ -63,7 +63,15 @@ impl DecisionReplica {
             let mut unread = self.replica.unapplied_after(if term == end.0 { index } else { 0 });
             self.unapplied = (end, newest.max(unread.find_map(last_commit).unwrap_or_default()));
         }
-        self.state.newest.max(self.unapplied.1)
+        let newest = self.state.newest.max(self.unapplied.1);
+        let is_covered =
+            |entry: Vec<u8>| Records::of(&entry).flatten().all(|it| it.timestamp() <= Some(newest));
+        debug_assert!(
+            self.replica.is_serving()
+                || self.replica.unapplied_after(0).next().is_none_or(is_covered),
+            "the notary knows of every commit in the log"
+        );
+        newest
     }
 
     pub fn status(&self, now: Moment) -> ReplicaStatus {
