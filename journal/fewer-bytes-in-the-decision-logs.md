@@ -75,6 +75,7 @@ They are in `crates/replica/src/parcels/`. When to make, name and release a parc
    It may also *give up* a parcel if enough members *deny* having the entry: three that are sound or vouched for, or any eight that have floors. Each must be in the leader's own term, and have sealed a later one than the parcel's.
    Otherwise it waits. Nothing is ever aborted or cut for lack of a piece.
 6. **No live parcel is secured.** Logs are cut, and followers skip, only as far as the secured position. So every live piece stays in Raft's own log, and tables and checkpoints may refer to parcels freely.
+   A log that only a parcel keeps from being cut may outgrow its bound, [or it could never log the release](bugs/full-log-never-releases-its-parcel.md).
 7. **A newcomer joins only once no parcel up to its floor is live.** That extends the fourth rule of `tenures.rs`, whose fallbacks stay. Meanwhile it can inherit its predecessor's pieces.
 8. **Readers get no parcels.** None is made while a hold is kept.
 

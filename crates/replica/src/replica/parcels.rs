@@ -63,6 +63,12 @@ impl Replica {
         self.parcels.live().next().map(|it| it.id)
     }
 
+    /// Only further entries can then let the log be cut, so its bound must not hold those back. They are few, since
+    /// the owner has refused new work for a while.
+    pub(super) fn is_log_pinned_by_a_parcel(&self) -> bool {
+        self.raft.store().secured_index >= self.parcels.last_free_index()
+    }
+
     /// The entries of the parcels that are packed. They must be proposed at once, and the first at that index.
     pub(super) fn sign_parcels(&mut self, first_index: u64) -> Vec<Bytes> {
         let mut own = Vec::new();

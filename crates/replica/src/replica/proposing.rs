@@ -136,7 +136,7 @@ impl Replica {
             && !self.is_table_overfull()
             && !self.waits_for_merges()
             && self.budget().has_room_to_propose()
-            && !self.is_log_full()
+            && (!self.is_log_full() || self.is_log_pinned_by_a_parcel())
     }
 
     /// An entry that would only queue for the disk here had better go on growing. It may be the last one's seal.

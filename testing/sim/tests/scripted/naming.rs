@@ -14,7 +14,7 @@ use ledgerline_protocol::{Admin, Tuning, codec, probe};
 use ledgerline_replica::lending::image::Image;
 use ledgerline_sim::cluster::platter::Directory;
 use ledgerline_sim::readers::{Consumer, Shelf};
-use ledgerline_sim::{Setup, Shape, clients::ops, ms, probes};
+use ledgerline_sim::{Dice, Setup, Shape, clients::ops, ms, probes};
 use ledgerline_storage::Lane;
 
 use crate::heads::checkout;
@@ -195,6 +195,39 @@ fn a_stalled_shard_keeps_no_log_from_being_cut_and_then_needs_no_pieces() -> Res
         script.finish()?;
     }
     Ok(())
+}
+
+/// Only a further entry can release the parcel, and so let the log be cut.
+#[test]
+fn a_log_that_reaches_its_bound_behind_a_live_parcel_is_cut_all_the_same() -> Result<()> {
+    const LOG_BYTES: usize = 1 << 20;
+    let tuning = Tuning { log_bytes: LOG_BYTES, ..setup().tuning };
+    let (mut script, mut dice) = (Script::with(Setup { tuning, ..setup() }), Dice::new(0));
+    script.outgrow_the_beginning()?;
+    script.sell_unlogged(1)?;
+    probes::demand(NAMED)?;
+    // Bodies are now logged whole. The second burst is admitted while the log is still well short of its bound.
+    followers(0, 3).into_iter().for_each(|it| script.cluster.crash(it));
+    for burst in 0..2 {
+        script.hold(|_, it| it.is_vote());
+        for number in 0..24 {
+            let text = String::from_iter((0..6 << 10).map(|_| format!("{:08x}", dice.u32(..))));
+            let order = doc::Change::Put(Json(format!(r#""{text}""#)));
+            script.begin(C0, vec![ops::doc("bob", &format!("large{burst}-{number}"), order, None)]);
+        }
+        script.run_for(ms(100));
+        script.release();
+        script.run_for(ms(300));
+    }
+    ensure!(script.uncut_log_bytes() > LOG_BYTES as u64, "{LOST_TRACK}");
+    followers(0, 3).into_iter().for_each(|it| script.cluster.start(it));
+    script.until(script.now() + ms(5_000), "the leader's log is cut", |it| {
+        let leader = it.cluster.replica(LEADER, DECISION).expect(LOST_TRACK);
+        leader.storage.log_memory_bytes < LOG_BYTES as u64 / 2
+    })?;
+    script.add_an_order(0)?;
+    script.have_the_seats_replay(1)?;
+    script.finish()
 }
 
 /// The attempt's parcel has been released by the time that it commits.
