@@ -41,6 +41,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 
 **Fixed: wrong answers**
 
+- [notary-skips-an-entry](notary-skips-an-entry.md): A notary could overlook the last commit in its log
 - [equal-value-passes-for-a-version](equal-value-passes-for-a-version.md): In a replay, another buyer's equal value passed for a version
 - [rejected-upgrade-rules-out-going-back](rejected-upgrade-rules-out-going-back.md): `upgrade finish` was rejected after it had ruled out going back
 - [resent-cart-drops-its-changes](resent-cart-drops-its-changes.md): A cart lapsed during a replay, and sending it again dropped its changes
@@ -135,6 +136,8 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 
 **Fixed: hangs**
 
+- [roll-calls-swamp-a-restarted-shard](roll-calls-swamp-a-restarted-shard.md): Roll calls kept a restarted shard from electing a leader
+- [full-log-never-releases-its-parcel](full-log-never-releases-its-parcel.md): A log that filled up behind a live parcel was never cut
 - [shard-waits-for-unrelated-group](shard-waits-for-unrelated-group.md): A shard waited for a decision group that it had nothing to do with
 - [deleted-witness-goes-unnoticed](deleted-witness-goes-unnoticed.md): A witness that was deleted under its node
 - [async-client-dies-of-cancels](async-client-dies-of-cancels.md): Cancelled calls killed the asyncio client

@@ -17,11 +17,14 @@ A node that restarts without a reboot can tell the two apart, by its witness in 
 
 **With twelve.** Two are away after a power cut. They and five of the ten may have made a sale, and those five gone back to old disks, which is a minority. So the ten wait. [Eleven do not](twelve-wait-for-a-dead-machine.md).
 
+**With parcels.** Eleven that have heard each other used to go on even if four then left. Now they wait if the longest log ends in [a parcel](../fewer-bytes-in-the-decision-logs.md#costs) that at most three of the seven have, and the four leave in the moment before the new leader has asked for pieces.
+One returner or a vouch ends the wait. Four denials cannot: the three, the five that are away and two bad disks may have been its ten holders. Unlike the rest of this page, that might be mended, by having the eleven deny the parcel as they answer each other.
+
 **Shards.** A shard that needs a founder waits if most of a decision group has restarted since it had a leader, unless that group has six members or more, and all have rebooted. Both groups could be [from one backup](laggard-speaks-for-restored-groups.md).
 
 **Considered, and not built.** A leader could wait for every member, and have the other coordinators record that one is left out before it commits without that one. The histories would then differ. But by default a group has every coordinator, so there are no others:
 in the second history B and C would record it, and B would forget that too.
 
-**Expected to fail:** `known_issues::a_majority_gives_outcomes_though_one_of_it_has_rebooted`, in the simulator.
+**Expected to fail:** `known_issues::a_majority_gives_outcomes_though_one_of_it_has_rebooted` and `pieces::they_also_do_if_only_three_of_them_have_the_last_parcel`, in the simulator.
 
 **Checked.** `a_patient_asker_waits_exactly_while_a_commit_could_be_missed` shows for every size that a rebooted coordinator waits only if such a second history exists.

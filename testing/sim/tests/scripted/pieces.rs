@@ -6,6 +6,7 @@
 use std::{cell::Cell, rc::Rc};
 
 use anyhow::{Context, Result, ensure};
+use ledgerline_history::Ask;
 use ledgerline_model::status::{NodeStatus, Standing};
 use ledgerline_model::{GroupId, NodeId};
 use ledgerline_protocol::{Tuning, probe};
@@ -266,6 +267,46 @@ fn so_do_seven_that_an_operator_vouches_for() -> Result<()> {
         it.ends_with_a_sale()?;
     }
     Ok(())
+}
+
+/// Eleven give each other floors, and four leave again before the leader has sent them anything.
+fn seven_stay_after_a_power_cut(ends_in_a_parcel: bool) -> Result<()> {
+    let mut it = Twelve::new()?;
+    if ends_in_a_parcel {
+        it.parcel_on(4)?;
+    } else {
+        it.reach_only(4);
+        let holder = it.members[3];
+        let last = |it: &mut Script| it.cluster.replica(holder, DECISION).map(|it| it.last_index);
+        let (before, id) = (last(&mut it.script), it.script.new_id(0));
+        it.script.send(it.members[0], Ask::Resolve(id), ms(1_000));
+        it.script.until(it.script.now() + ms(2_000), "it has an entry", |it| last(it) > before)?;
+        it.script.run_for(ms(20));
+    }
+    it.each(0..12, |script, node| script.cluster.cut_power(node));
+    it.script.lose_held();
+    it.script.hold(|_, it| {
+        it.is_within(DECISION) && (it.contains("MsgAppend,") || it.contains("WantParcel"))
+    });
+    it.each(1..12, start);
+    it.script.run_for(ms(1_500));
+    let sound = (1..12).filter(|&at| it.standing(it.members[at]) == Some(Standing::Sound)).count();
+    ensure!(sound == 3, "{LOST_TRACK}: {sound}");
+    it.each(8..12, crash);
+    it.script.lose_held();
+    it.await_a_leader(ms(5_000))
+}
+
+#[test]
+fn seven_of_eleven_that_have_floors_go_on_after_a_power_cut() -> Result<()> {
+    seven_stay_after_a_power_cut(false)
+}
+
+// Known issue: rebooted-replica-waits
+#[test]
+#[should_panic(expected = "nobody leads")]
+fn they_also_do_if_only_three_of_them_have_the_last_parcel() {
+    seven_stay_after_a_power_cut(true).unwrap();
 }
 
 /// The shard has lost its power too.
