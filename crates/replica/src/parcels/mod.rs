@@ -1,7 +1,7 @@
 //! *Parcels*: bytes of which each member of a group of twelve logs only a quarter.
 //!
 //! The leader codes a parcel into twelve *pieces*, any four of which rebuild it. It logs an entry that has no effect,
-//! and each member's copy of that has its own piece: see [`label`](crate::label). Once ten have the entry, any six members
+//! and each member's copy of that has its own piece: see [`label`]. Once ten have the entry, any six members
 //! have four pieces, as they have one copy of what a majority has. The owner may then *name* the parcel in an ordinary
 //! entry. A parcel is *live* until the owner, going by applied entries, *releases* it.
 //!
