@@ -324,8 +324,12 @@ impl File for Handle {
 
     fn is_linked(&self) -> io::Result<bool> {
         let mut drive = self.drive.state();
-        let files = drive.directory(self.group).files.values();
-        Ok(files.filter(|it| it.address() == self.inode.address()).count() > 1)
+        let files = &drive.directory(self.group).files;
+        let is_this = |(_, it): &(&String, &Inode)| it.address() == self.inode.address();
+        // One name of any two is not a log's, and a node that keeps restarting has thousands of those.
+        let (before, after) = (String::from("log-"), String::from("log."));
+        let mut others = files.range(..before).chain(files.range(after..));
+        Ok(others.any(|it| is_this(&it)) && files.iter().filter(is_this).count() > 1)
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {

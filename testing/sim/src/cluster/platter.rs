@@ -177,9 +177,9 @@ impl Directory {
         self.files.values().for_each(|file| file.content().lose_power(dice));
         // Half of a chain of renamings can leave one file under two names. Only a value log stays so.
         let mut copy = self.copy();
+        let runs: Vec<_> = self.files.iter().filter(|(name, _)| name.contains("run-")).collect();
         for (log, inode) in self.files.iter().filter(|(name, _)| name.starts_with("log-")) {
-            let runs = self.files.iter().filter(|(name, _)| name.contains("run-"));
-            for (run, _) in runs.filter(|(_, it)| it.address() == inode.address()) {
+            for &(run, _) in runs.iter().filter(|(_, it)| it.address() == inode.address()) {
                 copy.files.insert(run.clone(), copy.files[log].clone());
             }
         }
