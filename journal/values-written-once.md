@@ -7,7 +7,7 @@ To compress those again took 0.8 cores. [Earlier pages](packing.md#designs-that-
 
 1. A leader sorts such a batch by key, and packs its entry in chunks of 8 KiB that can be unpacked one at a time. This needs cluster version 18, and nothing else happens without it.
 2. Each replica lets that segment grow until its next checkpoint, and writes it through the page cache.
-3. The flush gives the file a second name, `run-N`, and appends the keys with pointers. The log never writes to a file that has two names, and removes its own when the frames are released.
+3. The flush gives the file a second name, `run-N`, and appends the keys with pointers. The log never writes to a file that has two names, and removes its own [soon after the checkpoint](bugs/short-logs-cut-a-run.md).
 
 So a run is still one immutable file with one hash. Copies, bequests, bases, restores and the scrub have not changed, and nor has any record of the log.
 The flush points only into an intact frame whose entry has the fingerprint of what the memtable has. Otherwise, or without hard links, it writes the values as before.
@@ -62,7 +62,7 @@ Those are single runs with clean audits. A first try shared the machine with a w
 
 **Wrong guesses.** At first an entry of 8 KiB was packed in chunks too. Such an entry is half padding, and Zstandard on the leader's own thread gained nothing, so the least is now 16 KiB.
 While that was so, `a_shard_that_fills_a_second_time_takes_deletes_again` failed, with no value log left in its table. Its writes had gone 57 KB into a reserve of 217, and a leader that is a quarter in refuses deletes too.
-That is an older weakness, and is still open: at cluster version 17, with no chunks and no value logs, the same story fails on 2 seeds of 25.
+That was [an older weakness](bugs/writes-pass-the-line-for-deletes.md): at cluster version 17, with no chunks and no value logs, the same story failed on 2 seeds of 25.
 
 ## Why a sync is three requests
 

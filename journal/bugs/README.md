@@ -21,6 +21,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [restored-group-answers-too-soon](restored-group-answers-too-soon.md): A restored decision group answered before the shards had
 - [damaged-last-frame-passes-for-torn](damaged-last-frame-passes-for-torn.md): Damage to the last frame passed for a torn write
 - [short-logs-delete-table](short-logs-delete-table.md): Shortened logs had the last copy of a table deleted
+- [short-logs-cut-a-run](short-logs-cut-a-run.md): Cutting the logs short destroyed the newest run
 - [log-is-never-scrubbed](log-is-never-scrubbed.md): The scrub never read the log
 - [scrub-reads-the-cache](scrub-reads-the-cache.md): The scrub read the page cache
 - [swapped-runs-give-old-values](swapped-runs-give-old-values.md): Two table files that changed places gave old values
@@ -184,6 +185,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [slow-link-aborts-every-commit](../links-that-half-work.md): A slow link aborted every commit to a shard
 - [merges-take-the-logs-last-room](merges-take-the-logs-last-room.md): Merges took the last room of a log that could not be cut
 - [upkeep-takes-the-logs-last-room](upkeep-takes-the-logs-last-room.md): Tries at a compaction, and the scrub, took that room too
+- [freed-room-is-seen-late](freed-room-is-seen-late.md): Writes were refused for room that the log had given back
 - [laggard-speaks-for-restored-groups](laggard-speaks-for-restored-groups.md): A coordinator that had been cut off let a restored shard be refounded
 - [restarts-are-noticed-late](restarts-are-noticed-late.md): A decision leader noticed restarts late, and a shard waited
 - [idle-shard-returns-to-a-slow-disk](idle-shard-returns-to-a-slow-disk.md): An idle shard went back to a leader with a slow disk
@@ -269,6 +271,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [full-catalog-misdates-a-restore](full-catalog-misdates-a-restore.md): Full disks misdated a restore
 - [full-list-hides-a-loss-from-the-archiver](full-list-hides-a-loss-from-the-archiver.md): A full list of losses hid the next one
 - [full-majority-takes-no-deletes](full-majority-takes-no-deletes.md): A full shard refused the deletes that would free it
+- [writes-pass-the-line-for-deletes](writes-pass-the-line-for-deletes.md): Writes ended beyond the line at which deletes were refused
 - [copied-table-costs-the-feed](copied-table-costs-the-feed.md): One lost disk took commits out of the change feed and the archive's log
 - [full-moment-deletes-the-trail](full-moment-deletes-the-trail.md): A disk that was full for a moment cost the whole trail
 - [gateway-panics-on-a-later-plan](gateway-panics-on-a-later-plan.md): A gateway panicked at a cart that was planned for a later layout

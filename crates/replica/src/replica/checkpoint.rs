@@ -132,6 +132,11 @@ impl Checkpoints {
         !self.recorded.is_empty()
     }
 
+    /// Whether one is being taken or recorded.
+    pub fn is_under_way(&self) -> bool {
+        self.taking.is_some() || self.is_recording()
+    }
+
     /// Whether the runs that have left the table are gone.
     pub fn has_cleaned_up(&self) -> bool {
         self.recorded.is_empty() && self.released.is_empty() && !self.is_cleaning_up

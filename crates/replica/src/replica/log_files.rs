@@ -123,12 +123,19 @@ impl Replica {
         let (frame, is_first) = (self.log.open_frame(), !self.rewriting.is_under_way());
         let needed = self.raft.store().frames_after(self.dispensable_index());
         let largest = self.log.largest_needed_segment_bytes();
-        for index in self.rewriting.step(needed, frame, self.tuning.segment_bytes, largest) {
+        let indexes = self.rewriting.step(needed, frame, self.tuning.segment_bytes, largest);
+        self.move_entries(indexes);
+        if is_first { self.record_latest_again() } else { self.record_cut() }
+    }
+
+    /// To the open frame.
+    pub(super) fn move_entries(&mut self, indexes: Vec<u64>) {
+        let frame = self.log.open_frame();
+        for index in indexes {
             let position = self.raft.store().position_of(index);
             let data = self.raft.mut_store().move_to_frame(index, frame);
             self.log.append(&Record::Moved(position, data));
         }
-        if is_first { self.record_latest_again() } else { self.record_cut() }
     }
 
     /// On a roomy disk the log keeps its files, since a sync is quickest in one that has been used before. It

@@ -23,18 +23,26 @@ impl Replica {
 
     /// Whether a leader that refuses new work may take so many bytes of deletes, which are what gives room back.
     pub fn admit_deletes(&mut self, bytes: usize) -> bool {
-        self.own_refusal().is_none()
+        self.room.has_room_for_deletes(self.unwritten_row_bytes())
+            && !self.is_too_busy()
             && self.room.admit_deletes(bytes as u64, self.table.disk_bytes())
     }
 
     fn own_refusal(&self) -> Option<Reason> {
         // A leader that is short hands over, but there may be nobody to take over.
-        let owed_bytes = self.table.unwritten_bytes() + self.table.ahead().len() as u64;
-        if self.room.is_well_into_reserve(owed_bytes) {
+        if self.room.is_well_into_reserve(self.unwritten_row_bytes()) {
             return Some(Reason::DiskFull);
         }
+        self.is_too_busy().then_some(Reason::Busy)
+    }
+
+    fn unwritten_row_bytes(&self) -> u64 {
+        self.table.unwritten_bytes() + self.table.ahead().len() as u64
+    }
+
+    fn is_too_busy(&self) -> bool {
         let is_far_behind = self.is_behind_with_outcomes() && self.table.is_near_utmost_layers();
-        (self.is_short_of_log() || is_far_behind).then_some(Reason::Busy)
+        self.is_short_of_log() || is_far_behind
     }
 
     pub(super) fn lacks_majority_with_room(&self) -> bool {
@@ -152,8 +160,16 @@ impl Replica {
             self.tend_ballast();
             self.keep_log_small();
             self.consider_value_logs();
+            self.part_from_value_logs();
             self.make_room_for_copy();
             self.continue_merging();
+        }
+    }
+
+    /// Files may have been removed. The last reading may be from a moment when the log had its entries twice.
+    pub(super) fn measure_room_if_short(&mut self) {
+        if self.room.is_short() {
+            self.measure_room();
         }
     }
 
@@ -167,7 +183,9 @@ impl Replica {
             self.room.forget_deletes();
         }
         let is_copying = self.is_copying();
-        let has_lent_runs = !is_copying && self.uploads.offered_below() > 0;
+        // While the log has its entries twice, to be tight is no lasting reason to stop.
+        let is_passing = !was_short && (self.rewriting.owed_bytes() > 0 || self.log.has_retired());
+        let has_lent_runs = !is_copying && self.uploads.offered_below() > 0 && !is_passing;
         self.room.note_table(
             self.table.room_to_merge(),
             self.table.unwritten_bytes(),

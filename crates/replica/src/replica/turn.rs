@@ -127,7 +127,7 @@ impl Replica {
             Finished::TrailRead { to, wish, piece } => self.handle_trail_read(to, wish, piece),
             Finished::Backfilled(file) => self.handle_backfilled(file),
             Finished::Fetched => self.reading.end(),
-            Finished::Chore => {}
+            Finished::Chore => self.measure_room_if_short(),
         }
         Ok(())
     }

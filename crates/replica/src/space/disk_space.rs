@@ -112,6 +112,11 @@ impl DiskSpace {
         self.space.free_bytes < self.reserve_bytes() / 4 * 3 || self.for_catching_up(0) < owed_bytes
     }
 
+    /// Other writes can end a quarter into the reserve, or a little further, so deletes must have a later line.
+    pub fn has_room_for_deletes(&self, owed_bytes: u64) -> bool {
+        self.for_catching_up(0) > owed_bytes
+    }
+
     /// The followers may have less room than this leader. Each byte goes into their logs and their tables, so
     /// deletes take at most a quarter of a reserve before they must have freed something.
     pub fn admit_deletes(&mut self, bytes: u64, table_bytes: u64) -> bool {
@@ -290,6 +295,16 @@ mod tests {
         with_free(&mut room, 99);
         let tries = [(12, 900), (1, 910), (6, 905), (5, 905)];
         assert_eq!(tries.map(|it| room.admit_deletes(it.0, it.1)), [true, false, false, true]);
+    }
+
+    #[test]
+    fn deletes_go_on_past_the_line_at_which_a_leader_refuses_all_else() {
+        let mut room = DiskSpace::default();
+        let verdicts = [(75, 0), (74, 0), (74, 24), (50, 0)].map(|(free, owed)| {
+            with_free(&mut room, free);
+            (room.is_well_into_reserve(owed), room.has_room_for_deletes(owed))
+        });
+        assert_eq!(verdicts, [(false, true), (true, true), (true, false), (true, false)]);
     }
 
     #[test]

@@ -6,7 +6,7 @@
 //! |---|---|---|
 //! | the archive | four reserves | the peer's return, or this line |
 //! | new entries, and their checkpoints | the reserve. While merges run, also the room that those need | merges |
-//! | deletes, once the group refuses all else | three quarters of the reserve | merges |
+//! | deletes, once the group refuses all else | half of the reserve | merges |
 //! | entries that cannot be cut until a copy is complete | two reserves, and the room for that copy | its end |
 //! | a copy, and entries that a replica has missed | half of the reserve | `replacing` |
 //! | merges | half of the reserve. Once the replica has been short for a while, a quarter, or half of what is left | each of their steps |

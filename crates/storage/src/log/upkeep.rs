@@ -115,6 +115,11 @@ impl Log {
         self.retired.len() > before
     }
 
+    /// Whether some files wait only for a seal before they are removed.
+    pub fn has_retired(&self) -> bool {
+        !self.retired.is_empty()
+    }
+
     /// A job that removes the files of retired segments, once a sealed frame no longer counts them.
     pub fn remove_retired(&mut self) -> Option<Job<io::Result<()>>> {
         let due = Vec::from_iter(self.retired.extract_if(.., |(_, frame)| *frame <= self.sealed));

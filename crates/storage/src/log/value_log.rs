@@ -2,7 +2,7 @@
 //!
 //! Such a segment grows until the next checkpoint, and is then *closed*. The flush gives the file a second name, and
 //! appends the keys, each with a pointer to its value. The log still reads its frames at a start, and removes its own
-//! name once it no longer needs them. It never writes to the file again. See `journal/values-written-once.md`.
+//! name soon after that checkpoint. It never writes to the file again. See `journal/values-written-once.md`.
 
 use std::{io, mem, ops::Range};
 
@@ -103,6 +103,12 @@ impl Log {
         let file_name = Segment::file_name(segment.name);
         (self.current, self.offset) = (next, 0);
         Some(ValueLog { file_name, bytes, spec, salt: self.salt, entries })
+    }
+
+    /// The newest frame that keeps the log from removing its name of a file that a run may share.
+    pub fn last_needed_shared_frame(&self) -> Option<u64> {
+        let shared = self.segments.iter().filter(|it| it.is_shared);
+        shared.map(|it| it.last_frame).filter(|&frame| frame >= self.needed_from).max()
     }
 
     /// Until then no flush may touch it. Its last frame may be on its way, and a start that found none in the

@@ -424,19 +424,43 @@ fn merges_do_not_fill_the_disk_with_their_own_records() -> Result<()> {
     script.finish_in_health()
 }
 
-/// Each try at a compaction logs a checkpoint, and the scrub logs its progress. The log cannot be cut, because the
-/// only other table is away, nor written again, because one of its files is larger than all the room that is left.
-#[test]
-fn upkeep_does_not_take_the_last_room_of_a_log() -> Result<()> {
-    let (mut script, leader) = (with_small_disks(1), SEATS[0]);
+/// The first replica has the only table that is up, and has lent it. Its log has an entry of 300 KB, and cannot be cut.
+/// Returns the number of keys.
+fn keep_a_large_entry_in_the_log(script: &mut Script) -> Result<usize> {
     script.limit_disks(&SEATS[1..], 100 * DISK_BYTES);
-    let keys = script.fill(leader, 50, 0)?;
+    let keys = script.fill(SEATS[0], 50, 0)?;
     script.hold(|_, message| message.contains("Fetch {"));
     script.condemn(SEATS[1]);
     script.cluster.start(SEATS[1]);
     script.run_for(ms(2_000));
     script.cluster.crash(SEATS[2]);
     script.commit(C0, (0..40).flat_map(|key| put(key, 1)).collect())?;
+    Ok(keys)
+}
+
+/// For a few milliseconds the disk has those entries twice, and may then be read as short.
+#[test]
+fn no_write_is_refused_for_the_room_that_writing_the_log_again_has_given_back() -> Result<()> {
+    for seed in 0..4 {
+        let mut script = Script::seeded(with_small_disks(1).setup.clone(), seed);
+        script.limit_disks(&SEATS, DISK_BYTES);
+        let keys = keep_a_large_entry_in_the_log(&mut script)?;
+        for n in 0.. {
+            if script.percent_full(SEATS[0]) >= 88 {
+                break;
+            }
+            script.commit(C0, put(n % keys, 2)).with_context(|| format!("seed {seed}, {n}"))?;
+        }
+    }
+    Ok(())
+}
+
+/// Each try at a compaction logs a checkpoint, and the scrub logs its progress. The log cannot be cut, because the
+/// only other table is away, nor written again, because one of its files is larger than all the room that is left.
+#[test]
+fn upkeep_does_not_take_the_last_room_of_a_log() -> Result<()> {
+    let (mut script, leader) = (with_small_disks(1), SEATS[0]);
+    let keys = keep_a_large_entry_in_the_log(&mut script)?;
     (0..40).try_for_each(|n| script.commit(C0, put(n % keys, 2)))?;
     script.run_for(ms(500));
     script.leave_free(leader, 16 << 10);

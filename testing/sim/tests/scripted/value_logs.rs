@@ -133,6 +133,33 @@ fn a_segment_that_a_run_shares_is_not_reused_after_a_restart() -> Result<()> {
     Ok(())
 }
 
+/// An operator may cut files called `log-*` short, to free room. No run may still have such a name then.
+#[test]
+fn a_log_parts_from_a_run_without_waiting_for_the_next_checkpoint() -> Result<()> {
+    let (mut script, node) = (Script::with_value_logs(setup(Shape::default()))?, SEATS[0]);
+    // Its log cannot be cut while no other replica has the rows.
+    script.hold(|_, message| message.contains("Fetch {"));
+    script.condemn(SEATS[1]);
+    script.cluster.start(SEATS[1]);
+    script.run_for(ms(2_000));
+    script.cluster.crash(SEATS[2]);
+    script.put_keys(16, 1)?;
+    script.run_for(ms(1_000));
+    ensure!(!script.shared_segments(node).is_empty(), "{LOST_TRACK}");
+    let checkpoints = script.storage(node)?.checkpoints;
+
+    script.cluster.start(SEATS[2]);
+    script.run_for(ms(3_000));
+    ensure!(script.storage(node)?.checkpoints == checkpoints, "{LOST_TRACK}");
+    let shared = script.shared_segments(node);
+    ensure!(shared.is_empty(), "{shared:?} of an idle replica are also runs");
+    probes::demand("a log parts from a run")?;
+    script.lose_held();
+    script.restart(&[node]);
+    script.finish()?;
+    script.has_kept_its_own_table(node)
+}
+
 #[test]
 fn a_log_that_has_lost_all_after_a_value_log_leaves_that_as_it_is() -> Result<()> {
     let (mut script, node) = (Script::with(setup(Shape::default())), SEATS[1]);

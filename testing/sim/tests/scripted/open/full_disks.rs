@@ -3,6 +3,7 @@
 use ledgerline_model::{Outcome, Reason, kv};
 use ledgerline_protocol::Response;
 use ledgerline_sim::{clients::ops, ms};
+use ledgerline_storage::Lane;
 
 use crate::room::{DISK_BYTES, with_small_disks};
 use crate::{C0, LOST_TRACK, SEATS};
@@ -69,6 +70,28 @@ fn a_shard_that_fills_a_second_time_takes_deletes_again() {
         let taken = taken.count();
         assert!((2..100).contains(&taken), "{taken} were taken on disks of {disk_bytes} bytes");
     }
+}
+
+/// Writes that were taken before the disks were read as short can end there.
+#[test]
+fn a_shard_that_is_over_a_quarter_into_its_reserve_takes_a_delete() {
+    let mut script = with_small_disks(60);
+    script.fill(SEATS[0], 50, 0).unwrap();
+    script.run_for(ms(1_000));
+    for node in SEATS {
+        script.cluster.stall(node, &[Lane::Merge, Lane::Cleanup]);
+        let space = script.cluster.host(node).drive.state().space();
+        script.leave_free(node, (space.total_bytes - space.free_bytes) / 20 * 3 / 4);
+    }
+    script.run_for(ms(1_000));
+    for node in SEATS {
+        let storage = script.storage(node).unwrap();
+        assert!(storage.disk_free_bytes < storage.disk_bytes / 20 * 3 / 4, "{LOST_TRACK}");
+    }
+    let delete = script.transaction(vec![ops::kv("block-0", "1", kv::Change::Delete, None)]);
+    let answer = script.call(C0, delete, ms(5_000));
+    let is_deleted = matches!(answer, Some(Response::Decided(Outcome::Committed(_))));
+    assert!(is_deleted, "a delete is told {answer:?}");
 }
 
 /// Half of its disk holds the damaged files, which it could remove once it had rejoined.
