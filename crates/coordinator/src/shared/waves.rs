@@ -15,6 +15,8 @@
 //! Two things change that pace (`journal/pacing-by-distance-and-cores.md`). Where cores are short, ticks are *stretched*,
 //! and a long one has one entry only. Where the shards are far away, votes come all through the tick, so entries
 //! do not wait for the last.
+//!
+//! A tick that has a parcel also leaves the members' logs time to sync it (`journal/tuning-the-peak.md`).
 
 use std::{mem, time::Duration};
 
@@ -39,6 +41,11 @@ const LONGEST_TICK: Duration = Duration::from_micros(5_500);
 const MOST_STRETCH: f64 = 3.0;
 /// And at least so many times, where cores are [`Cores::Contested`].
 const CONTESTED_STRETCH: f64 = 2.0;
+/// A parcel and an entry are four syncs in a row, with their seals. In a tick shorter than this many, each finds the logs
+/// still writing the other.
+const SYNCS_WITH_A_PARCEL: u32 = 6;
+/// For their sake a tick is up to so many times as long. At twice, the waits grew again.
+const MOST_FOR_SYNCS: f64 = 1.5;
 /// Between two entries for distant votes, as a share of the tick. At 0.3 no wait was shorter.
 const ENTRY_GAP: f64 = 0.45;
 /// Writes that may be made between two waves, for messages that are wanted soon.
@@ -55,6 +62,10 @@ pub struct Waves {
     pub distance: Distance,
     /// At least one.
     stretch: f64,
+    /// What the logs need of the next tick, if its wave has a parcel.
+    syncs_take: Duration,
+    /// This tick is longer for their sake. Its wave may be twice as large, or a busy leader's would end it as soon as ever.
+    awaits_syncs: bool,
     held: ByNode<Held>,
     /// The nodes for which something is held, and how many messages that is in all.
     recipients: Vec<NodeId>,
@@ -125,6 +136,8 @@ impl Waves {
         Self {
             distance: Distance::default(),
             stretch: 1.0,
+            syncs_take: Duration::ZERO,
+            awaits_syncs: false,
             held: ByNode::default(),
             recipients: Vec::new(),
             messages: 0,
@@ -194,6 +207,11 @@ impl Waves {
         self.stretch = (contention / CROWDED).clamp(least, MOST_STRETCH);
     }
 
+    /// The next wave has a parcel, for a log whose syncs take about this long.
+    pub fn note_parcel(&mut self, sync: Duration) {
+        self.syncs_take = self.syncs_take.max(sync * SYNCS_WITH_A_PARCEL);
+    }
+
     pub fn note_reply(&mut self, from: NodeId) {
         if let Some(at) = self.voters.iter().position(|&voter| voter == from) {
             self.voters.swap_remove(at);
@@ -210,7 +228,7 @@ impl Waves {
         if self.readers == Readers::Awaited && !is_fetching {
             (self.readers, self.tick_ends) = (Readers::Served, self.tick_ends.min(now));
         }
-        if self.messages >= self.most_messages {
+        if self.messages >= self.most_messages * if self.awaits_syncs { 2 } else { 1 } {
             (self.votes_due, self.tick_ends) = (now, now);
         }
         if self.phase == Phase::Voting && (self.voters.is_empty() || self.votes_due <= now) {
@@ -343,7 +361,10 @@ impl Waves {
     fn begin_tick(&mut self, now: Moment) {
         let (shards, messages) = (self.recipients.len() as u32, self.messages as u32);
         let tick = LONGEST_TICK.min(TICK_PER_SHARD * shards + TICK_PER_MESSAGE * messages);
-        let tick = tick.mul_f64(self.stretch);
+        let for_syncs = mem::take(&mut self.syncs_take).min(tick.mul_f64(MOST_FOR_SYNCS));
+        let stretched = tick.mul_f64(self.stretch);
+        self.awaits_syncs = for_syncs > stretched;
+        let tick = stretched.max(for_syncs);
         self.tick = tick;
         (self.tick_began, self.votes_due, self.tick_ends) = (now, now + tick / 2, now + tick);
         (self.phase, self.has_asked) = (Phase::Voting, false);

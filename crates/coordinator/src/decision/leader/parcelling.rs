@@ -41,6 +41,8 @@ pub struct Parcelling {
     /// Of the latest parcel that is closed, if no record says so yet.
     closed: Option<ParcelId>,
     thrift: Thrift,
+    /// A moving average of this member's, which stands for the others'.
+    sync: Duration,
 }
 
 /// Where an attempt's bodies were put.
@@ -158,9 +160,11 @@ impl DecisionLeader {
             && cx.now >= self.parcelling.thrift.resumes_at
             && !self.is_followed(cx)
             && cx.replica.can_propose_parcel();
-        let Parcelling { gathered, round, open, .. } = &mut self.parcelling;
+        let Parcelling { gathered, round, open, sync, .. } = &mut self.parcelling;
         let bytes = gathered.len();
         if is_on && bytes >= cx.shared.tuning.parcel_bytes {
+            *sync = (*sync * 15 + cx.replica.recent_write()) / 16;
+            cx.shared.waves.note_parcel(*sync);
             let bodies = mem::replace(gathered, Vec::with_capacity(bytes + bytes / 4));
             open.push_back(Open {
                 round: *round,

@@ -39,6 +39,36 @@ fn a_tick_is_in_proportion_to_its_wave_and_never_long() {
 }
 
 #[test]
+fn only_the_tick_of_a_parcel_leaves_time_for_slow_syncs_and_that_is_bounded() {
+    for (sync, tick) in [(100, 5_500), (1_200, 7_200), (900_000, 8_250)] {
+        let mut waves = Waves::new(&Tuning::default());
+        waves.note_parcel(Duration::from_micros(sync));
+        for tick in [Duration::from_micros(tick), LONGEST_TICK] {
+            let now = waves.tick_ends.max(START);
+            (0..99).for_each(|to| waves.hold(NodeId(to), finish(COMMIT, false)));
+            release(&mut waves, now);
+            assert_eq!(waves.tick_ends, now + tick);
+        }
+    }
+}
+
+#[test]
+fn a_tick_that_awaits_syncs_is_ended_only_by_a_wave_of_twice_the_size() {
+    for (sync, times) in [(Duration::ZERO, 1), (Duration::from_millis(2), 2)] {
+        let mut waves = Waves::new(&Tuning::default());
+        waves.note_parcel(sync);
+        (0..99).for_each(|to| waves.hold(NodeId(to), finish(COMMIT, false)));
+        release(&mut waves, START);
+        let is_due = |_: &usize| {
+            waves.hold(NodeId(0), finish(COMMIT, false));
+            waves.advance(Demand::None, false, START);
+            waves.next_wave() == Some(START)
+        };
+        assert_eq!((1..99_999).find(is_due), Some(times * waves.most_messages));
+    }
+}
+
+#[test]
 fn only_so_many_writes_go_ahead_of_each_wave() {
     let (mut waves, end) = (after_a_wave(99), START + LONGEST_TICK);
     for _ in 0..EARLY_WRITES {
