@@ -33,3 +33,20 @@ those about old disks, rejoining, moves, refounding and elections. The commits w
 
 The crate has grown by about 1,000 lines, where the plan guessed at a saving: evidence and actions must be declared and dispatched. The cost in CPU has not been measured on a real cluster.
 A message builds about ten views, and allocates only if it leads to an action.
+
+## The same for a decision group
+
+Half of `DecisionReplica`'s 26 fields were about old disks, and the roll call wrote to Raft and the outbox itself.
+`crates/coordinator/src/decision/clearance` now owns those 13. It has the guard's shape, and `crates/coordinator/src/decision/old_disks.rs` carries out its actions.
+The commit path asks `may_serve` and `may_tell`.
+
+- **Serving is not a state**, as the plan had it. A wait ends by the clock, between turns, and a leader that serves goes on asking. To store it would have changed when
+  the first request is taken. The roll call's `Stage` is asking, checking, halted or vouched. It replaces a finding and a flag that could not both be set.
+- **`Trust` stays a second enum**, since followers have it too. Both say *vouched*, and always together.
+- **A tally that awaits its round stays beside the stage.** It can stand beside any of the four, and merging the two doubts would change their timing.
+- **Two actions come back as evidence.** Whether to step down depends on a leap of the count that the same turn may propose (`LookAgain`),
+  and a leap of the term takes a draw from the replica's generator (`DrawLeap`).
+- **The view holds whole types by shared reference**, where the guard's lists fields. That is shorter and as unable to change them, but says less about what is read.
+
+Eight seeds of every story (216 runs) had the parent's fingerprints. So had 357 scripts: those about old disks, roll calls, tallies, vouching and power cuts.
+The crate has grown by about 350 lines. The cost in CPU has not been measured: a turn builds three views, and allocates only for an action.

@@ -6,7 +6,7 @@
 
 **Cause.** A coordinator took any claim to lead for proof that the shard had had a leader since the restarts, and dated it by its arrival.
 
-**Fix.** After each restart that it sees, a decision group's replica asks the shards with a new nonce. Only a leader that a majority has confirmed answers, and its place must be within the feed (`decision/restarts.rs`).
+**Fix.** After each restart that it sees, a decision group's replica asks the shards with a new nonce. Only a leader that a majority has confirmed answers, and its place must be within the feed (`decision/clearance/restarts.rs`).
 
 **Cost.** One question from each replica to each shard after a restart, and 13 a second to a shard that does not answer. A shard whose leader had already lost its followers when most of a decision group restarted [now waits](../corrected-checks/causes-to-refuse-a-founder.md) if it needs a founder.
 

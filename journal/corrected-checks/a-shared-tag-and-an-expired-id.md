@@ -7,7 +7,7 @@ A full `cargo xtask plant` on `132069c6` missed these two. No code of the nodes 
 **What changed.** The new `forks::a_newer_disk_is_not_overwritten_though_no_sample_reaches_back_to_its_sale` catches it. The old script, `newer_disks_that_have_served_in_the_same_term_do_not_give_way_to_an_old_one`, is unchanged and still runs in both tellings.
 
 **Why.** That script needs both histories to sell in term 2, from one index. Since it is [told at the newest cluster version](stories-without-pledges.md), the group is handed back in term 3 just before its disks are swapped.
-Two shards recall that term, so the old disks' leader leaves term 2 with nothing in it (`decision/old_disks.rs`). The outlines then differ in their indexes, and need no tags.
+Two shards recall that term, so the old disks' leader leaves term 2 with nothing in it (`decision/clearance/answers.rs`). The outlines then differ in their indexes, and need no tags.
 
 The first guess was that a later commit had added a defence, since `19515af3` says that the bug is still caught. But planted by hand, it is caught on `81a7e7d1` and missed on the next commit, which is `19515af3`.
 

@@ -4,7 +4,7 @@
 //! - `firing` turns the timers that shards offer into requests for the gateway.
 //! - Each `decision` group has a replica here. Its log of `outcomes` is the commit point, and
 //!   its `feeds` keep each commit until the shards have logged it. While it leads, its `leader` runs
-//!   two-phase commit for the ids that hash to the group. A `roll_call` shows if its log is old.
+//!   two-phase commit for the ids that hash to the group. Its `clearance` says whether its log is fit to serve from.
 //! - The `catalog` issues the timestamps that the `stamper` asks for. The shards' `pledges` go with those
 //!   requests, to the `notary` on each of its nodes.
 //! - The `directory` remembers who leads each group, `dates` what the other clocks say, and
@@ -191,7 +191,7 @@ impl Coordinator {
                 catalog.handle(caller, request, timeout, shared)
             }
             (Some(group), _) => {
-                if !decision::roll_call::is_too_soon_for(&request, shared)
+                if !decision::clearance::roll_call::is_too_soon_for(&request, shared)
                     && !self.is_held_up(group)
                     && let Some((decision_leader, mut cx)) = self.decision_leader_of(group)
                 {

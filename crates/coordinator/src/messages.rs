@@ -9,7 +9,7 @@ use ledgerline_protocol::{
 
 use crate::Coordinator;
 use crate::catalog::Catalog;
-use crate::decision::{self, questions::Question};
+use crate::decision::{self, clearance::Evidence, questions::Question};
 use crate::shared::answers::Answer;
 
 impl Coordinator {
@@ -47,32 +47,15 @@ impl Coordinator {
                 }
             }
             (ToCoordinator::SurveyedByLeader { group, nonce, reached, memory }, Some(shard)) => {
-                if let Some(decision_replica) = self.decision_replicas.find(group) {
-                    decision_replica.handle_surveyed_by_leader(
-                        shard,
-                        nonce,
-                        reached,
-                        memory,
-                        &self.shared.topology,
-                    );
-                }
+                self.show(group, Evidence::LeadersAnswer { shard, nonce, reached, memory });
             }
             (ToCoordinator::SurveyedAlone { group, nonce, logged, term, layout }, Some(shard)) => {
-                if let Some(decision_replica) = self.decision_replicas.find(group) {
-                    decision_replica.handle_surveyed_alone(
-                        (shard, from),
-                        nonce,
-                        logged,
-                        term,
-                        layout,
-                    );
-                }
+                let holder = (shard, from);
+                self.show(group, Evidence::ReplicasAnswer { holder, nonce, logged, term, layout });
             }
             (ToCoordinator::Tallied(group, message), Some(shard)) => {
                 let (tally, about) = *message;
-                if let Some(decision_replica) = self.decision_replicas.find(group) {
-                    decision_replica.handle_tallied(shard, tally, about, &self.shared);
-                }
+                self.show(group, Evidence::Tally(shard, tally, about));
                 about.plain(group).into_iter().for_each(|it| self.handle(from, Some(shard), it));
             }
             (ToCoordinator::WhoServes { group, nonce }, None) => {
@@ -111,9 +94,7 @@ impl Coordinator {
                 );
             }
             (ToCoordinator::Ignored(group, term), Some(shard)) => {
-                if let Some(decision_replica) = self.decision_replicas.find(group) {
-                    decision_replica.handle_ignored(shard, term);
-                }
+                self.show(group, Evidence::Ignored(shard, term));
             }
             (ToCoordinator::Pledges(message), _) => self.handle_pledges(from, shard, *message),
             (ToCoordinator::Reminder { issued, unix_ms, believed_ms, logged_ms, links }, None) => {
@@ -136,10 +117,7 @@ impl Coordinator {
                 self.shared.directory.note_answer(shard, from, asked, self.shared.clock.now);
             }
             (ToCoordinator::Halted(group, halt), None) => {
-                self.decision_replicas
-                    .find(group)
-                    .into_iter()
-                    .for_each(|it| it.handle_halted(from, halt));
+                self.show(group, Evidence::Halted(from, halt));
                 self.catalog.iter_mut().for_each(|catalog| catalog.handle_halted(group));
             }
             (ToCoordinator::Ping { group, count }, None) => {
@@ -167,10 +145,13 @@ impl Coordinator {
         }
     }
 
+    /// To that decision group's clearance, if it has a replica here. Returns whether that led to any action.
+    pub(crate) fn show(&mut self, group: GroupId, evidence: Evidence) -> bool {
+        self.decision_replicas.find(group).is_some_and(|it| it.observe(evidence, &mut self.shared))
+    }
+
     pub fn handle_leads(&mut self, group: GroupId, leader: Leader) {
-        if let Some(decision_replica) = self.decision_replicas.find(group) {
-            decision_replica.handle_leads(leader, &mut self.shared);
-        }
+        self.show(group, Evidence::Serves(leader.term));
         if self.shared.directory.learn(group, leader) {
             self.gateway.handle_new_leader(group);
             if group == Topology::CATALOG {
@@ -195,9 +176,7 @@ impl Coordinator {
         nonce: Nonce,
         layout: LayoutMark,
     ) {
-        if let Some(decision_replica) = self.decision_replicas.find(group) {
-            decision_replica.handle_present(from, nonce, layout, &self.shared.topology);
-        }
+        self.show(group, Evidence::SparesAnswer { spare: from, nonce, layout });
     }
 
     pub fn handle_report(&mut self, from: NodeId, round: CensusRound, report: NodeReport) {

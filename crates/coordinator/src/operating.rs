@@ -4,7 +4,7 @@ use ledgerline_model::status::{Histogram, ReplicaStatus};
 use ledgerline_model::{GroupId, Topology};
 use ledgerline_storage::{Fault, Job, Lane};
 
-use crate::{Coordinator, catalog::Catalog, decision::DecisionReplica};
+use crate::{Coordinator, catalog::Catalog, decision::clearance::Evidence};
 
 impl Coordinator {
     /// Whether it knows where to get timestamps and new ids' outcomes. It need not know every leader:
@@ -37,7 +37,7 @@ impl Coordinator {
     }
 
     pub fn vouch(&mut self, group: GroupId) {
-        self.decision_replicas.find(group).into_iter().for_each(DecisionReplica::vouch);
+        self.show(group, Evidence::Vouch);
     }
 
     /// An operator's word that the group's disks are not old, so that its leader need not wait for
@@ -45,7 +45,7 @@ impl Coordinator {
     pub fn excuse_silent_groups(&mut self, group: GroupId) -> bool {
         match (group, &mut self.catalog) {
             (Topology::CATALOG, Some(it)) => it.excuse_silent_groups(),
-            _ => self.decision_replicas.find(group).is_some_and(|it| it.excuse_silent_shards()),
+            _ => self.show(group, Evidence::Excuse),
         }
     }
 }

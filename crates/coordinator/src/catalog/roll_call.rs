@@ -3,7 +3,7 @@
 //! Its disks may be from a backup. Its timestamps would then be below commits, which reads would miss,
 //! and it would have forgotten fences. A decision group that serves has held its own log against the
 //! shards, so its newest timestamp is a bound. But it is none on another group's, so the catalog's
-//! leader asks every group, and waits for them all. As in a [roll call](crate::decision::roll_call), an answer
+//! leader asks every group, and waits for them all. As in a [roll call](crate::decision::clearance::roll_call), an answer
 //! bears the question's nonce, and comes from a leader that a majority has confirmed since.
 //!
 //! An operator may excuse the groups that are down. A moment later one answer will then do, unless some

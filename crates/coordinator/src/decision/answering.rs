@@ -9,6 +9,7 @@ use ledgerline_replica::Gathered;
 
 use super::DecisionReplica;
 use crate::Shared;
+use crate::decision::clearance::Evidence;
 use crate::decision::questions::Question;
 
 impl DecisionReplica {
@@ -70,7 +71,11 @@ impl DecisionReplica {
 
     fn send_page(&mut self, from: NodeId, fence: Fence, shared: &mut Shared) {
         let has_known_a_leader = match fence.size {
-            PageSize::Glance => self.has_known_a_leader_of(fence.shard, shared),
+            PageSize::Glance => {
+                self.observe(Evidence::Glance, shared);
+                let feed_end = self.state.feeds.end_of(fence.shard, &shared.topology);
+                self.clearance.has_known_a_leader_of(fence.shard, feed_end)
+            }
             _ => KnownLeader::No,
         };
         let (feed, as_of) = (self.state.feeds.of(fence.shard), self.replica.applied_term());

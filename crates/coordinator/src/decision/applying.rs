@@ -22,7 +22,7 @@ impl DecisionReplica {
                     self.apply(term, &entry, annex, shared.clock.now, Some(shared));
                 }
                 Event::Lead(term) => self.lead(term, shared),
-                Event::Yield => self.stop_leading(),
+                Event::Yield => self.stop_leading(shared),
                 Event::CheckpointDue => self.begin_checkpoint(),
                 Event::Restore(state) => self.restore_checkpoint(&state),
             }
@@ -40,7 +40,7 @@ impl DecisionReplica {
 
     fn settle(&mut self) {
         if self.replica.has_served_with_all_it_applied() {
-            self.settled = self.state.newest;
+            self.clearance.note_served(self.state.newest);
         }
     }
 

@@ -5,7 +5,6 @@ use ledgerline_protocol::work::{Allowance, Work};
 
 use super::DecisionReplica;
 use crate::decision::outcomes::State;
-use crate::decision::roll_call::Trust;
 
 impl DecisionReplica {
     pub(super) fn restore_checkpoint(&mut self, state: &[u8]) {
@@ -28,7 +27,7 @@ impl DecisionReplica {
 
     pub(super) fn pass_on_breaks(&mut self) {
         let (breaks, replica) = (&self.state.breaks, &mut self.replica);
-        replica.lender.may_be_old = matches!(self.trust, Trust::Unknown | Trust::Broken(_));
+        replica.lender.may_be_old = self.clearance.may_be_old();
         replica.lender.whole_after =
             breaks.whole_after().filter(|_| breaks.unlogged(replica).is_none());
     }

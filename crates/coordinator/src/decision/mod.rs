@@ -7,6 +7,7 @@ mod authors;
 pub mod bodies;
 pub mod breaks;
 mod checkpoints;
+pub mod clearance;
 pub mod feeds;
 pub mod heads;
 pub mod holds;
@@ -18,35 +19,27 @@ pub mod parcels;
 pub mod questions;
 pub mod replicas;
 mod report;
-mod restarts;
-pub mod roll_call;
-mod tallies;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use ledgerline_model::status::DecisionStats;
 use ledgerline_model::{GroupId, Term, Timestamp, Topology};
 use ledgerline_protocol::{Every, FeedOffset, Message, Moment};
-use ledgerline_replica::{Callers, Replica, Round};
+use ledgerline_replica::{Callers, Replica};
 use ledgerline_storage::Fault;
 
 pub use self::answering::deliver;
 use crate::Shared;
+use crate::decision::clearance::{Clearance, Evidence};
 use crate::decision::leader::{Context, DecisionLeader};
 use crate::decision::outcomes::State;
 use crate::decision::questions::Questions;
-use crate::decision::restarts::{Life, Restarts};
-use crate::decision::roll_call::{RollCall, Trust};
 
 /// Clients go by what most coordinators believe. One that has missed the news of a leader, and has no
 /// requests of its own to forward, would never find out.
 const ANNOUNCE_PERIOD: Duration = Duration::from_millis(500);
 /// Shards hear so many announcements in a row, and then only one in so many. Each wakes every shard's leader.
 const SHARDS_HEAR: u64 = 10;
-/// How often a leader looks for members that have restarted. See `restarts`.
-const WATCH_PERIOD: Duration = Duration::from_millis(25);
-/// How often any replica then asks the shards that have yet to answer.
-const ASK_PERIOD: Duration = Duration::from_millis(75);
 
 pub struct DecisionReplica {
     pub replica: Replica,
@@ -57,28 +50,7 @@ pub struct DecisionReplica {
     unapplied: ((Term, u64), Timestamp),
     /// Only on the leader, and only for one term.
     decision_leader: Option<DecisionLeader>,
-    /// Likewise, unless an operator has vouched.
-    roll_call: Option<RollCall>,
-    discrepancies: tallies::Discrepancies,
-    trust: Trust,
-    /// As of when a leader was last heard to serve.
-    lives: Vec<Life>,
-    restarts: Restarts,
-    watching: Every,
-    asking: Every,
-    /// The highest timestamp that shards have named. Only a read may have had it.
-    issued: Timestamp,
-    /// The group has served with the commits up to here.
-    settled: Timestamp,
-    /// The shards that have named a later term of this group while it was in use. Each is believed
-    /// only once, or one that lies could depose every leader.
-    believed: BTreeSet<GroupId>,
-    /// The latest such term, or that of a leap, until this replica has moved on to it.
-    later_term: Option<Term>,
-    /// A shard has named that term since the roll call. It is believed if this replica still leads after that round.
-    ignored: Option<(Round, GroupId, Term)>,
-    /// An operator has had it go on without commits that a shard has.
-    reuses_places: bool,
+    clearance: Clearance,
     /// When the horizon last moved here.
     last_tick: Option<Moment>,
     questions: Questions,
@@ -95,24 +67,12 @@ pub struct DecisionReplica {
 impl DecisionReplica {
     pub fn new(replica: Replica, topology: &Topology) -> Self {
         Self {
-            trust: Trust::Unknown,
-            lives: Vec::new(),
-            restarts: Restarts::default(),
-            watching: Every::new(WATCH_PERIOD),
-            asking: Every::new(ASK_PERIOD),
-            issued: Timestamp::default(),
-            settled: Timestamp::default(),
-            believed: BTreeSet::new(),
-            later_term: None,
-            ignored: None,
-            reuses_places: false,
-            roll_call: None,
-            discrepancies: Default::default(),
             replica,
             state: State::new(topology),
             outline: None,
             unapplied: Default::default(),
             decision_leader: None,
+            clearance: Clearance::new(),
             last_tick: None,
             questions: Questions::default(),
             callers: Callers::default(),
@@ -145,7 +105,7 @@ impl DecisionReplica {
 
     pub fn handle_topology(&mut self, topology: &Topology) {
         self.decision_leader.iter_mut().for_each(|it| it.handle_topology(topology));
-        self.roll_call.iter_mut().for_each(|it| it.handle_topology(topology));
+        self.clearance.note_layout(topology);
     }
 
     /// Some other group has a new leader.
@@ -158,17 +118,7 @@ impl DecisionReplica {
 
     /// A follower leaves entries of at least `left_bytes` to [another thread](replicas).
     fn turn(&mut self, left_bytes: Option<usize>, shared: &mut Shared) -> Result<(), Fault> {
-        self.heed_an_ignoring_shard();
-        self.believe_accepted_leap();
-        self.heed_a_shortfall(shared.clock.now);
-        self.overrule_false_tallies(shared);
-        self.share_named_tallies(shared);
-        if self.roll_call.as_ref().is_none_or(RollCall::may_step_down)
-            && !self.is_behind_a_tally()
-            && let Some(term) = self.later_term.take()
-        {
-            self.replica.hear_of_term(term);
-        }
+        self.observe(Evidence::TurnBegins, shared);
         self.follow_log(left_bytes, shared);
         // First, so that no heir's fence gets ahead of its feed.
         if let Some((decision_leader, cx)) = self.decision_leader(shared) {
@@ -193,22 +143,9 @@ impl DecisionReplica {
         self.pass_on_holds();
         self.pass_on_breaks();
         self.complete_checkpoint(shared.tuning.turn_work);
-        if let Some(roll_call) = &mut self.roll_call {
-            roll_call.turn(&self.state.feeds, &self.replica, shared);
-            if roll_call.has_outlived_its_vouch()
-                && !self.is_behind_a_tally()
-                && !self.discrepancies.need_the_vouch()
-            {
-                self.end_vouch();
-            }
-        }
+        self.observe(Evidence::TurnEnds, shared);
         self.answer_the_catalog(shared);
-        if self.watching.is_due(shared.clock.now) && !self.awaits_announcements() {
-            self.note_restarts(shared);
-        }
-        if self.asking.is_due(shared.clock.now) {
-            self.ask_who_has_outlasted_them(shared);
-        }
+        self.observe(Evidence::Time, shared);
         if let Some(term) = self.replica.term().filter(|_| self.is_serving(shared.clock.now))
             && self.announcing.is_due(shared.clock.now)
         {
@@ -229,14 +166,13 @@ impl DecisionReplica {
         let last_tick = self.last_tick.unwrap_or(shared.clock.now);
         self.decision_leader =
             Some(DecisionLeader::new(self.replica.group(), term, &self.state, last_tick, shared));
-        self.begin_roll_call(term, shared);
+        self.observe(Evidence::Elected(term), shared);
         self.announce_afresh();
     }
 
-    fn stop_leading(&mut self) {
-        (self.decision_leader, self.callers, self.ignored) = Default::default();
-        self.discrepancies.stop_leading();
-        self.roll_call.take_if(|_| !matches!(self.trust, Trust::Vouched));
+    fn stop_leading(&mut self, shared: &mut Shared) {
+        (self.decision_leader, self.callers) = Default::default();
+        self.observe(Evidence::Deposed, shared);
     }
 
     fn is_serving(&self, now: Moment) -> bool {

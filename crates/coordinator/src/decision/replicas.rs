@@ -224,7 +224,9 @@ impl Seat {
 impl DecisionReplica {
     /// Whether it may have work that neither an input of its own nor a tick would announce.
     fn is_watchful(&self) -> bool {
-        self.decision_leader.is_some() || self.roll_call.is_some() || !self.questions.is_empty()
+        self.decision_leader.is_some()
+            || self.clearance.roll_call().is_some()
+            || !self.questions.is_empty()
     }
 
     fn log_end(&self) -> (Term, u64) {

@@ -6,10 +6,10 @@ use ledgerline_protocol::{Moment, Tuning, work};
 use ledgerline_storage::{Fault, Job};
 
 use super::DecisionReplica;
+use crate::decision::clearance::roll_call::RollCall;
 use crate::decision::heads::Records;
 use crate::decision::leader::DecisionLeader;
 use crate::decision::outcomes::Record;
-use crate::decision::roll_call::RollCall;
 use crate::shared::{open_groups::Fullness, thread_load::CROWDED};
 
 impl DecisionReplica {
@@ -79,9 +79,10 @@ impl DecisionReplica {
         let throttled =
             self.decision_leader.as_ref().map_or_else(Vec::new, |it| it.load.throttled());
         let kept = self.state.feeds.commits() as u64;
-        let halt = self.roll_call.as_ref().and_then(RollCall::halt);
-        let awaited = self.roll_call.as_ref().map_or_else(Vec::new, |it| it.awaited(now));
-        let is_contradicted = self.roll_call.as_ref().is_some_and(RollCall::is_contradicted);
+        let roll_call = self.clearance.roll_call();
+        let halt = roll_call.and_then(RollCall::halt);
+        let awaited = roll_call.map_or_else(Vec::new, |it| it.awaited(now));
+        let is_contradicted = roll_call.is_some_and(RollCall::is_contradicted);
         let stats = DecisionStats {
             halt,
             awaited,

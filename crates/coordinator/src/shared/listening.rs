@@ -1,4 +1,4 @@
-//! How long a rebooted coordinator has listened for nodes that its layout may lack. See [`crate::decision::roll_call`].
+//! How long a rebooted coordinator has listened for nodes that its layout may lack. See [`crate::decision::clearance::roll_call`].
 
 use std::time::Duration;
 

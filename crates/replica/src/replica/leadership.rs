@@ -93,7 +93,8 @@ impl Replica {
         self.leadership.wanted
     }
 
-    pub(super) fn next_round(&self) -> Round {
+    /// What [`confirm`](Self::confirm) would return.
+    pub fn next_round(&self) -> Round {
         Round(self.leadership.sent.0 + 1)
     }
 

@@ -64,6 +64,7 @@ use ledgerline_storage::Fault;
 use smallvec::SmallVec;
 
 pub use self::requests::known;
+pub use self::telling::Telling;
 use self::{attempt::Attempt, contention::Contention, proposals::Proposals, stamping::Stamping};
 use self::{cold::ColdRequests, load::Load, undo_timer::UndoTimer};
 use crate::decision::outcomes::State;
@@ -105,7 +106,7 @@ pub struct DecisionLeader {
     undo_timer: UndoTimer,
     wait_timer: wait_timer::WaitTimer,
     pub load: Load,
-    pub telling: telling::Telling,
+    pub telling: Telling,
     contention: Contention,
     stamping: Stamping,
     committing: foresight::Committing,

@@ -11,9 +11,8 @@ use ledgerline_protocol::tally::{AboutTallies, Tally};
 use ledgerline_protocol::{Moment, ToShard, probe};
 use ledgerline_replica::Round;
 
-use super::DecisionReplica;
-use crate::Shared;
-use crate::decision::roll_call::{RollCall, Trust};
+use super::roll_call::RollCall;
+use super::{Action, Actions, Clearance, Trust, View};
 
 /// The rest of the roll call may show which commits are lost, or why, and that tells an operator more.
 const HALT_AFTER: Duration = Duration::from_millis(200);
@@ -57,37 +56,52 @@ impl Discrepancies {
     pub fn stop_leading(&mut self) {
         *self = Self { ceiling: self.ceiling, ..Self::default() };
     }
+
+    /// The leader goes on asking such a shard in its turn, and each answer brings another try.
+    pub fn overrule_false_tallies(&mut self, view: &View, out: &mut Actions) {
+        let (Some(telling), topology) = (view.telling, view.topology()) else { return };
+        self.disbelieved.retain(|&shard, _| topology.shards().iter().any(|it| it.id == shard));
+        for (&shard, due) in &mut self.disbelieved {
+            if let Some((held, _)) = due.take_if(|it| it.1 <= view.replica.confirmed())
+                && topology.layout().versions.active >= ClusterVersion::TALLY_AUTHORS
+            {
+                let tallies = Box::new([held, telling.tally(view.state)]);
+                let order = ToShard::Retally(view.replica.group(), tallies);
+                for member in topology.group(shard).members {
+                    out.send(member, order.clone());
+                }
+            }
+        }
+    }
 }
 
-impl DecisionReplica {
-    pub fn handle_tallied(
+impl Clearance {
+    pub(super) fn note_tally(
         &mut self,
         shard: GroupId,
         tally: Tally,
         about: AboutTallies,
-        shared: &Shared,
+        view: &View,
+        out: &mut Actions,
     ) {
-        let Some(leader) = self.decision_leader.as_mut().filter(|_| self.replica.is_serving())
-        else {
-            return;
-        };
+        let Some(telling) = view.telling.filter(|_| view.replica.is_serving()) else { return };
         let Discrepancies { shortfall, ceiling, disbelieved } = &mut self.discrepancies;
-        if !leader.telling.lacks(tally, &self.state) {
+        if !telling.lacks(tally, view.state) {
             disbelieved.remove(&shard);
-            return leader.telling.note_held(shard, tally, about, &self.state);
+            return out.push(Action::NoteHeld(shard, tally, about));
         }
         if matches!(self.trust, Trust::Vouched) && tally.count > *ceiling {
             let due = disbelieved.entry(shard).or_default();
-            due.get_or_insert_with(|| (tally, self.replica.confirm()));
+            due.get_or_insert_with(|| (tally, out.confirm(view)));
             return;
         }
         match about {
             // A group that is resumed from snapshots of its memory would hold no roll call by itself.
             AboutTallies::Logged | AboutTallies::Kept => {
                 probe!("a shard has a tally that the leader lacks");
-                let term = self.replica.applied_term();
-                let begin = || RollCall::begin(self.trust, term, &self.replica, shared);
-                self.roll_call.get_or_insert_with(begin).ask_again(shard, shared.clock.now);
+                let term = view.replica.applied_term();
+                let begin = || RollCall::begin(self.trust, term, view);
+                self.roll_call.get_or_insert_with(begin).ask_again(shard, view.now());
             }
             AboutTallies::SurveyedByLeader { nonce, .. }
             | AboutTallies::SurveyedAlone { nonce, .. } => {
@@ -97,52 +111,43 @@ impl DecisionReplica {
                     .is_some_and(|it| it.nonce == nonce && it.is_asking(shard))
                     && shortfall.is_none_or(|it| it.tally.count < tally.count)
                 {
-                    let since = shortfall.map_or(shared.clock.now, |it| it.since);
-                    let round = self.replica.confirm();
+                    let since = shortfall.map_or(view.now(), |it| it.since);
+                    let round = out.confirm(view);
                     *shortfall = Some(Shortfall { shard, tally, round, since });
                 }
             }
         }
     }
 
-    pub(super) fn heed_a_shortfall(&mut self, now: Moment) {
+    pub(super) fn heed_a_shortfall(&mut self, view: &View, out: &mut Actions) {
         let Discrepancies { shortfall, ceiling, disbelieved } = &mut self.discrepancies;
-        let (Some(Shortfall { shard, tally, round, since }), Some(leader)) =
-            (*shortfall, &mut self.decision_leader)
+        let (Some(Shortfall { shard, tally, round, since }), Some(_)) = (*shortfall, view.telling)
         else {
             return;
         };
-        if round > self.replica.confirmed() {
+        if round > view.replica.confirmed() {
         } else if matches!(self.trust, Trust::Vouched) {
-            leader.count_past(tally.count.min(*ceiling).max(self.state.count));
+            out.push(Action::CountPast(tally.count.min(*ceiling).max(view.state.count)));
             disbelieved.extend((tally.count > *ceiling).then_some((shard, None)));
             *shortfall = None;
-        } else if now - since >= HALT_AFTER {
+        } else if view.now() - since >= HALT_AFTER {
             self.roll_call.iter_mut().for_each(|it| it.halt_for(Halt::FewerOutcomes { shard }));
         }
     }
 
-    /// The leader goes on asking such a shard in its turn, and each answer brings another try.
-    pub(super) fn overrule_false_tallies(&mut self, shared: &mut Shared) {
-        let Some(leader) = &self.decision_leader else { return };
-        let disbelieved = &mut self.discrepancies.disbelieved;
-        disbelieved.retain(|&shard, _| shared.topology.shards().iter().any(|it| it.id == shard));
-        for (&shard, due) in disbelieved {
-            if let Some((held, _)) = due.take_if(|it| it.1 <= self.replica.confirmed())
-                && shared.topology.layout().versions.active >= ClusterVersion::TALLY_AUTHORS
-            {
-                let tallies = Box::new([held, leader.telling.tally(&self.state)]);
-                let order = ToShard::Retally(self.replica.group(), tallies);
-                for member in shared.topology.group(shard).members {
-                    shared.send(member, order.clone());
-                }
-            }
+    /// So that every member can tell the commits that the shards' tallies cover. A roll call that ends in time logs nothing.
+    pub(super) fn share_named_tallies(&self, view: &View, out: &mut Actions) {
+        if let (Some(_), Some(roll_call)) = (view.telling, &self.roll_call)
+            && roll_call.is_stuck(view.now())
+            && view.topology().layout().versions.active >= ClusterVersion::NAMED_TALLIES
+        {
+            out.push(Action::LogNamedTally);
         }
     }
 
     /// Whether a successor would lack a tally that this leader has heard of.
-    pub(super) fn is_behind_a_tally(&self) -> bool {
+    pub(super) fn is_behind_a_tally(&self, view: &View) -> bool {
         self.discrepancies.shortfall.is_some()
-            || self.decision_leader.as_ref().is_some_and(|it| it.telling.is_leaping(&self.state))
+            || view.telling.is_some_and(|it| it.is_leaping(view.state))
     }
 }

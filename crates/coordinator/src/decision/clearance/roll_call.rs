@@ -42,42 +42,30 @@ use ledgerline_protocol::{
     AboutLayout, Every, FeedOffset, LayoutMark, Message, Moment, Nonce, Request, ToCoordinator,
     ToShard,
 };
-use ledgerline_replica::{Replica, Round};
+use ledgerline_replica::Round;
 
+use super::{Action, Actions, Trust, View};
 use crate::Shared;
-use crate::decision::feeds::Feeds;
 
 const PATIENCE: Duration = Duration::from_secs(1);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
-/// What a replica has learnt of its group's log since it started.
-#[derive(Clone, Copy)]
-pub enum Trust {
-    Unknown,
-    /// Some leader has served from it.
-    InUse,
-    /// A leader has halted since.
-    Broken(Halt),
-    /// An operator has accepted whatever it lacks, and some shard may still be ahead.
-    Vouched,
-}
-
 pub struct RollCall {
-    pub nonce: Nonce,
+    pub(super) nonce: Nonce,
+    stage: Stage,
     waits_until: Moment,
     /// A node that the layout lacks may be up, and have yet to call.
     is_listening: bool,
-    /// As [`Replica::is_in_use`]. Until then it waits for as long as it takes.
+    /// As [`ledgerline_replica::Replica::is_in_use`]. Until then it waits for as long as it takes.
     is_in_use: bool,
-    /// As [`Replica::is_excused`].
+    /// As [`ledgerline_replica::Replica::is_excused`].
     is_excused: bool,
     asking: Every,
     /// The shards whose leaders have not answered, and what their replicas have said.
-    silent: BTreeMap<GroupId, Tally>,
+    silent: BTreeMap<GroupId, Replies>,
     /// The shards that have since named a tally which the log lacks, and how long it waits for each to confirm that.
     objectors: BTreeMap<GroupId, Moment>,
     by_replica: BTreeMap<(GroupId, NodeId), FeedOffset>,
-    finding: Option<Finding>,
     /// The shards' terms that it has heard of, and that are not yet fences in the log.
     unfenced: BTreeMap<GroupId, Term>,
     /// The shards whose leaders have answered, whatever they said.
@@ -95,27 +83,31 @@ pub struct RollCall {
     missed_a_vouch: Option<GroupId>,
     /// The latest such term.
     leap: Option<Term>,
-    is_vouched: bool,
 }
 
+/// Of a shard's replicas, while its leader is silent.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Tally {
+enum Replies {
     TooFew,
     MajorityAgrees,
     OneIsAhead,
 }
 
 #[derive(Clone, Copy)]
-enum Finding {
+enum Stage {
+    /// It serves unless it [waits](RollCall::holds_up_service) for some node, or one contradicts it.
+    Asking,
     /// This shard is ahead of the feed. That is also so for a leader that has been deposed, or whose
     /// followers have applied more than it has. So it waits for this round, and for this entry.
-    Suspicion {
+    Checking {
         shard: GroupId,
         logged: FeedOffset,
         round: Round,
         index: u64,
     },
-    Loss(Halt),
+    Halted(Halt),
+    /// It serves, and tells the shards that are ahead.
+    Vouched,
 }
 
 /// Whether the request must wait a little, because only a node that has yet to call may know that its id has committed.
@@ -129,16 +121,19 @@ pub fn is_too_soon_for(request: &Request, shared: &Shared) -> bool {
 }
 
 impl RollCall {
-    pub fn begin(trust: Trust, term: Term, replica: &Replica, shared: &Shared) -> Self {
+    pub(super) fn begin(trust: Trust, term: Term, view: &View) -> Self {
+        let View { replica, shared, .. } = view;
         let quorums = shared.topology.group(replica.group()).members.quorums();
-        let (patience, finding) = match trust {
-            Trust::Unknown => (PATIENCE, None),
-            Trust::InUse if !quorums.survives_a_resumption() => (PATIENCE, None),
-            Trust::InUse | Trust::Vouched => (Duration::ZERO, None),
-            Trust::Broken(halt) => (Duration::ZERO, Some(Finding::Loss(halt))),
+        let (patience, stage) = match trust {
+            Trust::Unknown => (PATIENCE, Stage::Asking),
+            Trust::InUse if !quorums.survives_a_resumption() => (PATIENCE, Stage::Asking),
+            Trust::InUse => (Duration::ZERO, Stage::Asking),
+            Trust::Broken(halt) => (Duration::ZERO, Stage::Halted(halt)),
+            Trust::Vouched => (Duration::ZERO, Stage::Vouched),
         };
         let mut roll_call = Self {
             nonce: shared.nonce(term),
+            stage,
             waits_until: shared.clock.now + patience,
             is_listening: shared.listening.has_just_begun(),
             is_in_use: replica.is_in_use(),
@@ -154,16 +149,14 @@ impl RollCall {
             missed_a_vouch: None,
             leap: None,
             by_replica: BTreeMap::new(),
-            finding,
             unfenced: BTreeMap::new(),
             heard: BTreeSet::new(),
-            is_vouched: matches!(trust, Trust::Vouched),
         };
         roll_call.handle_topology(&shared.topology);
         roll_call
     }
 
-    pub fn handle_topology(&mut self, topology: &Topology) {
+    pub(super) fn handle_topology(&mut self, topology: &Topology) {
         self.layout = topology.version();
         // Those nodes have no shard to be named by, so the wait for their layout is put down to the catalog.
         self.await_layout(Topology::CATALOG, self.named_by_others);
@@ -174,7 +167,7 @@ impl RollCall {
         for shard in topology.shards() {
             let may_be_open = !topology.is_forming(shard) || Some(shard.id) <= last_open;
             if may_be_open && !self.heard.contains(&shard.id) {
-                self.silent.entry(shard.id).or_insert(Tally::TooFew);
+                self.silent.entry(shard.id).or_insert(Replies::TooFew);
             }
         }
         let forming = topology.shards().iter().filter(|shard| topology.is_forming(shard));
@@ -187,14 +180,14 @@ impl RollCall {
         self.lacks_a_shard = version > self.layout && topology.find_group(last_open).is_none();
     }
 
-    pub fn await_layout(&mut self, shard: GroupId, layout: LayoutMark) {
+    pub(super) fn await_layout(&mut self, shard: GroupId, layout: LayoutMark) {
         if layout.version > self.layout {
             let named = self.later_layouts.entry(shard).or_default();
             *named = layout.max(*named);
         }
     }
 
-    pub fn note_spare(&mut self, node: NodeId, layout: LayoutMark, topology: &Topology) {
+    pub(super) fn note_spare(&mut self, node: NodeId, layout: LayoutMark, topology: &Topology) {
         if let Some(has_answered @ false) = self.spares.get_mut(&node) {
             *has_answered = true;
             self.heed(layout, topology);
@@ -209,60 +202,85 @@ impl RollCall {
     }
 
     fn lacks_a_shard(&self) -> bool {
-        self.lacks_a_shard && !self.is_excused && !self.is_vouched
+        self.lacks_a_shard && !self.is_excused && !self.is_vouched()
     }
 
     /// Whether it would wait without end for a layout that some node has named.
-    pub fn lacks_a_layout(&self) -> bool {
+    pub(super) fn lacks_a_layout(&self) -> bool {
         self.lacks_a_shard() || !self.later_layouts.is_empty() && !self.is_in_use
     }
 
-    pub fn is_asking(&self, shard: GroupId) -> bool {
+    pub(super) fn is_asking(&self, shard: GroupId) -> bool {
         self.silent.contains_key(&shard)
     }
 
     /// Meanwhile it tells nothing, or another shard would log the tally that this one has refused.
-    pub fn ask_again(&mut self, shard: GroupId, now: Moment) {
-        self.silent.entry(shard).or_insert(Tally::TooFew);
+    pub(super) fn ask_again(&mut self, shard: GroupId, now: Moment) {
+        self.silent.entry(shard).or_insert(Replies::TooFew);
         self.objectors.insert(shard, now + PATIENCE);
     }
 
     fn awaits_an_objector(&self, now: Moment) -> bool {
-        !self.is_vouched && self.objectors.iter().any(|(&it, &end)| now < end && self.is_asking(it))
+        self.objectors.iter().any(|(&it, &end)| now < end && self.is_asking(it))
     }
 
     /// Unless it has found something else.
-    pub fn halt_for(&mut self, why: Halt) {
+    pub(super) fn halt_for(&mut self, why: Halt) {
         if self.has_found_nothing() {
-            tracing::error!(?why, "outcomes are lost: serving nobody until a vouch");
-            self.finding = Some(Finding::Loss(why));
+            self.halt_at_once(why);
         }
     }
 
-    pub fn note_missed_vouch(&mut self, shard: GroupId, term: Term) {
+    fn halt_at_once(&mut self, why: Halt) {
+        tracing::error!(?why, "outcomes are lost: serving nobody until a vouch");
+        self.stage = Stage::Halted(why);
+    }
+
+    pub(super) fn note_missed_vouch(&mut self, shard: GroupId, term: Term) {
         self.missed_a_vouch = Some(shard);
         self.leap = self.leap.max(Some(term));
     }
 
-    pub fn take_accepted_leap(&mut self) -> Option<Term> {
-        self.leap.take_if(|_| self.is_vouched)
+    pub(super) fn take_accepted_leap(&mut self) -> Option<Term> {
+        self.leap.take_if(|_| matches!(self.stage, Stage::Vouched))
     }
 
     fn silent_spares(&self) -> impl Iterator<Item = NodeId> {
-        let asked = self.spares.iter().take_while(|_| !self.is_vouched);
+        let asked = self.spares.iter().take_while(|_| !self.is_vouched());
         asked.filter_map(|(&node, has_answered)| (!has_answered).then_some(node))
     }
 
-    pub fn holds_up_service(&self, now: Moment) -> bool {
-        let lacks_an_answer = self.silent.values().any(|&tally| tally == Tally::TooFew)
+    pub(super) fn holds_up_service(&self, now: Moment) -> bool {
+        match self.stage {
+            Stage::Asking => {
+                self.is_contradicted()
+                    || self.awaits_an_objector(now)
+                    || self.awaits_other_nodes(now)
+                    || self.lacks_an_answer() && self.waits_on(Replies::TooFew, now)
+            }
+            Stage::Checking { .. } | Stage::Halted(_) => true,
+            Stage::Vouched => false,
+        }
+    }
+
+    /// Those of no shard that it knows.
+    fn awaits_other_nodes(&self, now: Moment) -> bool {
+        let awaits_a_spare = now < self.waits_until && self.silent_spares().next().is_some();
+        !self.is_in_use && (self.is_listening || awaits_a_spare)
+    }
+
+    fn lacks_an_answer(&self) -> bool {
+        self.silent.values().any(|&replies| replies == Replies::TooFew)
             || !self.later_layouts.is_empty()
-            || !self.unfenced.is_empty();
-        self.finding.is_some()
-            || !self.is_in_use && !self.is_vouched && self.is_listening
-            || !self.is_in_use && now < self.waits_until && self.silent_spares().next().is_some()
-            || self.is_contradicted()
-            || self.awaits_an_objector(now)
-            || lacks_an_answer && self.waits_on(Tally::TooFew, now)
+            || !self.unfenced.is_empty()
+    }
+
+    fn is_vouched(&self) -> bool {
+        matches!(self.stage, Stage::Vouched)
+    }
+
+    fn has_a_finding(&self) -> bool {
+        matches!(self.stage, Stage::Checking { .. } | Stage::Halted(_))
     }
 
     /// Whether the group is in use, and waits its moment for some shard.
@@ -271,24 +289,34 @@ impl RollCall {
     }
 
     /// Whether it waits without limit for a shard that is overdue, and has found nothing amiss.
-    pub fn is_stuck(&self, now: Moment) -> bool {
+    pub(super) fn is_stuck(&self, now: Moment) -> bool {
         !self.is_in_use
             && now >= self.waits_until
             && self.has_found_nothing()
-            && self.silent.values().any(|&it| it == Tally::TooFew && self.waits_on(it, now))
+            && self.silent.values().any(|&it| it == Replies::TooFew && self.waits_on(it, now))
     }
 
-    pub fn accept_loss(&mut self) {
-        (self.is_vouched, self.finding) = (true, None);
+    pub(super) fn accept_loss(&mut self) {
+        self.stage = Stage::Vouched;
     }
 
-    pub fn has_outlived_its_vouch(&self) -> bool {
-        self.is_vouched && self.silent.is_empty()
+    pub(super) fn has_outlived_its_vouch(&self) -> bool {
+        self.is_vouched() && self.silent.is_empty()
     }
 
     /// The next leader may not wait for any answer, so this one waits for the record.
-    pub fn await_fence(&mut self, shard: GroupId, term: Term, feeds: &Feeds) {
-        if term > feeds.of(shard).fence {
+    pub(super) fn recall_fence(
+        &mut self,
+        shard: GroupId,
+        term: Term,
+        view: &View,
+        out: &mut Actions,
+    ) {
+        if view.telling.is_none() {
+            return;
+        }
+        out.push(Action::RecallFence(shard, term));
+        if term > view.state.feeds.of(shard).fence {
             let awaited = self.unfenced.entry(shard).or_default();
             *awaited = term.max(*awaited);
         }
@@ -300,143 +328,140 @@ impl RollCall {
         let awaited = self
             .silent
             .iter()
-            .chain(ahead.map(|shard| (shard, &Tally::TooFew)))
-            .chain(self.missed_a_vouch.iter().map(|shard| (shard, &Tally::OneIsAhead)))
-            .filter(|&(&group, &tally)| {
-                self.waits_on(tally, now) || group == Topology::CATALOG && self.lacks_a_shard()
+            .chain(ahead.map(|shard| (shard, &Replies::TooFew)))
+            .chain(self.missed_a_vouch.iter().map(|shard| (shard, &Replies::OneIsAhead)))
+            .filter(|&(&group, &replies)| {
+                self.waits_on(replies, now) || group == Topology::CATALOG && self.lacks_a_shard()
             })
-            .filter(|_| self.finding.is_none());
+            .filter(|_| !self.has_a_finding());
         awaited.map(|(&shard, _)| shard).collect()
     }
 
     /// Whether some node knows of commits, a layout or a vouch that the group's disks lack.
     pub fn is_contradicted(&self) -> bool {
-        !self.is_vouched
+        !self.is_vouched()
             && (self.is_one_ahead() || self.lacks_a_layout() || self.missed_a_vouch.is_some())
     }
 
     fn is_one_ahead(&self) -> bool {
-        self.silent.values().any(|&tally| tally == Tally::OneIsAhead)
+        self.silent.values().any(|&replies| replies == Replies::OneIsAhead)
     }
 
-    pub fn is_behind_a_shard(&self) -> bool {
-        self.finding.is_some() || self.is_one_ahead()
+    pub(super) fn is_behind_a_shard(&self) -> bool {
+        self.has_a_finding() || self.is_one_ahead()
     }
 
-    pub fn has_found_nothing(&self) -> bool {
-        self.finding.is_none() && !self.is_contradicted()
+    pub(super) fn has_found_nothing(&self) -> bool {
+        !self.has_a_finding() && !self.is_contradicted()
     }
 
     /// The next leader may serve before it has any answer, so this one must first act on those that it has.
-    pub fn may_step_down(&self) -> bool {
+    pub(super) fn may_step_down(&self) -> bool {
         self.has_found_nothing() && self.unfenced.is_empty()
     }
 
     /// Returns whether it would have waited for them without end, and has found nothing amiss.
-    pub fn excuse_the_silent(&mut self) -> bool {
+    pub(super) fn excuse_the_silent(&mut self) -> bool {
         self.has_found_nothing()
-            && !self.is_vouched
-            && self.silent.values().any(|&tally| tally == Tally::TooFew)
+            && !self.is_vouched()
+            && self.silent.values().any(|&replies| replies == Replies::TooFew)
             && !std::mem::replace(&mut self.is_in_use, true)
     }
 
     pub fn halt(&self) -> Option<Halt> {
-        if let Some(Finding::Loss(halt)) = self.finding { Some(halt) } else { None }
+        if let Stage::Halted(halt) = self.stage { Some(halt) } else { None }
     }
 
     /// Returns whether it is the first answer. Only that may name a term, or a liar would keep raising it.
-    pub fn note(
+    pub(super) fn note(
         &mut self,
         shard: GroupId,
         logged: FeedOffset,
-        feed_end: FeedOffset,
-        replica: &mut Replica,
+        view: &View,
+        out: &mut Actions,
     ) -> bool {
-        if logged <= feed_end {
+        if logged <= view.feed_end(shard) {
             self.silent.remove(&shard);
-        } else if matches!(self.finding, None | Some(Finding::Loss(Halt::FewerOutcomes { .. })))
-            && !self.is_vouched
+        } else if matches!(self.stage, Stage::Asking | Stage::Halted(Halt::FewerOutcomes { .. }))
             && self.silent.contains_key(&shard)
         {
-            let (round, index) = (replica.confirm(), replica.last_index());
-            self.finding = Some(Finding::Suspicion { shard, logged, round, index });
+            let (round, index) = (out.confirm(view), view.replica.last_index());
+            self.stage = Stage::Checking { shard, logged, round, index };
         }
         self.heard.insert(shard)
     }
 
     /// Likewise.
-    pub fn note_replica(&mut self, holder: (GroupId, NodeId), logged: FeedOffset) -> bool {
+    pub(super) fn note_replica(&mut self, holder: (GroupId, NodeId), logged: FeedOffset) -> bool {
         self.by_replica.insert(holder, logged).is_none()
     }
 
-    pub fn turn(&mut self, feeds: &Feeds, replica: &Replica, shared: &mut Shared) {
+    pub(super) fn turn(&mut self, view: &View, out: &mut Actions) {
+        let View { replica, shared, .. } = view;
         self.is_in_use |= replica.is_in_use();
         self.is_excused = replica.is_excused();
         self.is_listening = shared.listening.has_just_begun();
         self.heed(shared.forgotten, &shared.topology);
-        self.unfenced.retain(|&shard, term| *term > feeds.of(shard).fence);
-        for (&shard, tally) in &mut self.silent {
+        self.unfenced.retain(|&shard, term| *term > view.state.feeds.of(shard).fence);
+        for (&shard, replies) in &mut self.silent {
             let members = shared.topology.group(shard).members;
             let answers = members.iter().filter_map(|&it| self.by_replica.get(&(shard, it)));
-            *tally =
-                if answers.clone().any(|&logged| logged > feeds.end_of(shard, &shared.topology)) {
-                    Tally::OneIsAhead
-                } else if members.quorums().is_majority(answers.count()) {
-                    Tally::MajorityAgrees
-                } else {
-                    Tally::TooFew
-                };
+            *replies = if answers.clone().any(|&logged| logged > view.feed_end(shard)) {
+                Replies::OneIsAhead
+            } else if members.quorums().is_majority(answers.count()) {
+                Replies::MajorityAgrees
+            } else {
+                Replies::TooFew
+            };
         }
         // Even when it has halted, so that it has every fence by the time of a vouch.
         let is_due = self.asking.is_due(shared.clock.now);
         if is_due && !self.later_layouts.is_empty() {
             self.handle_topology(&shared.topology);
         }
-        let has_accepted_a_loss = self.is_vouched && replica.is_serving();
+        let has_accepted_a_loss = self.is_vouched() && replica.is_serving();
         for &shard in self.silent.keys().filter(|_| is_due) {
             for member in shared.topology.group(shard).members {
-                shared.send(member, ToShard::RollCall(replica.group(), self.nonce));
+                out.send(member, ToShard::RollCall(replica.group(), self.nonce));
                 if has_accepted_a_loss && self.heard.contains(&shard) {
-                    let end = feeds.end_of(shard, &shared.topology);
-                    shared.send(member, ToShard::ShorterFeed(replica.group(), end));
+                    let end = view.feed_end(shard);
+                    out.send(member, ToShard::ShorterFeed(replica.group(), end));
                 }
             }
         }
         for spare in self.silent_spares().filter(|_| is_due) {
-            shared.send(spare, Message::Layout(AboutLayout::RollCall(replica.group(), self.nonce)));
+            out.send(spare, Message::Layout(AboutLayout::RollCall(replica.group(), self.nonce)));
         }
-        match self.finding {
-            Some(Finding::Suspicion { shard, logged, round, index })
+        match self.stage {
+            Stage::Checking { shard, logged, round, index }
                 if replica.confirmed() >= round && replica.applied_index() >= index =>
             {
-                let commits = logged.beyond(feeds.end_of(shard, &shared.topology));
-                let loss = Finding::Loss(Halt::Forgotten { shard, commits });
-                self.finding = (commits > 0).then_some(loss);
+                let commits = logged.beyond(view.feed_end(shard));
                 self.asking = Every::new(ASK_AGAIN_AFTER);
-                match self.halt() {
-                    Some(why) => {
-                        tracing::error!(?why, "outcomes are lost: serving nobody until a vouch")
-                    }
-                    None => drop(self.silent.remove(&shard)),
+                if commits > 0 {
+                    self.halt_at_once(Halt::Forgotten { shard, commits });
+                } else {
+                    self.stage = Stage::Asking;
+                    self.silent.remove(&shard);
                 }
             }
-            Some(Finding::Loss(halt)) if is_due => {
+            Stage::Halted(halt) if is_due => {
                 let told = [replica.group(), Topology::CATALOG]
                     .map(|it| shared.topology.group(it).members);
                 for member in told.into_iter().flatten() {
-                    shared.send(member, ToCoordinator::Halted(replica.group(), halt));
+                    out.send(member, ToCoordinator::Halted(replica.group(), halt));
                 }
             }
             _ => {}
         }
     }
 
-    fn waits_on(&self, tally: Tally, now: Moment) -> bool {
-        match tally {
-            _ if self.is_vouched => false,
-            Tally::TooFew => !self.is_in_use || now < self.waits_until,
-            Tally::MajorityAgrees => false,
-            Tally::OneIsAhead => true,
+    fn waits_on(&self, replies: Replies, now: Moment) -> bool {
+        match replies {
+            _ if self.is_vouched() => false,
+            Replies::TooFew => !self.is_in_use || now < self.waits_until,
+            Replies::MajorityAgrees => false,
+            Replies::OneIsAhead => true,
         }
     }
 }
