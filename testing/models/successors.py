@@ -1,4 +1,4 @@
-"""A model of a new leader's wait for the shards (`decision/clearance/roll_call.rs`). Change it first.
+"""A model of a new leader's roll call (`decision/clearance/roll_call.rs`). Change it first.
 
 A bare majority logs a sale, and it is told once one of two shards has logged a tally. One follower
 may be resumed from a snapshot without the sale, and nothing shows that. Any majority in which
