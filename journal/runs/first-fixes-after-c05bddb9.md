@@ -37,7 +37,7 @@ Nobody has staged those three fixes on real processes, nor [the feeds' trimming]
 
 ## The peak
 
-`4c833703` has [the benchmarks'](../../docs/benchmarks.md#the-peak) figures. It carried the shortened peak three times, where c05bddb9 failed twice. **It did not carry the whole peak:** 547,000 to 932,000 buyers gave up in each run, while 372662da carried it in turns. All twelve audits were clean. c05bddb9 was not run on the whole peak.
+`4c833703` has [two tables of figures](the-rebuilt-commit-path.md#the-build-before). It carried the shortened peak three times, where c05bddb9 failed twice. **It did not carry the whole peak:** 547,000 to 932,000 buyers gave up in each run, while 372662da carried it in turns. All twelve audits were clean. c05bddb9 was not run on the whole peak.
 
 The logs levelled off at 612 to 624 MB/s in all three runs, against 713 to 733 when the load was carried. The median wait for a decision rose from about 35 ms to about 100, while the coordinators used 9 of their twelve cores.
 That points at the disk's sustained rate, so a shortened run flatters any change that saves no bytes. It is an inference: no run had its data in memory.
