@@ -60,3 +60,14 @@ failed that rule, and this one passed its audit. The shard remembers the run onl
 - **The book only counts.** It cannot know which seats are being claimed. A `none_left` writes its seats off, or a block with only scattered seats would never sell out.
 - **A hold always lapses.** Its timer leaves a key whose version is the firing's timestamp, so the audit treats it as a refund. Payments that race a lapse are left to the shop's tests.
 - **`none_left` is judged at one instant.** It is not enough that each seat was taken at some time during the request.
+
+## On a quiet machine
+
+`a42ff9c2` on `brambleway`, with a million accounts, on 32 cores that ran nothing else. The two workloads took turns, and every audit was clean. Waits are in ms.
+
+| workload | median | p99, winners | p99, losers |
+|---|--:|--:|--:|
+| `best-available-race.toml --time-scale 0.5` | 14, 14, 15 | 19, 19, 19 | 29, 28, 33 |
+| `best-available-one-block.toml --time-scale 0.6`, 30,000 a second | 63, 32, 42 | 288, 132, 138 | |
+
+The race meets its 50 ms. One block carries the rate, with nobody giving up, but misses it. The host took 8% of the cores in its first run.
