@@ -160,6 +160,13 @@ groups:
         annotations:
           summary: "{{ $labels.group }} keeps electing leaders: look at its network and disks."
 
+      - alert: LedgerlineLedAwayFromHome
+        expr: max by (group) (ledgerline_leads_away) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.group }} is not led in its home zone, so commits wait longer. See docs/regions.md."
+
       - alert: LedgerlineCertificateDueForRenewal
         # Thirty days before its end, or in the last third of a shorter life.
         expr: >

@@ -41,6 +41,10 @@ pub struct Args {
     /// is 0, idle coordinators are added too where needed [default: enough for two lost hosts]
     #[arg(long, value_name = "N")]
     spares: Option<usize>,
+    /// The zones in which groups are led, the best first. Give it if the zones are distant regions [default:
+    /// leaders are spread over all zones]
+    #[arg(long, value_delimiter = ',', value_name = "ZONE,...")]
+    home: Vec<String>,
     /// Each node takes its host's next two ports from here
     #[arg(long, default_value_t = 7400)]
     base_port: u16,
@@ -67,6 +71,8 @@ pub fn run(args: Args) -> Result<()> {
     };
     let Plan { mut file, survival } = wishes.plan(&TxnId::generate().to_string())?;
     wishes.add_spares(&mut file, args.spares)?;
+    file.homes = args.home;
+    ledgerline_model::Topology::new(file.clone())?;
 
     // The file holds the cluster's id, without which its disks cannot be opened.
     ensure!(!out.exists(), "{} exists", out.display());

@@ -11,6 +11,7 @@ mod cluster;
 mod demo;
 mod dev;
 mod export;
+mod home;
 mod host;
 mod init;
 mod locks;
@@ -63,6 +64,7 @@ enum Command {
     Bootstrap(bootstrap::Args),
     Status(status::Args),
     Host(host::Args),
+    Home(home::Args),
     Store(store::Args),
     Backup(archive::BackupArgs),
     Archive(archive::Args),
@@ -110,6 +112,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Init(args) => init::run(args),
         Command::Bootstrap(args) => bootstrap::run(args),
         Command::Host(args) => host::run(args),
+        Command::Home(args) => home::run(args),
         Command::Store(args) => store::run(args),
         Command::Changes(args) => changes::run(args).or_else(unless_the_reader_has_left),
         Command::Export(args) => export::run(args).or_else(unless_the_reader_has_left),

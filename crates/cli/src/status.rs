@@ -137,6 +137,7 @@ impl View<'_> {
         lines.push(format!("\n{}", hosts::summary(&self.status.layout)));
         lines.push(format!("\n{}", generation_ids::summary(self.status)));
         lines.extend(ledgerline_local::Survival::of(self.topology).narrow_groups());
+        lines.extend(crate::home::summary(self.topology, self.status));
         lines.extend(backfills::summary(self.status));
         lines.extend(layouts::summary(self.status));
         lines.extend(crate::upgrade::summary(self.status, self.topology.layout().versions));

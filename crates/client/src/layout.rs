@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Duration};
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use http::Method;
 use ledgerline_model::Topology;
-use ledgerline_model::layout::{Layout, NewHost, NewStore, OldHost, OldShards, Versions};
+use ledgerline_model::layout::{Layout, NewHomes, NewHost, NewStore, OldHost, OldShards, Versions};
 use ledgerline_proto::pb::{self, ledgerline_client::LedgerlineClient};
 use serde::{Serialize, de::DeserializeOwned, de::IgnoredAny};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -118,6 +118,11 @@ impl Client {
     /// Returns once the cluster has begun to empty the host. It needs the root token, and can be repeated.
     pub async fn remove_host(&self, host: &OldHost) -> Result<(), Error> {
         self.reshape("/v1/layout/removals", host).await
+    }
+
+    /// Returns once the layout has them. The leaders move within seconds. To repeat the call changes nothing.
+    pub async fn set_homes(&self, homes: &NewHomes) -> Result<(), Error> {
+        self.reshape("/v1/layout/homes", homes).await
     }
 
     /// Once every node runs a new build, lets them use all of it. It needs the root token, and can be repeated.

@@ -248,8 +248,8 @@ impl Routes {
         let on_coordinators = self.topology.coordinator_groups();
         let targets = on_coordinators.iter().map(|group| {
             let leader = leaders[group.id];
-            let candidates =
-                leader.iter().chain(&*group.members).chain(self.topology.coordinators());
+            let line = self.topology.ranks().line(group);
+            let candidates = leader.iter().chain(&*line).chain(self.topology.coordinators());
             let trusted =
                 candidates.map(|&node| self.position(node)).filter(|&at| self.trusted[at]);
             // One that names no leader may be cut off from it, and nobody relays.
@@ -258,7 +258,7 @@ impl Routes {
                 leader.is_some_and(|it| self.position(it) != at && named == Some(&None))
             };
             let target = trusted.min_by_key(is_cut_off);
-            (group.id, target.unwrap_or_else(|| self.position(group.members[0])))
+            (group.id, target.unwrap_or_else(|| self.position(line[0])))
         });
         self.targets = targets.collect();
         self.fit = self.fit_groups(&leaders);
@@ -324,6 +324,7 @@ pub mod tests {
             spare_coordinators: Vec::new(),
             first_version: Default::default(),
             restore: None,
+            homes: Vec::new(),
             security: None,
             id: "test".into(),
             retention: Default::default(),

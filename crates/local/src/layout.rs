@@ -110,6 +110,7 @@ impl Layout {
             spare_coordinators: Vec::new(),
             first_version: ledgerline_model::layout::ClusterVersion::NEWEST,
             restore: None,
+            homes: Vec::new(),
             security: None,
         };
         Topology::new(file.clone())?;

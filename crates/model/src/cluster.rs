@@ -23,6 +23,9 @@ pub struct ClusterFile {
     pub restore: Option<String>,
     #[serde(default)]
     pub retention: Retention,
+    /// The first layout's [homes](crate::layout::Ranks). `ledgerline home` changes only the layout's.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub homes: Vec<String>,
     /// The coordinator nodes that issue timestamps.
     pub catalog: Members,
     pub decision_groups: Vec<Members>,
@@ -55,7 +58,7 @@ pub struct Security {
 }
 
 /// Names of a group's replicas: three for a shard, and three or five to twelve for coordinators.
-/// The first leads whenever it is well.
+/// Unless there are homes, the first leads whenever it is well.
 pub type Members = Vec<String>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -147,6 +150,7 @@ impl ClusterFile {
             stores,
             first_version: ClusterVersion::default(),
             restore: None,
+            homes: Vec::new(),
             retention: Retention::default(),
             spare_coordinators: Vec::new(),
             spares: Vec::new(),
@@ -177,6 +181,7 @@ impl ClusterFile {
             spare_coordinators: Vec::new(),
             first_version: ClusterVersion::FIRST,
             restore: None,
+            homes: Vec::new(),
             ..self.clone()
         }
     }

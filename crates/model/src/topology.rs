@@ -10,7 +10,7 @@ use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::{ClusterFile, Members, NodeEntry};
-use crate::layout::{Layout, Lineage, NodeRecord, Pool, SLOTS};
+use crate::layout::{Layout, Lineage, NodeRecord, Pool, Ranks, SLOTS};
 use crate::{
     ByGroup, ByNode, Group, GroupId, Invalid, Limits, NodeId, StoreKind, Timestamp, TxnId,
 };
@@ -26,6 +26,7 @@ pub struct Topology {
     shards: Vec<Group>,
     stores: Vec<Store>,
     lineage: Lineage,
+    ranks: Ranks,
     nodes: ByNode<(NodeEntry, Pool)>,
     coordinators: Vec<NodeId>,
     states: ByNode<NodeState>,
@@ -145,6 +146,7 @@ impl Topology {
             stores: stores.collect(),
             states: states_of(&layout),
             lineage,
+            ranks: Ranks::of(&layout),
             origin,
             layout,
             coordinator_groups,
@@ -326,6 +328,10 @@ impl Topology {
 
     pub fn lineage(&self) -> &Lineage {
         &self.lineage
+    }
+
+    pub fn ranks(&self) -> &Ranks {
+        &self.ranks
     }
 
     pub fn groups_of(&self, node: NodeId) -> impl Iterator<Item = &Group> {

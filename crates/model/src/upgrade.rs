@@ -64,6 +64,10 @@ impl ClusterVersion {
     pub const VALUE_LOGS: Self = Self(18);
     /// A shard says for how long a waiting branch's key has not changed hands.
     pub const STANDSTILLS: Self = Self(18);
+    /// The layout may list [homes](crate::layout::Ranks) for the leaders.
+    pub const HOMES: Self = Self(18);
+    /// A follower tells its leader how much its node leads, and how idle its machine is.
+    pub const FOLLOWERS_LOADS: Self = Self(18);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
     pub const NEWEST: Self = Self(18);

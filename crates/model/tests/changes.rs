@@ -27,6 +27,7 @@ fn cluster(homes: &str) -> Topology {
         spare_coordinators: Vec::new(),
         first_version: Default::default(),
         restore: None,
+        homes: Vec::new(),
         id,
         retention,
         catalog,

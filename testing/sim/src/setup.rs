@@ -192,6 +192,7 @@ impl Shape {
             spare_coordinators: Vec::new(),
             first_version: ledgerline_model::layout::ClusterVersion::NEWEST,
             restore: None,
+            homes: Vec::new(),
             security: None,
             retention: self.retention,
             catalog,

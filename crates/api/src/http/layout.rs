@@ -2,7 +2,7 @@
 
 use axum::Json;
 use futures_util::future::join_all;
-use ledgerline_model::layout::{Change, Layout, NewHost};
+use ledgerline_model::layout::{Change, Layout, NewHomes, NewHost};
 use ledgerline_model::{Invalid, NodeId, limits};
 use ledgerline_protocol::Request;
 use ledgerline_security::tls;
@@ -105,6 +105,22 @@ pub async fn remove_host(api: Api, body: Body) -> Result<Json<Done>, Problem> {
     let host = decode::object(&body.0)?;
     drop(body);
     reshape(&api, Change::RemoveHost(host)).await
+}
+
+/// Choose where leaders live
+///
+/// Each group is led in the first of these zones where it has a member that is well. With none, leaders are
+/// spread over all zones. To repeat the request changes nothing.
+#[utoipa::path(post, path = "/v1/layout/homes",
+    request_body(content = Object, example = json!({"zones": ["east", "mid"]})),
+    responses((status = 200, description = "The layout has them. The leaders move within seconds.", body = Done)),
+)]
+pub async fn set_homes(api: Api, body: Body) -> Result<Json<Done>, Problem> {
+    let homes: NewHomes = decode::object(&body.0)?;
+    drop(body);
+    // A leader of the earlier build could not even read the change.
+    homes.check(api.topology().layout())?;
+    reshape(&api, Change::SetHomes(homes)).await
 }
 
 fn new_host(api: &Api, body: Body) -> Result<NewHost, Problem> {

@@ -52,7 +52,11 @@ fn render(api: &Api, status: &NodeStatus) -> String {
         node.api(channel);
     }
     for replica in &status.replicas {
-        node.with("group", &topology.group(replica.group).name).replica(replica);
+        let group = topology.group(replica.group);
+        let mut labelled = node.with("group", &group.name);
+        labelled.replica(replica);
+        let is_away = replica.serving && topology.ranks().is_away(group, status.node);
+        labelled.gauge("leads_away", "Whether it leads in place of a better home", is_away.into());
     }
     let (mut registry, mut page) = (Registry::with_prefix("ledgerline"), String::new());
     registry.register_collector(Box::new(families));

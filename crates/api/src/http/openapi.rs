@@ -43,6 +43,7 @@ use crate::problem;
         layout::add_host,
         layout::add_coordinators,
         layout::remove_host,
+        layout::set_homes,
         super::upgrade::finish_upgrade,
         tokens::create,
         tokens::list,

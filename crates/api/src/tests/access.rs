@@ -29,7 +29,7 @@ const KINDS: &str = "rwsSmaR0?";
 const ANYONE: &str = KINDS;
 
 /// Who may call what. It is written out, and not derived from the code, so that it can disagree.
-const RULES: [(&str, &str); 53] = [
+const RULES: [(&str, &str); 54] = [
     ("GET /", ANYONE),
     ("GET /console.css", ANYONE),
     ("GET /console.js", ANYONE),
@@ -75,6 +75,7 @@ const RULES: [(&str, &str); 53] = [
     ("GET /v1/coordinators", "rwmaR"),
     ("POST /v1/layout/stores", "aR"),
     ("POST /v1/layout/successions", "aR"),
+    ("POST /v1/layout/homes", "aR"),
     ("POST /v1/layout/hosts", "R"),
     ("POST /v1/layout/coordinators", "R"),
     ("POST /v1/layout/removals", "R"),

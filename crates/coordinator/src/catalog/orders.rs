@@ -191,6 +191,7 @@ impl Stance {
                 Change::AddHost(_)
                 | Change::AddStore(..)
                 | Change::AddCoordinators(_)
+                | Change::SetHomes(_)
                 | Change::Upgrade(_) => None,
             },
             _ => None,

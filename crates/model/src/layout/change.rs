@@ -27,6 +27,7 @@ pub enum Change {
     Replace(OldShards, Vec<NodeId>),
     /// The versions are to be at least these.
     Upgrade(Versions),
+    SetHomes(super::NewHomes),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +92,7 @@ impl Change {
             Self::Replace(shards, spares) => {
                 shards.replace_in(&mut layout, topology, spares, unused)?
             }
+            Self::SetHomes(homes) => homes.set_in(&mut layout)?,
             Self::Upgrade(versions) => layout.versions.raise_to(*versions),
             Self::AddStore(store, _) if store.is_in(topology)? => {}
             Self::AddStore(NewStore { name, kind, shards }, spares) => {

@@ -132,7 +132,13 @@ impl<'a> Homes<'a> {
             // To take from the host that has most spares leaves the widest choice for the next move.
             let of_host = host.map(|it| (Reverse(group.store().map(|_| it.spares)), it.load));
             let crowds_a_zone = !Zones::Sparable.allow(topology, group, member, node);
-            (crowds_a_zone, topology.pool_of(node) == Pool::Spare, self.load[node], of_host)
+            (
+                crowds_a_zone,
+                self.changes_home(group, member, node),
+                topology.pool_of(node) == Pool::Spare,
+                self.load[node],
+                of_host,
+            )
         });
         fit
     }
@@ -149,6 +155,13 @@ impl<'a> Homes<'a> {
     /// Each such move lowers the sum of the loads' squares, so they come to an end.
     pub fn is_fairer(&self, group: &Group, member: usize, to: NodeId) -> bool {
         self.load[to] + load_of(group, member) < self.load[group.members[member]]
+            && !self.changes_home(group, member, to)
+    }
+
+    /// A member had better stay in its zone if leaders have [homes](super::Ranks), so that each keeps its replicas.
+    fn changes_home(&self, group: &Group, member: usize, to: NodeId) -> bool {
+        let ranks = self.topology.ranks();
+        ranks.home_of(to) != ranks.home_of(group.members[member])
     }
 
     pub fn note_move(&mut self, group: &Group, member: usize, to: NodeId) {

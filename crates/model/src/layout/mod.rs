@@ -11,6 +11,7 @@ mod check;
 mod homes;
 mod lineage;
 mod owners;
+mod ranks;
 mod spares;
 mod succession;
 mod tenure;
@@ -24,6 +25,7 @@ pub use self::authority::Authority;
 pub use self::change::{Change, NODES_PER_HOST, NewHost, NewStore, OldHost};
 pub use self::homes::{Homes, Zones};
 pub use self::lineage::{Lineage, Stage, Succession};
+pub use self::ranks::{NewHomes, Ranks};
 pub use self::succession::OldShards;
 pub use self::tenure::Tenure;
 use crate::cluster::{ClusterFile, Members, NodeEntry};
@@ -60,6 +62,9 @@ pub struct Layout {
     /// The ids of the stolen tokens, in order, likewise.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub stolen: Vec<String>,
+    /// The zones in which groups are to be led, the best first. See [`Ranks`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub homes: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,7 +117,7 @@ pub struct Group {
     /// `catalog`, `decision-0`, `seats-3`.
     pub name: String,
     pub kind: GroupKind,
-    /// The node that holds each member. The first leads whenever it is well.
+    /// The node that holds each member. Their order sets their [`Ranks`].
     pub members: Membership,
     /// Those that a shard has of its store. The other groups have none.
     pub slots: Range<u16>,
@@ -216,6 +221,9 @@ impl Layout {
             return Err(Invalid::new("spare_coordinators", format!("there is no spare `{name}`")));
         }
         layout.check_nodes()?;
+        if !file.homes.is_empty() {
+            NewHomes { zones: file.homes.clone() }.set_in(&mut layout)?;
+        }
         let holders = |group: &str, names: &Members| {
             let missing = |name| invalid_group(group, format!("there is no node `{name}`"));
             let number = |name| numbers.get(name).copied().ok_or_else(|| missing(name));

@@ -39,6 +39,7 @@ fn cluster() -> (ClusterFile, [TcpListener; 3]) {
         spare_coordinators: Vec::new(),
         first_version: Default::default(),
         restore: None,
+        homes: Vec::new(),
         security: None,
         retention: Retention::default(),
         catalog: names.clone().into(),
