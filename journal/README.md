@@ -105,6 +105,7 @@ The code of a design that lost is often a patch beside its page.
 - [A whole group on old disks](a-whole-group-on-old-disks.md)
 - [Asking the hypervisor](asking-the-hypervisor.md)
 - [Refounding a shard](refounding.md)
+- [A smaller failure is never worse](a-smaller-failure-is-never-worse.md)
 - [One state machine for a replica's recovery](the-guard.md)
 
 **Who leads**

@@ -410,6 +410,9 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [tls-probe-blocks-the-first-bootstrap](tls-probe-blocks-the-first-bootstrap.md): A TLS probe blocked the first `bootstrap`
 - [tokens-have-unlisted-limits](tokens-have-unlisted-limits.md): Tokens had limits that no document listed
 - [torn-vouch-loses-commits](torn-vouch-loses-commits.md): A word for a torn write could give up an acknowledged one
+- [restart-forgets-a-power-cut](restart-forgets-a-power-cut.md): A restart made the coordinators forget a power cut
+- [power-cut-stalls-a-split](power-cut-stalls-a-split.md): A power cut that killed a machine stalled a split or a merge
+- [overruled-voter-strands-its-shard](overruled-voter-strands-its-shard.md): A replica that voted just before it was overruled stranded its shard
 - [twelve-wait-for-a-dead-machine](twelve-wait-for-a-dead-machine.md): After a power cut, twelve machines waited for one that was dead
 - [twin-forms-after-a-rekey](twin-forms-after-a-rekey.md): A twin formed after a `rekey`
 - [twins-displace-each-other](twins-displace-each-other.md): Two machines that ran one node kept displacing each other

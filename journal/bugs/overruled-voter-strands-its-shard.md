@@ -1,10 +1,6 @@
-# A replica that votes just before it is overruled can strand its shard
+# A replica that voted just before it was overruled stranded its shard
 
-**What you would see.** A shard that has one bad disk is refounded, and then two of its three replicas say that they have lost data. If most coordinators have restarted meanwhile, it waits for an operator, though every node is up.
-
-**What to do.** Run `ledgerline vouch --name NAME` for the two that have lost data. While the third answers and has all that is known to be committed, that [needs no flag](../../docs/recovery.md#vouching).
-
-**Open.** Nothing was lost, and no answer was wrong. **Found** by one of 27,000 fresh simulator runs at 132069c6: `--seed 27011002342 --story slog` fails with "no new transaction has committed".
+**Fixed.** Nothing was lost, and no answer was wrong. **Found** by one of 27,000 fresh simulator runs at 132069c6: `--seed 27011002342 --story slog` fails with "no new transaction has committed".
 
 **What happened.** The shard `payments-0` is on nodes 6, 7 and 8. The coordinators are 0, 1 and 2.
 
@@ -30,9 +26,6 @@ The simulator's operator vouches only where some replica has merely rebooted, so
 Node 8 then refounds the shard, a new transaction commits within 0.4 s, and the run passes every check. Only that seed was run with it.
 The patch is not applied, and is no fix: it would excuse a wait that one bad disk should not cause.
 
-**Towards a fix.** Neither of these has been tried, and each changes `testing/models/refounding.rs` first.
+**Fix.** The second rule [does not apply](../a-smaller-failure-is-never-worse.md) when no replica is absent, and the one that has a log is sound. The first stands. To give way before voting, or to keep the vote in the `overruled` file, was not tried.
 
-- A replica whose log is of an overruled era could give way before it votes. Node 7 had heard from 8 in the new era 0.1 s earlier. It would then be no bad disk, and both could rejoin.
-- The `overruled` file could keep the replica's term and vote, so that it forgets neither.
-
-There is no script yet, and the seed holds only for that commit.
+**Tests.** `refounding::it_does_not_strand_its_shard_beside_another_bad_disk`, and the planted bug `only-log-waits-for-a-witness`. The seed holds only for its commit, and was not run again.

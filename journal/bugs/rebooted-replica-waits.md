@@ -1,6 +1,6 @@
 # A group cannot trust a rebooted replica while another is away
 
-**What you would see.** If one coordinator of three, or two of five, reboot while another of their group is away, the group waits, though a majority is up. Twelve wait if two are away and fewer than six have kept running. A shard waits so if most of a decision group restarted as it lost its leader, or since, unless all of six or more rebooted, and [in rarer cases](../../docs/recovery.md#shards-that-refound-themselves).
+**What you would see.** If one coordinator of three, or two of five, reboot while another of their group is away, the group waits, though a majority is up. Twelve wait if two are away and fewer than six have kept running. A shard waits so if most of a decision group restarted as it lost its leader, or since, unless that group has six members or more, and [in rarer cases](../../docs/recovery.md#shards-that-refound-themselves).
 
 **What to do.** Bring the other back, or [vouch](../../docs/recovery.md#after-a-power-cut).
 
@@ -20,7 +20,7 @@ A node that restarts without a reboot can tell the two apart, by its witness in 
 **With parcels.** Eleven that have heard each other used to go on even if four then left. Now they wait if the longest log ends in [a parcel](../fewer-bytes-in-the-decision-logs.md#costs) that at most three of the seven have, and the four leave in the moment before the new leader has asked for pieces.
 One returner or a vouch ends the wait. Four denials cannot: the three, the five that are away and two bad disks may have been its ten holders. Unlike the rest of this page, that might be mended, by having the eleven deny the parcel as they answer each other.
 
-**Shards.** A shard that needs a founder waits if most of a decision group has restarted since it had a leader, unless that group has six members or more, and all have rebooted. Both groups could be [from one backup](laggard-speaks-for-restored-groups.md).
+**Shards.** A shard that needs a founder waits if most of a decision group has restarted since it had a leader, unless that group has six members or more. Both groups could be [from one backup](laggard-speaks-for-restored-groups.md).
 
 **Considered, and not built.** A leader could wait for every member, and have the other coordinators record that one is left out before it commits without that one. The histories would then differ. But by default a group has every coordinator, so there are no others:
 in the second history B and C would record it, and B would forget that too.

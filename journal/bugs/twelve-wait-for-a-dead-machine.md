@@ -22,11 +22,11 @@ Every byte and message is then as after a power cut that killed that machine, so
 | with such copies | what happens | test in `power_cuts`, for six and twelve |
 |---|---|---|
 | A coordinator or a shard's replica that knows better is up. | Nothing is sold, as before. | `a_node_that_is_there_and_knows_better_stops_old_disks` |
-| A coordinator has kept running, though it missed the sale. | The shard waits, as before. | `so_does_a_coordinator_that_has_run_on` |
+| A coordinator has kept running, though it missed the sale. | The shard waited at first, and [now serves](../a-smaller-failure-is-never-worse.md). | `a_coordinator_that_has_run_on_knows_no_better_but_the_last_replica_does` |
 | The machine that knows better returns. | Its group stops with two histories, and every file is kept. | `the_only_node_that_knows_better_stops_its_group_when_it_returns` |
 
 That last stop can be needless: one of a shard's disks was an old copy, and all that the founder lacked was still in the feeds. The first draft overruled the returning replica instead, which hid the loss.
 
-**What remains.** [Two dead machines](rebooted-replica-waits.md), or one after a cut that spared a few coordinators. The model also shows a wait if the absent member was back for a moment, and all five bad disks took their floor from an entry that only it has.
+**What remains.** [Two dead machines](rebooted-replica-waits.md). The model also shows a wait if the absent member was back for a moment, and all five bad disks took their floor from an entry that only it has.
 
 **Tests.** `power_cuts` in the simulator, the planted bug `even-group-does-without-two`, and [`twelve-wait-for-a-dead-machine.py`](../../testing/defects/twelve-wait-for-a-dead-machine.py).

@@ -3,6 +3,7 @@
 A seal is only in its leader's memory, and a node acts on any layout that there has been. Seals and
 reports may arrive at any later time. The first try may be abandoned. One parent elects a second
 leader, which knows of no seal, and its first goes on running. There is one decision group.
+The catalog may begin again with new heirs, while the former ones go on reporting.
 
     python3 testing/models/succession.py
 """
@@ -27,6 +28,8 @@ BUGS = (
     "report-of-an-earlier-try-counts",
     "serves-before-the-decision",
     "decision-is-no-fence",
+    "begins-again-after-the-decision",
+    "former-heirs-report-counts",
 )
 
 
@@ -68,6 +71,8 @@ class State(NamedTuple):
     seals: frozenset[Seal] = frozenset()
     number: int = 1
     is_committed: bool = False
+    has_begun_again: bool = False
+    has_dropped_commits: bool = False
 
 
 Steps = Iterator[tuple[str, State]]
@@ -172,6 +177,14 @@ class Model:
 
         if not s.is_committed and s.number < TRIES:
             yield "the catalog abandons it", s._replace(number=s.number + 1)
+        is_open = not s.is_committed or self.bug == "begins-again-after-the-decision"
+        if is_open and not s.has_begun_again:
+            keeps = self.bug == "former-heirs-report-counts"
+            blank = (None,) * len(self.olds)
+            heirs = tuple(Heir(blank, heir.report if keeps else ()) for heir in s.heirs)
+            again = s._replace(heirs=heirs, number=TRIES, has_begun_again=True)
+            has_commits = any(heir.own for heir in s.heirs)
+            yield "the catalog begins again", again._replace(has_dropped_commits=has_commits)
         if all(heir.report and all(map(counts, heir.report)) for heir in s.heirs):
             retired = tuple(parent._replace(catalog_fence=RETIRED) for parent in s.parents)
             parents = s.parents if self.bug == "decision-is-no-fence" else retired
@@ -179,6 +192,8 @@ class Model:
 
     def is_broken(self, s: State) -> bool:
         """An heir lacks a commit, for which a real one halts. Or a parent answers a stale read."""
+        if s.has_dropped_commits or s.is_committed and not all(all(it.seals) for it in s.heirs):
+            return True
         for heir in (heir for heir in s.heirs if heir.is_serving):
             if any(seal and seal.commits != s.parents[seal.parent].feed for seal in heir.seals):
                 return True

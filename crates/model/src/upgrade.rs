@@ -68,6 +68,8 @@ impl ClusterVersion {
     pub const HOMES: Self = Self(18);
     /// A follower tells its leader how much its node leads, and how idle its machine is.
     pub const FOLLOWERS_LOADS: Self = Self(18);
+    /// A split or merge [notes](crate::layout::Succession::has_no_loss) that its parents had no loss on record.
+    pub const LOSSLESS_PARENTS: Self = Self(18);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
     pub const NEWEST: Self = Self(18);

@@ -2,10 +2,14 @@
 //!
 //! A fence rules out elections until somebody has founded its era. So the replica first only *glances* at the
 //! feeds, and asks for no fence unless every decision group has a leader and the log seems to meet its feed.
+//!
+//! Suspect disks need a group that [has known a leader](KnownLeader) of the shard. Failing that, the founder begins a new
+//! age, if the group is wide or no replica is left that could know better. `testing/models/partial_cuts.py` models that.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use ledgerline_model::{GroupId, Term};
+use ledgerline_model::{GroupId, NodeId, Term};
 use ledgerline_protocol::{
     Every, Extent, Fence, KnownLeader, Leader, Moment, Nonce, Outbox, PageSize, ToCoordinator,
     ToShard, probe,
@@ -18,6 +22,8 @@ use crate::state::Progress;
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// From then on its peers ask too, and pass the answers on. It may be the one that reaches no coordinator.
 const ASK_FOR_HELP_AFTER: Duration = Duration::from_millis(200);
+/// For a member that has known a leader, if only a minority of its group can be heard directly.
+const WAIT_FOR_A_WITNESS: Duration = Duration::from_millis(250);
 
 pub struct Founding {
     /// Its life is the replica's bid, and its term the era, or zero while it glances.
@@ -27,7 +33,9 @@ pub struct Founding {
     /// The groups whose feeds the log has yet to be seen to meet. It is empty once one is out of reach.
     awaited: BTreeSet<GroupId>,
     latest_fence: Term,
-    /// Some group has spoken for suspect disks only as [`KnownLeader::NotSinceAPowerCut`].
+    /// By group: the members that have known no leader, and when the first said so.
+    without_a_witness: BTreeMap<GroupId, (BTreeSet<NodeId>, Moment)>,
+    /// It goes on with suspect disks, though some group has known no leader.
     follows_a_power_cut: bool,
     asking: Every,
     /// When the bid was made.
@@ -43,6 +51,7 @@ impl Founding {
             log,
             awaited,
             latest_fence: Term::default(),
+            without_a_witness: BTreeMap::new(),
             follows_a_power_cut: false,
             asking,
             since,
@@ -74,7 +83,14 @@ impl Founding {
         }
     }
 
-    pub fn handle_extent(&mut self, extent: Extent, replica: &mut Replica, setup: &Setup) {
+    pub fn handle_extent(
+        &mut self,
+        from: NodeId,
+        extent: Extent,
+        replica: &mut Replica,
+        now: Moment,
+        setup: &Setup,
+    ) {
         let Extent { group, nonce, fence, is_askers, dropped, end, has_known_a_leader, .. } =
             extent;
         let is_current = nonce == self.nonce && replica.refounder().bid() == Some(self.bid());
@@ -86,8 +102,11 @@ impl Founding {
         let is_unproved = self.is_glancing()
             && has_known_a_leader != KnownLeader::Yes
             && replica.refounder().has_suspects();
-        let may_go_on = has_known_a_leader == KnownLeader::NotSinceAPowerCut
-            && replica.refounder().has_met_every_quorum();
+        let needs_no_witness = has_known_a_leader == KnownLeader::NotSinceAPowerCut
+            && replica.refounder().has_met_every_quorum()
+            || replica.refounder().has_the_only_log();
+        let may_go_on =
+            is_unproved && needs_no_witness && self.has_no_witness(group, from, now, setup);
         if !self.is_glancing() && !is_askers {
             replica.refounder().give_up();
         } else if is_unproved && !may_go_on {
@@ -105,6 +124,15 @@ impl Founding {
             tracing::warn!(group, ?logged, ?dropped, ?end, "this log cannot refound the shard");
             self.awaited.clear();
         }
+    }
+
+    /// That node knows of no leader. One that has just restarted says so though the rest do, and their word is worth more:
+    /// after it, a replica that returns with a longer log gives way, and does not stop the shard.
+    fn has_no_witness(&mut self, group: GroupId, from: NodeId, now: Moment, setup: &Setup) -> bool {
+        let members = setup.topology.group(group).members;
+        let (heard, since) = self.without_a_witness.entry(group).or_insert((BTreeSet::new(), now));
+        heard.extend(members.contains(&from).then_some(from));
+        members.quorums().is_majority(heard.len()) || now - *since >= WAIT_FOR_A_WITNESS
     }
 
     fn is_glancing(&self) -> bool {

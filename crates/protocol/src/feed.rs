@@ -165,7 +165,7 @@ pub struct Extent {
 pub enum KnownLeader {
     No,
     Yes,
-    /// No, but the group is wide, all of it has rebooted, and no shard has contradicted it. It needs cluster version 17.
+    /// No, but the group is wide, it serves again, and no shard has contradicted it. It needs cluster version 17.
     NotSinceAPowerCut,
 }
 
@@ -191,7 +191,14 @@ mod tests {
         let succession = |parents: &[u16], heirs: &[u16]| {
             let [parents, heirs] =
                 [parents, heirs].map(|it| it.iter().copied().map(GroupId).collect());
-            Succession { parents, heirs, stage: Stage::Done, tries: 1, wraps: true }
+            Succession {
+                parents,
+                heirs,
+                stage: Stage::Done,
+                tries: 1,
+                wraps: true,
+                has_no_loss: false,
+            }
         };
         let round = |it: u16| {
             [succession(&[it], &[it + 1, it + 2]), succession(&[it + 1, it + 2], &[it + 3])]

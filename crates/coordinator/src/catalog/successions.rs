@@ -3,10 +3,13 @@
 //! It is two-phase commit. The parents' seals and the heirs' copies of them are the votes, and the layout is the
 //! decision. A parent's later leader knows of no seal, so a seal counts only while its term is the parent's fence.
 //! The entry that commits the change also [retires](retirements) that fence.
+//!
+//! An heir has no feed until then, so it cannot be refounded. If a power cut leaves one without a sound majority, the
+//! change is cancelled and begins again with new heirs. The parents still have every row.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use ledgerline_model::layout::{Layout, Stage, Succession};
+use ledgerline_model::layout::{ClusterVersion, Layout, Stage, Succession};
 use ledgerline_model::{ByGroup, Group, GroupId, Term, Timestamp};
 use ledgerline_protocol::timing::BRANCH_WAIT;
 use ledgerline_protocol::{Condition, HeirReport, Moment, Seal, probe};
@@ -28,6 +31,8 @@ pub struct Successions {
     reports: BTreeMap<GroupId, (HeirReport, Moment)>,
     /// By first parent: when this leader began the last try.
     tries: BTreeMap<GroupId, Moment>,
+    /// The heirs that can elect nobody, and since when this leader has seen that.
+    stuck: BTreeMap<GroupId, Moment>,
 }
 
 enum Step {
@@ -45,7 +50,10 @@ impl Successions {
         self.reports.retain(|_, (_, came)| now - *came < REPORT_LIFE);
         let mut all =
             view.topology.layout().successions.iter().filter(|it| it.stage != Stage::Done);
-        let (succession, step) = all.find_map(|it| Some((it, self.step(it, view, now)?)))?;
+        let Some((succession, step)) = all.find_map(|it| Some((it, self.step(it, view, now)?)))
+        else {
+            return self.with_new_heirs(view, now);
+        };
         let (mut layout, what) =
             (view.topology.layout().clone(), succession.describe(view.topology));
         match step {
@@ -54,7 +62,12 @@ impl Successions {
                 self.tries.extend(
                     matches!(stage, Stage::Sealing(_)).then_some((succession.parents[0], now)),
                 );
-                layout.advance(succession, stage);
+                let is_noted =
+                    matches!((succession.stage, stage), (Stage::Sealing(_), Stage::Committed(_)))
+                        && layout.versions.active >= ClusterVersion::LOSSLESS_PARENTS;
+                let mut parents = succession.parents.iter().map(|&it| view.topology.group(it));
+                layout.advance(succession, stage).has_no_loss |=
+                    is_noted && parents.all(|it| has_sealed_without_a_loss(it, view));
             }
             Step::Cancel => {
                 probe!("a succession is cancelled because an heir is stranded");
@@ -63,6 +76,28 @@ impl Successions {
             }
         }
         Some(layout)
+    }
+
+    /// An heir has as long to get its machines back as any group has. Without enough spares it goes on waiting.
+    fn with_new_heirs(&mut self, view: View, now: Moment) -> Option<Layout> {
+        let View { topology, census, fences, replace_after, .. } = view;
+        if !census.is_complete() {
+            return None;
+        }
+        let open = topology.layout().successions.iter().filter(|it| !it.stage.is_committed());
+        let heirs = open.clone().flat_map(|it| it.heirs.iter().map(|&heir| (heir, it.stage)));
+        let stuck = heirs.filter(|&(heir, stage)| is_stuck(topology.group(heir), stage, view));
+        self.stuck = stuck.map(|(it, _)| (it, *self.stuck.get(&it).unwrap_or(&now))).collect();
+        let is_overdue = |heir| self.stuck.get(heir).is_some_and(|&it| now - it >= replace_after);
+        open.filter(|it| it.heirs.iter().any(is_overdue)).find_map(|succession| {
+            let nodes = Vec::from_iter(topology.nodes().filter(|&it| census.report(it).is_some()));
+            let unused = GroupId(fences.values().len() as u16);
+            let layout = succession.begun_again(topology, &nodes, unused).ok()?;
+            probe!("a succession begins again with new heirs");
+            let what = succession.describe(topology);
+            tracing::warn!("{what}, but a new shard can elect no leader, so that begins again");
+            Some(layout)
+        })
     }
 
     fn step(&self, succession: &Succession, view: View, now: Moment) -> Option<Step> {
@@ -80,7 +115,9 @@ impl Successions {
             Stage::Committed(since)
                 if heirs().all(|it| has_taken_over(it, since, view))
                     && topology.decision_groups().iter().all(serves)
-                    && parents.iter().all(|&it| has_no_loss(topology.group(it), since, view)) =>
+                    && parents.iter().all(|&it| {
+                        has_no_loss(topology.group(it), since, succession.has_no_loss, view)
+                    }) =>
             {
                 Stage::Done
             }
@@ -126,14 +163,34 @@ fn sound_members(group: &Group, view: View) -> usize {
     reports.filter(|it| it.condition >= Condition::Sound).count()
 }
 
+/// One that has never voted is still being bootstrapped, and its silent members are moved.
+fn is_stuck(heir: &Group, stage: Stage, view: View) -> bool {
+    let reports = heir.members.into_iter().filter_map(|node| view.census.replica(heir, node));
+    let voters = reports.clone().filter(|it| it.condition > Condition::Suspect);
+    (stage != Stage::Forming || { reports }.any(|it| it.term > Term::default()))
+        && !heir.members.quorums().elects(voters.count())
+}
+
+/// By the word of a sound majority, in the term of the leader that has sealed it, and since that leader serves.
+fn has_sealed_without_a_loss(parent: &Group, view: View) -> bool {
+    let reports = parent.members.into_iter().filter_map(|node| view.census.replica(parent, node));
+    let term = view.fences[parent.id];
+    let sound = reports.clone().filter(|it| it.condition >= Condition::Sound && it.term == term);
+    view.census.leader(parent).is_some_and(|it| it.serves && it.term == term)
+        && parent.members.quorums().is_majority(sound.count())
+        && { reports }.all(|it| !it.has_loss)
+}
+
 /// A loss's record would go with the parent's files, so silence will not do. A majority has heard of any loss that
-/// the group has gone on from, unless they have lost their disks since.
-fn has_no_loss(parent: &Group, since: Timestamp, view: View) -> bool {
+/// the group has gone on from, unless they have lost their disks since. A parent is never refounded, so it may not be sound
+/// again. That is not needed if it `had_none` when it handed over.
+fn has_no_loss(parent: &Group, since: Timestamp, had_none: bool, view: View) -> bool {
     let is_recent = |node: &_| view.census.report(*node).is_some_and(|it| it.layout >= since);
     let recent = parent.members.into_iter().filter(is_recent);
     let reports = Vec::from_iter(recent.filter_map(|node| view.census.replica(parent, node)));
     let sound = reports.iter().filter(|it| it.condition >= Condition::Sound).count();
-    (parent.members.quorums().is_majority(sound) || reports.len() == parent.members.len())
+    let witnesses = if had_none { reports.len() } else { sound };
+    (parent.members.quorums().is_majority(witnesses) || reports.len() == parent.members.len())
         && reports.iter().all(|it| !it.has_loss)
 }
 

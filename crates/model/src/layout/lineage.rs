@@ -18,6 +18,9 @@ pub struct Succession {
     /// Whether the offset at which the heirs' feeds begin wraps around, as from cluster version 15 on.
     #[serde(default, skip_serializing_if = "<&bool>::not")]
     pub wraps: bool,
+    /// No parent had a loss on record when it handed over, so none needs a sound majority to show that afterwards.
+    #[serde(default, skip_serializing_if = "<&bool>::not")]
+    pub has_no_loss: bool,
 }
 
 /// Each timestamp is the version of the layout that began the stage.

@@ -73,6 +73,23 @@ impl OldShards {
 }
 
 impl Succession {
+    /// The layout in which it is cancelled, and has begun again with new heirs on some of those nodes.
+    /// No group has had the id `unused`, or a later one.
+    pub fn begun_again(
+        &self,
+        topology: &Topology,
+        nodes: &[NodeId],
+        unused: GroupId,
+    ) -> Result<Layout, Invalid> {
+        let mut layout = topology.layout().clone();
+        layout.cancel(self);
+        let cancelled = topology.with_layout(layout.clone())?;
+        let parents = Vec::from_iter(self.parents.iter().map(|&it| cancelled.group(it)));
+        layout.next_group = layout.next_group.max(unused);
+        layout.push_succession(&parents, &cancelled, nodes)?;
+        layout.check().map(|()| layout)
+    }
+
     /// Such as "seats-0 is being split into seats-2 and seats-3".
     pub fn describe(&self, topology: &Topology) -> String {
         let [parents, heirs] = [&self.parents, &self.heirs].map(|shards| {
@@ -90,13 +107,14 @@ impl Succession {
 
 impl Layout {
     /// The succession must be one of this layout's.
-    pub fn advance(&mut self, succession: &Succession, stage: Stage) {
-        let own = self.successions.iter_mut().find(|it| *it == succession).expect("it is there");
-        own.tries += u32::from(matches!(stage, Stage::Sealing(_)));
-        own.stage = stage;
+    pub fn advance(&mut self, succession: &Succession, stage: Stage) -> &mut Succession {
         if stage == Stage::Done {
             self.retire(&succession.parents);
         }
+        let own = self.successions.iter_mut().find(|it| *it == succession).expect("it is there");
+        own.tries += u32::from(matches!(stage, Stage::Sealing(_)));
+        own.stage = stage;
+        own
     }
 
     /// Its parents go on as if it had never begun.
@@ -139,6 +157,7 @@ impl Layout {
             stage: Stage::Forming,
             tries: 0,
             wraps,
+            has_no_loss: false,
         });
         Ok(())
     }

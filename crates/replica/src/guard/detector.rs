@@ -397,8 +397,11 @@ impl Detector {
 
     /// Only old disks could elect such a replica. A founder's entry counts as marked.
     pub(super) fn lacks_a_marked_entry(&self, log: OwnLog) -> bool {
-        self.marks.held(self.size).iter().any(|&mark| log.lacks(mark))
-            || self.is_of_a_past_era(log.raft)
+        !self.has_every_marked_entry(log) || self.is_of_a_past_era(log.raft)
+    }
+
+    pub(super) fn has_every_marked_entry(&self, log: OwnLog) -> bool {
+        !self.marks.held(self.size).iter().any(|&mark| log.lacks(mark))
     }
 
     /// Whether it lacks the entry of a founder, and has no operator's leave to do without. See `refounding`.

@@ -26,7 +26,6 @@ mod view;
 mod vouching;
 
 use ledgerline_model::{Group, Term, Timestamp};
-use ledgerline_storage::Provenance;
 use raft::eraftpb;
 
 pub use self::action::{Action, Response};
@@ -86,7 +85,6 @@ pub enum Act<'a> {
 
 /// What a start has found on the disk, besides its [`Standing`].
 pub struct Found {
-    pub provenance: Provenance,
     pub marks: Marks,
     pub history: History,
     pub tenures: Tenures,
@@ -118,7 +116,7 @@ impl Guard {
             ),
             hearsay: Hearsay::default(),
             tenures: found.tenures,
-            service: Service::new(!found.is_in_use && found.provenance == Provenance::Unknown),
+            service: Service::default(),
             refounding: Refounding::default(),
             stands_back_until: 0,
             has_kept_witness: found.has_kept_witness,

@@ -18,7 +18,7 @@
 //! 8. A replica that gives up a log of an earlier era is not one of the bad disks when its peers rejoin, or in a roll call.
 //!    It has acknowledged nothing in this era, and by the sixth rule no leader needs what it acknowledged before.
 //!    But one that may have voted in this era has forgotten something that matters.
-//! 9. After a power cut of everything, the feeds may be from the same backup as the log. A founder then begins a new *age*
+//! 9. After most coordinators have restarted, the feeds may be from the same backup as the log. A founder then begins a new *age*
 //!    of eras, and overrules nobody: a replica that returns with more stops the shard, which then has two histories.
 //!
 //! A hollow founder, like any hollow leader, only brings a whole replica up to date and hands over.
@@ -113,6 +113,14 @@ impl Guard {
         let size = view.links.len();
         reports.clone().count() == size - 1
             || Quorums::of(size).is_majority(reports.filter(|(.., it)| !it.is_lost).count() + 1)
+    }
+
+    /// Whether this replica is sound, every other reports that it has lost data, and none is known to have had more.
+    pub fn has_the_only_log(&self, view: &View) -> bool {
+        let lost = self.refounding.muster.reports().filter(|(.., it)| it.is_lost);
+        self.standing.is_sound()
+            && lost.count() == view.links.len() - 1
+            && self.detector.has_every_marked_entry(view.log)
     }
 }
 

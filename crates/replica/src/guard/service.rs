@@ -10,13 +10,12 @@ use super::{Action, Guard, View};
 use crate::basics::{Member, TICK};
 use crate::consensus::election::LEASE_TICKS;
 
+#[derive(Default)]
 pub struct Service {
     /// By member, if it has said that the group is in use.
     words: [Option<Word>; Membership::MOST],
     /// The first tick since this process last stood still. A message that echoes an earlier one may be of any age.
     awake_since: u64,
-    /// This machine has rebooted, and so had every peer that it heard from while it was suspect.
-    has_rebooted_with_all: bool,
     is_excused: bool,
 }
 
@@ -29,15 +28,6 @@ struct Word {
 }
 
 impl Service {
-    pub fn new(has_rebooted: bool) -> Self {
-        Self {
-            words: Default::default(),
-            awake_since: 0,
-            has_rebooted_with_all: has_rebooted,
-            is_excused: false,
-        }
-    }
-
     pub fn note_waking(&mut self, tick: u64) {
         self.awake_since = tick + 1;
     }
@@ -52,10 +42,6 @@ impl Service {
 }
 
 impl Guard {
-    pub fn is_in_use_after_a_power_cut(&self) -> bool {
-        self.detector.is_in_use() && self.service.has_rebooted_with_all
-    }
-
     pub fn is_excused(&self) -> bool {
         self.service.is_excused
     }
@@ -86,7 +72,6 @@ impl Guard {
     ) {
         let (view, service) = (step.view, &mut self.service);
         service.is_excused |= is_excused;
-        service.has_rebooted_with_all &= !(is_in_use && self.standing.is_suspect());
         let word = &mut service.words[from.0];
         let (life, earlier) = (view.life_of(from), word.map(|it| it.life));
         let spoke_at = (view.links[from.0].answers.echo >= service.awake_since).then_some(view.now);

@@ -107,7 +107,6 @@ impl Replica {
                 me,
                 standing,
                 Found {
-                    provenance: found.past.provenance,
                     marks: found.marks,
                     history: found.history,
                     tenures: found.tenures,

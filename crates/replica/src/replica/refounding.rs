@@ -24,6 +24,11 @@ impl Refounder<'_> {
         self.0.guard.has_met_every_quorum(&self.0.view())
     }
 
+    /// Whether this replica is sound, every other reports that it has lost data, and none is known to have had more.
+    pub fn has_the_only_log(&self) -> bool {
+        self.0.guard.has_the_only_log(&self.0.view())
+    }
+
     /// The log seems to meet the feeds. Returns the era that they are to log, which is later than `fence`.
     pub fn pick_era(&mut self, fence: Term, follows_a_power_cut: bool) -> Option<Term> {
         let has_picked = self.0.accepts(Evidence::FeedsSeemMet { fence, follows_a_power_cut });

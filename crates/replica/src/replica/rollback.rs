@@ -65,10 +65,6 @@ impl Replica {
         self.guard.detector().is_in_use()
     }
 
-    pub fn is_in_use_after_a_power_cut(&self) -> bool {
-        self.guard.is_in_use_after_a_power_cut()
-    }
-
     /// Whether the group has served with every entry that is applied here. Old disks could replicate others that it had given up.
     pub fn has_served_with_all_it_applied(&self) -> bool {
         self.applied.index <= self.guard.detector().history().served_index()

@@ -170,6 +170,17 @@ fn a_parents_loss_stands_through_restarts_and_silence_until_it_is_cleared() -> R
 }
 
 #[test]
+fn nor_does_it_go_on_the_word_of_a_majority_that_has_forgotten() -> Result<()> {
+    let mut script = Script::with_a_split_that_waits_for_a_loss()?;
+    SEATS.into_iter().for_each(|node| script.cluster.crash(node));
+    for node in [SEATS[0], SEATS[1]] {
+        script.cluster.swap_files(node, PARENT, Directory::default());
+        script.cluster.start(node);
+    }
+    script.keeps_the_parent()
+}
+
+#[test]
 fn a_parent_that_loses_its_disks_after_the_decision_goes_once_all_of_its_nodes_answer() -> Result<()>
 {
     let mut script = Script::with(Setup::steady(Shape::default()).with_spares(6, 0));

@@ -13,7 +13,7 @@ use crate::{C0, C1, C2, LOST_TRACK, Script};
 const DECISION: GroupId = GroupId(1);
 
 impl Script {
-    fn with_groups_of(size: usize, seed: u64) -> Self {
+    pub fn with_groups_of(size: usize, seed: u64) -> Self {
         let shape = Shape { coordinators: size, replicas: size, ..Shape::default() };
         Self::seeded(Setup::steady(shape), seed)
     }
@@ -28,13 +28,13 @@ impl Script {
         nodes.into_iter().for_each(|node| self.cluster.start(node));
     }
 
-    fn empty_the_disk_of(&mut self, node: NodeId) {
+    pub fn empty_the_disk_of(&mut self, node: NodeId) {
         for group in self.setup.topology.clone().groups_of(node) {
             self.cluster.swap_files(node, group.id, Directory::default());
         }
     }
 
-    fn back_up_each(&mut self, nodes: &[NodeId], group: GroupId) -> Vec<(NodeId, Directory)> {
+    pub fn back_up_each(&mut self, nodes: &[NodeId], group: GroupId) -> Vec<(NodeId, Directory)> {
         let copy = |&it| (it, self.cluster.host(it).drive.state().directory(group).copy());
         nodes.iter().map(copy).collect()
     }
@@ -245,9 +245,9 @@ fn a_node_that_is_there_and_knows_better_stops_old_disks() -> Result<()> {
     Ok(())
 }
 
-/// It was cut off during the sale, so it knows only that this was no power cut of everything.
+/// It was cut off during the sale, so it has seen just what it would of a power cut that spared it.
 #[test]
-fn so_does_a_coordinator_that_has_run_on() -> Result<()> {
+fn a_coordinator_that_has_run_on_knows_no_better_but_the_last_replica_does() -> Result<()> {
     for size in [6, 12] {
         let mut script = Script::with_groups_of(size, 0);
         let topology = script.setup.topology.clone();
@@ -272,8 +272,14 @@ fn so_does_a_coordinator_that_has_run_on() -> Result<()> {
         script.cluster.network.heal();
         script.start_all_but(&seats.members[..1]);
         script.run_for(ms(5_000));
-        script.await_leader(DECISION).context(LOST_TRACK)?;
+        script.await_leader(seats.id).context(LOST_TRACK)?;
+        topology.groups().iter().for_each(|it| script.expect_exposure(&it.members, it.id));
+        script.cluster.start(seats.members[0]);
+        script.run_for(ms(5_000));
         script.sells_no_seat("1").context(size)?;
+        let storage =
+            script.cluster.replica(seats.members[0], seats.id).context(LOST_TRACK)?.storage;
+        ensure!(storage.is_forked && storage.set_aside_bytes == 0, "{size}: the sale is given up");
     }
     Ok(())
 }

@@ -16,7 +16,7 @@ const B: NodeId = SEATS[1];
 const C: NodeId = SEATS[2];
 
 impl Script {
-    fn power_cycle(&mut self, node: NodeId) {
+    pub fn power_cycle(&mut self, node: NodeId) {
         self.cluster.cut_power(node);
         self.cluster.start(node);
     }
@@ -689,6 +689,30 @@ fn an_overruled_replica_that_may_have_voted_in_the_new_era_is_a_bad_disk() -> Re
     let files = script.cluster.host(A).drive.state().directory(SHARD).copy().files;
     ensure!(!files.keys().any(|it| it.starts_with(OVERRULED)), "it passes for a replica that lags");
     script.lose_held();
+    script.finish()
+}
+
+/// So A and C have both lost data, and the coordinators have restarted since the shard had a leader.
+#[test]
+fn it_does_not_strand_its_shard_beside_another_bad_disk() -> Result<()> {
+    let mut script = Script::with_a_sale_that_only_a_and_the_feed_have()?;
+    script.run_for(ms(1_200));
+    script.lose_held();
+    script.sell_seat("2")?;
+    script.hold(|_, message| message.contains("Invite"));
+    script.reboot_on(C, Directory::default());
+    script.until(script.now() + ms(5_000), "A has heard of a later term", |it| {
+        it.cluster.replica(A, SHARD).is_some_and(|it| it.term > Term(1_000_001))
+    })?;
+    script.restart(&[C0, C1, C2]);
+    script.cluster.network.heal();
+    script.until(script.now() + ms(500), "A has given up its files", |it| {
+        it.cluster.replica(A, SHARD).is_some_and(|it| it.last_index == 0)
+    })?;
+    script.restart(&[B]);
+    script.lose_held();
+    script.sell_seat("3")?;
+    script.finds_sold(&["1", "2", "3"])?;
     script.finish()
 }
 

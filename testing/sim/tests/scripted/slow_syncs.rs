@@ -26,7 +26,7 @@ impl Script {
         script
     }
 
-    fn time_to_sell(&mut self, via: NodeId) -> Duration {
+    pub fn time_to_sell(&mut self, via: NodeId) -> Duration {
         let start = self.now();
         while self.now() < start + ms(30_000) {
             let sale = self.transaction(vec![ops::put("block", "1", "ann")]);

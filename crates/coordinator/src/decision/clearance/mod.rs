@@ -202,6 +202,7 @@ impl Clearance {
         if view.replica.term() == Some(term) {
             self.learn(Trust::InUse);
             self.lives = view.lives();
+            self.watch.note_service();
         }
     }
 

@@ -3,8 +3,9 @@
 //! It cannot if the group may be from the same backup. A replica that has run all along is no proof against that,
 //! since it may have been cut off. It takes that no majority has restarted since the shard last had a leader.
 //!
-//! A [wide](WIDE) group that has rebooted as a whole is believed without that, once its roll call is over. Otherwise every
+//! A [wide](WIDE) group is believed without that, once it has held its roll call and serves again. Otherwise every
 //! power cut that kills a machine would stop its shards. Half of all its disks would have to be old, and one of the shard's.
+//! It makes no difference whether the cut has spared some members, or they have restarted again: `testing/models/partial_cuts.py`.
 //!
 //! A leader that was paused goes on saying that it leads. So after each restart the shards are asked as in a roll
 //! call, which a leader answers only once a majority has confirmed it, and with its place in the feed.
@@ -34,8 +35,8 @@ pub struct Watch {
     lives: Vec<(Life, u64)>,
     question: u64,
     nonce: Option<Nonce>,
-    /// The last question before the group came into use after a power cut.
-    power_cut: Option<u64>,
+    /// The last question before the group's leader was heard to serve.
+    served: Option<u64>,
     /// By shard: the last question that it has answered, and its place.
     answers: BTreeMap<GroupId, (u64, FeedOffset)>,
 }
@@ -79,7 +80,7 @@ impl Watch {
             lives: Vec::new(),
             question: 0,
             nonce: None,
-            power_cut: None,
+            served: None,
             answers: BTreeMap::new(),
         }
     }
@@ -89,9 +90,11 @@ impl Watch {
             out.push(Action::DoubtLeaders);
             self.ask_who_has_outlasted_them(roll_call, view, out);
         }
-        if view.replica.is_in_use_after_a_power_cut() {
-            self.power_cut.get_or_insert(self.question);
-        }
+    }
+
+    /// The lives must just have been noted.
+    pub fn note_service(&mut self) {
+        self.served = Some(self.question);
     }
 
     /// The shards' leaders are asked to speak again, so that restarts do not add up over time. Each keeps
@@ -141,7 +144,7 @@ impl Watch {
     }
 
     fn is_believed_after_a_power_cut(&self) -> bool {
-        self.lives.len() >= WIDE && self.power_cut.is_some_and(|it| !self.has_a_majority_since(it))
+        self.lives.len() >= WIDE && self.served.is_some_and(|it| !self.has_a_majority_since(it))
     }
 
     fn has_outlasted_a_leader_of(&self, shard: GroupId, feed_end: FeedOffset) -> bool {

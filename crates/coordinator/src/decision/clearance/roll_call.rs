@@ -26,7 +26,8 @@
 //! shard's layout too, and the leader waits for one with more shards as it would for an answer. A store that is forming has no commits.
 //! The other shards may be as old, so it asks the spares too, and heeds the nodes that its layout lacks, which call by themselves.
 //! Those may be down or may not exist, so after a reboot it waits for them only a moment. But whenever one does name a shard
-//! that it lacks, it stops until it has that layout, or an operator has accepted the loss.
+//! that it lacks, it stops until it has that layout, or an operator has accepted the loss. No shard has two replicas on
+//! one host, so it does not wait for the spares of the last host, as it does not for a known shard's last replica.
 //!
 //! A replica that is vouched for takes its seat unknown to some members, which would later accept its former machine
 //! and disk. It leaps to a far later term, which the shards' leaders hear of. A leader whose log lacks that term is contradicted.
@@ -75,6 +76,8 @@ pub struct RollCall {
     later_layouts: BTreeMap<GroupId, LayoutMark>,
     /// The nodes of no open store that it asks, and whether each has answered.
     spares: BTreeMap<NodeId, bool>,
+    /// Those that are silent could hold a majority of a shard.
+    needs_a_spare: bool,
     /// The latest layout that one of them, or a forgotten node, has named.
     named_by_others: LayoutMark,
     /// That layout has a shard which this node's lacks.
@@ -144,6 +147,7 @@ impl RollCall {
             layout: Timestamp::default(),
             later_layouts: BTreeMap::new(),
             spares: BTreeMap::new(),
+            needs_a_spare: false,
             named_by_others: shared.forgotten,
             lacks_a_shard: false,
             missed_a_vouch: None,
@@ -174,6 +178,7 @@ impl RollCall {
         for spare in topology.spares().chain(forming.flat_map(|shard| shard.members)) {
             self.spares.entry(spare).or_insert(false);
         }
+        self.count_spares(topology);
         // It need not wait for a layout whose shards it can all ask.
         self.later_layouts.retain(|_, named| topology.find_group(named.last_open).is_none());
         let LayoutMark { version, last_open } = self.named_by_others;
@@ -190,8 +195,17 @@ impl RollCall {
     pub(super) fn note_spare(&mut self, node: NodeId, layout: LayoutMark, topology: &Topology) {
         if let Some(has_answered @ false) = self.spares.get_mut(&node) {
             *has_answered = true;
+            self.count_spares(topology);
             self.heed(layout, topology);
         }
+    }
+
+    fn count_spares(&mut self, topology: &Topology) {
+        let silent = self.silent_spares().filter(|&it| topology.has_node(it));
+        let mut hosts = silent.map(|it| topology.host_of(it));
+        let are_apart = hosts.next().is_some_and(|first| hosts.any(|it| it != first));
+        drop(hosts);
+        self.needs_a_spare = are_apart;
     }
 
     fn heed(&mut self, layout: LayoutMark, topology: &Topology) {
@@ -265,7 +279,7 @@ impl RollCall {
 
     /// Those of no shard that it knows.
     fn awaits_other_nodes(&self, now: Moment) -> bool {
-        let awaits_a_spare = now < self.waits_until && self.silent_spares().next().is_some();
+        let awaits_a_spare = now < self.waits_until && self.needs_a_spare;
         !self.is_in_use && (self.is_listening || awaits_a_spare)
     }
 
