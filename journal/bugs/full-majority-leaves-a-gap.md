@@ -1,21 +1,21 @@
-# Full disks on a majority leave a gap in the old log
+# Full disks on a majority left a gap in the old log
 
-**Open.** If most coordinators' disks are full, and those nodes stop while the others are behind, a few entries can be missing from every member's old log. An archiver or a reader of the feed that had yet to read them meets a gap. No commit is lost from the cluster.
+**Fixed** for a log and table that are smaller than one file of the log, as the catalog's are. A larger one must still be cut to make room, which is [`archive-has-gaps`](archive-has-gaps.md).
 
-**What to do.** Make room, and take a new backup.
+**What a user saw.** Most coordinators' disks were full, and those nodes stopped while the others were behind. A few entries were then missing from every member's old log, so an archiver met a gap. No commit was lost from the cluster.
 
-**How it shows.** Seed 2000221 of `archive` fails since the commit path's messages changed, with "every member lacks some of catalog's log after 0".
+**Cause**, from the trace of seed 2000221 of `archive`:
 
 | at | what happened |
 |---|---|
-| 1.4 to 1.6 s | The catalog logs entries 8 to 10. Node 2 is down with a full disk, and stays at 6. |
-| 2.2 s | The disks of nodes 0 and 1 are full. Both apply 10, and neither can write a file of the trail. |
-| 2.3 to 2.9 s | Both stop, and later start again. |
-| 2.8 s | Node 2 has room, and has applied 12. Its next file begins after 10. |
+| 1.4 to 1.6 s | The catalog logs entries 8 to 10. Node 2 is down, and stays at 6. |
+| 2.2 s | The disks of nodes 0 and 1 are full, so neither can write a file of the trail. |
+| by 2.6 s | Node 1 tries a compaction, which begins with a checkpoint at 10. The catalog has no runs, so that frees nothing. The log is cut at 9. |
+| 2.66 s | Node 1 leads, has node 2 skip to 9, and offers it that checkpoint. |
+| 2.8 s | Nodes 0 and 1 stop, and forget what they had only in memory. |
 
-No member ever had a file for those three entries. By inference, checkpoints passed them on the full disks, and node 2 then caught up by a copy of the table. The trail gives way on a full disk by design, so that the log can be cut.
-[The check excuses that](../corrected-checks/a-trail-that-no-disk-could-keep.md) only if every disk was full at once, and here one had room. It is left as strict as it was. Whether earlier builds have the same gap was not tried.
+**Fix.** A compaction is put off while the trail has no room for wanted entries, if the log since the last checkpoint and the table together are under one file of the log (`is_compaction_not_worth_a_gap`).
 
-**A fix to try.** A member without room keeps the log uncut, within its reserve, while a member with room has yet to file those entries.
+**What was not built.** A member without room could keep its log uncut beyond that. But those entries take as much room in the log as in the trail, and that is the last of the reserve, without which a full disk never recovers.
 
-**Expected to fail:** `old_log_outlasts_two_full_disks_while_the_third_member_is_behind`, in the simulator's seeds. The seed goes back to `regressions.txt` once it passes.
+**Tests.** `backfill::a_member_that_was_behind_files_what_two_full_disks_could_not`, and the seed in `regressions.txt`.

@@ -49,13 +49,6 @@ fn a_shard_is_refounded_in_time_though_a_guests_disk_stalls() {
     assert_all_pass(&[2_000_833], &[Story::Slog]);
 }
 
-// Known issue: full-majority-leaves-a-gap
-#[test]
-#[should_panic(expected = "every member lacks some of catalog's log after 0")]
-fn old_log_outlasts_two_full_disks_while_the_third_member_is_behind() {
-    assert_all_pass(&[2_000_221], &[Story::Archive]);
-}
-
 #[test]
 fn ordinary_seeds_pass() {
     assert_all_pass(&seeds_of_all_sizes(1_000_000..1_000_200), &QUICK);

@@ -191,6 +191,15 @@ impl Trail {
         (1..self.checkpoint_index).contains(&self.wanted.after_index)
     }
 
+    /// Whether a checkpoint that began now would pass wanted entries whose file has no room.
+    pub(crate) fn lacks_room_for_wanted(&self, room: &DiskSpace) -> bool {
+        let filed_index = self.files.back().map_or(0, |it| it.through.index);
+        let end_index = self.open.after.index + self.open.entries.len() as u64;
+        self.most_disk_bytes > 0
+            && !has_room(room, 0)
+            && end_index > filed_index.max(self.wanted.after_index)
+    }
+
     pub fn disk_bytes(&self) -> u64 {
         self.disk_bytes
     }

@@ -265,12 +265,18 @@ impl Replica {
                 || *compaction == Compaction::AwaitsCheckpoint && !self.is_compaction_put_off())
     }
 
-    /// No merge could follow its checkpoint, whose record would only take from the log's last room. The wish stays,
+    /// As when no merge could follow its checkpoint, whose record would only take from the log's last room. The wish stays,
     /// so that a record follows as soon as one can cut the log.
     fn is_compaction_put_off(&self) -> bool {
         self.checkpoints.compaction == Compaction::AwaitsCheckpoint
             && self.checkpoints.taking.is_none()
-            && self.is_last_room_for_log()
+            && (self.is_last_room_for_log() || self.is_compaction_not_worth_a_gap())
+    }
+
+    /// It could give back less than one file of the log, and readers would lose entries that the log now keeps.
+    fn is_compaction_not_worth_a_gap(&self) -> bool {
+        self.lender.trail.lacks_room_for_wanted(&self.room)
+            && self.checkpoints.logged_bytes + self.table.disk_bytes() < self.tuning.segment_bytes
     }
 
     /// A shard finishes transactions in memory, but a decision group only by logging their outcomes. So while its

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use ledgerline_model::layout::ClusterVersion;
-use ledgerline_model::{GroupId, NodeId};
+use ledgerline_model::{GroupId, NodeId, Topology};
 use ledgerline_protocol::Tuning;
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::healing::{is_whole_without, removal};
@@ -10,7 +10,7 @@ use ledgerline_sim::readers::{Consumer, check_trails};
 use ledgerline_sim::{Setup, Shape, ms, probes};
 use ledgerline_storage::{Lane, directory::TRAIL};
 
-use crate::{C0, C1, C2, LOST_TRACK, Script};
+use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
 
 impl Script {
     /// A consumer has looked once, and has been away for more sales than a new member is sent the log of.
@@ -140,6 +140,25 @@ fn files_that_only_the_page_caches_have_intact_are_written_again() -> Result<()>
     script.run_for(ms(60_000));
     ensure!(first_files(&mut script).iter().all(|it| !it.content().is_damaged()));
     script.read_the_whole_feed()
+}
+
+#[test]
+fn a_member_that_was_behind_files_what_two_full_disks_could_not() -> Result<()> {
+    let mut script = Script::new();
+    script.cluster.crash(C2);
+    script.restart(&SEATS);
+    script.commit(C0, vec![ops::add("gala", "sold", 1, None, None)])?;
+    let drives = [C0, C1].map(|node| script.cluster.host(node).drive.clone());
+    script.limit_disks(&[C0, C1], 1 << 30);
+    drives.iter().for_each(|it| it.state().has_greedy_neighbour = true);
+    script.run_for(ms(3_000));
+    script.restart(&[C0, C1]);
+    script.cluster.start(C2);
+    script.run_for(ms(3_000));
+    drives.iter().for_each(|it| it.state().has_greedy_neighbour = false);
+    script.limit_disks(&[C0, C1], 1 << 40);
+    script.finish()?;
+    check_trails(&mut script, Topology::CATALOG)
 }
 
 #[test]
