@@ -610,8 +610,8 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
         while after.mark < fresh && bytes < GROUP_BYTES && has_time() {
             // Its log has no mark. A replica that is behind costs only time, since the next round has another.
             if is_catalog {
-                let end = self.source.borrow(lenders.current(group), group.id, Borrow::End).await;
-                if !matches!(end, Ok(Lent::End(end)) if !end.agrees_with(&after)) {
+                let end = lenders.borrow(self.source, group, Borrow::End, patience).await;
+                if !matches!(end, Ok(Ok(Lent::End(end))) if !end.agrees_with(&after)) {
                     lenders.pass_over();
                     break;
                 }

@@ -6,6 +6,7 @@ use std::{collections::BTreeMap, rc::Rc, sync::Arc};
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
+use futures_util::{TryFutureExt, future::select_ok};
 use ledgerline_archive::Source;
 use ledgerline_client::{Client, HttpConnection};
 use ledgerline_follow::Replicas;
@@ -23,14 +24,14 @@ pub struct Nodes {
     client: RefCell<Client>,
     layout: RefCell<Arc<Layout>>,
     connections: RefCell<BTreeMap<NodeId, Rc<HttpConnection>>>,
-    /// How many coordinators have failed to answer.
-    passed_over: Cell<usize>,
+    /// The place of the one that answered last.
+    coordinator: Cell<usize>,
 }
 
 impl Nodes {
     pub fn new(client: Client) -> Self {
         let layout = Arc::new(client.topology().layout().clone()).into();
-        Self { client: client.into(), layout, connections: <_>::default(), passed_over: 0.into() }
+        Self { client: client.into(), layout, connections: <_>::default(), coordinator: 0.into() }
     }
 
     async fn post(
@@ -68,15 +69,17 @@ impl Nodes {
     async fn pass_holds(&self, holds: Vec<(GroupId, Hold)>) -> Result<Followed> {
         let client = self.client.borrow().clone();
         let coordinators = client.topology().coordinators();
-        let mut tries = self.passed_over.get()..self.passed_over.get() + coordinators.len();
-        let followed: Followed = loop {
-            self.passed_over.set(tries.next().expect("the last try returns"));
-            let node = coordinators[self.passed_over.get() % coordinators.len()];
-            match self.post(node, "/v1/archive/holds", &holds, SHORT).await {
-                Err(_) if !tries.is_empty() => {}
-                answer => break serde_json::from_slice(&answer?)?,
-            }
+        let ask = |at: usize| {
+            let node = coordinators[at % coordinators.len()];
+            Box::pin(self.post(node, "/v1/archive/holds", &holds, SHORT).map_ok(move |it| (at, it)))
         };
+        // Neighbours tend to fall silent together, and a hold may be sent many times.
+        let (at, answer) = match ask(self.coordinator.get()).await {
+            Ok(answer) => answer,
+            Err(_) => select_ok((0..coordinators.len()).map(ask)).await?.0,
+        };
+        self.coordinator.set(at);
+        let followed: Followed = serde_json::from_slice(&answer)?;
         if followed.layout > client.topology().version() {
             let client = client.refreshed().await;
             self.layout.replace(Arc::new(client.topology().layout().clone()));

@@ -71,6 +71,7 @@ pub struct Offers {
     stepped: Moment,
     coordinator: Option<NodeId>,
     asked: (Moment, usize),
+    is_answered: bool,
     expiring: Every,
     is_fetching: bool,
     pins: Pins,
@@ -112,6 +113,7 @@ impl Offers {
             stepped: Moment::default(),
             coordinator: None,
             asked: Default::default(),
+            is_answered: false,
             expiring: Every::new(ASK_OFTEN),
             is_fetching: false,
             pins: Pins::default(),
@@ -134,7 +136,7 @@ impl Offers {
     pub fn handle_date(&mut self, from: NodeId, told: Date) {
         // A new leader's timers are late already.
         self.date = self.coordinator.map_or(told, |_| self.date.min(told));
-        (self.coordinator, self.told) = (Some(from), told);
+        (self.coordinator, self.told, self.is_answered) = (Some(from), told, true);
     }
 
     pub fn handle_fetched(&mut self) {
@@ -234,12 +236,15 @@ impl Offers {
         let is_busy = self.queues.iter().any(|it| it.outstanding + it.keys.len > 0);
         let period = match self.next_due.filter(|_| self.has_timers) {
             None if !is_busy => return,
-            Some(next) if !is_busy && next.0 > self.date.0 + NEAR_MS => ASK_SELDOM,
+            // Several dead coordinators in a row would otherwise leave the date seconds behind.
+            Some(next) if !is_busy && self.is_answered && next.0 > self.date.0 + NEAR_MS => {
+                ASK_SELDOM
+            }
             _ => ASK_OFTEN,
         };
         let (last, round) = &mut self.asked;
         if cx.now - *last >= period {
-            (*last, *round) = (cx.now, *round + 1);
+            (*last, *round, self.is_answered) = (cx.now, *round + 1, false);
             let coordinators = cx.setup.topology.coordinators();
             let to =
                 coordinators[(*round + usize::from(cx.replica.group().0)) % coordinators.len()];

@@ -3,7 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Result, bail, ensure};
-use ledgerline_archive::{Archiver, Source, restore::Instant};
+use ledgerline_archive::restore::{Instant, Point};
+use ledgerline_archive::{Archiver, Source};
 use ledgerline_follow::Replicas;
 use ledgerline_model::{GroupId, NodeId, Outcome, Timestamp, Transaction, layout::Layout};
 use ledgerline_protocol::Response;
@@ -57,7 +58,8 @@ fn a_group_that_halts_and_gets_its_newer_disks_back_leaves_no_gap() -> Result<()
         let asker = world.clone();
         let last = script.complete(async move { asker.follow(Vec::new()).await })??;
         let newer = script.swap(AWAY, old, Cluster::cut_power);
-        script.copy_the_log_from(Remote { world, last: Some(last), cut_off: None }, &shelf)?;
+        script
+            .copy_the_log_from(Remote { world, last: Some(last), cut_off: |_, _| false }, &shelf)?;
         script.run_for(ms(20_000));
         let has_halted =
             |node| script.cluster.replica(node, AWAY).is_some_and(|it| it.halt().is_some());
@@ -91,7 +93,10 @@ fn a_restore_lists_the_sales_that_were_made_while_a_group_was_down() -> Result<(
 fn a_log_that_was_copied_long_after_the_others_is_restored_in_order() -> Result<()> {
     let (mut script, shelf) = Script::with_two_archived_groups()?;
     let world = script.tasks().world.clone();
-    script.copy_the_log_from(Remote { world, last: None, cut_off: Some(AWAY) }, &shelf)?;
+    script.copy_the_log_from(
+        Remote { world, last: None, cut_off: |_, group| group == AWAY },
+        &shelf,
+    )?;
     let mut sales = Vec::new();
     for _ in 0..10 {
         script.sales_in(AWAY, 1)?;
@@ -103,6 +108,27 @@ fn a_log_that_was_copied_long_after_the_others_is_restored_in_order() -> Result<
     script.tasks().kill_all();
     ensure!(script.finish_archive(&shelf)? == 1);
     restore_and_check(&script, &shelf, Instant::At(sales[5]), &mut Dice::new(1)).map(drop)
+}
+
+#[test]
+fn five_silent_members_in_a_row_hold_the_archive_up_for_under_a_second() -> Result<()> {
+    let mut script = Script::of_twelve(2);
+    let shelf = Shelf::new(script.tasks().world.clone());
+    script.archive_to(&shelf)?;
+    let world = script.tasks().world.clone();
+    let cut_off = |node, group| {
+        let first = if group == SELLING { 5 } else { 7 };
+        (NodeId(first)..NodeId(first + 5)).contains(&node)
+    };
+    script.copy_the_log_from(Remote { world, last: None, cut_off }, &shelf)?;
+    for _ in 0..3 {
+        let sale = script.sales_in(SELLING, 1)?[0];
+        script.run_for(ms(900));
+        let latest = async { Point::find(&shelf.archive().await?, Instant::Latest, &[]).await };
+        let resolved = at_once(latest)?.through;
+        ensure!(resolved >= sale, "the archive ends at {resolved}, before {sale}");
+    }
+    Ok(())
 }
 
 impl Script {
@@ -122,13 +148,13 @@ struct Remote {
     world: World,
     /// What a catalog that had not rebooted would answer.
     last: Option<(Timestamp, Arc<Layout>)>,
-    /// Requests to this group time out, after as long as the command waits.
-    cut_off: Option<GroupId>,
+    /// Requests to these replicas time out, after as long as the command waits.
+    cut_off: fn(NodeId, GroupId) -> bool,
 }
 
 impl Replicas for Remote {
     async fn borrow(&self, node: NodeId, group: GroupId, borrow: Borrow) -> Result<Lent> {
-        if self.cut_off == Some(group) {
+        if (self.cut_off)(node, group) {
             self.sleep(ms(if matches!(borrow, Borrow::End) { 1_000 } else { 6_000 })).await;
             bail!("no answer");
         }

@@ -99,6 +99,17 @@ fn a_cart_lapses_within_half_a_second_of_its_deadline_and_can_then_not_be_paid_f
 }
 
 #[test]
+fn five_silent_coordinators_in_a_row_make_no_cart_late() -> Result<()> {
+    for after_ms in [6_000, 9_000, 12_000, 15_000] {
+        let mut script = Script::give_a_buyer(Script::of_twelve(1))?;
+        script.fill_cart(after_ms)?;
+        (7..12).for_each(|node| script.cluster.pause(NodeId(node)));
+        script.ann_has_after(after_ms + 900, 100)?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_cart_that_is_paid_for_never_lapses_and_its_shard_falls_silent() -> Result<()> {
     let mut script = Script::with_a_buyer()?;
     let timer = script.fill_cart(1_000)?;

@@ -18,7 +18,7 @@ fn coordinators() -> Vec<NodeId> {
 }
 
 impl Script {
-    fn of_twelve(decision_groups: usize) -> Self {
+    pub fn of_twelve(decision_groups: usize) -> Self {
         let shape = Shape { coordinators: 12, replicas: 12, decision_groups, ..Shape::default() };
         Self::with(Setup::steady(shape))
     }
