@@ -8,7 +8,8 @@
 //! Callers never take the strangers' places: when theirs are full, they are [shared out](crate::limits::shares), and a token's
 //! connections beyond its share are served as strangers. So an application that leaks connections shuts out nobody else.
 
-use std::{convert::Infallible, future::pending, pin::pin, sync::Arc, time::Duration};
+use std::future::{pending, poll_fn};
+use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
 
 use axum::Router;
 use axum::response::{IntoResponse, Response};
@@ -33,7 +34,7 @@ use crate::limits::crowd::{Admission, Crowd, GRACE as STRANGER_GRACE, Source, Ti
 use crate::limits::frames::SLOTS;
 use crate::limits::held::holding;
 use crate::limits::shares::Shares;
-use crate::limits::stranger::{Sipped, Standing, refusal};
+use crate::limits::stranger::{MOST_WAITING_RESETS, Sipped, Standing, refusal};
 use crate::limits::unread::{Received, UNREAD_BYTES};
 use crate::{Api, router};
 
@@ -156,6 +157,7 @@ fn http() -> auto::Builder<TokioExecutor> {
         .keep_alive_interval(IDLE_TIMEOUT)
         .max_header_list_size(HEAD_BYTES)
         .max_concurrent_streams(STREAMS)
+        .max_pending_accept_reset_streams(MOST_WAITING_RESETS)
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(WINDOW_BYTES)
         .max_frame_size(FRAME_BYTES);
@@ -209,6 +211,11 @@ impl Door {
                 }
             }
         };
+        let mut service = pin!(service);
+        let service = poll_fn(|context| {
+            standing.begin_turn();
+            service.as_mut().poll(context)
+        });
         tokio::select! {
             // One that is displaced before it has had a turn must cost no handshake.
             biased;

@@ -21,6 +21,7 @@ const AMPLE_SLOTS: usize = 8_192;
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const HEADER_BYTES: usize = 9;
 const DATA: u8 = 0;
+const RST_STREAM: u8 = 3;
 
 /// Whether a whole read could be paid for, out of all the slots and out of a token's `own`.
 pub fn are_ample(shared: &Semaphore, own: &Semaphore) -> bool {
@@ -48,6 +49,13 @@ impl Slots {
     }
 }
 
+#[derive(Default)]
+pub struct Counts {
+    /// Other than empty ones.
+    pub data: usize,
+    pub resets: usize,
+}
+
 pub enum Frames {
     /// So much of the preface has come.
     Preface(usize),
@@ -64,9 +72,9 @@ impl Default for Frames {
 }
 
 impl Frames {
-    /// How many frames of data, other than empty ones, have the end of their header in these next bytes.
-    pub fn count(&mut self, mut bytes: &[u8]) -> usize {
-        let mut count = 0;
+    /// The frames that have the end of their header in these next bytes.
+    pub fn count(&mut self, mut bytes: &[u8]) -> Counts {
+        let mut counts = Counts::default();
         while let [byte, ..] = *bytes {
             let mut used = 1;
             match self {
@@ -85,13 +93,14 @@ impl Frames {
                 }
                 Self::Header([high, middle, low, kind, ..], _) => {
                     let length = u32::from_be_bytes([0, *high, *middle, *low]) as usize;
-                    count += usize::from(*kind == DATA && length > 0);
+                    counts.data += usize::from(*kind == DATA && length > 0);
+                    counts.resets += usize::from(*kind == RST_STREAM);
                     *self = Self::Payload(length);
                 }
             }
             bytes = &bytes[used..];
         }
-        count
+        counts
     }
 }
 
@@ -110,7 +119,10 @@ mod tests {
             let bytes = [start, &frames.concat()].concat();
             for size in 1..=bytes.len() {
                 let mut frames = Frames::default();
-                assert_eq!(bytes.chunks(size).map(|it| frames.count(it)).sum::<usize>(), expected);
+                assert_eq!(
+                    bytes.chunks(size).map(|it| frames.count(it).data).sum::<usize>(),
+                    expected
+                );
             }
         }
     }

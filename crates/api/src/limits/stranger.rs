@@ -7,7 +7,7 @@
 //! is at once cut down to the headers that matter, and given one of a few places or turned away.
 //! Other callers' requests are cut down too, and may also take places that all connections share.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 use std::{io, io::IoSlice, mem, pin::Pin};
@@ -31,6 +31,11 @@ const OPEN_REQUESTS: usize = 8;
 const SIP_BYTES: usize = 1_024;
 /// The longest URI, and the most that is kept of a header's value. A host name has up to 253 bytes.
 const FIELD_BYTES: usize = 512;
+/// A request that is cancelled before it is handed over keeps its head, and counts for no stream. So reading
+/// pauses after this many, until they have been.
+const RESETS_PER_TURN: usize = 16;
+/// The library ends a connection on which more such requests wait. One read cannot bring so many.
+pub const MOST_WAITING_RESETS: usize = 4_096;
 
 /// Whether one connection is still a stranger, and what it has open as one.
 pub struct Standing {
@@ -39,6 +44,8 @@ pub struct Standing {
     welcomed: Notify,
     bought_slots: Notify,
     owes_a_request: AtomicBool,
+    /// The cancellations that have been read in this turn of the connection's task.
+    resets: AtomicUsize,
     places: Arc<Semaphore>,
     pub inflow: Arc<Inflow>,
     pub excess: Excess,
@@ -48,11 +55,17 @@ impl Default for Standing {
     fn default() -> Self {
         let places = Arc::new(Semaphore::new(OPEN_REQUESTS));
         let (welcome, welcomed, bought_slots, owes_a_request, inflow, excess) = Default::default();
-        Self { welcome, welcomed, bought_slots, owes_a_request, places, inflow, excess }
+        let resets = AtomicUsize::new(0);
+        Self { welcome, welcomed, bought_slots, owes_a_request, resets, places, inflow, excess }
     }
 }
 
 impl Standing {
+    /// The HTTP/2 library has handed over every request that it had read.
+    pub fn begin_turn(&self) {
+        self.resets.store(0, Relaxed);
+    }
+
     pub fn is_stranger(&self) -> bool {
         self.welcome.get().is_none()
     }
@@ -157,7 +170,9 @@ impl<S> Sipped<S> {
     }
 
     fn count(&mut self, bytes: &[u8]) {
-        self.standing.inflow.count(bytes.len(), self.frames.count(bytes));
+        let counts = self.frames.count(bytes);
+        self.standing.inflow.count(bytes.len(), counts.data);
+        self.standing.resets.fetch_add(counts.resets, Relaxed);
         self.has_slots();
     }
 
@@ -180,6 +195,10 @@ impl<S: AsyncRead + Unpin> AsyncRead for Sipped<S> {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
+        if self.standing.resets.load(Relaxed) >= RESETS_PER_TURN {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
         if !self.has_slots() {
             self.standing.inflow.hold_back(context);
             // A frame may have been taken meanwhile.

@@ -129,6 +129,33 @@ async fn nothing_that_http2_multiplies_lets_a_stranger_take_much_memory() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn calls_that_are_cancelled_before_they_are_begun_leave_their_connection_open() {
+    let [headers, reset, settings, go_away] = [1, 3, 4, 7];
+    let (cluster, node, bearer) = target().await;
+    let token = bearer.trim().split_once(": ").unwrap().1;
+    let authorization = [&[0x0f, 0x08, token.len() as u8], token.as_bytes()].concat();
+    for authorization in [&authorization[..], &[]] {
+        let head = [b"\x82\x87\x04\x08/healthz\x01\x01x", authorization].concat();
+        let get = |stream| frame(headers, 5, stream, &head);
+        let cancelled = |stream| [get(stream), frame(reset, 0, stream, &[0, 0, 0, 8])].concat();
+        let start = [&b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..], &frame(settings, 0, 0, &[])];
+        let calls = (1..20_001).step_by(2).flat_map(cancelled).chain(get(20_001));
+        let mut stream = Wire::to(&cluster, node).begin_with(&start.concat());
+        stream.write_all(&Vec::from_iter(calls)).unwrap();
+        loop {
+            let mut header = [0; 9];
+            stream.read_exact(&mut header).unwrap();
+            let mut payload = vec![0; u16::from_be_bytes([header[1], header[2]]).into()];
+            stream.read_exact(&mut payload).unwrap();
+            assert_ne!(header[3], go_away, "{}", payload.escape_ascii());
+            if header[3] == headers && header[5..] == 20_001_u32.to_be_bytes() {
+                break;
+            }
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn streams_that_last_keep_nothing_of_their_largest_messages() {
     let cluster = Cluster::small().await;
     let node = cluster.group("catalog").members[0];
