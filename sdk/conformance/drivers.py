@@ -96,9 +96,16 @@ def finish(answer: Future[Message]) -> Message:
 
 @contextmanager
 def driving(
-    language: str, cluster: Cluster, urls: Sequence[str] = (), **variables: str
+    language: str,
+    cluster: Cluster,
+    urls: Sequence[str] = (),
+    prefix: Sequence[str | Path] = (),
+    **variables: str,
 ) -> Iterator[Driver]:
-    """`urls` stand in for the coordinators' own. `variables` are named without `LEDGERLINE_`."""
+    """`urls` stand in for the coordinators' own. `prefix` is a command that runs the driver's.
+
+    `variables` are named without `LEDGERLINE_`.
+    """
     urls = urls or cluster.urls
     layout = (cluster.directory / "cluster.toml").read_text()
     for real, given in zip(cluster.urls, urls, strict=True):
@@ -107,10 +114,8 @@ def driving(
         print(layout, file=file, flush=True)
         variables = {"URLS": ",".join(urls), "URL": urls[0], "CLUSTER": file.name} | variables
         env = cluster.env | {f"LEDGERLINE_{name}": value for name, value in variables.items()}
-        pipe = subprocess.PIPE
-        process = subprocess.Popen(
-            (COMMANDS | PLAIN)[language], stdin=pipe, stdout=pipe, encoding="utf-8", env=env
-        )
+        command, pipe = [*prefix, *(COMMANDS | PLAIN)[language]], subprocess.PIPE
+        process = subprocess.Popen(command, stdin=pipe, stdout=pipe, encoding="utf-8", env=env)
         try:
             yield (driver := Driver(process))
             # A client that has been closed must let its process end.

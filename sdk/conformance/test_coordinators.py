@@ -4,8 +4,9 @@ import re
 import shutil
 import socket
 import subprocess
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from functools import partial
+from itertools import product
 from urllib.parse import urlsplit
 
 import grpc
@@ -13,9 +14,10 @@ import httpx
 import pytest
 
 from drivers import BUILD_TOOLS, COMMANDS, driving
-from harness import BINARY, PATIENCE, dev, eventually, running, seats
+from harness import BINARY, PATIENCE, dev, eventually, running, seats, tool
 from steps import add
 from streams import pb, services
+from wires import Wires
 
 
 def test_a_store_node_among_the_urls_is_passed_over(language, cluster, auditor, name):
@@ -28,6 +30,22 @@ def test_a_store_node_among_the_urls_is_passed_over(language, cluster, auditor, 
         assert driver.call("resolve", id=ids[0])["outcome"] == "committed"
         heard = driver.call("changes", snapshot=start, id=ids[-1])
     assert heard == {"results": [[id, 1] for id in ids]}
+
+
+def test_a_names_silent_addresses_are_passed_over(language, cluster, name, tmp_path):
+    addresses = ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
+    (tmp_path / "hosts").write_text("".join(f"{it} localhost\n" for it in addresses))
+    script = 'mount --bind "$0" /etc/hosts && exec "$@"'
+    prefix = [tool("unshare"), "--map-root-user", "--mount", "sh", "-c", script, tmp_path / "hosts"]
+    with ExitStack() as stack:
+        wires = stack.enter_context(closing(Wires(cluster.urls, addresses[-1])))
+        for port, silent in product((urlsplit(it).port for it in wires.urls), addresses[:-1]):
+            # Once its queue is full, a listener drops new connections without a word.
+            stack.enter_context(socket.create_server((silent, port), backlog=0))
+            stack.enter_context(socket.create_connection((silent, port)))
+        urls = [it.replace(addresses[-1], "localhost") for it in wires.urls]
+        with driving(language, cluster, urls, prefix) as driver:
+            assert driver.commit(add(name, "n", 1), timeout_ms=10_000)["outcome"] == "committed"
 
 
 def test_clients_in_use_outlast_all_the_coordinators_that_they_were_given(tmp_path):

@@ -155,6 +155,15 @@ def test_an_authority_that_was_saved_with_a_byte_order_mark_is_trusted(
         assert driver.commit(add(name, "n", 1))["outcome"] == "committed"
 
 
+def test_without_an_authority_a_client_trusts_what_its_process_does(language, secure_cluster):
+    if language in ("rust", "java"):
+        pytest.skip("no variable gives it an authority")
+    variable = "NODE_EXTRA_CA_CERTS" if language == "typescript" else "SSL_CERT_FILE"
+    prefix = ["env", "-u", "LEDGERLINE_CA", f"{variable}={secure_cluster.env['LEDGERLINE_CA']}"]
+    with driving(language, secure_cluster, prefix=prefix) as driver:
+        assert driver.read() == []
+
+
 def test_an_authority_that_was_saved_in_utf_16_is_trusted(language, secure_cluster, tmp_path):
     if language == "rust":
         pytest.skip("it takes the authority's text, and not its file")

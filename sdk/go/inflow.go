@@ -18,7 +18,7 @@ func (f *inflow) take() bool { return f.bytes.Load() >= leastInflow && f.bytes.S
 func (f *inflow) reset() { f.bytes.Store(0) }
 
 func (f *inflow) dial(ctx context.Context, address string) (net.Conn, error) {
-	connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	connection, err := dialAny(ctx, address)
 	if err != nil {
 		return nil, err
 	}

@@ -6,17 +6,16 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use http::{HeaderMap, HeaderName, HeaderValue, header::AUTHORIZATION};
 use ledgerline_model::{Invalid, NodeId, Rejection, Topology};
 use ledgerline_proto::{EXPECTED_CLUSTER, FRAME_BYTES, WINDOW_BYTES};
-use ledgerline_security::{APP_HEADER, Token, authorities, tls};
+use ledgerline_security::authorities::{self, without_marks};
+use ledgerline_security::{APP_HEADER, Token, tls};
 use tokio::time::{sleep, timeout};
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 use tonic::{Code, Status, metadata::MetadataMap};
 
-use crate::Error;
+use crate::{Error, tcp};
 
-/// How long one node has before the next is asked as well.
+/// How long one node has before the others are asked as well.
 const PATIENCE: Duration = Duration::from_millis(750);
-/// An idle connection is probed this often, so that no firewall on the way to a node or its proxy forgets it.
-const KEEPALIVE: Duration = Duration::from_secs(3);
 
 /// For a secure cluster. A token is never sent without TLS.
 #[derive(Clone, Debug, Default)]
@@ -116,8 +115,6 @@ impl Dialler {
         };
         let mut endpoint = Endpoint::from_shared(url)
             .map_err(|_| invalid("address", format!("`{address}` is not `host:port`")))?
-            .tcp_keepalive(Some(KEEPALIVE))
-            .tcp_keepalive_interval(Some(KEEPALIVE))
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(WINDOW_BYTES)
             .max_frame_size(FRAME_BYTES);
@@ -125,7 +122,8 @@ impl Dialler {
             endpoint = expected.secure(endpoint).map_err(|why| invalid("authority", why))?;
         }
         let unreachable = |error| format!("cannot reach {address}: {}", root_cause(&error));
-        endpoint.connect().await.map_err(unreachable).map_err(Error::Unavailable)
+        let connecting = endpoint.connect_with_connector(tower::service_fn(tcp::connect));
+        connecting.await.map_err(unreachable).map_err(Error::Unavailable)
     }
 
     pub fn headers(&self) -> HeaderMap {
@@ -161,11 +159,6 @@ pub fn error_of(status: Status) -> Error {
     }
 }
 
-/// A byte-order mark would hide the certificate that follows it.
-fn without_marks(pem: &str) -> String {
-    pem.replace('\u{feff}', "")
-}
-
 fn trusting(authority: &str) -> ClientTlsConfig {
     ClientTlsConfig::new().ca_certificate(Certificate::from_pem(authority))
 }
@@ -174,7 +167,7 @@ fn root_cause(error: &(dyn std::error::Error + 'static)) -> String {
     std::iter::successors(Some(error), |error| error.source()).last().unwrap_or(error).to_string()
 }
 
-/// Starts the tries one after another, each when the last has failed or is slow.
+/// Starts each try when the last has failed. If one is slow it starts all the rest, since neighbours fall silent together.
 pub async fn first_answer<T>(
     tries: Vec<impl Future<Output = Result<T, Error>>>,
     limit: Duration,
@@ -190,7 +183,7 @@ pub async fn first_answer<T>(
                     Some(answer) => return answer,
                     None => return Err(failure.take().unwrap_or(Error::unavailable("there is no node to ask"))),
                 },
-                () = sleep(PATIENCE) => {}
+                () = sleep(PATIENCE) => started.extend(&mut waiting),
             }
         }
     };

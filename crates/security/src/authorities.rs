@@ -4,6 +4,11 @@
 
 use x509_parser::pem::parse_x509_pem;
 
+/// For files that were joined. A byte-order mark would hide the certificate that follows it.
+pub fn without_marks(pem: &str) -> String {
+    pem.replace('\u{feff}', "")
+}
+
 /// Ends the common name of such an authority.
 pub(crate) const FOR_STORES: &str = " for stores";
 

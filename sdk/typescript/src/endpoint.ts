@@ -99,8 +99,23 @@ function authoritiesIn(caFile: string): string {
 }
 
 function trusting(given: string | undefined, added: string | undefined): tls.SecureContext {
-  const ca = added ? [given ?? tls.rootCertificates, added].flat() : given;
-  return tls.createSecureContext({ ca, allowPartialTrustChain: true });
+  const secure = tls.createSecureContext({ ca: given, allowPartialTrustChain: true });
+  // The option `ca` would replace the process's authorities. This adds to them.
+  for (const pem of [given ? undefined : extraAuthorities(), added]) {
+    if (pem) secure.context.addCACert(pem);
+  }
+  return secure;
+}
+
+/** Node.js 20 leaves these out of a context that has any option of its own. */
+function extraAuthorities(): string | undefined {
+  const { NODE_EXTRA_CA_CERTS } = process.env;
+  try {
+    return NODE_EXTRA_CA_CERTS && authoritiesIn(NODE_EXTRA_CA_CERTS);
+  } catch {
+    // Node.js has warned of that file, and goes on without it too.
+    return undefined;
+  }
 }
 
 function checking(host: string, context: tls.SecureContext): ChannelCredentials {

@@ -97,6 +97,8 @@ record Endpoint(
 
   ManagedChannelBuilder<?> channel() {
     return Grpc.newChannelBuilder(AnyHostResolver.target(toString()), credentials)
+        // The default would try a name's addresses in turn, and never get past a silent one.
+        .defaultLoadBalancingPolicy("round_robin")
         .disableRetry()
         .proxyDetector(address -> null)
         .maxInboundMessageSize(Integer.MAX_VALUE);
