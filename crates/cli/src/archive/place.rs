@@ -5,9 +5,9 @@ use std::{fmt, fs::DirBuilder, os::unix::fs::DirBuilderExt, path::PathBuf, str::
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use ledgerline_archive::{Archive, Place};
-use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{Error, GetResult, ObjectStore, ObjectStoreExt, PutMode};
 use object_store::{local::LocalFileSystem, path::Path, prefix::PrefixStore};
 use tokio::{task::spawn_blocking, time::timeout};
 
@@ -102,9 +102,13 @@ impl Objects {
 
 impl Place for Objects {
     async fn get(&self, name: &str) -> Result<Option<Bytes>> {
-        match self.reads.get(&name.into()).await {
+        let content = match self.address {
+            Address::Directory(_) => self.reads.get(&name.into()).and_then(GetResult::bytes).await,
+            Address::S3 { .. } => s3::download(&*self.reads, &name.into()).await,
+        };
+        match content {
             Err(Error::NotFound { .. }) => Ok(None),
-            object => Ok(Some(object?.bytes().await?)),
+            content => Ok(Some(content?)),
         }
     }
 
