@@ -5,9 +5,10 @@ groups:
   - name: ledgerline
     rules:
       - alert: LedgerlineGroupHasNoLeader
-        # The second half keeps the alert up when the last of a group's replicas goes silent.
+        # The catalog's leader lists the groups that should serve. Without it, those of the last day are expected.
         expr: >
-          max by (group) (max_over_time(ledgerline_leader[1d]) >= 0)
+          (max by (group) (ledgerline_replicas)
+            or (max by (group) (max_over_time(ledgerline_leader[1d])) unless on () ledgerline_replicas))
           unless max by (group) (ledgerline_leader) == 1
         for: 15s
         labels: {severity: page}
@@ -108,6 +109,22 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has not caught up with {{ $labels.group }}."
+
+      - alert: LedgerlineReplicasShareAZone
+        expr: >
+          max by (group) (2 * ledgerline_replicas_in_one_zone >= ledgerline_replicas)
+          and on () ledgerline_zones >= 3
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.group }} would stop with one zone. Give the other zones spares: see docs/growing.md."
+
+      - alert: LedgerlineUpgradeUnfinished
+        expr: max(ledgerline_build_version) > max(ledgerline_cluster_version)
+        for: 1d
+        labels: {severity: ticket}
+        annotations:
+          summary: Some nodes run a newer build than the cluster uses. Upgrade the rest, and run `ledgerline upgrade finish`.
 
       - alert: LedgerlineDiskFilling
         expr: ledgerline_disk_free_bytes / ledgerline_disk_bytes < 0.15

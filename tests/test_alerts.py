@@ -3,12 +3,13 @@
 import json
 import re
 import socket
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import httpx
 
-from harness import ROOT, eventually, orders, running, seats, tool
+from harness import BINARY, ROOT, dev, eventually, orders, running, seats, tool
 from ledgerline import ABSENT, PRESENT
 
 RULES = ROOT / "docs/alerts.yml"
@@ -64,3 +65,46 @@ def test_prometheus_scrapes_every_node_and_notices_a_lost_shard(cluster, client,
         eventually("the timer's alert", lambda: ("TimersFailed", None) in raised())
         [group] = ask("rules")["groups"]
         assert {rule["health"] for rule in group["rules"]} == {"ok"}
+
+
+def test_a_retired_shard_pages_nobody_and_crowded_zones_and_old_versions_are_noticed(tmp_path):
+    def series(name, values, **labels):
+        text = ",".join(f'{label}="{value}"' for label, value in labels.items())
+        return {"series": f"ledgerline_{name}{{{text}}}", "values": values}
+
+    def firing(alert, minute, *groups):
+        query = f'count by (group) (ALERTS{{alertname="Ledgerline{alert}",alertstate="firing"}})'
+        samples = [{"labels": f'{{group="{it}"}}' if it else "{}", "value": 1} for it in groups]
+        return {"expr": query, "eval_time": f"{minute}m", "exp_samples": samples}
+
+    # One shard retires after five minutes, and another falls silent. So does the catalog later.
+    given = [series("leader", "1x5 stale", group=it) for it in ("retired", "silent")]
+    given += [series("leader", "1x80 stale", group="catalog"), series("zones", "3x80 stale")]
+    given += [series("replicas", "3x5 stale", group="retired")]
+    for group, most in (("silent", 1), ("catalog", 2)):
+        given += [series("replicas", "3x80 stale", group=group)]
+        given += [series("replicas_in_one_zone", f"{most}x80 stale", group=group)]
+    given += [series("build_version", "18x1500"), series("cluster_version", "17x1460 18x40")]
+    checks = [
+        firing("GroupHasNoLeader", 10, "silent"),
+        firing("GroupHasNoLeader", 90, "catalog", "retired", "silent"),
+        firing("ReplicasShareAZone", 70, "catalog"),
+        firing("UpgradeUnfinished", 1450, ""),
+        firing("UpgradeUnfinished", 1490),
+    ]
+    test = {"interval": "1m", "input_series": given, "promql_expr_test": checks}
+    (tmp_path / "test.yml").write_text(json.dumps({"rule_files": [str(RULES)], "tests": [test]}))
+    subprocess.run([tool("promtool"), "test", "rules", tmp_path / "test.yml"], check=True)
+
+
+def test_the_groups_that_should_serve_follow_a_split(tmp_path):
+    with dev(tmp_path / "cluster", "--spares", "6") as cluster:
+
+        def listed():
+            pages = "".join(httpx.get(f"{url}/metrics").text for url in cluster.urls)
+            return set(re.findall(r'^ledgerline_replicas\{group="(.*)"', pages, re.M))
+
+        before = eventually("a list of the groups", listed)
+        subprocess.run([BINARY, "shard", "split", "seats-0"], env=cluster.env, check=True)
+        heirs = eventually("the heirs to be listed", lambda: listed() - before)
+        assert len(heirs) == 2 and before - eventually("a list again", listed) == {"seats-0"}

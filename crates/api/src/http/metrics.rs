@@ -1,13 +1,15 @@
 //! `/metrics`: the node's status, for Prometheus. Nothing is counted here, or on a request's path.
 
-use std::{collections::BTreeMap, fmt};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 
 use axum::{extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
-use ledgerline_model::Reason;
+use ledgerline_model::layout::{ClusterVersion, Pool};
 use ledgerline_model::status::{
     DecisionStats, Histogram, NodeStatus, ReplicaStatus, ShardStats, Standing, StorageStats,
     TurnStats, Work,
 };
+use ledgerline_model::{Reason, Topology};
 use ledgerline_protocol::{Admin, Response};
 use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text};
 use prometheus_client::{collector::Collector, metrics::MetricType, registry::Registry};
@@ -46,6 +48,11 @@ fn render(api: &Api, status: &NodeStatus) -> String {
     node.gauge("resident_bytes", "The process's memory", resident_bytes().unwrap_or(0));
     node.process(process);
     node.turns(&status.turns);
+    node.versions(topology);
+    // Another node's layout may be stale.
+    if status.replicas.iter().any(|it| it.group == Topology::CATALOG && it.serving) {
+        node.layout(topology);
+    }
     if topology.is_coordinator(status.node) {
         node.histogram("read_seconds", "How long snapshot reads took", &status.reads);
         node.counter("timers_failed", "Timers whose operations were refused", status.timers_failed);
@@ -88,6 +95,32 @@ impl Labelled<'_> {
     fn certificate(&mut self, start_unix_s: u64, end_unix_s: u64) {
         self.gauge("certificate_start_timestamp_seconds", "When it became valid", start_unix_s);
         self.gauge("certificate_expiry_timestamp_seconds", "When it expires", end_unix_s);
+    }
+
+    fn versions(&mut self, topology: &Topology) {
+        let active = topology.layout().versions.active;
+        self.gauge("cluster_version", "The cluster version that is in use", active.0.into());
+        self.gauge(
+            "build_version",
+            "The newest that this build has",
+            ClusterVersion::NEWEST.0.into(),
+        );
+    }
+
+    fn layout(&mut self, topology: &Topology) {
+        let zone_of = |node| topology.node(node).zone.as_deref();
+        let nodes = topology.nodes().filter(|&it| topology.pool_of(it) != Pool::Removed);
+        let zones = BTreeSet::from_iter(nodes.filter_map(zone_of));
+        self.gauge("zones", "Zones that the cluster has nodes in", zones.len() as u64);
+        for group in topology.coordinator_groups().iter().chain(topology.layout().serving_shards())
+        {
+            let within =
+                |&zone| group.members.iter().filter(|&&it| zone_of(it) == Some(zone)).count();
+            let most = zones.iter().map(within).max().unwrap_or(0) as u64;
+            let mut it = self.with("group", &group.name);
+            it.gauge("replicas", "Of each group that should serve now", group.members.len() as u64);
+            it.gauge("replicas_in_one_zone", "The most of them that share a zone", most);
+        }
     }
 
     fn api(&mut self, channel: &NodeHandle) {
