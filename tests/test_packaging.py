@@ -22,6 +22,7 @@ def test_the_debian_packages_unit_runs_its_program(tmp_path):
     [package] = tmp_path.glob("ledgerline_*.deb")
     subprocess.run(["dpkg-deb", "--extract", package, tmp_path / "root"], check=True)
     unit = (tmp_path / "root/usr/lib/systemd/system/ledgerline@.service").read_text()
+    assert "After=time-sync.target" in unit.splitlines()
     program = unit.split("ExecStart=/")[1].split()[0]
     version = subprocess.check_output([tmp_path / "root" / program, "--version"], text=True)
     fields = subprocess.check_output(["dpkg-deb", "--field", package], text=True)
@@ -72,6 +73,14 @@ def test_the_chart_puts_each_node_in_its_hosts_pod_with_only_its_own_keys(tmp_pa
             assert "_" not in container["name"]
 
 
+def test_the_chart_gives_a_coordinator_memory_for_each_of_its_groups(tmp_path):
+    _, rendered = render(tmp_path, "--decision-groups", "4")
+    pod = of_kind("StatefulSet", rendered)["db1"]["spec"]["template"]["spec"]
+    budgets = {argument(it, "name"): int(argument(it, "memory-mib")) for it in pod["containers"]}
+    assert budgets.pop("coordinator-0") == 5 * 832
+    assert set(budgets.values()) == {2048}
+
+
 def test_the_chart_refuses_hosts_that_its_services_would_not_answer_for(tmp_path):
     _, rendered = render(tmp_path, namespace="other")
     assert rendered.returncode == 1
@@ -101,6 +110,22 @@ def test_a_removal_keeps_the_cluster_files_mode(tmp_path):
         subprocess.run(removal, env=cluster.env, check=True, umask=0o077)
         assert file.read_text().endswith("# Removed: spare-0\n")
         assert file.stat().st_mode & 0o777 == 0o644
+
+
+def test_a_removal_that_another_file_ordered_is_pointed_out_and_noted_by_a_cancel(tmp_path):
+    with dev(tmp_path / "cluster", "--spares", "2") as cluster:
+        file, copy = cluster.directory / "cluster.toml", tmp_path / "copy.toml"
+        copy.write_text(file.read_text())
+
+        def command(*words):
+            options = {"env": cluster.env, "check": True, "text": True, "capture_output": True}
+            return subprocess.run([BINARY, *words], **options)
+
+        command("host", "remove", "spare-0", "--cluster", copy)
+        assert "host remove spare-0" in command("status").stderr
+        assert "again: spare-0" in command("host", "remove", "spare-0", "--cancel").stdout
+        assert file.read_text().endswith("# Removed: spare-0\n")
+        assert not command("status").stderr
 
 
 def free_address():

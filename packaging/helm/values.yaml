@@ -11,5 +11,7 @@ storage:
 # Of each node. Set no CPU limit: a leader that is throttled for 250 ms is replaced.
 resources:
   requests: {cpu: 500m, memory: 4Gi}
-# Each node's memory budget. The rest of its request is for the page cache.
+# Of each coordinator, if they differ. A busy one in twelve groups should have 12Gi.
+coordinatorResources: {}
+# Each node's memory budget. The rest of its request is for the page cache. A coordinator gets at least 832 for each of its groups.
 memoryMib: 2048

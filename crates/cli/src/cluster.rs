@@ -1,11 +1,13 @@
 //! The arguments that most commands share: which cluster, and as whom.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::{fs, fs::File, io, io::Write, sync::Arc, sync::OnceLock, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_client::{Client, Credentials, Error};
 use ledgerline_model::access::ROOT_APP;
+use ledgerline_model::layout::Pool;
 use ledgerline_model::{Membership, NodeId, Topology, cluster::ClusterFile, status::NodeStatus};
 use ledgerline_security::Keys;
 use ledgerline_text_file as text_file;
@@ -143,12 +145,26 @@ pub fn save(file: &ClusterFile, path: &Path) -> Result<()> {
 /// Begins a comment that names a node, for the Helm chart. Earlier builds would refuse a new field.
 pub const REMOVED: &str = "# Removed: ";
 
-pub fn note_removals(names: &[String], path: &Path) -> Result<()> {
+/// The nodes that have been removed, and that the file lists without saying so.
+pub fn unnoted_removals(topology: &Topology, path: &Path) -> Result<Vec<String>> {
+    if !topology.layout().nodes.iter().any(|it| it.pool == Pool::Removed) {
+        return Ok(Vec::new());
+    }
+    let text = text_file::read(path)?;
+    let noted = BTreeSet::from_iter(text.lines().filter_map(|it| it.strip_prefix(REMOVED)));
+    let file = ClusterFile::parse(&text)?;
+    let names = file.nodes.into_iter().chain(file.spares).map(|it| it.name);
+    let has_gone = |it: &str| topology.has_removed(it) && topology.node_named(it).is_none();
+    Ok(names.filter(|it| has_gone(it) && !noted.contains(&**it)).collect())
+}
+
+pub fn note_removals(topology: &Topology, path: &Path) -> Result<()> {
+    if unnoted_removals(topology, path)?.is_empty() {
+        return Ok(());
+    }
     let _turn = lock(path)?;
-    let old = fs::read_to_string(path)?;
-    let lines = names.iter().map(|name| format!("{REMOVED}{name}"));
-    let new = lines.filter(|line| old.lines().all(|it| it != line));
-    let start = if old.ends_with('\n') { "" } else { "\n" };
+    let new = unnoted_removals(topology, path)?.into_iter().map(|it| format!("{REMOVED}{it}"));
+    let start = if fs::read_to_string(path)?.ends_with('\n') { "" } else { "\n" };
     // In place, so that the file keeps its owner and its mode.
     let mut file = File::options().append(true).open(path)?;
     file.write_all(new.fold(start.to_owned(), |text, line| text + &line + "\n").as_bytes())?;

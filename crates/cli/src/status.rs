@@ -12,11 +12,12 @@ use std::{io::Write, process::ExitCode, time::Duration};
 
 use anyhow::{Result, bail};
 use ledgerline_client::Client;
+use ledgerline_local::note;
 use ledgerline_model::overview::{ClusterStatus, GroupStatus, SOME_GROUP_WAITS, SOME_LOSS_STANDS};
 use ledgerline_model::status::{LOCKS_CLEAR_WITHIN, ReplicaStatus, Standing};
 use ledgerline_model::{Group, NodeId, Topology};
 
-use crate::cluster::{ClusterArg, refusing, survey};
+use crate::cluster::{ClusterArg, refusing, survey, unnoted_removals};
 use crate::table::table;
 use crate::vouch::rebooted::Members;
 
@@ -49,6 +50,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let view = View { topology: &topology, status: &status, refusing: &refusing };
     let text = if args.json { view.json()? } else { view.table() };
     writeln!(std::io::stdout(), "{text}")?;
+    // The file may have been a pipe, which cannot be read again.
+    let unnoted = unnoted_removals(&topology, args.cluster.path()).unwrap_or_default();
+    if let Some(first) = unnoted.first() {
+        note!(
+            "The cluster file does not say that these nodes have been removed, so a Helm chart would still run them: \
+             {}. `ledgerline host remove {first}` notes them all.",
+            unnoted.join(" ")
+        );
+    }
     if !leaving.is_empty() {
         let (verdict, code) = match &restart::obstacles(&view, &leaving)[..] {
             [] => ("Safe to restart".into(), 0),

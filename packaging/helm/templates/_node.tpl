@@ -1,4 +1,4 @@
-{{/* The container of one node. Takes `node`, `values` and `isSecure`. */}}
+{{/* The container of one node. Takes `node`, `replicas`, `values` and `isSecure`. */}}
 {{- define "ledgerline.container" -}}
 name: {{ include "ledgerline.label" .node }}
 image: {{ required "set `image`" .values.image | quote }}
@@ -7,7 +7,7 @@ args:
   - --cluster=/etc/ledgerline/cluster/cluster.toml
   - {{ printf "--name=%s" .node.name | quote }}
   - {{ printf "--data-dir=/var/lib/ledgerline/%s" .node.name | quote }}
-  - --memory-mib={{ int .values.memoryMib }}
+  - --memory-mib={{ max (int .values.memoryMib) (mul 832 .replicas) }}
   - {{ if .isSecure }}--keys=/etc/ledgerline/keys{{ else }}--insecure{{ end }}
 env:
   - {name: LEDGERLINE_RUNTIME_DIR, value: /run/ledgerline}
@@ -23,7 +23,7 @@ livenessProbe:
 readinessProbe:
   httpGet: {path: /readyz, port: {{ $port }}, scheme: {{ $scheme }}}
   periodSeconds: 2
-resources: {{ toJson .values.resources }}
+resources: {{ toJson (ternary .values.coordinatorResources nil (gt .replicas 1) | default .values.resources) }}
 securityContext:
   allowPrivilegeEscalation: false
   readOnlyRootFilesystem: true

@@ -81,7 +81,12 @@ spec:
                 matchLabels: {{ toJson $labels }}
       containers:
         {{- range $nodes }}
-        - {{- include "ledgerline.container" (dict "node" . "values" $.Values "isSecure" $isSecure) | nindent 10 }}
+        {{- $name := .name }}
+        {{- $groups := list }}
+        {{- range append $file.decision_groups $file.catalog }}
+          {{- if has $name . }}{{ $groups = append $groups . }}{{ end }}
+        {{- end }}
+        - {{- include "ledgerline.container" (dict "node" . "replicas" (len $groups) "values" $.Values "isSecure" $isSecure) | nindent 10 }}
         {{- end }}
       volumes:
         - {name: cluster, configMap: {name: {{ $.Release.Name }}-cluster}}

@@ -1,5 +1,6 @@
 //! `ledgerline host remove`. The cluster does the work, so this only asks for it and watches.
 
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -38,31 +39,43 @@ impl Remove {
         let (client, host) = (self.cluster.client()?, OldHost { host, cancel: self.cancel });
         let client = client.refreshed().await;
         crate::store::explain(client.remove_host(&host).await)?;
-        if self.cancel {
-            say!("The nodes that {} still has will stay.", host.host);
-            return Ok(());
-        }
-        let names = watch(client, &host, Duration::from_secs(self.timeout_s)).await?;
-        if let Err(error) = note_removals(&names, self.cluster.path()) {
+        let mut client = client.refreshed().await;
+        let patience = Duration::from_secs(self.timeout_s);
+        let ending = match self.cancel {
+            true => Ok(()),
+            false => watch(&mut client, &host, patience, self.cluster.path()).await,
+        };
+        if let Err(error) = note_removals(client.topology(), self.cluster.path()) {
             note!(
                 "If the Helm chart runs the cluster, add a line `{REMOVED}NAME` to its file for each node: {error:#}"
             );
         }
-        say!("{} has been removed. Do not start its nodes again: {}", host.host, names.join(" "));
-        Ok(())
+        let removed = host.nodes(client.topology().layout()).into_iter();
+        let removed = removed.filter(|it| it.pool == Pool::Removed).map(|it| &*it.name);
+        let (host, names) = (&host.host, Vec::from_iter(removed).join(" "));
+        if ending.is_ok() && !self.cancel {
+            say!("{host} has been removed. Do not start its nodes again: {names}");
+        } else if !names.is_empty() {
+            say!("These nodes of {host} have been removed. Do not start them again: {names}");
+        }
+        if self.cancel {
+            say!("The nodes that {host} still has will stay.");
+        }
+        ending
     }
 }
 
-/// Returns the names of the nodes that have gone.
-async fn watch(mut client: Client, host: &OldHost, patience: Duration) -> Result<Vec<String>> {
+async fn watch(client: &mut Client, host: &OldHost, patience: Duration, file: &Path) -> Result<()> {
     let (mut told, mut told_at) = (String::new(), Instant::now());
     loop {
-        client = client.refreshed().await;
+        *client = client.refreshed().await;
         let topology = client.topology();
-        let (removed, left): (Vec<_>, Vec<_>) =
-            host.nodes(topology.layout()).into_iter().partition(|it| it.pool == Pool::Removed);
+        // In case the command is interrupted. A failure is reported at its end.
+        _ = note_removals(topology, file);
+        let mut left = host.nodes(topology.layout());
+        left.retain(|it| it.pool != Pool::Removed);
         if left.is_empty() {
-            return Ok(removed.iter().map(|it| it.name.clone()).collect());
+            return Ok(());
         }
         if let Ok(status) = client.status().await.context("asking for the status") {
             let progress =
