@@ -5,7 +5,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 [healthy majorities that did not serve](majorities-that-did-not-serve.md). See also [the rule for old disks](../old-disks.md), [the clients under faults](../clients-under-faults.md), [when the simulator calls an operator](../operators-in-the-simulator.md), and
 [where the documents promised less than was required](weaker-promises.md).
 
-**Open** bugs are listed once, in [the known issues](../../README.md#known-issues). [Twelve that have no test yet](twelve-without-a-test.md) share a page. The fixes are also listed [by release](../fixes-by-release.md).
+**Open** bugs are listed once, in [the known issues](../../README.md#known-issues). [Those that have no test yet](twelve-without-a-test.md) share a page, as do [ten fixed faults against outside tools](ordinary-surroundings-again.md). The fixes are also listed [by release](../fixes-by-release.md).
 
 **Fixed: lost commits**
 
@@ -270,6 +270,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [full-archive-cannot-be-pruned](full-archive-cannot-be-pruned.md): A full archive could not be pruned
 - [full-catalog-misdates-a-restore](full-catalog-misdates-a-restore.md): Full disks misdated a restore
 - [full-list-hides-a-loss-from-the-archiver](full-list-hides-a-loss-from-the-archiver.md): A full list of losses hid the next one
+- [full-majority-leaves-a-gap](full-majority-leaves-a-gap.md): A checkpoint that freed nothing left a gap in the old log
 - [full-majority-takes-no-deletes](full-majority-takes-no-deletes.md): A full shard refused the deletes that would free it
 - [writes-pass-the-line-for-deletes](writes-pass-the-line-for-deletes.md): Writes ended beyond the line at which deletes were refused
 - [copied-table-costs-the-feed](copied-table-costs-the-feed.md): One lost disk took commits out of the change feed and the archive's log
