@@ -22,7 +22,3 @@ The fix is that page's step D, in which a lender rebuilds parcels. That would al
 ## Ballast does not shrink
 
 A shard's replica that has had [value logs](../values-written-once.md) keeps their ballast after they have gone. On disks of 800 MB it stayed at 80 to 128 MB, and writes were refused with the tables at 75%, until a merge needed that room.
-
-## A node that is out of files can exit
-
-If a busy coordinator runs out of file descriptors just as it hands its sockets to their own thread, it exits, where it should keep them. This was found [by reading](../runs/breaking-rounds-and-threads.md).

@@ -59,10 +59,8 @@ impl Coordinator {
         *lends = cores::is_worth_lending(lends.is_some(), busy, contention, tuning)
             .then_some(tuning.lent_entry_bytes);
         let groups = topology.decision_groups().len() as u16;
-        let (has_thread, are_all_open) =
-            (&mut self.wants_a_network_thread, open_groups.count(clock.now) >= groups);
-        *has_thread = (*has_thread || are_all_open)
-            && cores::is_worth_a_network_thread(*has_thread, busy, contention, tuning);
+        let are_all_open = open_groups.count(clock.now) >= groups;
+        self.sockets.handle_period(are_all_open, (busy, contention), tuning, clock.now);
         let is_home =
             |&node: &NodeId| topology.node(node).shares_a_machine_with(topology.node(self.me));
         let has_rivals = topology.coordinators().iter().filter(|it| is_home(it)).count() > 1;

@@ -51,7 +51,7 @@ use self::gateway::Gateway;
 use self::notary::Notary;
 use self::shared::answers::Answer;
 use self::shared::budget::Budget;
-use self::shared::cores::Cores;
+use self::shared::cores::{Cores, Sockets};
 use self::shared::dates::Dates;
 use self::shared::detours::Detours;
 use self::shared::directory::Directory;
@@ -77,7 +77,7 @@ pub struct Coordinator {
     reminding: Every,
     greeting: greeting::Greeting,
     thread_load: ThreadLoad,
-    wants_a_network_thread: bool,
+    sockets: Sockets,
     /// The work meter when this turn began.
     spent_before: work::Work,
 }
@@ -108,7 +108,7 @@ impl Coordinator {
             firing: Firing::new(),
             notary: Notary::default(),
             thread_load: ThreadLoad::new(tuning.cores),
-            wants_a_network_thread: false,
+            sockets: Sockets::default(),
             shared: Shared {
                 budget: Budget::new(&tuning),
                 cores: Cores::default(),
@@ -283,7 +283,7 @@ impl Coordinator {
     }
 
     pub fn wants_a_network_thread(&self) -> bool {
-        self.wants_a_network_thread
+        self.sockets.are_apart
     }
 
     /// How long after the start of this turn the next had best begin, unless it is due sooner.

@@ -157,7 +157,7 @@ pub fn run(config: Config) -> Result<()> {
         .with_strangers(files.strangers)
         .with_tickets(tickets)
         .with_versions(site.version_file.required, config.newest_version);
-    let network = Links::new(network, network::is_bulk, &sleeper)?;
+    let network = Links::new(network, network::is_bulk, &sleeper);
     CoreThread::new(node, site, network, Lanes::new(sleeper.bell()), edge, sleeper).run()?;
     info!("stopped");
     Ok(())

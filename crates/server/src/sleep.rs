@@ -91,8 +91,9 @@ impl Sleeper {
         self.bell.clone()
     }
 
-    pub fn registry(&self) -> io::Result<Registry> {
-        self.poll.registry().try_clone()
+    /// It takes a file descriptor, and its clones take none.
+    pub fn registry(&self) -> io::Result<Arc<Registry>> {
+        self.poll.registry().try_clone().map(Arc::new)
     }
 
     /// Reports the ready sockets and returns the time. It may return early.

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use ledgerline_protocol::Tuning;
+use ledgerline_protocol::{Moment, Tuning};
 
 /// A group is busy if it decides so many ids in a [period](super::thread_load::PERIOD). Guessed.
 const BUSY_OUTCOMES: usize = 30;
@@ -17,6 +17,12 @@ const MANY_GROUPS: usize = 3;
 const ROOMY: f64 = 0.08;
 /// On machines of four, such a thread made the waits longer: `journal/a-thread-for-the-network.md`.
 const CORES_FOR_A_NETWORK_THREAD: u32 = 6;
+/// The sockets move to their own thread, and back, once that has been better for so long without a break. A burst of
+/// queueing lasts a second or two, and the core thread would be full the moment that it had them again.
+const SOCKETS_LEAVE_AFTER: Duration = Duration::from_millis(300);
+const SOCKETS_RETURN_AFTER: Duration = Duration::from_secs(5);
+/// If their thread has made the queue for cores too long, it would do so again.
+const SOCKETS_STAY_FOR: Duration = Duration::from_secs(30);
 /// A turn begins no sooner than this after the last, where cores are [`Cores::Contested`].
 pub const TURN_GAP: Duration = Duration::from_micros(700);
 
@@ -64,19 +70,69 @@ pub fn is_worth_lending(is_lending: bool, busy: f64, contention: f64, tuning: &T
 
 /// The same for a thread that serves the sockets. That takes about half of the core thread's work, but costs every
 /// message two wake-ups. So it is the last resort, once no other group is left to open.
-pub fn is_worth_a_network_thread(
-    has_one: bool,
-    busy: f64,
-    contention: f64,
-    tuning: &Tuning,
-) -> bool {
+fn is_worth_a_network_thread(has_one: bool, busy: f64, contention: f64, tuning: &Tuning) -> bool {
     let (least_busy, slack) = if has_one { (0.25, 2.0) } else { (0.75, 1.0) };
     tuning.cores >= CORES_FOR_A_NETWORK_THREAD && busy >= least_busy && contention < ROOMY * slack
+}
+
+/// Which thread is to serve the sockets.
+#[derive(Default)]
+pub struct Sockets {
+    pub are_apart: bool,
+    /// Since when the other thread would have been better.
+    doubted: Option<Moment>,
+    stay_until: Moment,
+}
+
+impl Sockets {
+    pub fn handle_period(
+        &mut self,
+        are_all_open: bool,
+        (busy, contention): (f64, f64),
+        tuning: &Tuning,
+        now: Moment,
+    ) {
+        let may_be_apart = self.are_apart || are_all_open && now >= self.stay_until;
+        let is_better_apart =
+            may_be_apart && is_worth_a_network_thread(self.are_apart, busy, contention, tuning);
+        let patience = if self.are_apart { SOCKETS_RETURN_AFTER } else { SOCKETS_LEAVE_AFTER };
+        if is_better_apart == self.are_apart {
+            self.doubted = None;
+        } else if now - *self.doubted.get_or_insert(now) >= patience {
+            (self.are_apart, self.doubted) = (is_better_apart, None);
+            if !is_worth_a_network_thread(true, 1.0, contention, tuning) {
+                self.stay_until = now + SOCKETS_STAY_FOR;
+            }
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::{Cores::*, *};
+    use crate::shared::thread_load::PERIOD;
+
+    /// The periods of two minutes in which the sockets move. `load` is given the period, and whether they are apart.
+    fn moves(load: impl Fn(u32, bool) -> (f64, f64)) -> Vec<u32> {
+        let (mut sockets, tuning) = (Sockets::default(), Tuning { cores: 8, ..Tuning::default() });
+        Vec::from_iter((0..1_200).filter(|&it| {
+            let before = sockets.are_apart;
+            sockets.handle_period(true, load(it, before), &tuning, Moment(0) + PERIOD * it);
+            sockets.are_apart != before
+        }))
+    }
+
+    #[test]
+    fn the_sockets_move_for_no_burst_and_seldom_if_their_own_thread_crowds_the_machine() {
+        let busy = |are_apart| if are_apart { 0.5 } else { 0.85 };
+        let bursts = |it, are_apart| (busy(are_apart), if it % 90 >= 70 { 0.3 } else { 0.03 });
+        assert_eq!(moves(bursts), [3]);
+        assert_eq!(moves(|it, _| (if it % 10 < 3 { 0.9 } else { 0.5 }, 0.0)), [0; 0]);
+        let crowding = |_, are_apart| (busy(are_apart), if are_apart { 0.2 } else { 0.05 });
+        assert_eq!(moves(crowding), [3, 54, 357, 408, 711, 762, 1_065, 1_116]);
+        let lull = |it, are_apart| (if it / 100 == 1 { 0.1 } else { busy(are_apart) }, 0.0);
+        assert_eq!(moves(lull), [3, 150, 203]);
+    }
 
     #[test]
     fn the_sockets_get_a_thread_only_from_a_full_core_thread_on_a_large_machine_with_room() {

@@ -3,7 +3,7 @@
 //! As a rule it serves them itself, which saves two wake-ups for each message. A coordinator whose core thread is
 //! full, and that has cores to spare, lends the whole [`Network`] to [another thread](super::thread).
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use ledgerline_model::{NodeId, Topology};
@@ -15,6 +15,9 @@ use super::thread::NetworkThread;
 use super::{Arrival, Network};
 use crate::sleep::{Bell, Sleeper};
 
+/// The wait after the system has had no thread or file to spare.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
 pub struct Links<M> {
     /// One of these two is there.
     here: Option<Network<M>>,
@@ -23,8 +26,9 @@ pub struct Links<M> {
     left: Vec<Arrival<M>>,
     is_bulk: fn(&M) -> bool,
     /// The core thread's.
-    registry: Registry,
+    registry: Arc<Registry>,
     bell: Arc<Bell>,
+    next_try: Moment,
 }
 
 /// Which other threads may help with a turn's messages.
@@ -36,13 +40,10 @@ pub struct Help {
 
 impl<M: Serialize + DeserializeOwned + Send + 'static> Links<M> {
     /// The network's sockets must be registered with `sleeper`.
-    pub fn new(
-        network: Network<M>,
-        is_bulk: fn(&M) -> bool,
-        sleeper: &Sleeper,
-    ) -> io::Result<Self> {
-        let (registry, bell) = (sleeper.registry()?, sleeper.bell());
-        Ok(Self { here: Some(network), apart: None, left: Vec::new(), is_bulk, registry, bell })
+    pub fn new(network: Network<M>, is_bulk: fn(&M) -> bool, sleeper: &Sleeper) -> Self {
+        let (registry, bell) = (network.registry.clone(), sleeper.bell());
+        let (apart, left, next_try) = Default::default();
+        Self { here: Some(network), apart, left, is_bulk, registry, bell, next_try }
     }
 
     pub fn handle_event(&mut self, event: &Event) {
@@ -75,7 +76,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Links<M> {
         now: Moment,
     ) -> io::Result<Option<Moment>> {
         if help.thread {
-            self.lend()?;
+            self.lend(now)?;
         }
         let due = match self.apart.as_mut().filter(|_| help.thread) {
             Some(thread) => {
@@ -90,14 +91,26 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Links<M> {
         Ok(if self.left.is_empty() { due } else { Some(now) })
     }
 
+    #[cfg(test)]
+    pub fn has_a_thread(&self) -> bool {
+        self.apart.is_some()
+    }
+
     /// The network stays here if the system has no thread or file to spare.
-    fn lend(&mut self) -> io::Result<()> {
-        if self.apart.is_none()
-            && let Ok(mut thread) = NetworkThread::start(self.is_bulk, self.bell.clone())
-        {
-            tracing::info!("the sockets have a thread of their own");
-            thread.give(self.here.take().expect("no thread has it"))?;
-            self.apart = Some(thread);
+    fn lend(&mut self, now: Moment) -> io::Result<()> {
+        if self.apart.is_some() || now < self.next_try {
+            return Ok(());
+        }
+        match NetworkThread::start(self.is_bulk, self.bell.clone()) {
+            Ok(mut thread) => {
+                tracing::info!("the sockets have a thread of their own");
+                thread.give(self.here.take().expect("no thread has it"))?;
+                self.apart = Some(thread);
+            }
+            Err(error) => {
+                tracing::warn!(%error, "could not start a thread for the sockets");
+                self.next_try = now + RETRY_AFTER;
+            }
         }
         Ok(())
     }
@@ -105,7 +118,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Links<M> {
     fn take_back(&mut self) -> io::Result<&mut Network<M>> {
         if let Some(thread) = self.apart.take() {
             tracing::info!("the core thread serves the sockets again");
-            self.here.insert(thread.end(&mut self.left)).move_to(self.registry.try_clone()?)?;
+            self.here.insert(thread.end(&mut self.left)).move_to(self.registry.clone())?;
         }
         Ok(self.here.as_mut().expect("no thread has it"))
     }

@@ -88,7 +88,7 @@ pub struct Network<M> {
     topology: Arc<Topology>,
     fingerprint: u64,
     me: NodeId,
-    registry: Registry,
+    registry: Arc<Registry>,
     listener: TcpListener,
     tls: Option<NodeTls>,
     tickets: Tickets,
@@ -125,7 +125,7 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
         tls: Option<NodeTls>,
         topology: Arc<Topology>,
         me: NodeId,
-        registry: Registry,
+        registry: Arc<Registry>,
     ) -> io::Result<Self> {
         let mut listener = TcpListener::from_std(listener);
         registry.register(&mut listener, LISTENER, Interest::READABLE)?;

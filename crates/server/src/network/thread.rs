@@ -29,7 +29,7 @@ const NO_PANIC: &str = "a panic stops the process";
 pub struct NetworkThread<M> {
     shared: Arc<Shared<M>>,
     bell: Arc<Bell>,
-    registry: Registry,
+    registry: Arc<Registry>,
     gift: Option<mpsc::Sender<Network<M>>>,
     thread: Option<thread::JoinHandle<Option<Network<M>>>>,
 }
@@ -52,7 +52,7 @@ struct Exchange<M> {
 }
 
 impl<M: Serialize + DeserializeOwned + Send + 'static> NetworkThread<M> {
-    /// `core` is rung when something arrives.
+    /// `core` is rung when something arrives. It opens all the files that the move will need.
     pub fn start(is_bulk: fn(&M) -> bool, core: Arc<Bell>) -> io::Result<Self> {
         let (outgoing, may_use_couriers, arrivals, looked, is_awaited, is_ending) =
             Default::default();
@@ -76,7 +76,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> NetworkThread<M> {
     }
 
     pub fn give(&mut self, mut network: Network<M>) -> io::Result<()> {
-        network.move_to(self.registry.try_clone()?)?;
+        network.move_to(self.registry.clone())?;
         let gift = self.gift.take().expect("it is given one network");
         gift.send(network).map_err(|_| io::Error::other("the network's thread has ended"))
     }
@@ -180,7 +180,7 @@ fn serve<M: Serialize + DeserializeOwned>(
 
 impl<M> Network<M> {
     /// From now on its events come from this registry, beginning with one for each socket that is ready.
-    pub(super) fn move_to(&mut self, registry: Registry) -> io::Result<()> {
+    pub(super) fn move_to(&mut self, registry: Arc<Registry>) -> io::Result<()> {
         let earlier = mem::replace(&mut self.registry, registry);
         let move_one = |socket: RawFd, token, interest| {
             earlier.deregister(&mut SourceFd(&socket))?;

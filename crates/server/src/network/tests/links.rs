@@ -1,5 +1,9 @@
 //! A network that moves between the core thread and one of its own.
 
+use std::fs::File;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
 use super::*;
 
 struct Core {
@@ -11,7 +15,7 @@ struct Core {
 impl Core {
     fn new(file: &ClusterFile, me: NodeId, listener: TcpListener) -> Self {
         let End { network, sleeper, arrivals, .. } = End::new(file, me, listener);
-        Self { links: Links::new(network, |_| false, &sleeper).unwrap(), sleeper, arrivals }
+        Self { links: Links::new(network, |_| false, &sleeper), sleeper, arrivals }
     }
 
     fn turn(&mut self, thread: bool, mut messages: Vec<(NodeId, String)>) {
@@ -114,4 +118,41 @@ fn a_node_that_stops_is_heard_out_and_then_reported_gone() {
     drop(a);
     run_until([&mut b], |[b]| b.arrivals.contains(&Arrival::Gone(A)));
     assert_eq!(b.heard_from(A), ["hello", "last"]);
+}
+
+/// The limit on files is the whole process's, so the test runs itself again, alone in another.
+#[test]
+fn a_node_with_any_number_of_files_to_spare_keeps_its_sockets_through_both_moves() {
+    const ALONE: &str = "LEDGERLINE_TEST_IS_ALONE";
+    if std::env::var_os(ALONE).is_none() {
+        let name = std::thread::current().name().expect("it is named after the test").to_owned();
+        let mut again = std::process::Command::new(std::env::current_exe().unwrap());
+        let output = again.args(["--exact", &name]).env(ALONE, "1").output().unwrap();
+        let report = String::from_utf8_lossy(&output.stdout);
+        return assert!(output.status.success() && report.contains("1 passed"), "{report}");
+    }
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: Some(128), ..limit }).unwrap();
+    let take_all = || Vec::from_iter(std::iter::from_fn(|| File::open("/dev/null").ok()));
+    let were_lent = Vec::from_iter((0..12).map(|spare| {
+        let (mut a, mut b) = connected();
+        a.turn(false, Vec::new());
+        let mut exchange = |thread: bool, text: &str| {
+            a.turn(thread, vec![(B, text.into())]);
+            b.network.send(A, &text.into());
+            until(|| {
+                a.turn(thread, Vec::new());
+                b.turn();
+                a.heard().contains(&text) && b.heard_from(A).contains(&text)
+            });
+            a.links.has_a_thread()
+        };
+        let mut taken = take_all();
+        taken.truncate(taken.len() - spare);
+        let was_lent = exchange(true, "there");
+        taken.extend(take_all());
+        assert!(!exchange(false, "back"));
+        was_lent
+    }));
+    assert!(were_lent.is_sorted() && !were_lent[0] && were_lent[11], "{were_lent:?}");
 }
