@@ -1,35 +1,43 @@
 //! Where a commit's time goes on twelve simulated coordinators, and what they send. No other program disturbs it.
 //!
-//! `cargo run --profile sim -p ledgerline-sim --example waits -- CHECKOUTS_A_SECOND LONGEST_SYNC_US`
+//! `cargo run --profile sim -p ledgerline-sim --example waits -- CHECKOUTS_A_SECOND LONGEST_SYNC_US [GROUPS ONE_WAY_US PACKET_US SLOWDOWN]`
+//!
+//! The last two are what a write to a peer costs a coordinator's thread, and how many times as long all metered work takes.
 
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
 use anyhow::{Context, Result};
 use ledgerline_history::Ask;
 use ledgerline_model::status::{Histogram, Work};
-use ledgerline_model::{NodeId, ReadRequest, Topology};
+use ledgerline_model::{NodeId, ReadRequest, Topology, doc, json::Canonical};
 use ledgerline_node::Message;
 use ledgerline_protocol::Message::{Coordinator, Shard};
 use ledgerline_protocol::{ToCoordinator, ToShard};
 use ledgerline_sim::{Dice, Pace, Setup, Shape, Sim, clients::ops, ms, us};
 
-const WARM_UP_MS: u64 = 400;
-const MEASURED_MS: u64 = 1_000;
+const WARM_UP_MS: u64 = 1_000;
+const MEASURED_MS: u64 = 500;
 
 fn main() -> Result<()> {
     let number = |at| Ok::<u64, anyhow::Error>(std::env::args().nth(at).context("usage")?.parse()?);
     let (rate, sync) = (number(1)?, us(number(2)?));
+    let optional = |at, usual| if std::env::args().len() > at { number(at) } else { Ok(usual) };
+    let (groups, network, packet) = (optional(3, 4)?, us(optional(4, 300)?), us(optional(5, 0)?));
+    let slowdown = optional(6, 1)?;
     let shape = Shape {
         coordinators: 12,
         replicas: 12,
-        decision_groups: 4,
-        shards: [24, 24, 0],
+        decision_groups: groups as usize,
+        shards: [24, 16, 10],
         ..Shape::default()
     };
     let mut setup = Setup::steady(shape);
-    setup.pace = Pace { network: us(300), turn: us(150), log: sync, slowdown: 1, ..setup.pace };
+    setup.pace = Pace { network, turn: us(150), log: sync, slowdown, ..setup.pace };
+    // So that parcels begin during the warm-up.
+    setup.tuning.catch_up_bytes = 1 << 18;
     let mut sim = Sim::formed(setup, Dice::new(1))?;
     sim.run_for(ms(1_000));
+    (sim.cluster.packets.cost, sim.cluster.keeps_frames_whole) = (packet, true);
     let mut load = Load { dice: Dice::new(2), rate, sent: 0 };
     load.run(&mut sim, WARM_UP_MS);
 
@@ -39,7 +47,7 @@ fn main() -> Result<()> {
         *counting.borrow_mut().entry(kind(&topology, link.0, message)).or_default() += 1;
         false
     }));
-    let before = histograms(&mut sim);
+    let (before, packets) = (histograms(&mut sim), sim.cluster.packets);
     load.run(&mut sim, MEASURED_MS);
     for (name, now) in histograms(&mut sim) {
         let times = now.since(&before[name]);
@@ -50,6 +58,11 @@ fn main() -> Result<()> {
         );
     }
     counts.borrow().iter().for_each(|(kind, count)| println!("{kind:16} {count:7} messages"));
+    let (count, busy) = (sim.cluster.packets.count - packets.count, sim.cluster.packets.busy);
+    let busy = (busy - packets.busy).div_duration_f64(ms(MEASURED_MS) * 12);
+    if count > 0 {
+        println!("coordinators     {count:7} packets, and a thread is {busy:.2} busy");
+    }
     Ok(())
 }
 
@@ -73,7 +86,10 @@ impl Load {
                 sim.send(topology.coordinators()[11], Ask::Read(read), ms(5_000));
             }
             let account = ops::open(&format!("buyer-{}", self.sent), false);
-            let sale = sim.transaction(vec![ops::take(&block, &seat, "sold"), account]);
+            let order = format!("\"{:0640}\"", self.sent);
+            let order = doc::Change::Put(Canonical::trusted(&order).into());
+            let order = ops::doc(&format!("buyer-{}", self.sent), "order", order, None);
+            let sale = sim.transaction(vec![ops::take(&block, &seat, "sold"), account, order]);
             let group = topology.decision_group_of(sale.id().expect("it is a commit"));
             sim.send(topology.group(group).members[0], sale, ms(5_000));
             sim.run_for(us(1_000_000 / self.rate));
@@ -84,7 +100,7 @@ impl Load {
 fn kind(topology: &Topology, from: NodeId, message: &Message) -> &'static str {
     match (message, message.protocol()) {
         (Message::Replica(Topology::CATALOG, _), _) => "catalog",
-        (Message::Replica(..), _) if topology.is_coordinator(from) => "decision groups",
+        (Message::Replica(_, it), _) if topology.is_coordinator(from) => it.kind(),
         (Message::Replica(..), _) => "within shards",
         (_, Some(Shard(ToShard::Tally(..)))) => "tallies",
         (_, Some(Coordinator(ToCoordinator::Stamp { .. } | ToCoordinator::Stamped { .. }))) => {

@@ -17,6 +17,7 @@ mod inbox;
 mod inspect;
 mod layouts;
 pub mod network;
+mod packets;
 pub mod page_cache;
 mod parcels;
 pub mod platter;
@@ -76,6 +77,7 @@ pub struct Cluster {
     pub swallows_pledges: bool,
     /// Otherwise each part of a frame is a message of its own, with its own fate.
     pub keeps_frames_whole: bool,
+    pub packets: packets::Packets,
     /// Groups whose replicas' messages to each other are lost.
     pub silenced: BTreeSet<GroupId>,
     /// Messages that it picks go to [`held`](Self::held) instead of the network.
@@ -152,6 +154,7 @@ impl Cluster {
             swallows_tallies: false,
             swallows_pledges: false,
             keeps_frames_whole: false,
+            packets: <_>::default(),
             hold: None,
             held: Vec::new(),
             run: None,
@@ -322,7 +325,10 @@ impl Cluster {
                 "at {now:?}, a turn of {node} did {work} of {most}, with {intake:?}"
             );
         }
-        let took = us(work * self.pace.slowdown / work::MICROSECOND);
+        let mut took = us(work * self.pace.slowdown / work::MICROSECOND);
+        if self.topology.is_coordinator(node) {
+            took = self.packets.charge(took, &output);
+        }
         if took > self.pace.turn {
             trace!(self.now, "{node} does {work} units of work, which take {took:?}");
         }
