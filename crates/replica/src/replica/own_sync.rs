@@ -20,6 +20,9 @@ use crate::message::Message;
 
 /// With fewer, a commit would wait for one of the slowest disks.
 const SPARE_FOLLOWERS: usize = 2;
+/// An entry is replicated the moment that a bare majority has it. So a follower that has spoken in this tick
+/// keeps up though it lacks so many of those.
+const USUAL_LAG: u64 = 2;
 
 /// What a leader has synced and does not count yet, oldest first: how far, and the round that came next.
 #[derive(Default)]
@@ -63,16 +66,29 @@ impl Replica {
     /// Followers that keep up are about to be a majority by themselves. Nobody waits for a batch of a shard's stream.
     /// Clients do wait for a decision, so that needs followers to spare.
     fn may_put_off(&self, index: u64) -> bool {
-        let (earlier, spare) = match self.group.kind {
+        let (earlier, lag, spare) = match self.group.kind {
             // A parcel needs ten, so it has no followers to spare.
-            _ if self.count_parcels_after(self.raft.matched(self.me)).0 > 0 => return false,
+            _ if self.has_an_unannounced_parcel(index) => return false,
             // The entry before may be a parcel that left with this one.
-            GroupKind::Decision => (self.raft.log().committed().min(index - 1), SPARE_FOLLOWERS),
-            _ if self.is_streaming() => (index - 1, 0),
+            GroupKind::Decision => {
+                (self.raft.log().committed().min(index - 1), USUAL_LAG, SPARE_FOLLOWERS)
+            }
+            _ if self.is_streaming() => (index - 1, 0, 0),
             _ => return false,
         };
-        let followers = self.holders_of(earlier).count().saturating_sub(spare);
+        let keeps_up = |&peer: &Member| {
+            let has_just_spoken = self.links[peer.0].silent_ticks == 0;
+            self.raft.matched(peer) + if has_just_spoken { lag } else { 0 } >= earlier
+        };
+        let followers = self.peers().filter(keeps_up).count().saturating_sub(spare);
         self.since_last_write() < TICK && self.group.members.quorums().replicates(followers)
+    }
+
+    /// Whether the log up to the last sync, which ends at that index, has one that no round has been sent for.
+    fn has_an_unannounced_parcel(&self, index: u64) -> bool {
+        let earlier = self.own_syncs.0.iter().nth_back(1);
+        let announced = earlier.map_or(self.raft.matched(self.me), |it| it.0);
+        self.count_parcels_after(announced).0 > self.count_parcels_after(index).0
     }
 
     /// The question or its answer may have been lost. Only those that it would help are asked, so that
