@@ -50,12 +50,15 @@ impl Coordinator {
         let Some(thread_load) = self.thread_load.poll(*clock) else { return };
         let contention = self.thread_load.contention();
         let outcomes = self.decision_replicas.here_mut().map(|it| mem::take(&mut it.new_outcomes));
-        let by_contention = cores.after(contention, outcomes);
+        let outcomes = Vec::from_iter(outcomes);
+        let by_contention = cores.after(contention, outcomes.iter().copied());
         let is_pressed = cores.must_share_the_work(self.thread_load.busy());
         *cores = if is_pressed { cores::Cores::Spare } else { by_contention };
         waves.set_contention(contention, *cores);
         let lends = &mut self.decision_replicas.lent_from_bytes;
         let busy = self.thread_load.busy();
+        let busy_groups = cores::busy_groups(outcomes.into_iter());
+        waves.company = self.company.handle_period(busy_groups, busy, clock.now);
         *lends = cores::is_worth_lending(lends.is_some(), busy, contention, tuning)
             .then_some(tuning.lent_entry_bytes);
         let groups = topology.decision_groups().len() as u16;

@@ -51,6 +51,7 @@ use self::gateway::Gateway;
 use self::notary::Notary;
 use self::shared::answers::Answer;
 use self::shared::budget::Budget;
+use self::shared::company::CompanyWatch;
 use self::shared::cores::{Cores, Sockets};
 use self::shared::dates::Dates;
 use self::shared::detours::Detours;
@@ -78,6 +79,7 @@ pub struct Coordinator {
     greeting: greeting::Greeting,
     thread_load: ThreadLoad,
     sockets: Sockets,
+    company: CompanyWatch,
     /// The work meter when this turn began.
     spent_before: work::Work,
 }
@@ -109,6 +111,7 @@ impl Coordinator {
             notary: Notary::default(),
             thread_load: ThreadLoad::new(tuning.cores),
             sockets: Sockets::default(),
+            company: CompanyWatch::default(),
             shared: Shared {
                 budget: Budget::new(&tuning),
                 cores: Cores::default(),
@@ -283,7 +286,7 @@ impl Coordinator {
     }
 
     pub fn wants_a_network_thread(&self) -> bool {
-        self.sockets.are_apart
+        self.sockets.are_apart()
     }
 
     /// How long after the start of this turn the next had best begin, unless it is due sooner.

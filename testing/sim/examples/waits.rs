@@ -2,7 +2,8 @@
 //!
 //! `cargo run --profile sim -p ledgerline-sim --example waits -- CHECKOUTS_A_SECOND LONGEST_SYNC_US [GROUPS ONE_WAY_US PACKET_US SLOWDOWN]`
 //!
-//! The last two are what a write to a peer costs a coordinator's thread, and how many times as long all metered work takes.
+//! The last two are what a write to a peer costs a coordinator's thread, and how many times as long all metered work
+//! takes. The counts are of half a second.
 
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
@@ -15,7 +16,7 @@ use ledgerline_protocol::Message::{Coordinator, Shard};
 use ledgerline_protocol::{ToCoordinator, ToShard};
 use ledgerline_sim::{Dice, Pace, Setup, Shape, Sim, clients::ops, ms, us};
 
-const WARM_UP_MS: u64 = 1_000;
+const WARM_UP_MS: u64 = 1_200;
 const MEASURED_MS: u64 = 500;
 
 fn main() -> Result<()> {

@@ -47,7 +47,7 @@ impl Cores {
             Self::Scarce => 0.15,
             Self::Contested => 0.05,
         };
-        match outcomes.filter(|&it| it >= BUSY_OUTCOMES).count() {
+        match busy_groups(outcomes) {
             _ if contention < limit => Self::Spare,
             MANY_GROUPS.. => Self::Contested,
             _ => Self::Scarce,
@@ -59,6 +59,11 @@ impl Cores {
     pub fn must_share_the_work(self, busy: f64) -> bool {
         busy >= if self == Self::Spare { 0.45 } else { 0.7 }
     }
+}
+
+/// `outcomes` has each group's, in the last period.
+pub fn busy_groups(outcomes: impl Iterator<Item = usize>) -> usize {
+    outcomes.filter(|&it| it >= BUSY_OUTCOMES).count()
 }
 
 /// Whether [other threads](crate::decision::replicas) are to apply the followers' entries. A loan costs two wake-ups, so
@@ -75,16 +80,41 @@ fn is_worth_a_network_thread(has_one: bool, busy: f64, contention: f64, tuning: 
     tuning.cores >= CORES_FOR_A_NETWORK_THREAD && busy >= least_busy && contention < ROOMY * slack
 }
 
+/// A switch that moves only once it has been wrong for a while without a break.
+#[derive(Default)]
+pub struct Debounced {
+    is_on: bool,
+    wrong_since: Option<Moment>,
+}
+
+impl Debounced {
+    pub fn is_on(&self) -> bool {
+        self.is_on
+    }
+
+    /// `waits` are before it goes on, and off. Returns whether it is on.
+    pub fn after(&mut self, should_be_on: bool, waits: [Duration; 2], now: Moment) -> bool {
+        if should_be_on == self.is_on
+            || now - *self.wrong_since.get_or_insert(now) >= waits[usize::from(self.is_on)]
+        {
+            (self.is_on, self.wrong_since) = (should_be_on, None);
+        }
+        self.is_on
+    }
+}
+
 /// Which thread is to serve the sockets.
 #[derive(Default)]
 pub struct Sockets {
-    pub are_apart: bool,
-    /// Since when the other thread would have been better.
-    doubted: Option<Moment>,
+    apart: Debounced,
     stay_until: Moment,
 }
 
 impl Sockets {
+    pub fn are_apart(&self) -> bool {
+        self.apart.is_on()
+    }
+
     pub fn handle_period(
         &mut self,
         are_all_open: bool,
@@ -92,17 +122,13 @@ impl Sockets {
         tuning: &Tuning,
         now: Moment,
     ) {
-        let may_be_apart = self.are_apart || are_all_open && now >= self.stay_until;
-        let is_better_apart =
-            may_be_apart && is_worth_a_network_thread(self.are_apart, busy, contention, tuning);
-        let patience = if self.are_apart { SOCKETS_RETURN_AFTER } else { SOCKETS_LEAVE_AFTER };
-        if is_better_apart == self.are_apart {
-            self.doubted = None;
-        } else if now - *self.doubted.get_or_insert(now) >= patience {
-            (self.are_apart, self.doubted) = (is_better_apart, None);
-            if !is_worth_a_network_thread(true, 1.0, contention, tuning) {
-                self.stay_until = now + SOCKETS_STAY_FOR;
-            }
+        let were_apart = self.are_apart();
+        let is_better_apart = (were_apart || are_all_open && now >= self.stay_until)
+            && is_worth_a_network_thread(were_apart, busy, contention, tuning);
+        let waits = [SOCKETS_LEAVE_AFTER, SOCKETS_RETURN_AFTER];
+        let have_returned = !self.apart.after(is_better_apart, waits, now) && were_apart;
+        if have_returned && !is_worth_a_network_thread(true, 1.0, contention, tuning) {
+            self.stay_until = now + SOCKETS_STAY_FOR;
         }
     }
 }
@@ -116,9 +142,9 @@ mod tests {
     fn moves(load: impl Fn(u32, bool) -> (f64, f64)) -> Vec<u32> {
         let (mut sockets, tuning) = (Sockets::default(), Tuning { cores: 8, ..Tuning::default() });
         Vec::from_iter((0..1_200).filter(|&it| {
-            let before = sockets.are_apart;
+            let before = sockets.are_apart();
             sockets.handle_period(true, load(it, before), &tuning, Moment(0) + PERIOD * it);
-            sockets.are_apart != before
+            sockets.are_apart() != before
         }))
     }
 

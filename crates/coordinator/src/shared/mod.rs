@@ -2,6 +2,7 @@
 
 pub mod answers;
 pub mod budget;
+pub mod company;
 pub mod cores;
 pub mod dates;
 pub mod deadlines;

@@ -16,6 +16,8 @@
 //! and a long one has one entry only. Where the shards are far away, votes come all through the tick, so entries
 //! do not wait for the last.
 //!
+//! Among [many busy groups](super::company), a small wave is paced like a large one, and a full thread has long ticks.
+//!
 //! A tick that has a parcel also leaves the members' logs time to sync it (`journal/tuning-the-peak.md`).
 
 use std::{mem, time::Duration};
@@ -23,10 +25,11 @@ use std::{mem, time::Duration};
 use bytes::Bytes;
 use ledgerline_model::{ByNode, NodeId};
 use ledgerline_protocol::{
-    AttemptId, Finish, FrameWriter, Message, Moment, Outbox, Prepare, ToShard, Tuning,
+    AttemptId, Finish, FrameWriter, Message, Moment, Outbox, Prepare, ToShard, Tuning, probe,
 };
 
 use crate::shared::budget::cost;
+use crate::shared::company::Company;
 use crate::shared::cores::Cores;
 use crate::shared::distance::Distance;
 use crate::shared::stamper::Demand;
@@ -41,6 +44,8 @@ const LONGEST_TICK: Duration = Duration::from_micros(5_500);
 const MOST_STRETCH: f64 = 3.0;
 /// And at least so many times, where cores are [`Cores::Contested`].
 const CONTESTED_STRETCH: f64 = 2.0;
+/// And among [`Company::TooMany`]. Such a tick has room for a whole commit, so it made waits shorter than one of 2.
+const COMPANY_STRETCH: f64 = 2.5;
 /// A parcel and an entry are four syncs in a row, with their seals. In a tick shorter than this many, each finds the logs
 /// still writing the other.
 const SYNCS_WITH_A_PARCEL: u32 = 6;
@@ -55,17 +60,21 @@ const EARLY_WRITES: usize = 24;
 const WORTH_A_WRITE: usize = 8;
 /// A node is busy once its waves have so many messages. That is about 6,000 checkouts a second.
 const BUSY_MESSAGES: usize = 256;
+/// The same among [`Company::Many`], where each leader has a small share of the load.
+const BUSY_MESSAGES_IN_COMPANY: usize = 32;
 /// A wave waits this long at most for the timestamps of the reads that are to go with it.
 const READERS_WAIT: Duration = Duration::from_millis(1);
 
 pub struct Waves {
     pub distance: Distance,
+    pub company: Company,
     /// At least one.
     stretch: f64,
     /// What the logs need of the next tick, if its wave has a parcel.
     syncs_take: Duration,
-    /// This tick is longer for their sake. Its wave may be twice as large, or a busy leader's would end it as soon as ever.
-    awaits_syncs: bool,
+    /// This tick is longer for their sake, or the other groups'. Its wave may be twice as large, or a busy leader's would
+    /// end it as soon as ever.
+    is_roomy: bool,
     held: ByNode<Held>,
     /// The nodes for which something is held, and how many messages that is in all.
     recipients: Vec<NodeId>,
@@ -86,6 +95,8 @@ pub struct Waves {
     tick_ends: Moment,
     /// Whether the catalog has been asked for the sake of this tick's votes.
     has_asked: bool,
+    /// And the followers, for the sake of its aborts.
+    has_had_a_round: bool,
     is_busy: bool,
     readers: Readers,
     /// The last tick that has come as far as its entry.
@@ -135,9 +146,10 @@ impl Waves {
     pub fn new(tuning: &Tuning) -> Self {
         Self {
             distance: Distance::default(),
+            company: Company::Few,
             stretch: 1.0,
             syncs_take: Duration::ZERO,
-            awaits_syncs: false,
+            is_roomy: false,
             held: ByNode::default(),
             recipients: Vec::new(),
             messages: 0,
@@ -151,6 +163,7 @@ impl Waves {
             tick_began: Moment::default(),
             tick_ends: Moment::default(),
             has_asked: false,
+            has_had_a_round: false,
             is_busy: false,
             readers: Readers::None,
             decided: 0,
@@ -228,7 +241,7 @@ impl Waves {
         if self.readers == Readers::Awaited && !is_fetching {
             (self.readers, self.tick_ends) = (Readers::Served, self.tick_ends.min(now));
         }
-        if self.messages >= self.most_messages * if self.awaits_syncs { 2 } else { 1 } {
+        if self.messages >= self.most_messages * if self.is_roomy { 2 } else { 1 } {
             (self.votes_due, self.tick_ends) = (now, now);
         }
         if self.phase == Phase::Voting && (self.voters.is_empty() || self.votes_due <= now) {
@@ -274,9 +287,14 @@ impl Waves {
 
     /// Whether a leader may ask its followers for a round of confirmation now, for the sake of its aborts.
     pub fn grant_round(&mut self, is_one_under_way: bool, now: Moment) -> bool {
-        let is_granted = !self.is_busy
-            || self.tick_ends <= now
-            || self.phase != Phase::Voting && !is_one_under_way;
+        let (is_over, has_votes) = (self.tick_ends <= now, self.phase != Phase::Voting);
+        let is_granted = match self.company {
+            _ if !self.is_busy => true,
+            Company::Few => is_over || has_votes && !is_one_under_way,
+            // The next tick has one, unless there is no wave to begin it.
+            _ if is_over && self.recipients.is_empty() => true,
+            _ => (has_votes || is_over) && !mem::replace(&mut self.has_had_a_round, true),
+        };
         self.is_awaited |= !is_granted;
         is_granted
     }
@@ -362,13 +380,19 @@ impl Waves {
         let (shards, messages) = (self.recipients.len() as u32, self.messages as u32);
         let tick = LONGEST_TICK.min(TICK_PER_SHARD * shards + TICK_PER_MESSAGE * messages);
         let for_syncs = mem::take(&mut self.syncs_take).min(tick.mul_f64(MOST_FOR_SYNCS));
-        let stretched = tick.mul_f64(self.stretch);
-        self.awaits_syncs = for_syncs > stretched;
+        let is_long = self.company == Company::TooMany;
+        if is_long {
+            probe!("a tick is long, since the thread is full of many groups' ticks");
+        }
+        let stretched = tick.mul_f64(self.stretch.max(if is_long { COMPANY_STRETCH } else { 1.0 }));
+        self.is_roomy = for_syncs > stretched || is_long;
         let tick = stretched.max(for_syncs);
         self.tick = tick;
         (self.tick_began, self.votes_due, self.tick_ends) = (now, now + tick / 2, now + tick);
-        (self.phase, self.has_asked) = (Phase::Voting, false);
-        self.is_busy = self.messages >= BUSY_MESSAGES;
+        (self.phase, self.has_asked, self.has_had_a_round) = (Phase::Voting, false, false);
+        let is_alone = self.company == Company::Few;
+        self.is_busy =
+            self.messages >= if is_alone { BUSY_MESSAGES } else { BUSY_MESSAGES_IN_COMPANY };
         self.early_writes_left = EARLY_WRITES;
         self.readers = Readers::None;
         self.voters.clear();

@@ -1,4 +1,4 @@
-//! What a coordinator's thread pays to the system, which the work meter leaves out. Only measurements ask for it.
+//! What a coordinator's thread pays to the system, which the work meter leaves out. It is free unless somebody sets a cost.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

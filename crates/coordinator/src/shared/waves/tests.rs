@@ -212,3 +212,40 @@ fn a_busy_nodes_aborts_share_a_round_once_the_votes_are_in() {
     assert!(waves.grant_round(false, START) && !waves.grant_round(true, START));
     assert!(waves.grant_round(true, START + LONGEST_TICK));
 }
+
+/// The same among other groups.
+fn after_a_wave_among(company: Company, shards: u16) -> Waves {
+    let mut waves = Waves { company, ..Waves::new(&Tuning::default()) };
+    (0..shards).for_each(|to| waves.hold(NodeId(to), finish(COMMIT, false)));
+    release(&mut waves, START);
+    waves
+}
+
+#[test]
+fn among_many_groups_a_small_wave_has_one_round_and_no_abort_waits_for_a_wave_that_never_comes() {
+    assert!(after_a_wave_among(Company::Many, 2).grant_round(true, START));
+    let mut waves = after_a_wave_among(Company::Many, 99);
+    let end = waves.tick_ends;
+    assert!(!waves.grant_round(false, START));
+    waves.advance(Demand::None, false, START);
+    assert!(waves.grant_round(true, START) && !waves.grant_round(false, START));
+    assert_eq!(waves.due(), Some(end));
+    assert!(waves.grant_round(false, end));
+
+    waves.hold(NodeId(0), finish(COMMIT, false));
+    assert!(!waves.grant_round(false, end));
+    release(&mut waves, end);
+    assert!(waves.due().is_some_and(|due| waves.grant_round(false, due)));
+}
+
+#[test]
+fn only_a_full_thread_among_many_groups_has_a_long_tick_with_room_for_a_larger_wave() {
+    for (company, stretch) in [(Company::Many, 1.0), (Company::TooMany, COMPANY_STRETCH)] {
+        let mut waves = after_a_wave_among(company, 99);
+        (0..waves.most_messages).for_each(|_| waves.hold(NodeId(0), finish(COMMIT, false)));
+        let end = START + LONGEST_TICK.mul_f64(stretch);
+        assert_eq!(waves.next_wave(), Some(end));
+        waves.advance(Demand::None, false, START);
+        assert_eq!(waves.next_wave(), Some(if stretch > 1.0 { end } else { START }));
+    }
+}
