@@ -102,6 +102,7 @@ The code of a design that lost is often a patch beside its page.
 - [Telling new disks from lost ones](telling-new-disks-from-lost-ones.md)
 - [One disk lost, and another machine rebooted](one-lost-and-one-rebooted.md)
 - [Groups of five, and how one of them rejoins](groups-of-five.md)
+- [A limit on old disks](a-limit-on-old-disks.md)
 - [A whole group on old disks](a-whole-group-on-old-disks.md)
 - [Asking the hypervisor](asking-the-hypervisor.md)
 - [Refounding a shard](refounding.md)

@@ -414,6 +414,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [restart-forgets-a-power-cut](restart-forgets-a-power-cut.md): A restart made the coordinators forget a power cut
 - [power-cut-stalls-a-split](power-cut-stalls-a-split.md): A power cut that killed a machine stalled a split or a merge
 - [overruled-voter-strands-its-shard](overruled-voter-strands-its-shard.md): A replica that voted just before it was overruled stranded its shard
+- [default-spares-heal-nothing](default-spares-heal-nothing.md): The default spares could not heal a small store
 - [twelve-wait-for-a-dead-machine](twelve-wait-for-a-dead-machine.md): After a power cut, twelve machines waited for one that was dead
 - [twin-forms-after-a-rekey](twin-forms-after-a-rekey.md): A twin formed after a `rekey`
 - [twins-displace-each-other](twins-displace-each-other.md): Two machines that ran one node kept displacing each other

@@ -2,7 +2,7 @@
 
 **What you would see.** If one coordinator of three, or two of five, reboot while another of their group is away, the group waits, though a majority is up. Twelve wait if two are away and fewer than six have kept running. A shard waits so if most of a decision group restarted as it lost its leader, or since, unless that group has six members or more, and [in rarer cases](../../docs/recovery.md#shards-that-refound-themselves).
 
-**What to do.** Bring the other back, or [vouch](../../docs/recovery.md#after-a-power-cut).
+**What to do.** Bring the other back, or [vouch](../../docs/recovery.md#after-a-power-cut). If few disks can ever be old, [say so in advance](../a-limit-on-old-disks.md), and a majority does not wait.
 
 **This is open for the catalog and decision groups, and no safe fix is possible.** It costs time, and gives no wrong answer.
 The argument below does not hold for a shard, whose feeds differ between the two histories. So a shard is [refounded](../refounding.md).

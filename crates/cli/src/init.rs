@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use ledgerline_local::{Host, Plan, StoreLayout, Wishes, say};
-use ledgerline_model::TxnId;
+use ledgerline_local::{Host, Plan, Resumption, StoreLayout, Wishes, say};
+use ledgerline_model::{Topology, TxnId};
 
 use crate::{cluster::group_size, rekey::AuthorityArg};
 
@@ -45,6 +45,10 @@ pub struct Args {
     /// leaders are spread over all zones]
     #[arg(long, value_delimiter = ',', value_name = "ZONE,...")]
     home: Vec<String>,
+    /// The most coordinators that will ever be on old copies of their disks at once. The fewer, the fewer must
+    /// return from a power cut. If more are old, confirmed commits can be lost [default: any minority]
+    #[arg(long, value_name = "N")]
+    old_disks: Option<u8>,
     /// Each node takes its host's next two ports from here
     #[arg(long, default_value_t = 7400)]
     base_port: u16,
@@ -72,7 +76,8 @@ pub fn run(args: Args) -> Result<()> {
     let Plan { mut file, survival } = wishes.plan(&TxnId::generate().to_string())?;
     wishes.add_spares(&mut file, args.spares)?;
     file.homes = args.home;
-    ledgerline_model::Topology::new(file.clone())?;
+    file.old_disks = args.old_disks;
+    let resumption = Resumption::of(&Topology::new(file.clone())?);
 
     // The file holds the cluster's id, without which its disks cannot be opened.
     ensure!(!out.exists(), "{} exists", out.display());
@@ -90,6 +95,7 @@ pub fn run(args: Args) -> Result<()> {
         say!("  {host}: {}", if names.is_empty() { "(not used)".into() } else { names.join(" ") });
     }
     say!("\nWhile the other hosts stay up:\n\n{survival}");
+    say!("\n{resumption}");
     if let Some(advice) = advice {
         say!("\n{advice}");
     }

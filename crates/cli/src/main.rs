@@ -17,6 +17,7 @@ mod init;
 mod locks;
 mod losses;
 mod node;
+mod old_disks;
 mod read;
 mod rekey;
 mod restore;
@@ -71,6 +72,7 @@ enum Command {
     Restore(restore::Args),
     Shard(shard::Args),
     Upgrade(upgrade::Args),
+    OldDisks(old_disks::Args),
     Vouch(vouch::Args),
     Losses(losses::Args),
     /// Have a node hand over what it leads, and not ask to lead until it restarts
@@ -121,6 +123,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Restore(args) => restore::run(args),
         Command::Shard(args) => shard::run(args),
         Command::Upgrade(args) => upgrade::run(args),
+        Command::OldDisks(args) => old_disks::run(args),
         Command::Vouch(args) => vouch::run(args),
         Command::Losses(args) => losses::run(args),
         Command::Drain(args) => upkeep::drain(args),

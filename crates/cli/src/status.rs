@@ -148,6 +148,7 @@ impl View<'_> {
         lines.push(format!("\n{}", generation_ids::summary(self.status)));
         lines.extend(ledgerline_local::Survival::of(self.topology).narrow_groups());
         lines.extend(crate::home::summary(self.topology, self.status));
+        lines.push(ledgerline_local::Resumption::of(self.topology).to_string());
         lines.extend(backfills::summary(self.status));
         lines.extend(layouts::summary(self.status));
         lines.extend(crate::upgrade::summary(self.status, self.topology.layout().versions));

@@ -10,6 +10,7 @@ use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnord
 use http::Method;
 use ledgerline_model::Topology;
 use ledgerline_model::layout::{Layout, NewHomes, NewHost, NewStore, OldHost, OldShards, Versions};
+use ledgerline_model::layout::{OldDisks, Unconfirmed};
 use ledgerline_proto::pb::{self, ledgerline_client::LedgerlineClient};
 use serde::{Serialize, de::DeserializeOwned, de::IgnoredAny};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -128,6 +129,11 @@ impl Client {
     /// Once every node runs a new build, lets them use all of it. It needs the root token, and can be repeated.
     pub async fn finish_upgrade(&self) -> Result<Versions, Error> {
         self.order("/v1/layout/upgrade", String::new()).await
+    }
+
+    /// It needs the root token, and can be repeated.
+    pub async fn limit_old_disks(&self, limit: OldDisks) -> Result<Unconfirmed, Error> {
+        self.order("/v1/layout/old-disks", serde_json::to_string(&limit).expect("plain data")).await
     }
 
     async fn reshape(&self, path: &str, change: &impl Serialize) -> Result<(), Error> {

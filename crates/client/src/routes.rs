@@ -325,6 +325,8 @@ pub mod tests {
             first_version: Default::default(),
             restore: None,
             homes: Vec::new(),
+            old_disks: None,
+            shared_hosts: None,
             security: None,
             id: "test".into(),
             retention: Default::default(),

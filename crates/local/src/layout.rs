@@ -111,6 +111,8 @@ impl Layout {
             first_version: ledgerline_model::layout::ClusterVersion::NEWEST,
             restore: None,
             homes: Vec::new(),
+            old_disks: None,
+            shared_hosts: None,
             security: None,
         };
         Topology::new(file.clone())?;

@@ -45,6 +45,8 @@ impl Host {
 impl Wishes {
     /// With `per_host` store nodes, or else as many as its hosts can make use of.
     pub fn add_spares(&self, file: &mut ClusterFile, per_host: Option<usize>) -> Result<()> {
+        // The count assumes that any store may have any of them.
+        file.shared_hosts = Some(file.placement());
         let count = per_host.unwrap_or_else(|| self.spares_per_host(file));
         for host in self.hosts_for_spare_coordinators(file).into_iter().filter(|_| count > 0) {
             host.add_spares(file, (Pool::Coordinators, 1), self.base_port, |_| true)?;

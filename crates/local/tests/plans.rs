@@ -200,3 +200,21 @@ fn a_file_that_has_lost_its_first_version_has_another_fingerprint() {
     let [whole, edited] = [file, without].map(|it| Topology::new(it).unwrap().fingerprint());
     assert_ne!(whole, edited);
 }
+
+/// With one node on each host, no store is beside another.
+#[test]
+fn every_default_spare_is_open_to_every_store() {
+    use ledgerline_model::layout::{Homes, Zones};
+
+    let stores = ["seats:kv:1", "payments:ledger:1"].map(|it| it.parse().unwrap()).into();
+    let (hosts, coordinator_hosts) = (hosts("d,e,f,g,h,i"), hosts("a,b,c"));
+    let wishes = Wishes { hosts, coordinator_hosts, stores, ..wishes("", "") };
+    let mut file = wishes.plan("id").unwrap().file;
+    wishes.add_spares(&mut file, None).unwrap();
+    let topology = ledgerline_model::Topology::new(file).unwrap();
+    for shard in topology.shards() {
+        let lost = topology.host_of(shard.members[0]);
+        let homes = Homes::new(&topology, |it| topology.host_of(it) != lost);
+        assert_eq!(homes.best_first(shard, 0, Zones::NoWorse).len(), topology.spares().count() / 2);
+    }
+}

@@ -21,6 +21,9 @@ pub struct ClusterFile {
     /// indexes but other rows, and only this keeps them from serving together.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub restore: Option<String>,
+    /// As in the [layout](crate::layout::Layout::old_disks), at first. It cannot be edited.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub old_disks: Option<u8>,
     #[serde(default)]
     pub retention: Retention,
     /// The first layout's [homes](crate::layout::Ranks). `ledgerline home` changes only the layout's.
@@ -32,6 +35,10 @@ pub struct ClusterFile {
     /// Those of the spares that are coordinators, and take over the replicas of one that is lost.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub spare_coordinators: Vec<String>,
+    /// No host is one store's own if this is `all`, or [`Self::placement`]. `init` gives the latter, so
+    /// that its word lapses once an operator places the stores by hand.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub shared_hosts: Option<String>,
     #[serde(rename = "store")]
     pub stores: Vec<StoreEntry>,
     #[serde(rename = "node")]
@@ -151,6 +158,8 @@ impl ClusterFile {
             first_version: ClusterVersion::default(),
             restore: None,
             homes: Vec::new(),
+            old_disks: None,
+            shared_hosts: None,
             retention: Retention::default(),
             spare_coordinators: Vec::new(),
             spares: Vec::new(),
@@ -165,6 +174,17 @@ impl ClusterFile {
     /// Apart from the other checks, since a simulated cluster has no addresses.
     pub fn check_addresses(&self) -> Result<(), Invalid> {
         check_addresses(self.all_nodes())
+    }
+
+    /// A hash of which hosts each store is on.
+    pub fn placement(&self) -> String {
+        let hosts = BTreeMap::from_iter(self.nodes.iter().map(|it| (&it.name, it.host())));
+        let stores = self.stores.iter().map(|store| {
+            let names = store.shards.iter().flatten();
+            (&store.name, BTreeSet::from_iter(names.map(|it| hosts.get(it))))
+        });
+        let json = serde_json::to_string(&Vec::from_iter(stores)).expect("plain data");
+        format!("{:016x}", crate::partition_hash(&json))
     }
 
     pub fn all_nodes(&self) -> impl Iterator<Item = &NodeEntry> {
@@ -182,6 +202,8 @@ impl ClusterFile {
             first_version: ClusterVersion::FIRST,
             restore: None,
             homes: Vec::new(),
+            old_disks: None,
+            shared_hosts: None,
             ..self.clone()
         }
     }

@@ -55,6 +55,18 @@ impl Quorums {
         !self.meets_every_quorum(absent)
     }
 
+    /// How many disks may be lost, damaged or old at once.
+    pub fn minority(self) -> usize {
+        (self.size - 1) / 2
+    }
+
+    /// How many members with disks that look whole speak for the group, if `old_disks` of them may have forgotten
+    /// something unawares. The rest of them meet every quorum. It is never a minority, which could all have
+    /// forgotten that the number was raised.
+    pub fn needed_despite(self, old_disks: usize) -> usize {
+        (self.spare() + 1 + old_disks).max(self.majority())
+    }
+
     /// Whether any two quorums share two members. If one is resumed from a snapshot, the other then remembers.
     pub fn survives_a_resumption(self) -> bool {
         self.size.is_multiple_of(2)
@@ -64,6 +76,14 @@ impl Quorums {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn rebooted_members_of_twelve_resume_if_six_fewer_can_be_old() {
+        let needed = |size| [0, 1, 2].map(|old| Quorums::of(size).needed_despite(old));
+        assert_eq!([5, 6, 12].map(needed), [[3, 4, 5], [4, 4, 5], [7, 7, 8]]);
+        let twelve = Quorums::of(12);
+        assert_eq!(twelve.needed_despite(twelve.minority()), 11);
+    }
 
     #[test]
     fn each_answer_agrees_with_a_search_of_all_sets_of_members() {

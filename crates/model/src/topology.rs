@@ -419,6 +419,8 @@ fn fingerprint(file: &ClusterFile) -> u64 {
     if !file.first_version.is_first() {
         agreed.extend(file.first_version.0.to_be_bytes());
     }
+    // An edit would have no effect on a layout that has been logged, and its author would rely on it.
+    agreed.extend(file.old_disks);
     agreed.extend(file.restore.iter().flat_map(|it| it.bytes()));
     xxh3_64(&agreed)
 }

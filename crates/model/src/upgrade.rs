@@ -70,6 +70,8 @@ impl ClusterVersion {
     pub const FOLLOWERS_LOADS: Self = Self(18);
     /// A split or merge [notes](crate::layout::Succession::has_no_loss) that its parents had no loss on record.
     pub const LOSSLESS_PARENTS: Self = Self(18);
+    /// The layout may limit how many of the coordinators' disks are old, and replicas tell each other the limit.
+    pub const OLD_DISKS: Self = Self(18);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
     pub const NEWEST: Self = Self(18);

@@ -28,6 +28,8 @@ fn cluster(homes: &str) -> Topology {
         first_version: Default::default(),
         restore: None,
         homes: Vec::new(),
+        old_disks: None,
+        shared_hosts: None,
         id,
         retention,
         catalog,
@@ -186,13 +188,21 @@ fn spares_on_one_stores_own_hosts_go_to_its_splits_and_to_no_new_store() {
 }
 
 /// After the coordinators' homes come three of seats, three of payments, and those of spares.
-fn payments_could_heal(homes: &str, change: impl Fn(&mut Layout)) -> bool {
+fn two_stores(homes: &str) -> ClusterFile {
     let mut file = cluster(homes).file().clone();
     for name in ["seats", "payments"] {
         let shards = vec![file.spares[..3].iter().map(|it| it.name.clone()).collect()];
         file.nodes.extend(file.spares.drain(..3));
         file.stores.push(StoreEntry { name: name.into(), kind: StoreKind::Kv, shards });
     }
+    file
+}
+
+fn payments_could_heal(homes: &str, change: impl Fn(&mut Layout)) -> bool {
+    payments_could_heal_by(two_stores(homes), change)
+}
+
+fn payments_could_heal_by(file: ClusterFile, change: impl Fn(&mut Layout)) -> bool {
     let first = Topology::new(file).unwrap();
     let mut layout = first.layout().clone();
     change(&mut layout);
@@ -213,9 +223,18 @@ fn a_host_stays_its_stores_own_when_its_first_node_is_removed() {
     }));
 }
 
-// Known issue: default-spares-heal-nothing
 #[test]
-#[should_panic(expected = "no spare fits")]
 fn stores_that_are_apart_by_chance_share_their_spares() {
-    assert!(payments_could_heal("a b c d e f g h i d e f h i", |_| {}), "no spare fits");
+    let file = two_stores("a b c d e f g h i d e f h i");
+    for word in [file.placement(), "all".into()] {
+        let file = ClusterFile { shared_hosts: Some(word), ..file.clone() };
+        assert!(payments_could_heal_by(file, |_| {}), "no spare fits");
+    }
+}
+
+#[test]
+fn stores_that_an_operator_has_parted_since_keep_their_hosts() {
+    let shared_hosts = Some(two_stores("a b c d e f f h i d e f h i").placement());
+    let parted = ClusterFile { shared_hosts, ..two_stores("a b c d e f g h i d e f h i") };
+    assert!(!payments_could_heal_by(parted, |_| {}));
 }

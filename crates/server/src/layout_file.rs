@@ -1,6 +1,7 @@
 //! The latest layout that a node has had, kept in its data directory, with the tickets by which it can tell of it.
 //!
-//! The coordinators have it too, so a file that is missing, old or damaged costs only time.
+//! The coordinators have it too, so a file that is missing, old or damaged costs only time. The exception is a
+//! layout that allows more old disks. A node that loses that is one of the bad disks until it has it again.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -62,6 +63,13 @@ impl LayoutFile {
 
     pub fn save(&self, topology: Arc<Topology>) {
         self.queue.send(Kept::Layout(topology)).expect("a panic ends the process");
+    }
+
+    /// Returns once it is on the disk, after all that was queued before.
+    pub fn save_now(self, data_dir: PathBuf, topology: Arc<Topology>) -> io::Result<Self> {
+        self.close();
+        write(&data_dir, Kept::Layout(topology))?;
+        Self::keep_in(data_dir)
     }
 
     pub fn save_tickets(&self, tickets: &Tickets) {

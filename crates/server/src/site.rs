@@ -43,6 +43,8 @@ pub struct Site {
     settings: Settings,
     /// That with which the directory was opened.
     topology: Arc<Topology>,
+    /// The last that was given to the layout file.
+    latest: Arc<Topology>,
     data: Arc<DataDir>,
     steward: Steward,
     pub version_file: VersionFile,
@@ -61,7 +63,8 @@ impl Site {
         version_file.claim(topology.layout().versions.required)?;
         let steward = Steward::start(Arc::downgrade(&data), settings.clone())?;
         let layout_file = Some(LayoutFile::keep_in(settings.data_dir.clone())?);
-        Ok(Self { settings, topology, data, steward, version_file, layout_file })
+        let latest = topology.clone();
+        Ok(Self { settings, topology, latest, data, steward, version_file, layout_file })
     }
 
     pub fn open_node(&self, clock: Clock) -> Result<Node> {
@@ -97,7 +100,15 @@ impl Site {
     pub fn follow(&mut self, new: &NewTopology) -> Result<()> {
         tracing::info!(version = %new.topology.version(), "the layout has changed");
         self.version_file.require(new.topology.layout().versions.required)?;
-        self.layout_file.iter().for_each(|file| file.save(new.topology.clone()));
+        let earlier = std::mem::replace(&mut self.latest, new.topology.clone());
+        let is_binding = new.topology.is_coordinator(self.settings.me)
+            && new.topology.layout().allows_more_old_disks_than(earlier.layout());
+        if let Some(file) = self.layout_file.take_if(|_| is_binding) {
+            let saved = file.save_now(self.settings.data_dir.clone(), new.topology.clone());
+            self.layout_file = Some(saved.context("keeping the new limit on old disks")?);
+        } else if let Some(file) = &self.layout_file {
+            file.save(new.topology.clone());
+        }
         if !new.needs_new_node {
             return Ok(());
         }

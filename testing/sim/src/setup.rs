@@ -193,6 +193,8 @@ impl Shape {
             first_version: ledgerline_model::layout::ClusterVersion::NEWEST,
             restore: None,
             homes: Vec::new(),
+            old_disks: None,
+            shared_hosts: None,
             security: None,
             retention: self.retention,
             catalog,

@@ -26,6 +26,9 @@ impl Story {
         if self == Self::Attrition {
             return crate::attrition::tell(seed);
         }
+        if self == Self::Outages {
+            return crate::outages::tell(seed, 0);
+        }
         if self == Self::Tangle {
             return crate::tangle::tell(seed);
         }
@@ -57,6 +60,7 @@ impl Story {
             | Self::Upheaval
             | Self::Upgrade
             | Self::Attrition
+            | Self::Outages
             | Self::Claims
             | Self::Tangle
             | Self::Carts
@@ -90,6 +94,7 @@ impl Story {
             | Self::Upheaval
             | Self::Upgrade
             | Self::Attrition
+            | Self::Outages
             | Self::Claims
             | Self::Tangle
             | Self::Carts

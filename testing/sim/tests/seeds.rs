@@ -123,6 +123,17 @@ fn ordinary_seeds_pass_while_disks_fill_and_fail_during_splits_and_moves() {
 }
 
 #[test]
+fn ordinary_seeds_pass_with_as_many_old_disks_as_each_limit_allows() {
+    assert_all_pass(&Vec::from_iter(1_000_000..1_000_016), &[Story::Outages]);
+}
+
+#[test]
+#[should_panic]
+fn with_one_old_disk_more_some_seed_finds_the_loss() {
+    (1_000_000..1_000_016).for_each(|seed| drop(ledgerline_sim::outages::tell(seed, 1).unwrap()));
+}
+
+#[test]
 fn ordinary_seeds_pass_with_whole_frames() {
     assert_all_pass(&seeds_of_all_sizes(1_000_000..1_000_030), &[Story::Frames]);
 }

@@ -10,6 +10,7 @@ mod integer;
 mod layout;
 mod lending;
 mod metrics;
+mod old_disks;
 mod openapi;
 mod operate;
 mod pins;
@@ -92,6 +93,8 @@ pub fn routes(api: &Api) -> Vec<Route> {
             Route::new(Need::Root, "/v1/layout/coordinators", post(layout::add_coordinators))
                 .with_body(),
             Route::new(Need::Root, "/v1/layout/removals", post(layout::remove_host)).with_body(),
+            Route::new(Need::Root, "/v1/layout/old-disks", post(old_disks::limit_old_disks))
+                .with_body(),
             Route::new(Need::Root, "/v1/layout/upgrade", post(upgrade::finish_upgrade)),
             Route::new(Monitor, "/v1/overview", get(console::overview)),
             Route::new(Admin, "/v1/tokens", get(tokens::list).post(tokens::create)).with_body(),

@@ -44,6 +44,7 @@ use crate::problem;
         layout::add_coordinators,
         layout::remove_host,
         layout::set_homes,
+        super::old_disks::limit_old_disks,
         super::upgrade::finish_upgrade,
         tokens::create,
         tokens::list,

@@ -29,7 +29,7 @@ const KINDS: &str = "rwsSmaR0?";
 const ANYONE: &str = KINDS;
 
 /// Who may call what. It is written out, and not derived from the code, so that it can disagree.
-const RULES: [(&str, &str); 54] = [
+const RULES: [(&str, &str); 55] = [
     ("GET /", ANYONE),
     ("GET /console.css", ANYONE),
     ("GET /console.js", ANYONE),
@@ -79,6 +79,7 @@ const RULES: [(&str, &str); 54] = [
     ("POST /v1/layout/hosts", "R"),
     ("POST /v1/layout/coordinators", "R"),
     ("POST /v1/layout/removals", "R"),
+    ("POST /v1/layout/old-disks", "R"),
     ("POST /v1/layout/upgrade", "R"),
     ("GET /v1/tokens", "aR"),
     ("POST /v1/tokens", "aR"),

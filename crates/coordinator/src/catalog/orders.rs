@@ -188,6 +188,7 @@ impl Stance {
             Request::Reshape(change) => match &**change {
                 Change::RemoveHost(it) => Some(Self(hash(&"removal"), it.cancel.into())),
                 Change::Replace(it, _) => Some(Self(hash(&"succession"), it.cancel.into())),
+                Change::OldDisks(it) => Some(Self(hash(&"old disks"), hash(it))),
                 Change::AddHost(_)
                 | Change::AddStore(..)
                 | Change::AddCoordinators(_)
@@ -223,6 +224,7 @@ fn takes_away(request: &Request) -> bool {
         Request::Reshape(change) => match &**change {
             Change::RemoveHost(it) => !it.cancel,
             Change::Replace(it, _) => !it.cancel,
+            Change::OldDisks(it) => it.old_disks.is_some(),
             _ => false,
         },
         _ => false,

@@ -4,7 +4,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Layout, NodeRecord, OldShards, Pool, SLOTS, StoreRecord, Versions, spares::Spares};
+use super::{
+    Layout, NodeRecord, OldDisks, OldShards, Pool, SLOTS, StoreRecord, Versions, spares::Spares,
+};
 use crate::cluster::{NodeEntry, check_addresses};
 use crate::{GroupId, Invalid, NodeId, StoreKind, Topology};
 
@@ -28,6 +30,7 @@ pub enum Change {
     /// The versions are to be at least these.
     Upgrade(Versions),
     SetHomes(super::NewHomes),
+    OldDisks(OldDisks),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,6 +97,7 @@ impl Change {
             }
             Self::SetHomes(homes) => homes.set_in(&mut layout)?,
             Self::Upgrade(versions) => layout.versions.raise_to(*versions),
+            Self::OldDisks(limit) => limit.set_in(&mut layout)?,
             Self::AddStore(store, _) if store.is_in(topology)? => {}
             Self::AddStore(NewStore { name, kind, shards }, spares) => {
                 let holders = Spares::place(topology, spares, *shards, None)?;

@@ -10,6 +10,7 @@ mod change;
 mod check;
 mod homes;
 mod lineage;
+mod old_disks;
 mod owners;
 mod ranks;
 mod spares;
@@ -25,6 +26,7 @@ pub use self::authority::Authority;
 pub use self::change::{Change, NODES_PER_HOST, NewHost, NewStore, OldHost};
 pub use self::homes::{Homes, Zones};
 pub use self::lineage::{Lineage, Stage, Succession};
+pub use self::old_disks::{OldDisks, Unconfirmed};
 pub use self::ranks::{NewHomes, Ranks};
 pub use self::succession::OldShards;
 pub use self::tenure::Tenure;
@@ -65,6 +67,9 @@ pub struct Layout {
     /// The zones in which groups are to be led, the best first. See [`Ranks`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub homes: Vec<String>,
+    /// An operator's word that no more coordinators than this are ever on [old disks](OldDisks) at once. Without it any minority may be.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub old_disks: Option<u8>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -243,6 +248,7 @@ impl Layout {
                 StoreRecord { name: entry.name.clone(), kind: entry.kind, is_forming: false };
             layout.push_store(record, &shards.collect::<Result<Vec<_>, _>>()?)?;
         }
+        OldDisks { old_disks: file.old_disks }.set_in(&mut layout)?;
         Ok(layout)
     }
 

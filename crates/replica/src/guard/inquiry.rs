@@ -5,7 +5,7 @@ use std::{mem, time::Duration};
 use ledgerline_model::Term;
 
 use super::evidence::{Rest, Step};
-use super::rejoin::{AfterRound, Answer, Answerer, Asker};
+use super::rejoin::{AfterRound, Answer, Answerer, Asker, Inquirer};
 use super::{Act, Action, Guard, View};
 use crate::basics::{Member, Position, TICK};
 use crate::consensus::election::LEASE_TICKS;
@@ -189,8 +189,13 @@ impl Guard {
 
     pub(super) fn hear(&mut self, from: Member, nonce: u64, answer: Answer, step: &mut Step) {
         let sender = (from, step.view.life_of(from));
-        let (members, asker) = (step.view.links.len(), self.as_asker(step.view));
-        match self.standing.hear(sender, nonce, answer, members, asker, step.rng) {
+        let own = Inquirer {
+            members: step.view.links.len(),
+            asker: self.as_asker(step.view),
+            limit: self.limit(step.view),
+            has_just_moved: self.has_just_moved(step.view),
+        };
+        match self.standing.hear(sender, nonce, answer, own, step.rng) {
             Some(AfterRound::TakeGeneration) => {
                 step.act(Action::DisownRival);
                 self.take_generation(step);

@@ -5,6 +5,7 @@
 //! rest of the replica only through a [`View`], so it cannot change Raft, a link, a disk or an outbox.
 //!
 //! - `rejoin` and `inquiry`: the replica's standing, and the questions that take it from suspect to sound;
+//! - `limit`: going on with fewer answers, where an operator has said how many disks can be old;
 //! - `detector` and `findings`: proof that a disk has gone back or a log has forked, and what follows from it;
 //! - `hearsay` and `peers`: whose word counts;
 //! - `service`: whether the group has served since this machine booted;
@@ -17,6 +18,7 @@ mod evidence;
 mod findings;
 mod hearsay;
 mod inquiry;
+mod limit;
 mod muster;
 mod peers;
 mod refounding;
@@ -32,6 +34,7 @@ pub use self::action::{Action, Response};
 use self::detector::Detector;
 pub use self::evidence::Evidence;
 use self::hearsay::Hearsay;
+pub use self::limit::Limit;
 pub use self::muster::Report;
 use self::refounding::Refounding;
 pub use self::rejoin::{Answer, Standing};
@@ -49,6 +52,8 @@ pub struct Guard {
     tenures: Tenures,
     service: Service,
     refounding: Refounding,
+    /// See `limit`.
+    old_disks: Option<u8>,
     /// A tick. See [`Evidence::MayHaveBeenResumed`].
     stands_back_until: u64,
     /// It is a former holder that a stale layout has opened again, and it has promised nothing since.
@@ -118,6 +123,7 @@ impl Guard {
             tenures: found.tenures,
             service: Service::default(),
             refounding: Refounding::default(),
+            old_disks: None,
             stands_back_until: 0,
             has_kept_witness: found.has_kept_witness,
             is_discarding_log: false,

@@ -25,6 +25,8 @@
 //! Those later rounds go only by what is on disk, or replicas would keep each other waiting. So in them
 //! only a sound replica's answer is verified. A replica that has lost data never lowers its floor.
 //!
+//! An operator can make do with fewer answers: see `limit`.
+//!
 //! `testing/models/old-disks.rs` models these rules. Change it first.
 
 use std::mem;
@@ -35,6 +37,7 @@ use ledgerline_storage::Provenance;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
+use super::limit::Limit;
 use crate::basics::{Member, Position};
 use crate::durable::recovery::DiskPast;
 use crate::rollback::history::LEAPS;
@@ -67,6 +70,15 @@ pub enum Asker {
     Newcomer,
     /// A newcomer that could still inherit its predecessor's files, which it gives up by joining.
     Legatee,
+}
+
+/// What a replica knows of itself and its group when it hears an answer.
+#[derive(Clone, Copy)]
+pub struct Inquirer {
+    pub members: usize,
+    pub asker: Asker,
+    pub limit: Option<Limit>,
+    pub has_just_moved: bool,
 }
 
 /// What a replica knows of itself when it is asked, apart from its standing.
@@ -142,9 +154,16 @@ pub struct Answer {
     /// Beyond this index it may have only a piece of something. That travels beside the answer.
     #[serde(skip)]
     parcels_after: Option<u64>,
+    /// So does this.
+    #[serde(skip)]
+    limit: Option<Limit>,
 }
 
 impl Answer {
+    pub fn under(self, limit: Limit) -> Self {
+        Self { limit: Some(limit), ..self }
+    }
+
     pub fn amid_parcels_after(self, index: u64) -> Self {
         Self { parcels_after: Some(index), ..self }
     }
@@ -182,6 +201,9 @@ struct RejoinRound {
     takes_only_verified: bool,
     /// The asker's disk has been in use, and is not known to have lost anything.
     counts_its_own_disk: bool,
+    /// The asker's own, like the next.
+    limit: Option<Limit>,
+    has_just_moved: bool,
     /// Since the last member to have answered did so for the first time.
     age_ticks: u64,
     /// The highest heard, in any of a suspect's rounds, or else in this round.
@@ -208,11 +230,23 @@ impl RejoinRound {
     }
 
     /// With `twice`, only of those members that have answered before in the same life.
-    fn worths(&self, twice: bool) -> impl Iterator<Item = Worth> + Clone {
+    fn counted(&self, twice: bool) -> impl Iterator<Item = Answer> + Clone {
         self.answers.iter().zip(&self.earlier).filter_map(move |(answer, earlier)| {
             let (answer, life) = (*answer)?;
-            (!twice || earlier.is_some_and(|it| it.1 == life)).then_some(answer.worth)
+            (!twice || earlier.is_some_and(|it| it.1 == life)).then_some(answer)
         })
+    }
+
+    fn worths(&self, twice: bool) -> impl Iterator<Item = Worth> + Clone {
+        self.counted(twice).map(|it| it.worth)
+    }
+
+    /// The first rule of `limit`.
+    fn outnumbers_old_disks(&self, twice: bool, verified: Worth, quorums: Quorums) -> bool {
+        let Some(own) = self.limit else { return false };
+        let counts = |it: &Answer| it.worth >= verified || it.limit.is_some_and(|it| it.is_intact);
+        let count = self.counted(twice).filter(counts).count() + usize::from(own.is_intact);
+        count >= quorums.needed_despite(own.old_disks.into()) && self.age_ticks >= PATIENCE_TICKS
     }
 
     fn suffices(&self, twice: bool, verified: Worth, is_lost: bool, members: usize) -> bool {
@@ -222,7 +256,12 @@ impl RejoinRound {
         let quorums = Quorums::of(members);
         let spared =
             usize::from(quorums.survives_a_resumption() && self.age_ticks >= PATIENCE_TICKS);
-        quorums.meets_every_quorum(at_least(verified))
+        let are_verified = match self.limit.is_some() && self.has_just_moved {
+            true => quorums.is_majority(at_least(verified)),
+            false => quorums.meets_every_quorum(at_least(verified)),
+        };
+        are_verified
+            || !self.takes_only_verified && self.outnumbers_old_disks(twice, verified, quorums)
             || !self.takes_only_verified
                 && at_least(Worth::Lost) + spared >= members - 1
                 && !quorums.meets_every_quorum(bad)
@@ -282,6 +321,11 @@ impl Standing {
             self.phase,
             Phase::Suspect { disk, .. } | Phase::CatchingUp { disk, .. } if disk.is_lost()
         )
+    }
+
+    /// It has lost data, or has never been in use.
+    pub(super) fn is_blank(&self) -> bool {
+        self.is_lost() || matches!(self.phase, Phase::Suspect { disk: Disk::New, .. })
     }
 
     /// Whether it has lost anything that the group may have been counting on.
@@ -434,7 +478,7 @@ impl Standing {
             (true, _) => return None,
         };
         let is_whole = is_whole && !self.is_overruled;
-        Some(Answer { term, end, floor, worth, is_whole, parcels_after: None })
+        Some(Answer { term, end, floor, worth, is_whole, parcels_after: None, limit: None })
     }
 
     /// Takes the answer of a member in that life. `None` unless it ends a round.
@@ -443,14 +487,12 @@ impl Standing {
         (from, life): (Member, u64),
         nonce: u64,
         answer: Answer,
-        members: usize,
-        asker: Asker,
+        Inquirer { members, asker, limit, has_just_moved }: Inquirer,
         rng: &mut fastrand::Rng,
     ) -> Option<AfterRound> {
         let (lost, is_newcomer) =
             (self.is_bad(), matches!(asker, Asker::Newcomer | Asker::Legatee));
-        let is_blank =
-            self.is_lost() || matches!(self.phase, Phase::Suspect { disk: Disk::New, .. });
+        let is_blank = self.is_blank();
         let (rejoin_round, floor, verified, reach) = match &mut self.phase {
             Phase::Suspect { rejoin_round, .. } => {
                 (rejoin_round, None, Worth::Floor, answer.end.max(answer.floor))
@@ -466,7 +508,11 @@ impl Standing {
             || answer.worth == Worth::NewcomersFloor && answer.worth < verified
         {
             return None;
+        } else if !Limit::admits(limit, answer.limit) {
+            probe!("an answer comes from a layout that allows more old disks");
+            return None;
         }
+        (rejoin_round.limit, rejoin_round.has_just_moved) = (limit, has_just_moved);
         rejoin_round.takes_only_verified = is_newcomer;
         rejoin_round.counts_its_own_disk = asker == Asker::Member && !is_blank;
         let before = rejoin_round.answers[from.0].replace((answer, life));

@@ -6,6 +6,9 @@
 //!
 //! One of those always comes. Of six sound members, four have pieces or three deny. Of the eleven that
 //! it takes to recover from a power cut, four have pieces or eight deny.
+//!
+//! Under a limit on old disks it also takes only that many more than three, if they are sound or intact. A power cut
+//! then leaves six more than the limit, so again four have pieces or enough deny.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -32,6 +35,10 @@ pub enum Reply {
     Denial {
         term: u64,
         is_sound: bool,
+    },
+    /// The same under a limit on old disks, from a member that is not sound, but intact. It needs cluster version 18.
+    IntactDenial {
+        term: u64,
     },
 }
 
@@ -87,13 +94,19 @@ impl Gather {
 
     /// Whether the leader of this term may. Only denials in that very term count. Meanwhile no other leader repairs
     /// anybody, so the bad disks among those members were all bad at once.
-    pub fn may_give_up(&self, leaders_term: u64, tick: u64) -> bool {
-        let denials = self.replies.iter().filter_map(|reply| match *reply {
-            Some(Reply::Denial { term, is_sound }) if term == leaders_term => Some(is_sound),
-            _ => None,
-        });
-        (denials.clone().filter(|&is_sound| is_sound).count() >= SOUND_DENIALS
-            || denials.count() >= DENIALS)
+    pub fn may_give_up(&self, leaders_term: u64, tick: u64, old_disks: Option<u8>) -> bool {
+        let (mut sound, mut intact, mut others) = (0, 0, 0);
+        for reply in self.replies.iter().flatten() {
+            match *reply {
+                Reply::Denial { term, is_sound: true } if term == leaders_term => sound += 1,
+                Reply::IntactDenial { term } if term == leaders_term => intact += 1,
+                Reply::Denial { term, .. } if term == leaders_term => others += 1,
+                _ => {}
+            }
+        }
+        (sound >= SOUND_DENIALS
+            || old_disks.is_some_and(|it| sound + intact >= SOUND_DENIALS + usize::from(it))
+            || sound + intact + others >= DENIALS)
             && !self.is_rebuilding
             && tick >= self.began_tick + PATIENCE_TICKS
     }
@@ -138,10 +151,24 @@ mod tests {
 
     #[test]
     fn it_takes_three_sound_denials_or_eight_of_any_kind_all_in_the_leaders_term() {
-        let gives_up = |(sound, doubtful)| after(denials(5, sound, doubtful)).may_give_up(5, 2);
+        let gives_up =
+            |(sound, doubtful)| after(denials(5, sound, doubtful)).may_give_up(5, 2, None);
         assert_eq!([(2, 5), (3, 0), (0, 7), (0, 8)].map(gives_up), [false, true, false, true]);
-        assert!(!after(denials(5, 0, 4).chain(denials(6, 0, 4))).may_give_up(5, 2));
-        assert!(!after(denials(5, 3, 0)).may_give_up(5, 1));
+        assert!(!after(denials(5, 0, 4).chain(denials(6, 0, 4))).may_give_up(5, 2, None));
+        assert!(!after(denials(5, 3, 0)).may_give_up(5, 1, None));
+    }
+
+    #[test]
+    fn under_a_limit_it_takes_that_many_more_than_three_and_no_lost_disk_counts() {
+        let gives_up = |(sound, intact, lost, old_disks)| {
+            let intact = vec![Reply::IntactDenial { term: 5 }; intact];
+            after(denials(5, sound, lost).chain(intact)).may_give_up(5, 2, old_disks)
+        };
+        let cases =
+            [(0, 3, 4, Some(1)), (0, 4, 0, Some(1)), (2, 2, 0, Some(1)), (2, 2, 0, Some(2))];
+        assert_eq!(cases.map(gives_up), [false, true, true, false]);
+        assert_eq!([(0, 7, 0, None), (0, 8, 0, None)].map(gives_up), [false, true]);
+        assert!(!after(vec![Reply::IntactDenial { term: 6 }; 4]).may_give_up(5, 2, Some(1)));
     }
 
     #[test]
@@ -152,7 +179,7 @@ mod tests {
         gather.hear(Member(11), Reply::Piece("piece".into()));
         let members = gather.take_pieces().map(|all| Vec::from_iter(all.iter().map(|it| it.0)));
         assert_eq!((members, gather.take_pieces()), (Some(vec![3, 4, 5, 11]), None));
-        assert!(!gather.may_give_up(5, 99) && !gather.has_lasted_long(99));
+        assert!(!gather.may_give_up(5, 99, None) && !gather.has_lasted_long(99));
     }
 
     #[test]

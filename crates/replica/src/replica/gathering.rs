@@ -98,8 +98,11 @@ impl Replica {
         } else if index <= entries.base().index || self.parcels.is_released(id, index) {
             Reply::Released
         } else if self.may_deny(entry) {
-            let is_sound = self.may(Act::Deny);
-            Reply::Denial { term: self.raft.term(), is_sound }
+            let (term, is_sound) = (self.raft.term(), self.may(Act::Deny));
+            match self.guard.limit(&self.view()) {
+                Some(limit) if limit.is_intact && !is_sound => Reply::IntactDenial { term },
+                _ => Reply::Denial { term, is_sound },
+            }
         } else {
             return;
         };
@@ -154,10 +157,11 @@ impl Replica {
     /// The owner's gather goes on regardless. After a loss beyond the group's means, the denials may be false.
     fn try_doing_without(&mut self, id: ParcelId) {
         let (is_leader, term, tick) = (self.is_leader(), self.raft.term(), self.time.ticks());
+        let old_disks = self.guard.limit(&self.view()).map(|it| it.old_disks);
         let Some(gather) = self.parcels.gathers.get_mut(&id) else { return };
         if gather.has_proof_of_release() {
             probe!("a member proves that a parcel is released");
-        } else if is_leader && gather.may_give_up(term, tick) {
+        } else if is_leader && gather.may_give_up(term, tick, old_disks) {
             probe!("a leader gives up a parcel that was never on ten");
         } else {
             return;

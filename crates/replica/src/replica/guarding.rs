@@ -99,9 +99,13 @@ impl Replica {
             Action::Ask(nonce) => self.send_to_all(|| Message::Ask { nonce }),
             Action::AskWhoKeeps => self.send_to_all(|| Message::WhoKeeps),
             Action::Answer { to, nonce, answer } => {
-                let message = match self.parcels.last_free_index() {
-                    u64::MAX => Message::Answer { nonce, answer },
-                    last_free_index => {
+                let message = match (self.parcels.last_free_index(), self.guard.limit(&self.view()))
+                {
+                    (last_free_index, Some(limit)) => {
+                        Message::AnswerUnderALimit { nonce, answer, last_free_index, limit }
+                    }
+                    (u64::MAX, None) => Message::Answer { nonce, answer },
+                    (last_free_index, None) => {
                         Message::AnswerAmidParcels { nonce, answer, last_free_index }
                     }
                 };

@@ -45,7 +45,7 @@ use std::{io, sync::Arc};
 
 use bytes::Bytes;
 use ledgerline_model::status::StorageStats;
-use ledgerline_model::{Group, GroupId, NodeId, Term, Timestamp};
+use ledgerline_model::{Group, GroupId, NodeId, Term, Timestamp, Topology};
 use ledgerline_protocol::Tuning;
 use ledgerline_storage::{Disk, Fault, Job, Log, Table, directory};
 
@@ -168,9 +168,11 @@ impl Replica {
         self.pulse.rouse();
     }
 
-    /// The group as a later layout has it, in which this node has the same tenure.
-    pub fn set_group(&mut self, group: &Group) {
+    /// A later layout, in which this node has the same tenure.
+    pub fn set_layout(&mut self, topology: &Topology) {
+        let group = topology.group(self.group.id);
         self.group = group.clone();
+        self.guard.set_old_disks(topology.layout().old_disks_of(group));
         self.observe(Evidence::Tenures(group.into()));
     }
 

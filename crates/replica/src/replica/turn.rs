@@ -61,6 +61,10 @@ impl Replica {
                 let answer = answer.amid_parcels_after(last_free_index);
                 self.observe(Evidence::Answer { from, nonce, answer })
             }
+            Message::AnswerUnderALimit { nonce, answer, last_free_index, limit } => {
+                let answer = answer.amid_parcels_after(last_free_index).under(limit);
+                self.observe(Evidence::Answer { from, nonce, answer })
+            }
             Message::WantParcel { id, entry } => self.handle_want_parcel(from, id, entry),
             Message::Leaderless(report) => self.observe(Evidence::Report(from, report)),
             Message::Invite(era) => self.observe(Evidence::Invitation(era)),

@@ -89,7 +89,7 @@ impl Cluster {
     pub fn cut_power(&mut self, node: NodeId) {
         self.crash(node);
         trace!(self.now, "{node} has lost power");
-        self.perhaps_lose_layouts(node);
+        self.perhaps_lose_unsynced_layouts(node);
         let host = &mut self.hosts[usize::from(node.0)];
         let mut groups = BTreeSet::from_iter(self.topology.groups_of(node).map(|group| group.id));
         groups.extend(host.drive.state().directories.keys());

@@ -123,6 +123,19 @@ impl Cluster {
         self.schedule(node, self.now, Local::Start);
     }
 
+    /// The same, but a coordinator has synced any layout that allows more old disks.
+    pub(super) fn perhaps_lose_unsynced_layouts(&mut self, node: NodeId) {
+        let kept = self.host(node).layout.clone();
+        self.perhaps_lose_layouts(node);
+        let left = self.host(node).layout.clone().unwrap_or_else(|| self.layouts.first_of(node));
+        if let Some(kept) = kept
+            && kept.is_coordinator(node)
+            && kept.layout().allows_more_old_disks_than(left.layout())
+        {
+            self.host(node).layout = Some(kept);
+        }
+    }
+
     /// Its disk goes back to any earlier layout, or to none.
     pub(super) fn perhaps_lose_layouts(&mut self, node: NodeId) {
         if let Some(kept) = self.host(node).layout.clone()

@@ -143,6 +143,13 @@ pub fn serves_with_one_dead_and_one_rebooted(sim: &mut Sim, dice: &mut Dice) -> 
     Ok(())
 }
 
+/// Makes the same demand as [`within_five_seconds`] of the nodes that run, and no operator may be needed.
+pub fn serves_without(sim: &mut Sim, dead: &[NodeId]) -> Result<()> {
+    let verdict = Demand::new(sim, dead).meet(sim, sim.now() + BOUND)?;
+    ensure!(matches!(verdict, Verdict::Met), "an operator was needed");
+    Ok(())
+}
+
 /// Leaders are the likeliest to stay broken.
 fn choose_minority(cluster: &mut Cluster, dice: &mut Dice) -> Vec<NodeId> {
     let topology = cluster.topology.clone();

@@ -29,8 +29,12 @@ struct Twelve {
 impl Twelve {
     /// Its logs are cut as soon as they may be, and every sale makes a parcel.
     fn new() -> Result<Self> {
+        Self::with(|setup| setup)
+    }
+
+    fn with(change: impl FnOnce(Setup) -> Setup) -> Result<Self> {
         let shape = Shape { coordinators: 12, replicas: 12, ..Shape::default() };
-        let setup = Setup::steady(shape).with_spares(0, 1);
+        let setup = change(Setup::steady(shape).with_spares(0, 1));
         let tuning =
             Tuning { parcel_bytes: 1, checkpoint_log_bytes: 1, catch_up_bytes: 1, ..setup.tuning };
         let mut script = Script::with(Setup { tuning, ..setup });
@@ -267,6 +271,41 @@ fn so_do_seven_that_an_operator_vouches_for() -> Result<()> {
         it.ends_with_a_sale()?;
     }
     Ok(())
+}
+
+/// So many of them have the last parcel.
+#[test]
+fn seven_go_on_by_themselves_if_only_one_disk_can_be_old() -> Result<()> {
+    for holders in 1..=4 {
+        let mut it = Twelve::with(|setup| setup.with_old_disks(1))?;
+        it.parcel_on(5 + holders)?;
+        it.each(0..12, |script, node| script.cluster.cut_power(node));
+        it.script.lose_held();
+        it.each(5..12, start);
+        it.await_a_leader(ms(3_000)).with_context(|| format!("with {holders} holders"))?;
+        it.ends_with_a_sale()?;
+    }
+    Ok(())
+}
+
+/// Three deny it: the two that never had it, and an old disk. Their words come first.
+#[test]
+fn seven_do_not_give_up_a_named_parcel_on_the_word_of_the_old_disk() -> Result<()> {
+    let mut it = Twelve::with(|setup| setup.with_old_disks(1))?;
+    let old = it.members[9];
+    let backup = it.script.cluster.back_up_disk(old);
+    it.sell_on_ten()?;
+    it.each(0..12, |script, node| script.cluster.cut_power(node));
+    it.script.lose_held();
+    it.script.cluster.put_disk_back(old, backup);
+    it.script.hold(|_, it| it.contains("OfParcel") && it.contains("Piece("));
+    // With the eighth they go on although the old disk is exposed.
+    it.each(4..12, start);
+    it.script.run_for(ms(3_000));
+    ensure!(probes::demand("a leader gives up a parcel that was never on ten").is_err());
+    it.script.release();
+    it.await_a_leader(ms(3_000))?;
+    it.ends_with_a_takeover()
 }
 
 /// Eleven give each other floors, and four leave again before the leader has sent them anything.

@@ -39,6 +39,8 @@ pub struct Watch {
     served: Option<u64>,
     /// By shard: the last question that it has answered, and its place.
     answers: BTreeMap<GroupId, (u64, FeedOffset)>,
+    /// An operator has ruled out that most of its disks are old, so it is believed like a wide group.
+    has_a_limit: bool,
 }
 
 impl Clearance {
@@ -82,10 +84,12 @@ impl Watch {
             nonce: None,
             served: None,
             answers: BTreeMap::new(),
+            has_a_limit: false,
         }
     }
 
     pub fn note_restarts(&mut self, roll_call: Option<&RollCall>, view: &View, out: &mut Actions) {
+        self.has_a_limit = view.topology().layout().old_disks.is_some();
         if self.note(&view.lives(), view.shared.nonce(Term::default())) {
             out.push(Action::DoubtLeaders);
             self.ask_who_has_outlasted_them(roll_call, view, out);
@@ -144,7 +148,8 @@ impl Watch {
     }
 
     fn is_believed_after_a_power_cut(&self) -> bool {
-        self.lives.len() >= WIDE && self.served.is_some_and(|it| !self.has_a_majority_since(it))
+        (self.lives.len() >= WIDE || self.has_a_limit)
+            && self.served.is_some_and(|it| !self.has_a_majority_since(it))
     }
 
     fn has_outlasted_a_leader_of(&self, shard: GroupId, feed_end: FeedOffset) -> bool {

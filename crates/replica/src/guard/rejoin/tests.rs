@@ -1,17 +1,19 @@
 use super::*;
 
+fn worth(worth: Worth) -> Answer {
+    let (end, floor) = Default::default();
+    Answer { term: 1, end, floor, worth, is_whole: true, parcels_after: None, limit: None }
+}
+
+fn member_of(members: usize, limit: Option<Limit>) -> Inquirer {
+    Inquirer { members, asker: Asker::Member, limit, has_just_moved: false }
+}
+
 /// Of a group of five. Each answer is from the life of that number, and `earlier` were all from life 1.
 fn ends_the_last_round(answers: &[(Worth, u64)], verified: Worth) -> bool {
     let mut rejoin_round = RejoinRound::default();
-    for (member, &(worth, life)) in answers.iter().enumerate() {
-        let answer = Answer {
-            term: 1,
-            end: Position::default(),
-            floor: Position::default(),
-            worth,
-            is_whole: true,
-            parcels_after: None,
-        };
+    for (member, &(of_its_word, life)) in answers.iter().enumerate() {
+        let answer = worth(of_its_word);
         (rejoin_round.answers[member], rejoin_round.earlier[member]) =
             (Some((answer, life)), Some((answer, 1)));
     }
@@ -33,11 +35,7 @@ fn a_round_needs_a_verified_majority_or_everybody_in_the_life_that_answered_befo
 
 #[test]
 fn in_a_group_of_any_size_a_round_needs_just_enough_answers_to_meet_every_quorum() {
-    let (end, floor) = Default::default();
-    let answer = Some((
-        Answer { term: 1, end, floor, worth: Worth::Sound, is_whole: true, parcels_after: None },
-        1,
-    ));
+    let answer = Some((worth(Worth::Sound), 1));
     for members in (0..=Membership::MOST).filter(|&it| Membership::is_size(it)) {
         let mut rejoin_round = RejoinRound::default();
         for answers in 1..members {
@@ -54,10 +52,7 @@ fn in_a_group_of_any_size_a_round_needs_just_enough_answers_to_meet_every_quorum
 /// A commit is missed if each of its quorum is silent or has a bad disk, as any minority of the unverified may.
 #[test]
 fn a_patient_asker_waits_exactly_while_a_commit_could_be_missed() {
-    let (end, floor) = Default::default();
-    let answer = |worth| {
-        Some((Answer { term: 1, end, floor, worth, is_whole: true, parcels_after: None }, 1))
-    };
+    let answer = |it| Some((worth(it), 1));
     for members in (3..=Membership::MOST).filter(|&it| Membership::is_size(it)) {
         let minority = (members - 1) / 2;
         for (heard, sound) in (0..members).flat_map(|heard| (0..=heard).map(move |it| (heard, it)))
@@ -78,6 +73,76 @@ fn a_patient_asker_waits_exactly_while_a_commit_could_be_missed() {
             }
         }
     }
+}
+
+/// The limit's disks are old, and any minority may be bad, with those that are known to be.
+#[test]
+fn under_a_limit_an_asker_goes_on_exactly_when_a_majority_could_miss_no_commit() {
+    for members in (3..=Membership::MOST).filter(|&it| Membership::is_size(it)) {
+        let (majority, minority) = (members / 2 + 1, (members - 1) / 2);
+        let counts = (0..members).flat_map(|heard| (0..=heard).map(move |sound| (heard, sound)));
+        for (old_disks, (heard, sound)) in
+            (0..minority).flat_map(|old| counts.clone().map(move |it| (old, it)))
+        {
+            for (lost, is_intact) in
+                (0..minority.min(heard - sound + 1)).flat_map(|it| [(it, true), (it, false)])
+            {
+                let limit = |is_intact| Limit { old_disks: old_disks as u8, is_intact };
+                let answer = |it| Some((worth(it).under(limit(it != Worth::Lost)), 1));
+                let mut round = RejoinRound {
+                    age_ticks: PATIENCE_TICKS,
+                    counts_its_own_disk: is_intact,
+                    limit: Some(limit(is_intact)),
+                    ..RejoinRound::default()
+                };
+                round.answers[..heard].fill(answer(Worth::Unverified));
+                round.answers[..sound].fill(answer(Worth::Sound));
+                round.answers[sound..][..lost].fill(answer(Worth::Lost));
+                let intact = heard - lost + usize::from(is_intact);
+                let misses = |old: usize| members - intact + old.min(intact - sound) >= majority;
+                let known_bad = lost + usize::from(!is_intact);
+                let goes_on = round.suffices(false, Worth::Floor, !is_intact, members);
+                let case =
+                    format!("{members}, {old_disks} old: {heard}, {sound} sound, {lost} lost");
+                assert!(!goes_on || !misses(old_disks.min(minority - known_bad)), "{case}");
+                assert!(goes_on || misses(old_disks) || intact < majority, "{case}");
+            }
+        }
+    }
+}
+
+/// How many rebooted peers of twelve end a round, if they go by `theirs`.
+fn answers_needed(own: Inquirer, theirs: Option<u8>, their_worth: Worth) -> Option<usize> {
+    let rng = &mut fastrand::Rng::with_seed(0);
+    let mut asker = started(Provenance::Unknown, rng);
+    let limit = theirs.map(|old_disks| Limit { old_disks, is_intact: true });
+    let (nonce, answer) = (asker.question(false)?, Answer { limit, ..worth(their_worth) });
+    (1..12).find(|&peer| {
+        let at_once = asker.hear((Member(peer), 1), nonce, answer, own, rng);
+        (0..PATIENCE_TICKS).for_each(|_| asker.tick());
+        at_once.or_else(|| asker.hear((Member(peer), 1), nonce, answer, own, rng)).is_some()
+    })
+}
+
+#[test]
+fn a_member_goes_by_its_own_limit_and_ignores_those_who_allow_more_old_disks() {
+    let needed = |(own, theirs): (Option<u8>, _)| {
+        let limit = own.map(|old_disks| Limit { old_disks, is_intact: true });
+        answers_needed(member_of(12, limit), theirs, Worth::Unverified)
+    };
+    let (one, two) = (Some(1), Some(2));
+    assert_eq!([(one, one), (two, one), (None, one)].map(needed), [Some(6), Some(7), Some(10)]);
+    assert_eq!([(one, two), (one, None)].map(needed), [None; 2]);
+}
+
+#[test]
+fn under_a_limit_a_newcomer_needs_a_majority_without_itself() {
+    let limit = Some(Limit { old_disks: 1, is_intact: false });
+    let newcomer =
+        |limit| Inquirer { members: 12, asker: Asker::Newcomer, limit, has_just_moved: true };
+    assert_eq!(answers_needed(newcomer(None), None, Worth::Sound), Some(6));
+    assert_eq!(answers_needed(newcomer(limit), Some(1), Worth::Sound), Some(7));
+    assert_eq!(answers_needed(newcomer(limit), Some(1), Worth::Unverified), None);
 }
 
 fn started(provenance: Provenance, rng: &mut fastrand::Rng) -> Standing {
@@ -103,7 +168,7 @@ fn round(
         let synced = Position { term, index: 10 * term };
         let own = Answerer { term, synced, is_whole: true, ..Answerer::default() };
         let answer = peers[term as usize - 1].answer(own).unwrap();
-        asker.hear((Member(term as usize), 1), nonce, answer, 3, Asker::Member, rng)
+        asker.hear((Member(term as usize), 1), nonce, answer, member_of(3, None), rng)
     });
     assert_eq!(first, None, "one answer is never enough");
     second

@@ -40,6 +40,8 @@ fn cluster() -> (ClusterFile, [TcpListener; 3]) {
         first_version: Default::default(),
         restore: None,
         homes: Vec::new(),
+        old_disks: None,
+        shared_hosts: None,
         security: None,
         retention: Retention::default(),
         catalog: names.clone().into(),
