@@ -342,6 +342,7 @@ impl Layers {
 
     /// Evicts pages until the cache is within `most_bytes`, or the allowance is spent.
     pub fn trim_cache(&mut self, most_bytes: usize, allowance: Allowance) {
+        self.cache_size.end_turn();
         // Two rounds evict everything. What is still counted then belongs to runs that have left.
         let mut rounds = 0;
         while self.cache_size.get() > most_bytes && rounds < 3 && !allowance.is_spent() {

@@ -13,16 +13,27 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use ledgerline_protocol::{codec, work};
 
 use super::super::{cost, family_of};
-use super::{Run, Summary, filter, index::Index, values::Unpacked};
+use super::{Run, Summary, filter, index::Index, recent::Recent, values::Unpacked};
 use crate::Fault;
 
 /// How many bytes of pages all the readers of one table hold.
 #[derive(Clone, Default)]
-pub struct CacheSize(Arc<AtomicUsize>);
+pub struct CacheSize(Arc<Totals>);
+
+#[derive(Default)]
+struct Totals {
+    bytes: AtomicUsize,
+    turns: AtomicUsize,
+}
 
 impl CacheSize {
     pub fn get(&self) -> usize {
-        self.0.load(Ordering::Relaxed)
+        self.0.bytes.load(Ordering::Relaxed)
+    }
+
+    /// No block that has been unpacked so far is used again.
+    pub fn end_turn(&self) {
+        self.0.turns.fetch_add(1, Ordering::Relaxed);
     }
 }
 
@@ -43,6 +54,7 @@ struct Cache {
     filter: Box<[Slot<Box<[u8]>>]>,
     filter_bytes: usize,
     filter_page_bytes: usize,
+    recent: Box<Recent>,
     /// This cache's part of `total`.
     bytes: Cell<usize>,
     total: CacheSize,
@@ -61,6 +73,7 @@ impl Reader {
             filter: slots(filter_bytes.div_ceil(filter_page_bytes)),
             filter_bytes,
             filter_page_bytes,
+            recent: Box::default(),
             bytes: Cell::new(0),
             total: total.clone(),
         };
@@ -140,7 +153,16 @@ impl Reader {
         }
     }
 
-    /// Unpacked chunks count towards the cache.
+    pub(super) fn recent(&self) -> Option<&Recent> {
+        let cache = self.cache.as_ref()?;
+        let turn = cache.total.0.turns.load(Ordering::Relaxed);
+        if cache.recent.turn.replace(turn) != turn {
+            cache.shrink(cache.recent.clear());
+        }
+        Some(&cache.recent)
+    }
+
+    /// Unpacked chunks and blocks count towards the cache.
     pub(super) fn count_kept(&self, added_bytes: usize, freed_bytes: usize) {
         if let Some(cache) = &self.cache {
             cache.grow(added_bytes);
@@ -154,12 +176,13 @@ impl Reader {
         Ok(codec::decode(&bytes).expect("checksummed"))
     }
 
-    /// Evicts the pages that have not been used since the last sweep, and all unpacked chunks.
+    /// Evicts the pages that have not been used since the last sweep, and all that is unpacked.
     pub fn sweep(&mut self) {
         let Some(cache) = &mut self.cache else { return };
         let index = sweep(&mut cache.index, |page| page.memory_bytes());
         let filter = sweep(&mut cache.filter, |page| page.len());
-        cache.shrink(index + filter + self.unpacked.clear());
+        let unpacked = self.unpacked.clear() + cache.recent.clear();
+        cache.shrink(index + filter + unpacked);
     }
 }
 
@@ -188,12 +211,12 @@ impl<T> Slot<T> {
 impl Cache {
     fn grow(&self, bytes: usize) {
         self.bytes.update(|own| own + bytes);
-        self.total.0.fetch_add(bytes, Ordering::Relaxed);
+        self.total.0.bytes.fetch_add(bytes, Ordering::Relaxed);
     }
 
     fn shrink(&self, bytes: usize) {
         self.bytes.update(|own| own - bytes);
-        self.total.0.fetch_sub(bytes, Ordering::Relaxed);
+        self.total.0.bytes.fetch_sub(bytes, Ordering::Relaxed);
     }
 }
 

@@ -20,6 +20,7 @@ mod cache;
 mod filter;
 mod hash;
 mod index;
+mod recent;
 mod rows;
 mod values;
 mod writer;

@@ -5,6 +5,7 @@ use std::{borrow::Cow, iter, ops::Range};
 use ledgerline_protocol::work;
 
 use super::super::{cost, family_of};
+use super::recent::{Block, Sought};
 use super::{Pointer, Reader, block, index::Index};
 use crate::Fault;
 
@@ -13,9 +14,13 @@ const BLOCKS_AHEAD: usize = 16;
 const VALUES_AHEAD: usize = 64;
 /// A walk reads so many values ahead, beyond its family, for each that it has read.
 const AHEAD_FACTOR: usize = 8;
+/// A seek tries so many rows from where the last one ended, which costs about what the index would.
+const ROWS_NEARBY: usize = 32;
 
 /// Is set in the length of a value that is only a [`Pointer`].
 pub const POINTER_FLAG: u32 = 1 << 31;
+
+const HEADER_BYTES: usize = 6;
 
 /// A position in a run. A row is two bytes of key length, four of value length, key and value.
 pub struct Rows<'a> {
@@ -24,7 +29,7 @@ pub struct Rows<'a> {
     page: Option<(usize, Cow<'a, Index>)>,
     block: usize,
     /// The block's rows. Empty at the end of the run.
-    bytes: Vec<u8>,
+    bytes: Block,
     /// The block as it is stored, if it has only one row. A merge then need not compress it again.
     own_block: Option<Vec<u8>>,
     at: Layout,
@@ -47,7 +52,7 @@ impl Layout {
 
     fn parse(block: &[u8], at: usize) -> Self {
         let &[a, b, c, d, e, f] = block[at..].first_chunk().expect("a checked block");
-        let key = at + 6..at + 6 + usize::from(u16::from_le_bytes([a, b]));
+        let key = at + HEADER_BYTES..at + HEADER_BYTES + usize::from(u16::from_le_bytes([a, b]));
         let length = u32::from_le_bytes([c, d, e, f]);
         let value = key.end..key.end + (length & !POINTER_FLAG) as usize;
         Self { key, value, is_pointer: length & POINTER_FLAG != 0 }
@@ -65,7 +70,7 @@ impl Layout {
 /// The same position, which borrows nothing.
 pub struct Place {
     block: usize,
-    bytes: Vec<u8>,
+    bytes: Block,
     at: Layout,
     pointed: Vec<u8>,
 }
@@ -100,15 +105,38 @@ impl<'a> Rows<'a> {
 
     /// From the first key that is not below `from`.
     pub fn seek(reader: &'a Reader, from: &[u8]) -> Result<Self, Fault> {
-        let mut rows = Self::nowhere(reader);
-        let block = rows.find_block(|index| index.reaching(from))?;
-        rows.load(block)?;
         let family = family_of(from);
-        while rows.key().is_some_and(|key| (family_of(key), key) < (family, from)) {
-            rows.step()?;
+        let mut rows = match Self::near_the_last_seek(reader, from) {
+            Some(rows) => rows,
+            None => {
+                let mut rows = Self::nowhere(reader);
+                let block = rows.find_block(|index| index.reaching(from))?;
+                rows.load(block)?;
+                while rows.key().is_some_and(|key| (family_of(key), key) < (family, from)) {
+                    rows.step()?;
+                }
+                rows
+            }
+        };
+        if let (Some(recent), Some(_)) = (reader.recent(), rows.key()) {
+            let offset = rows.at.key.start - HEADER_BYTES;
+            recent.last_seek.set(Some(Sought { family, block: rows.block, offset }));
         }
         rows.follow_pointer()?;
         Ok(rows)
+    }
+
+    /// The same without the index, if that is a few rows on in a block that is at hand.
+    fn near_the_last_seek(reader: &'a Reader, from: &[u8]) -> Option<Self> {
+        let recent = reader.recent()?;
+        let last = recent.last_seek.get().filter(|it| it.family == family_of(from))?;
+        let bytes = recent.get(last.block)?;
+        let is_below = |row: &Layout| bytes[row.key.clone()] < *from;
+        let first =
+            Some(Layout::parse(&bytes, last.offset)).filter(|it| bytes[it.key.clone()] <= *from);
+        let rows = iter::successors(first, |row| row.next(&bytes)).take(ROWS_NEARBY);
+        let at = rows.inspect(|_| work::charge(cost::ROW)).find(|row| !is_below(row))?;
+        Some(Self::return_to(reader, Place { block: last.block, bytes, at, pointed: Vec::new() }))
     }
 
     /// Where in the file a [`seek`](Self::seek) of this key, or of any later one, finds its first block.
@@ -258,7 +286,7 @@ impl<'a> Rows<'a> {
             reader,
             page: None,
             block: 0,
-            bytes: Vec::new(),
+            bytes: Block::default(),
             own_block: None,
             at: Layout::END,
             pointed: Vec::new(),
@@ -310,14 +338,20 @@ impl<'a> Rows<'a> {
     fn load(&mut self, block: usize) -> Result<(), Fault> {
         (self.block, self.own_block) = (block, None);
         if block == self.reader.run.summary.blocks {
-            self.bytes.clear();
+            self.bytes = Block::default();
             self.at = Layout::END;
+            return Ok(());
+        }
+        if let Some(bytes) = self.reader.recent().and_then(|it| it.get(block)) {
+            work::charge(cost::PROBE);
+            (self.at, self.bytes) = (Layout::parse(&bytes, 0), bytes);
             return Ok(());
         }
         let (page, slot) = self.entry_of(block)?;
         let extent = page.extent(slot);
         let stored = self.reader.read(extent, "a block")?;
-        self.bytes = block::decompress(&stored);
+        self.bytes = block::decompress(&stored).into();
+        self.reader.keep_block(block, &self.bytes);
         self.at = Layout::parse(&self.bytes, 0);
         let is_alone = self.at.value.end == self.bytes.len() && !self.at.is_pointer;
         self.own_block = is_alone.then_some(stored);
