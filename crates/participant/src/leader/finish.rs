@@ -72,7 +72,7 @@ impl Leader {
                 let transaction = holder.intent.txn;
                 tracing::warn!(%transaction, "dropping an intent whose commit the table has already");
                 holder.intent.release(&mut self.keys.locks);
-                self.keys.picking.note_end(&holder.intent, false, cx.setup);
+                self.keys.picking.note_end(attempt.group, &holder.intent, false, cx.setup);
             }
             Decision::Commit { at, place } => {
                 // The same place, unless the decision group has lost the end of its log.
@@ -80,12 +80,12 @@ impl Leader {
                 // The versions can be read from here on, and are logged later.
                 self.batches.commit(&holder.intent, (attempt.group, place), at, &mut self.keys, cx);
                 self.issued = self.issued.max(at);
-                self.keys.picking.note_end(&holder.intent, true, cx.setup);
+                self.keys.picking.note_end(attempt.group, &holder.intent, true, cx.setup);
             }
             Decision::Abort | Decision::NoCommitAfter(_) => {
                 holder.intent.release(&mut self.keys.locks);
                 cx.stats.undone += 1;
-                self.keys.picking.note_end(&holder.intent, false, cx.setup);
+                self.keys.picking.note_end(attempt.group, &holder.intent, false, cx.setup);
             }
         }
         self.unblock_reads(holder.intent.owner.ticket, cx.now);

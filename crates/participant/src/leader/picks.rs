@@ -18,9 +18,10 @@ impl Leader {
         cx: &mut Context,
     ) -> Result<(), Fault> {
         // A sealed shard's maps may lack its heirs' commits. And without room, a mark would only stand idle.
-        if let Some(room) = self.lack_of_room(&branch, cx) {
+        let own_intent = || self.keys.picking.obstacle_for(branch.attempt.group, branch.txn);
+        if let Some(obstacle) = self.lack_of_room(&branch, cx).or_else(own_intent) {
             self.leave_picking(&branch);
-            self.wait_for_key(branch, room, cx);
+            self.wait_for_key(branch, obstacle, cx);
             return Ok(());
         }
         self.leave_queues(&mut branch);

@@ -3,15 +3,14 @@
 use std::collections::BTreeSet;
 
 use ledgerline_model::Text;
-use ledgerline_model::claim::{Claim, Run, Seat};
+use ledgerline_model::claim::{Claim, Run};
 use ledgerline_protocol::probe;
 
 use super::Pick;
-use super::build::{self, Build};
+use super::build::{self, Build, Write};
 use super::map::{Event, Prospect, SeatMap};
 use crate::Stop;
 use crate::locks::Ticket;
-use crate::mvcc::version::Value;
 
 /// Every write in the partition is shown to each.
 const MOST_MAPS: usize = 64;
@@ -22,7 +21,7 @@ pub struct Block {
     classes: Vec<Class>,
     /// One map is built at a time, in the slices of one pick.
     builder: Option<Ticket>,
-    /// The other picks that have no map to go by.
+    /// The other picks that have no map to go by, or too little of one.
     unmapped: BTreeSet<Ticket>,
     pub dropped: Dropped,
 }
@@ -40,6 +39,8 @@ struct Class {
     from: Text,
     map: SeatMap,
     state: State,
+    /// The pick that did the last slice of its build.
+    built_by: Ticket,
     /// By count, and then in order of arrival.
     waiting: BTreeSet<(u32, Ticket)>,
 }
@@ -67,19 +68,27 @@ impl Block {
         }
         let is_stale = |it: &State| matches!(*it, State::TooLarge { through } if through < ticket);
         self.classes.pop_if(|it| it.from == claim.from && is_stale(&it.state));
-        let class = self.classes.last().filter(|it| it.from == claim.from);
-        if class.is_none_or(|it| matches!(it.state, State::Building(_))) {
-            let first = self.builder.or(self.unmapped.first().copied().filter(|&it| it < ticket));
-            if first.is_some_and(|it| it != ticket) {
-                self.unmapped.insert(ticket);
-                return Ok(Pick::InLine);
-            } else if class.is_none() {
-                self.add_class(&claim.from, begin());
-            }
-            self.builder = Some(ticket);
-            self.build_last(ticket, build)?;
+        let class = self.classes.last_mut().filter(|it| it.from == claim.from);
+        let is_new = class.is_none();
+        if let Some(pick) = class.and_then(|it| it.pick(claim.count, ticket)) {
+            return pick;
         }
-        self.classes.last_mut().expect("it is the claim's").pick(claim.count, ticket)
+        let first = self.builder.or(self.unmapped.first().copied().filter(|&it| it < ticket));
+        if first.is_some_and(|it| it != ticket) {
+            self.unmapped.insert(ticket);
+            return Ok(Pick::InLine);
+        } else if is_new {
+            self.add_class(&claim.from, begin());
+        }
+        self.builder = Some(ticket);
+        match self.build_last(ticket, build) {
+            Ok(()) | Err(Stop::Paused) => {}
+            Err(stop) => return Err(stop),
+        }
+        let class = self.classes.last_mut().expect("it is the claim's");
+        let pick = class.pick(claim.count, ticket).ok_or(Stop::Paused)?;
+        self.builder = None;
+        pick
     }
 
     fn add_class(&mut self, from: &Text, build: Build) {
@@ -87,7 +96,7 @@ impl Block {
             self.drop_oldest_map();
         }
         let ((map, waiting), state) = (Default::default(), State::Building(build.into()));
-        self.classes.push(Class { from: from.clone(), map, state, waiting });
+        self.classes.push(Class { from: from.clone(), map, state, built_by: 0, waiting });
     }
 
     fn build_last(
@@ -97,6 +106,7 @@ impl Block {
     ) -> Result<(), Stop> {
         let class = self.classes.last_mut().expect("it is the builder's");
         let State::Building(progress) = &mut class.state else { unreachable!("it was just seen") };
+        class.built_by = ticket;
         class.state = match build(progress, &mut class.map) {
             Ok(()) => {
                 class.map.is_complete = true;
@@ -110,7 +120,6 @@ impl Block {
             }
             Err(stop) => return Err(stop),
         };
-        self.builder = None;
         Ok(())
     }
 
@@ -129,9 +138,12 @@ impl Block {
         served.or_else(|| self.builder.is_none().then(|| self.unmapped.pop_first())?)
     }
 
-    pub fn note(&mut self, seat: &Seat, value: Option<&Value>, event: fn(bool) -> Event) {
+    pub fn note(&mut self, write: &Write, event: fn(bool) -> Event) {
+        let Write { first, count, value, .. } = write;
         let maps = self.classes.iter_mut().filter(|it| !matches!(it.state, State::TooLarge { .. }));
-        maps.for_each(|it| it.map.note(seat, event(build::holds(value, &it.from))));
+        maps.for_each(|it| {
+            it.map.note(first, *count, event(build::holds(value.as_ref(), &it.from)))
+        });
     }
 
     /// Of a run that an earlier attempt of the same transaction holds.
@@ -145,8 +157,8 @@ impl Block {
 
     pub fn drop_oldest_map(&mut self) {
         probe!("a map of seats is dropped");
-        let Class { map, state, waiting, .. } = self.classes.remove(0);
-        let builder = self.builder.filter(|_| matches!(state, State::Building(_)));
+        let Class { map, built_by, waiting, .. } = self.classes.remove(0);
+        let builder = self.builder.filter(|&it| it == built_by);
         self.dropped.picks.extend(waiting.into_iter().map(|(_, ticket)| ticket).chain(builder));
         self.dropped.maps.push(map);
     }
@@ -169,12 +181,17 @@ impl Block {
 }
 
 impl Class {
-    fn pick(&mut self, count: u32, ticket: Ticket) -> Result<Pick, Stop> {
-        if matches!(self.state, State::TooLarge { .. }) {
-            return Err(Stop::TooLarge);
+    /// `None` if more of the map must be built first.
+    fn pick(&mut self, count: u32, ticket: Ticket) -> Option<Result<Pick, Stop>> {
+        let prospect = self.map.prospect(count);
+        match (&self.state, &prospect) {
+            (State::TooLarge { .. }, _) => return Some(Err(Stop::TooLarge)),
+            (State::Built, _) => {}
+            (State::Building(build), Prospect::Open(it)) if build.has_settled(it, &self.map) => {}
+            (State::Building(_), _) => return None,
         }
         let is_first = self.waiting.range((count, 0)..(count, ticket)).next().is_none();
-        Ok(match self.map.prospect(count) {
+        Some(Ok(match prospect {
             Prospect::NoneLeft => Pick::NoneLeft,
             Prospect::Open(first) if is_first => {
                 let run = Run::new(&first, count).expect("the map has those seats");
@@ -186,7 +203,7 @@ impl Class {
                 self.waiting.insert((count, ticket));
                 Pick::InLine
             }
-        })
+        }))
     }
 
     /// The oldest among the first of each count whose answer is known.

@@ -1,18 +1,23 @@
 //! Which seats of one partition hold one value, `from`, or may be about to.
 
 use std::collections::{BTreeMap, btree_map::Entry};
+use std::iter;
 
 use ledgerline_model::Text;
 use ledgerline_model::claim::{Run, Seat};
 use ledgerline_protocol::work::{self, Work};
 
 use super::rows::{Place, Rows};
-use super::runs::{FirstKeys, Runs};
+use super::runs::{FirstKeys, Move, Runs};
 
-/// The estimated cost of changing one seat.
-const SEAT_WORK: Work = 200;
-/// About what an unsettled seat takes.
-const UNSETTLED_BYTES: usize = 48;
+/// The estimated cost of changing the seats of one word.
+const WORD_WORK: Work = 300;
+/// About what a word takes in a tree that is half full.
+const WORD_BYTES: usize = 96;
+const WORD_SEATS: Place = Seats::BITS as Place;
+
+/// A bit for each seat of a *word*, which is those whose places differ only in the last six bits.
+type Seats = u64;
 
 #[derive(Default)]
 pub struct SeatMap {
@@ -24,17 +29,18 @@ pub struct SeatMap {
     first_keys: FirstKeys,
     /// Committed as `from`, or else an undecided write would make it so.
     possible: Runs,
-    /// Any other seat is in both sets or in neither.
-    unsettled: BTreeMap<Place, Standing>,
+    /// By their first places. Those of which there is nothing to say are left out.
+    words: BTreeMap<Place, Standing>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 struct Standing {
-    /// Its committed value is `from`.
-    is_free: bool,
-    /// Whether an undecided write would make it `from`, if there is one.
-    write: Option<bool>,
-    is_marked: bool,
+    /// Their committed value is `from`.
+    free: Seats,
+    /// They have an undecided write, and that would make them `from`.
+    written: Seats,
+    freed: Seats,
+    marked: Seats,
 }
 
 /// What happens to a seat. Each says whether the value is `from`.
@@ -59,16 +65,22 @@ pub enum Prospect {
 }
 
 impl Standing {
-    fn is_settled(self) -> bool {
-        self.write.is_none() && !self.is_marked
+    fn open(self) -> Seats {
+        self.free & !self.written & !self.marked
     }
 
-    fn is_open(self) -> bool {
-        self.is_free && self.is_settled()
+    fn possible(self) -> Seats {
+        self.free | self.freed
     }
 
-    fn is_possible(self) -> bool {
-        self.is_free || self.write == Some(true)
+    fn note(&mut self, seats: Seats, event: Event) {
+        if let Event::Found(is_free) | Event::Committed(is_free) = event {
+            set(&mut self.free, seats, is_free);
+        }
+        if !matches!(event, Event::Found(_)) {
+            set(&mut self.written, seats, matches!(event, Event::Voted(_)));
+            set(&mut self.freed, seats, matches!(event, Event::Voted(true)));
+        }
     }
 }
 
@@ -81,66 +93,78 @@ impl SeatMap {
         }
     }
 
-    /// An event may be told twice, and a seat may be found before or after its other events.
-    pub fn note(&mut self, seat: &Seat, event: Event) {
+    /// See [`Rows::is_any_around`].
+    pub fn has_a_row_around(&self, seat: &str, later: &[u8]) -> bool {
+        self.rows.is_any_around(seat, later)
+    }
+
+    /// Of so many adjacent seats. An event may be told twice, and a seat may be found before or after its other events.
+    pub fn note(&mut self, first: &Seat, count: u64, event: Event) {
         // A partition may have any number of other keys that end in digits.
         let may_pass =
             self.is_complete && !matches!(event, Event::Voted(true) | Event::Committed(true));
-        let place = if may_pass { self.rows.find(seat) } else { Some(self.rows.find_or_add(seat)) };
+        let place =
+            if may_pass { self.rows.find(first) } else { Some(self.rows.find_or_add(first)) };
         let Some(place) = place else { return };
-        self.change(place, |it| match event {
-            Event::Found(is_free) => it.is_free = is_free,
-            Event::Voted(is_from) => it.write = Some(is_from),
-            Event::Committed(is_free) => (it.is_free, it.write) = (is_free, None),
-            Event::Aborted => it.write = None,
-        });
+        self.change(place, count, |it, seats| it.note(seats, event));
     }
 
-    /// The run must be open.
     pub fn mark(&mut self, run: &Run) {
-        let (first, count) = (self.rows.find_or_add(run.first()), run.count().into());
-        let marked = Standing { is_free: true, write: None, is_marked: true };
-        self.unsettled.extend((first..first + Place::from(count)).map(|place| (place, marked)));
-        self.open.remove(first, count, |it| self.first_keys.note(it, &self.rows));
-        work::charge(SEAT_WORK * count);
+        self.set_marked(run, true);
     }
 
     pub fn set_marked(&mut self, run: &Run, is_marked: bool) {
         let Some(first) = self.rows.find(run.first()) else { return };
-        for place in first..first + Place::from(run.count()) {
-            self.change(place, |it| it.is_marked = is_marked);
-        }
+        self.change(first, run.count().into(), |it, seats| set(&mut it.marked, seats, is_marked));
     }
 
     pub fn bytes(&self) -> usize {
         let sets = self.open.bytes() + self.first_keys.bytes() + self.possible.bytes();
-        size_of::<Self>() + self.rows.bytes() + sets + UNSETTLED_BYTES * self.unsettled.len()
+        size_of::<Self>() + self.rows.bytes() + sets + WORD_BYTES * self.words.len()
     }
 
-    fn change(&mut self, place: Place, change: impl FnOnce(&mut Standing)) {
-        work::charge(SEAT_WORK);
-        let entry = self.unsettled.entry(place);
-        let old = match &entry {
-            Entry::Occupied(entry) => *entry.get(),
-            Entry::Vacant(_) => Standing { is_free: self.open.contains(place), ..<_>::default() },
-        };
-        let mut new = old;
-        change(&mut new);
-        match (entry, new.is_settled()) {
-            (Entry::Occupied(entry), true) => _ = entry.remove(),
-            (Entry::Vacant(_), true) => {}
-            (entry, false) => _ = entry.insert_entry(new),
-        }
-        let index = |it| self.first_keys.note(it, &self.rows);
-        match (old.is_open(), new.is_open()) {
-            (false, true) => self.open.insert(place, index),
-            (true, false) => self.open.remove(place, 1, index),
-            _ => {}
-        }
-        match (old.is_possible(), new.is_possible()) {
-            (false, true) => self.possible.insert(place, drop),
-            (true, false) => self.possible.remove(place, 1, drop),
-            _ => {}
+    fn change(&mut self, mut place: Place, count: u64, change: impl Fn(&mut Standing, Seats)) {
+        let end = place + Place::from(count);
+        while place < end {
+            work::charge(WORD_WORK);
+            let word = place - place % WORD_SEATS;
+            let next = end.min(word + WORD_SEATS);
+            let seats = Seats::MAX >> (WORD_SEATS - (next - place)) << (place - word);
+            place = next;
+
+            let mut entry = match self.words.entry(word) {
+                Entry::Occupied(entry) => entry,
+                Entry::Vacant(entry) => entry.insert_entry(Standing::default()),
+            };
+            let old = *entry.get();
+            change(entry.get_mut(), seats);
+            let new = *entry.get();
+            if new == Standing::default() {
+                entry.remove();
+            }
+            let index = |it| self.first_keys.note(it, &self.rows);
+            follow(&mut self.open, word, [old.open(), new.open()], index);
+            follow(&mut self.possible, word, [old.possible(), new.possible()], drop);
         }
     }
+}
+
+fn set(bits: &mut Seats, seats: Seats, value: bool) {
+    *bits = if value { *bits | seats } else { *bits & !seats };
+}
+
+/// Has a set, which had the `old` seats of the word, have the `new` ones.
+fn follow(runs: &mut Runs, word: Place, [old, new]: [Seats; 2], mut note: impl FnMut(Move)) {
+    stretches(word, old & !new).for_each(|(first, count)| runs.remove(first, count, &mut note));
+    stretches(word, new & !old).for_each(|(first, count)| runs.insert(first, count, &mut note));
+}
+
+/// The first place and the length of each stretch of adjacent seats.
+fn stretches(word: Place, mut seats: Seats) -> impl Iterator<Item = (Place, u64)> {
+    iter::from_fn(move || {
+        let first = (seats != 0).then(|| seats.trailing_zeros())?;
+        let count = (seats >> first).trailing_ones();
+        seats &= Seats::MAX.unbounded_shl(first + count);
+        Some((word + Place::from(first), count.into()))
+    })
 }

@@ -1,7 +1,7 @@
 //! Picks the best available seats for a [claim](ledgerline_model::claim). All of this is private to one leader.
 //!
-//! It keeps a `map` for each partition and `from` that is asked for, so a pick reads no rows. The first pick has the map
-//! built, and every vote and finish from then on keeps it exact. A pick takes the best open run, and `marks` it.
+//! It keeps a `map` for each partition and `from` that is asked for, so most picks read no rows. They build the
+//! map as far as they need it, and every vote and finish from then on keeps it exact. A pick takes the best open run, and `marks` it.
 //!
 //! A suggestion may be wrong without harm, since the bound puts have conditions. `none_left` may not. So it is said only
 //! if no run could be there however the undecided intents end. Between the two, a pick waits.
@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 
 use ledgerline_model::claim::{Claim, Run};
-use ledgerline_model::{Text, TxnId};
+use ledgerline_model::{GroupId, Text, TxnId};
 use ledgerline_protocol::work::{self, Allowance, Work};
 use ledgerline_protocol::{AttemptId, HashMap, Moment, probe};
 
@@ -25,10 +25,10 @@ use self::block::{Block, Dropped};
 use self::build::Build;
 use self::map::{Event, SeatMap};
 use self::marks::{Mark, Marks};
-use crate::branch::effect::Intent;
-use crate::locks::Ticket;
+use crate::branch::effect::{Intent, Kind};
+use crate::locks::{LockMode, Obstacle, Ticket};
 use crate::mvcc::view::View;
-use crate::{Setup, Stop};
+use crate::{Key, Setup, Stop};
 
 /// The estimated cost of a pick, apart from its seats.
 const PICK_WORK: Work = 500;
@@ -52,6 +52,8 @@ pub struct Picking {
     pub marks: Marks,
     /// The marks that have become intents, until those end. A transaction that begins again must not pass over its own seats.
     voted: HashMap<TxnId, Box<Mark>>,
+    /// Nor over those of an intent from an earlier leader, whose marks are gone. Each has a key that is free once it ends.
+    adopted: HashMap<(GroupId, TxnId), Key>,
     dropped: Dropped,
 }
 
@@ -161,9 +163,25 @@ impl Picking {
         }
     }
 
-    /// And of every one that ends.
+    /// Or is taken over from the log, which is before any map is built.
+    pub fn note_adoption(&mut self, group: GroupId, intent: &Intent) {
+        let written = intent.effects().find(|it| matches!(it.kind, Kind::Write(_)));
+        self.adopted.extend(written.map(|it| ((group, intent.txn), Key::from_bytes(it.key))));
+    }
+
+    /// What a pick must wait for, if such an intent is its own transaction's.
+    pub fn obstacle_for(&self, group: GroupId, txn: TxnId) -> Option<Obstacle> {
+        let key = self.adopted.get(&(group, txn))?.clone();
+        probe!("a pick waits for its last attempt's parked intent");
+        Some(Obstacle { key, mode: LockMode::Exclusive })
+    }
+
+    /// To be told of every intent that ends.
     #[inline]
-    pub fn note_end(&mut self, intent: &Intent, is_written: bool, setup: &Setup) {
+    pub fn note_end(&mut self, group: GroupId, intent: &Intent, is_written: bool, setup: &Setup) {
+        if !self.adopted.is_empty() {
+            self.adopted.remove(&(group, intent.txn));
+        }
         if !self.voted.is_empty() {
             self.voted.remove(&intent.txn);
         }
@@ -194,13 +212,13 @@ impl Picking {
 
     fn note(&mut self, intent: &Intent, event: fn(bool) -> Event, setup: &Setup) {
         let allowance = Allowance::of(setup.tuning.turn_work);
-        for (partition, seat, value) in build::writes_of(intent) {
-            self.with_block(partition, |block| {
+        for write in build::writes_of(intent) {
+            self.with_block(write.partition, |block| {
                 // This cannot be paused, whereas a build can.
                 while block.maps() > 1 && allowance.is_spent() {
                     block.drop_oldest_map();
                 }
-                block.note(&seat, value.as_ref(), event);
+                block.note(&write, event);
             });
         }
         self.trim(setup);

@@ -23,20 +23,16 @@ pub struct Runs {
 }
 
 impl Runs {
-    pub fn contains(&self, place: Place) -> bool {
-        self.last_up_to(place).is_some_and(|(_, end)| place < end)
-    }
-
     /// Whether it has so many adjacent seats.
     pub fn has(&self, count: u32) -> bool {
         self.counts[count as usize - 1..].iter().any(|&it| it > 0)
     }
 
-    /// It must not be there.
-    pub fn insert(&mut self, place: Place, mut note: impl FnMut(Move)) {
+    /// None of them may be there.
+    pub fn insert(&mut self, place: Place, count: u64, mut note: impl FnMut(Move)) {
         let first = self.last_up_to(place).filter(|it| it.1 == place).map_or(place, |it| it.0);
-        let after = self.resize(place + 1, 0, &mut note);
-        self.resize(first, (place + 1 - first) as u64 + after, &mut note);
+        let after = self.resize(place + Place::from(count), 0, &mut note);
+        self.resize(first, (place - first) as u64 + count + after, &mut note);
     }
 
     /// They must all be there.

@@ -25,7 +25,8 @@ fn run(first: &str, count: u32) -> Option<Pick> {
 }
 
 fn note(block: &mut Block, key: &str, event: fn(bool) -> Event) {
-    block.note(&seat(key), Some(&Value::Blob(b"free".into())), event);
+    let value = Some(Value::Blob(b"free".into()));
+    block.note(&build::Write { partition: "block", first: seat(key), count: 1, value }, event);
 }
 
 #[test]
@@ -89,19 +90,19 @@ proptest! {
     ) {
         let (mut map, mut marks, keys) = (SeatMap::default(), Vec::<Run>::new(), keys());
         let (mut free, mut writes) = (BTreeSet::from_iter(keys.clone()), BTreeMap::new());
-        keys.iter().for_each(|key| map.note(&seat(key), Event::Found(false)));
+        keys.iter().for_each(|key| map.note(&seat(key), 1, Event::Found(false)));
         let empty_bytes = map.bytes();
-        keys.iter().for_each(|key| map.note(&seat(key), Event::Found(true)));
+        keys.iter().for_each(|key| map.note(&seat(key), 1, Event::Found(true)));
         map.is_complete = true;
         for (at, kind, is_from, count) in steps {
             let (key, count) = (&keys[at], if is_from { count % 4 + 1 } else { count });
             match kind {
                 0..3 if !writes.contains_key(key) => {
                     writes.insert(key.clone(), is_from);
-                    map.note(&seat(key), Event::Voted(is_from));
+                    map.note(&seat(key), 1, Event::Voted(is_from));
                 }
                 0..5 if let Some(is_from) = writes.remove(key) => {
-                    map.note(&seat(key), if kind == 0 { Event::Aborted } else { Event::Committed(is_from) });
+                    map.note(&seat(key), 1, if kind == 0 { Event::Aborted } else { Event::Committed(is_from) });
                     _ = kind > 0 && if is_from { free.insert(key.clone()) } else { free.remove(key) };
                 }
                 5 if let Prospect::Open(first) = map.prospect(count) => {
@@ -119,7 +120,39 @@ proptest! {
             prop_assert_eq!(map.prospect(count), first.map_or(otherwise, Prospect::Open));
         }
         marks.iter().for_each(|run| map.set_marked(run, false));
-        keys.iter().for_each(|key| map.note(&seat(key), Event::Committed(false)));
+        keys.iter().for_each(|key| map.note(&seat(key), 1, Event::Committed(false)));
         prop_assert_eq!(map.bytes(), empty_bytes);
+    }
+
+    #[test]
+    fn a_stretch_changes_a_map_as_its_seats_would_one_by_one(
+        steps in prop::collection::vec((0..200_u64, 1..150_u64, 0..7_usize), 0..40),
+    ) {
+        use Event::{Aborted, Committed, Found, Voted};
+        let events = [Found(true), Found(false), Voted(true), Voted(false), Committed(true), Committed(false), Aborted];
+        let ([mut whole, mut singly], zero) = (<[SeatMap; 2]>::default(), seat("A000"));
+        for (first, count, event) in steps {
+            whole.note(&zero.plus(first).unwrap(), count, events[event]);
+            (first..first + count).for_each(|it| singly.note(&zero.plus(it).unwrap(), 1, events[event]));
+            for count in 1..=32 {
+                prop_assert_eq!(whole.prospect(count), singly.prospect(count));
+            }
+        }
+    }
+
+    #[test]
+    fn a_run_with_no_row_around_it_is_the_best_however_far_the_table_has_been_read(
+        seats in prop::collection::btree_set("(A|A1-|B|)[0-2]{1,2}", 0..40),
+        count in 1..=3_u32,
+    ) {
+        let mut map = SeatMap::default();
+        for key in &seats {
+            map.note(&seat(key), 1, Event::Found(true));
+            if let Prospect::Open(first) = map.prospect(count)
+                && !map.has_a_row_around(&first, format!("{key}\0").as_bytes())
+            {
+                prop_assert_eq!(Some(first), best(&seats, count).map(Text::from));
+            }
+        }
     }
 }

@@ -206,6 +206,30 @@ fn a_lone_claim_that_is_sent_again_does_not_pass_over_the_seats_of_its_dead_atte
 }
 
 #[test]
+fn nor_over_those_that_a_new_shard_leader_has_found_parked() -> Result<()> {
+    let mut script = Script::with_two_decision_groups().with_seats("1 2 3 4")?;
+    script.hold(|(_, to), it| it.carries_a_finish() || it.is_prepare() && to == PAYMENTS[0]);
+    let ask = script.led_by(C2, vec![claim(2), ops::open("ann", false)]);
+    script.send(C2, ask.clone(), ms(50));
+    script.run_for(ms(20));
+    script.cluster.crash(C2);
+    script.close_the_group();
+    script.cluster.start(C2);
+    script.lose_held();
+    script.change_the_leader_of_seats()?;
+    // So that the shard learns of that attempt's end only after the next has asked for seats.
+    script.hold(|_, it| it.carries_a_finish());
+    script.revive_the_group()?;
+    let call = script.send(C0, ask, ms(10_000));
+    script.run_for(ms(300));
+    script.release();
+    script.run_for(ms(2_000));
+    script.expect_told(call, got("1 2"))?;
+    probes::demand("a pick waits for its last attempt's parked intent")?;
+    script.finish()
+}
+
+#[test]
 fn a_deposed_leader_is_not_believed_that_none_is_left() -> Result<()> {
     let mut script = Script::with_two_decision_groups().with_seats("1")?;
     let call = script.ask_in(C0, vec![claim(2)], 100);
@@ -355,6 +379,20 @@ fn a_block_of_fifty_thousand_is_mapped_without_a_long_turn() -> Result<()> {
     script.expect_claim(21, Err(Reason::NoneLeft))?;
     probes::demand("the build of a map of seats is paused")?;
     script.expect_claim(2, got("0000-00 0000-01"))
+}
+
+/// `A7` comes after every seat of the other row, which are many slices of a build.
+#[test]
+fn a_claim_reads_only_as_much_of_a_block_as_could_change_its_answer() -> Result<()> {
+    let mut script = Script::new().with_seats("1 2 A6 A7")?;
+    for thousand in 0..5 {
+        let seats = (0..1_000).map(|it| format!("A6{thousand}{it:03}"));
+        script.commit(C0, seats.map(|it| free(&it)).collect())?;
+    }
+    script.expect_claim(2, got("1 2"))?;
+    ensure!(probes::demand("the build of a map of seats is paused").is_err(), "it has waited");
+    script.expect_claim(2, got("A6 A7"))?;
+    probes::demand("the build of a map of seats is paused")
 }
 
 #[test]
