@@ -1,24 +1,22 @@
 //! An ordered map that is as cheap as a short vector, and stays logarithmic when it grows.
 //!
 //! Nearly every partition has one locked key, and nearly every counter one pending addition. A
-//! B-tree would allocate a node for each of those. But an import can lock 60,000 keys of one
+//! tree or a queue would allocate for each of those. But an import can lock 60,000 keys of one
 //! partition, and a sorted vector would then move megabytes for each key that comes or goes.
-
-use std::borrow::Borrow;
-use std::collections::BTreeMap;
-use std::ops::Bound;
 
 use itertools::Either;
 use smallvec::SmallVec;
 
+use crate::sorted_queue::SortedQueue;
+
 /// A vector of this many entries is a few kilobytes, so moving half of it costs about as much as a
-/// B-tree's search does. Not tuned.
+/// queue's search does. Not tuned.
 const MOST_IN_A_VECTOR: usize = 32;
 
 pub enum SmallMap<K, V> {
     /// In order of key.
     Few(SmallVec<[(K, V); 1]>),
-    Many(BTreeMap<K, V>),
+    Many(Box<SortedQueue<K, V>>),
 }
 
 impl<K, V> Default for SmallMap<K, V> {
@@ -35,10 +33,7 @@ impl<K: Ord, V> SmallMap<K, V> {
         }
     }
 
-    pub fn get<Q: Ord + ?Sized>(&self, key: &Q) -> Option<&V>
-    where
-        K: Borrow<Q>,
-    {
+    pub fn get(&self, key: &K) -> Option<&V> {
         match self {
             Self::Few(entries) => search(entries, key).ok().map(|at| &entries[at].1),
             Self::Many(entries) => entries.get(key),
@@ -49,7 +44,9 @@ impl<K: Ord, V> SmallMap<K, V> {
         if let Self::Few(entries) = self
             && entries.len() == MOST_IN_A_VECTOR
         {
-            *self = Self::Many(entries.drain(..).collect());
+            let mut many = SortedQueue::default();
+            entries.drain(..).for_each(|(key, value)| _ = many.insert(key, value));
+            *self = Self::Many(many.into());
         }
         match self {
             Self::Few(entries) => {
@@ -61,15 +58,12 @@ impl<K: Ord, V> SmallMap<K, V> {
                 });
                 &mut entries[at].1
             }
-            Self::Many(entries) => entries.entry(key).or_insert_with(value),
+            Self::Many(entries) => entries.get_or_insert_with(key, value),
         }
     }
 
     /// Changes the value of a key that must be there, and removes it unless `change` returns true.
-    pub fn update<Q: Ord + ?Sized>(&mut self, key: &Q, change: impl FnOnce(&mut V) -> bool)
-    where
-        K: Borrow<Q>,
-    {
+    pub fn update(&mut self, key: &K, change: impl FnOnce(&mut V) -> bool) {
         match self {
             Self::Few(entries) => {
                 let at = search(entries, key).expect("the key was inserted");
@@ -78,9 +72,7 @@ impl<K: Ord, V> SmallMap<K, V> {
                 }
             }
             Self::Many(entries) => {
-                if !change(entries.get_mut(key).expect("the key was inserted")) {
-                    entries.remove(key);
-                }
+                entries.remove_if(key, |it| !change(it)).expect("the key was inserted");
             }
         }
     }
@@ -88,14 +80,14 @@ impl<K: Ord, V> SmallMap<K, V> {
     pub fn first_key(&self) -> Option<&K> {
         match self {
             Self::Few(entries) => entries.first().map(|(key, _)| key),
-            Self::Many(entries) => entries.keys().next(),
+            Self::Many(entries) => entries.iter().next().map(|(key, _)| key),
         }
     }
 
     pub fn last_key(&self) -> Option<&K> {
         match self {
             Self::Few(entries) => entries.last().map(|(key, _)| key),
-            Self::Many(entries) => entries.keys().next_back(),
+            Self::Many(entries) => entries.iter().next_back().map(|(key, _)| key),
         }
     }
 
@@ -105,36 +97,32 @@ impl<K: Ord, V> SmallMap<K, V> {
                 let (Ok(end) | Err(end)) = search(entries, limit);
                 entries[..end].last().map(|(key, _)| key)
             }
-            Self::Many(entries) => entries.range(..limit).next_back().map(|(key, _)| key),
+            Self::Many(entries) => entries.last_below(limit).map(|(key, _)| key),
         }
     }
 
     /// The entries from `start` on, in order.
-    pub fn iter_from<Q: Ord + ?Sized>(
-        &self,
-        start: &Q,
-    ) -> impl Iterator<Item = (&K, &V)> + use<'_, K, V, Q>
-    where
-        K: Borrow<Q>,
-    {
+    pub fn iter_from(&self, start: &K) -> impl Iterator<Item = (&K, &V)> + use<'_, K, V> {
         match self {
             Self::Few(entries) => {
                 let (Ok(first) | Err(first)) = search(entries, start);
                 Either::Left(entries[first..].iter().map(|(key, value)| (key, value)))
             }
             Self::Many(entries) => {
-                Either::Right(entries.range::<Q, _>((Bound::Included(start), Bound::Unbounded)))
+                Either::Right(entries.iter_from(start).map(|(key, value)| (key, value)))
             }
         }
     }
 }
 
-fn search<K: Borrow<Q>, V, Q: Ord + ?Sized>(entries: &[(K, V)], key: &Q) -> Result<usize, usize> {
-    entries.binary_search_by(|(other, _)| other.borrow().cmp(key))
+fn search<K: Ord, V>(entries: &[(K, V)], key: &K) -> Result<usize, usize> {
+    entries.binary_search_by(|(other, _)| other.cmp(key))
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use proptest::prelude::*;
 
     use super::*;

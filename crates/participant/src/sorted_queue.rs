@@ -1,13 +1,14 @@
 //! An ordered map for entries that come and go in nearly the order of their keys.
 //!
-//! Attempts and tickets do. A B-tree would split a node at one end and merge one at the other for
+//! Attempts and tickets do, and so do a busy counter's additions and a block's seats.
+//! A B-tree would split a node at one end and merge one at the other for
 //! every few of them, which was a fifth of a busy leader's time. Here they lie in a ring, and an entry
-//! that is out of order moves those between it and the nearer end. So entries must be small.
+//! that is out of order moves those between it and the nearer end.
 //!
 //! A backlog has tens of thousands, in any order. They are divided among several rings, or each
 //! would cost the more, the further behind the leader was.
 
-use std::collections::VecDeque;
+use std::{borrow::Borrow, collections::VecDeque, mem};
 
 use ledgerline_model::{ByGroup, GroupId};
 use ledgerline_protocol::AttemptId;
@@ -17,6 +18,7 @@ use ledgerline_protocol::work::{self, Work};
 const BYTES_PER_WORK: usize = 32;
 /// A ring that grows beyond this is halved. It holds all that a shard has under way at the peak.
 const RING_ENTRIES: usize = if cfg!(test) { 4 } else { 512 };
+const SMALL_BYTES: usize = 40;
 
 pub struct SortedQueue<K, V> {
     /// In order, and none is empty. There are any only during a backlog.
@@ -32,41 +34,65 @@ impl<K, V> Default for SortedQueue<K, V> {
     }
 }
 
-impl<K: Copy + Ord, V> SortedQueue<K, V> {
-    pub fn get(&self, key: K) -> Option<&V> {
-        let ring = self.earlier.get(self.ring_of(key)).unwrap_or(&self.last);
-        search(ring, key).ok().map(|at| &ring[at].1)
+impl<K: Ord, V> SortedQueue<K, V> {
+    /// Large entries get shorter rings, so that no more bytes are moved.
+    const RING_ENTRIES: usize = RING_ENTRIES.div_ceil(size_of::<(K, V)>().div_ceil(SMALL_BYTES));
+
+    pub fn get(&self, key: impl Borrow<K>) -> Option<&V> {
+        let ring = self.ring(self.ring_of(key.borrow()));
+        search(ring, key.borrow()).ok().map(|at| &ring[at].1)
     }
 
     pub fn get_mut(&mut self, key: K) -> Option<&mut V> {
-        let ring = self.ring_mut(self.ring_of(key));
-        search(ring, key).ok().map(|at| &mut ring[at].1)
+        let ring = self.ring_mut(self.ring_of(&key));
+        search(ring, &key).ok().map(|at| &mut ring[at].1)
     }
 
     /// Returns false, and changes nothing, if the key is there already.
     pub fn insert(&mut self, key: K, value: V) -> bool {
-        let number = self.ring_of(key);
-        let ring = self.ring_mut(number);
-        let Err(at) = search(ring, key) else { return false };
-        charge_for_moving(ring, at);
-        ring.insert(at, (key, value));
-        if ring.len() > RING_ENTRIES {
-            let first_half = ring.drain(..RING_ENTRIES / 2).collect();
+        let mut value = Some(value);
+        self.get_or_insert_with(key, || value.take().expect("it is called once"));
+        value.is_none()
+    }
+
+    pub fn get_or_insert_with(&mut self, key: K, value: impl FnOnce() -> V) -> &mut V {
+        let mut number = self.ring_of(&key);
+        if self.ring(number).len() >= Self::RING_ENTRIES {
+            let first_half = self.ring_mut(number).drain(..Self::RING_ENTRIES / 2).collect();
             self.earlier.insert(number, first_half);
+            number = self.ring_of(&key);
         }
-        true
+        let ring = self.ring_mut(number);
+        let at = search(ring, &key).unwrap_or_else(|at| {
+            charge_for_moving(ring, at);
+            ring.insert(at, (key, value()));
+            at
+        });
+        &mut ring[at].1
     }
 
     pub fn remove(&mut self, key: K) -> Option<V> {
+        self.remove_if(&key, |_| true)?
+    }
+
+    /// `None` if the key is not there. Otherwise `is_done` may change its value, which is removed if that returns true.
+    pub fn remove_if(
+        &mut self,
+        key: &K,
+        is_done: impl FnOnce(&mut V) -> bool,
+    ) -> Option<Option<V>> {
         let number = self.ring_of(key);
         let ring = self.ring_mut(number);
         let at = search(ring, key).ok()?;
+        if !is_done(&mut ring[at].1) {
+            return Some(None);
+        }
         charge_for_moving(ring, at);
         let (_, value) = ring.remove(at)?;
         if ring.is_empty() {
             self.earlier.remove(number);
         }
-        Some(value)
+        Some(Some(value))
     }
 
     pub fn remove_below(&mut self, limit: K) {
@@ -75,21 +101,52 @@ impl<K: Copy + Ord, V> SortedQueue<K, V> {
         }
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &(K, V)> {
+    pub fn is_empty(&self) -> bool {
+        self.earlier.is_empty() && self.last.is_empty()
+    }
+
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &(K, V)> {
         self.earlier.iter().flatten().chain(&self.last)
     }
 
+    pub fn iter_from(&self, first: &K) -> impl Iterator<Item = &(K, V)> + use<'_, K, V> {
+        let (number, start) = self.place_of(first);
+        let later = (number + 1..=self.earlier.len()).flat_map(|it| self.ring(it));
+        self.ring(number).range(start..).chain(later)
+    }
+
+    pub fn last_below(&self, limit: &K) -> Option<&(K, V)> {
+        let (number, end) = self.place_of(limit);
+        self.ring(number)
+            .range(..end)
+            .next_back()
+            .or_else(|| self.ring(number.checked_sub(1)?).back())
+    }
+
     fn iter_mut_from(&mut self, first: K) -> impl Iterator<Item = &mut (K, V)> {
-        let rings = self.earlier.range_mut(self.ring_of(first)..).chain([&mut self.last]);
-        rings.flat_map(move |ring| {
-            let (Ok(start) | Err(start)) = search(ring, first);
-            ring.range_mut(start..)
-        })
+        let (number, mut start) = self.place_of(&first);
+        let rings = self.earlier.range_mut(number..).chain([&mut self.last]);
+        rings.flat_map(move |ring| ring.range_mut(mem::take(&mut start)..))
+    }
+
+    /// The ring in which the key belongs, and its place there.
+    fn place_of(&self, key: &K) -> (usize, usize) {
+        let number = self.ring_of(key);
+        let (Ok(at) | Err(at)) = search(self.ring(number), key);
+        (number, at)
     }
 
     /// The number of the ring in which the key belongs.
-    fn ring_of(&self, key: K) -> usize {
-        self.earlier.partition_point(|ring| ring.back().is_some_and(|(last, _)| *last < key))
+    fn ring_of(&self, key: &K) -> usize {
+        let is_before = |ring: &Ring<K, V>| ring.back().is_some_and(|(last, _)| last < key);
+        if self.earlier.back().is_none_or(is_before) {
+            return self.earlier.len();
+        }
+        count_from_the_front(self.earlier.len(), |at| is_before(&self.earlier[at]))
+    }
+
+    fn ring(&self, number: usize) -> &Ring<K, V> {
+        self.earlier.get(number).unwrap_or(&self.last)
     }
 
     fn ring_mut(&mut self, number: usize) -> &mut Ring<K, V> {
@@ -97,12 +154,26 @@ impl<K: Copy + Ord, V> SortedQueue<K, V> {
     }
 }
 
-fn search<K: Copy + Ord, V>(ring: &Ring<K, V>, key: K) -> Result<usize, usize> {
-    match (ring.front(), ring.back()) {
-        (Some((first, _)), _) if *first == key => Ok(0),
-        (_, Some((last, _))) if *last < key => Err(ring.len()),
-        _ => ring.binary_search_by(|(other, _)| other.cmp(&key)),
+fn search<K: Ord, V>(ring: &Ring<K, V>, key: &K) -> Result<usize, usize> {
+    if ring.back().is_none_or(|(last, _)| last < key) {
+        return Err(ring.len());
     }
+    let at = count_from_the_front(ring.len(), |at| ring[at].0 < *key);
+    if ring[at].0 == *key { Ok(at) } else { Err(at) }
+}
+
+/// As [`slice::partition_point`], by steps that grow. Whatever is not new is mostly among the oldest, and each step of a
+/// binary search over the rest would be a cache miss.
+fn count_from_the_front(len: usize, is_before: impl Fn(usize) -> bool) -> usize {
+    let (mut low, mut high) = (0, 0);
+    while high < len && is_before(high) {
+        (low, high) = (high + 1, len.min(4 * high + 4));
+    }
+    while low < high {
+        let middle = low.midpoint(high);
+        (low, high) = if is_before(middle) { (middle + 1, high) } else { (low, middle) };
+    }
+    low
 }
 
 fn charge_for_moving<K, V>(ring: &Ring<K, V>, at: usize) {

@@ -21,8 +21,6 @@ const GLANCE_WORK: Work = 20;
 pub struct Holder {
     pub intent: Intent,
     pub since: Moment,
-    /// From when on to ask what became of it.
-    pub ask_at: Moment,
     /// The last that was heard, so that repeats are not queued.
     decision: Option<Decision>,
     /// Of its first effect, so that this can be prefetched together with the effects.
@@ -31,7 +29,8 @@ pub struct Holder {
 
 #[derive(Default)]
 pub struct Holders {
-    holders: ByAttempt<Box<Holder>>,
+    /// Each with the time from which to ask what became of it. A sweep for those so touches no holder.
+    holders: ByAttempt<(Moment, Box<Holder>)>,
     /// The sum of each group's intents' work.
     work: ByGroup<Work>,
     decided: VecDeque<(AttemptId, Decision)>,
@@ -44,22 +43,25 @@ impl Holders {
         self.work[attempt.group] += intent.work;
         let family = intent.first_family();
         let ask_at = now + IN_DOUBT_AFTER;
-        let holder = Holder { intent, since: now, ask_at, decision: None, family };
-        assert!(self.holders.insert(attempt, Box::new(holder)), "an attempt is voted for once");
+        let holder = Holder { intent, since: now, decision: None, family };
+        assert!(
+            self.holders.insert(attempt, (ask_at, Box::new(holder))),
+            "an attempt is voted for once"
+        );
     }
 
     pub fn remove(&mut self, attempt: AttemptId) -> Option<Box<Holder>> {
-        let holder = self.holders.remove(attempt)?;
+        let (_, holder) = self.holders.remove(attempt)?;
         self.work[attempt.group] -= holder.intent.work;
         // Decisions that have had to queue were in no forecast. They mostly come in this order.
-        let mut next = self.holders.values_of(attempt.group);
+        let mut next = self.holders.values_of(attempt.group).map(|it| &it.1);
         next.next().inspect(|it| prefetch_range(it.intent.effects.as_ptr(), 128));
         next.next().inspect(|it| prefetch::<Holder>(it));
         Some(holder)
     }
 
     pub fn get(&self, attempt: AttemptId) -> Option<&Holder> {
-        self.holders.get(attempt).map(|holder| &**holder)
+        self.holders.get(attempt).map(|(_, holder)| &**holder)
     }
 
     /// What a replay would cost if all the group's holders committed.
@@ -73,7 +75,7 @@ impl Holders {
 
     /// Queues a decision. Returns false if the attempt holds nothing.
     pub fn decide(&mut self, attempt: AttemptId, decision: Decision) -> bool {
-        let Some(holder) = self.holders.get_mut(attempt) else { return false };
+        let Some((_, holder)) = self.holders.get_mut(attempt) else { return false };
         if holder.decision.replace(decision) != Some(decision) {
             self.decided.push_back((attempt, decision));
         }
@@ -107,7 +109,7 @@ impl Holders {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Holder> {
-        self.holders.values().map(|holder| &**holder)
+        self.holders.values().map(|(_, holder)| &**holder)
     }
 
     /// In order of group, term and sequence number.
@@ -115,7 +117,17 @@ impl Holders {
         &mut self,
         first: AttemptId,
     ) -> impl Iterator<Item = (AttemptId, &mut Holder)> {
-        self.holders.iter_mut_from(first).map(|(attempt, holder)| (attempt, &mut **holder))
+        self.holders.iter_mut_from(first).map(|(attempt, (_, holder))| (attempt, &mut **holder))
+    }
+
+    /// The same, each with the time from which to ask about it.
+    pub fn asking_from(
+        &mut self,
+        first: AttemptId,
+    ) -> impl Iterator<Item = (AttemptId, &mut Moment, &Holder)> {
+        self.holders
+            .iter_mut_from(first)
+            .map(|(attempt, (ask_at, holder))| (attempt, ask_at, &**holder))
     }
 }
 

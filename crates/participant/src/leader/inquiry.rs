@@ -91,18 +91,20 @@ impl Inquirer {
             self.sweep = Some(Sweep { next, doubts: mem::take(&mut self.doubts), began: now });
         }
         let Sweep { next, doubts, began } = self.sweep.take()?;
-        let mut rest = holders.iter_mut_from(next).peekable();
+        let mut rest = holders.asking_from(next).peekable();
         let group = rest.peek()?.0.group;
         let mut doubted = Doubted::default();
         let pace = &mut self.paces[group];
         let is_resting = pace.is_resting(began);
         for _ in 0..Inquiry::ATTEMPTS {
-            let Some((attempt, holder)) = rest.next_if(|(it, _)| it.group == group) else { break };
+            let Some((attempt, ask_at, holder)) = rest.next_if(|it| it.0.group == group) else {
+                break;
+            };
             work::charge(HOLDER_WORK);
             if doubts.get(&group).is_some_and(|it| attempt.term <= *it) {
-                holder.ask_at = now;
+                *ask_at = now;
             }
-            if holder.ask_at <= now && !is_resting {
+            if *ask_at <= now && !is_resting {
                 doubted.needs_help |= now - holder.since >= ASK_FOR_HELP_AFTER;
                 doubted.attempts.push(attempt);
             }
@@ -111,7 +113,7 @@ impl Inquirer {
             pace.rounds += 1;
         }
         doubted.round = pace.rounds;
-        self.sweep = rest.next().map(|(next, _)| Sweep { next, doubts, began });
+        self.sweep = rest.next().map(|(next, ..)| Sweep { next, doubts, began });
         Some(doubted)
     }
 }

@@ -18,7 +18,8 @@ pub struct Sessions(ByGroup<Session>);
 struct Session {
     term: Term,
     floor: u64,
-    closed: SortedQueue<u64, ()>,
+    /// A bit for each sequence number, in words by their own numbers.
+    closed: SortedQueue<u64, u64>,
     /// Of its commits that have been taken here, like the next.
     furthest: FeedOffset,
     newest: Timestamp,
@@ -76,13 +77,16 @@ impl Sessions {
     pub fn note_floor(&mut self, attempt: AttemptId, floor: u64) {
         let Some(session) = self.session_of(attempt) else { return };
         session.floor = session.floor.max(floor);
-        session.closed.remove_below(session.floor);
+        session.closed.remove_below(bit_of(session.floor).0);
     }
 
     pub fn state_of(&mut self, attempt: AttemptId) -> AttemptState {
+        let (word, bit) = bit_of(attempt.sequence);
         match self.session_of(attempt) {
             Some(session) if attempt.sequence < session.floor => AttemptState::Over,
-            Some(session) if session.closed.get(attempt.sequence).is_some() => AttemptState::Closed,
+            Some(session) if session.closed.get(word).is_some_and(|it| it & bit != 0) => {
+                AttemptState::Closed
+            }
             Some(_) => AttemptState::Open,
             None => AttemptState::Over,
         }
@@ -90,7 +94,8 @@ impl Sessions {
 
     pub fn close(&mut self, attempt: AttemptId) {
         if let Some(session) = self.session_of(attempt) {
-            session.closed.insert(attempt.sequence, ());
+            let (word, bit) = bit_of(attempt.sequence);
+            *session.closed.get_or_insert_with(word, || 0) |= bit;
         }
     }
 
@@ -120,6 +125,10 @@ impl Sessions {
     fn session_of(&mut self, attempt: AttemptId) -> Option<&mut Session> {
         self.0.get_mut(attempt.group).filter(|session| session.term == attempt.term)
     }
+}
+
+fn bit_of(sequence: u64) -> (u64, u64) {
+    (sequence / 64, 1 << (sequence % 64))
 }
 
 #[cfg(test)]

@@ -30,7 +30,7 @@ impl<V> Default for KeyMap<V> {
 
 impl<V> KeyMap<V> {
     pub fn get(&self, key: &[u8]) -> Option<&V> {
-        self.record_of(key)?.get(key)
+        self.record_of(key)?.get(&Key::from_bytes(key))
     }
 
     pub fn get_or_insert_with(&mut self, key: &[u8], value: impl FnOnce() -> V) -> &mut V {
@@ -49,7 +49,7 @@ impl<V> KeyMap<V> {
             panic!("the key was inserted")
         };
         let record = &mut self.records[*number.get()];
-        record.update(key, change);
+        record.update(&Key::from_bytes(key), change);
         if record.is_empty() {
             *record = SmallMap::default();
             self.vacant.push(number.remove());
@@ -61,7 +61,7 @@ impl<V> KeyMap<V> {
 
     /// In no order.
     pub fn iter(&self) -> impl Iterator<Item = (&Key, &V)> {
-        self.records.iter().flat_map(|keys| keys.iter_from::<[u8]>(&[]))
+        self.records.iter().flat_map(|keys| keys.iter_from(&Key::from_bytes(&[])))
     }
 
     pub fn values(&self) -> impl Iterator<Item = &V> {
@@ -70,7 +70,10 @@ impl<V> KeyMap<V> {
 
     /// The entries from `start` to the end of its partition.
     pub fn iter_from<'a>(&'a self, start: &'a [u8]) -> impl Iterator<Item = (&'a Key, &'a V)> {
-        let keys = self.record_of(start).into_iter().flat_map(|keys| keys.iter_from(start));
+        let keys = self
+            .record_of(start)
+            .into_iter()
+            .flat_map(|keys| keys.iter_from(&Key::from_bytes(start)));
         keys.take_while(|(key, _)| key.starts_with(partition_prefix(start)))
     }
 

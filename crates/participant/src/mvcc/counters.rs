@@ -63,6 +63,9 @@ impl RecentCounters {
             self.stripes.resize_with(STRIPES, Stripe::default);
         }
         let Some(stripe) = self.stripes.get_mut(stripe_of(family_of(key))) else { return };
+        if row.is_some_and(|row| stripe.replace_first(key, row)) {
+            return;
+        }
         stripe.remove(key);
         let Some(row) = row else { return };
         let bytes = size_of_val(&*stripe.buckets);
@@ -98,6 +101,19 @@ fn stripe_of(family: u64) -> usize {
 impl Stripe {
     fn place_of(&self, family: u64) -> usize {
         (family >> 40) as usize & self.buckets.len().saturating_sub(1)
+    }
+
+    /// A busy counter was the last of its bucket to be written, and its rows are mostly of one size. Returns false if not.
+    fn replace_first(&mut self, key: &[u8], row: &[u8]) -> bool {
+        let Some(Bucket(bucket)) = self.buckets.get_mut(self.place_of(family_of(key))) else {
+            return false;
+        };
+        let (header, rest) = bucket.split_at_mut(HEADER_BYTES);
+        let is_first = *header == [key.len() as u8, row.len() as u8] && rest.starts_with(key);
+        if is_first {
+            rest[key.len()..][..row.len()].copy_from_slice(row);
+        }
+        is_first
     }
 
     fn remove(&mut self, key: &[u8]) {

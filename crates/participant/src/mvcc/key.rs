@@ -15,6 +15,7 @@ pub struct Key(KeyBytes);
 /// A branch copies each of its keys several times. A short one is copied whole, without a call or a loop.
 #[derive(Clone)]
 enum KeyBytes {
+    /// Zeros follow it.
     Short(u8, [u8; SHORT_BYTES]),
     Long(Vec<u8>),
 }
@@ -94,8 +95,9 @@ impl Deref for Key {
 }
 
 impl PartialEq for Key {
+    #[inline]
     fn eq(&self, other: &Self) -> bool {
-        self[..] == other[..]
+        self.cmp(other).is_eq()
     }
 }
 
@@ -108,8 +110,22 @@ impl PartialOrd for Key {
 }
 
 impl Ord for Key {
+    /// A busy partition's locks are searched some twenty comparisons deep, so short keys go by words, without a call.
+    #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
-        self[..].cmp(&other[..])
+        let (KeyBytes::Short(length, bytes), KeyBytes::Short(other_length, other_bytes)) =
+            (&self.0, &other.0)
+        else {
+            return self[..].cmp(&other[..]);
+        };
+        for at in [0, 8, 16, 24, 32, 40, 48, SHORT_BYTES - 8] {
+            let word =
+                |bytes: &[u8]| u64::from_be_bytes(*bytes[at..].first_chunk().expect("it fits"));
+            if word(bytes) != word(other_bytes) {
+                return word(bytes).cmp(&word(other_bytes));
+            }
+        }
+        length.cmp(other_length)
     }
 }
 
@@ -207,14 +223,24 @@ impl<V: Default> FewKeys<V> {
         self.entries.len()
     }
 
-    fn search(&self, key: &[u8]) -> Result<usize, usize> {
-        self.order.binary_search_by(|&at| self.entries[at as usize].0[..].cmp(key))
+    fn search(&self, key: &Key) -> Result<usize, usize> {
+        self.order.binary_search_by(|&at| self.entries[at as usize].0.cmp(key))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn keys_are_in_the_order_of_their_bytes_though_they_end_in_zeros() {
+        let tails: [&[u8]; 6] = [&[], &[0], &[0, 0], &[0, 1], &[1], &[255]];
+        let keys =
+            (0..SHORT_BYTES + 2).flat_map(|same| tails.map(|it| [&vec![1; same], it].concat()));
+        for (a, b) in itertools::iproduct!(keys.clone(), keys) {
+            assert_eq!(Key::from_bytes(&a).cmp(&Key::from_bytes(&b)), a.cmp(&b));
+        }
+    }
 
     #[test]
     fn a_key_has_the_same_bytes_and_order_however_it_was_put_together() {
