@@ -8,6 +8,7 @@ pub mod coordinator {
 }
 
 pub mod participant {
+    pub mod busiest;
     pub mod checkouts;
     pub mod rig;
     pub mod scenes;

@@ -21,7 +21,7 @@ pub const PARTS: [Part; 4] = [
 ];
 
 pub const BRANCHES: usize = 64_000;
-const BUYERS: usize = 8_000;
+pub(super) const BUYERS: usize = 8_000;
 const BLOCKS: usize = 2_000;
 /// A turn has this many prepare requests, after the finishes of as many.
 const WAVE: usize = 32;
@@ -41,7 +41,7 @@ impl Part {
 }
 
 /// The rig panics if it is to commit a branch that was not voted for.
-fn commit_in_waves(rig: &mut Rig, numbers: Range<usize>, steps: fn(usize) -> Vec<Step>) {
+pub(super) fn commit_in_waves(rig: &mut Rig, numbers: Range<usize>, steps: fn(usize) -> Vec<Step>) {
     for wave in Vec::from_iter(numbers).chunks(WAVE) {
         let branches = Vec::from_iter(wave.iter().map(|&n| rig.prepare_steps(steps(n), None)));
         rig.run(1);
@@ -60,12 +60,12 @@ fn three_seats(n: usize) -> Vec<Step> {
     (0..3).map(seat).collect()
 }
 
-fn open_account(n: usize) -> Vec<Step> {
+pub(super) fn open_account(n: usize) -> Vec<Step> {
     let account = if n == BUYERS { PAYEE.into() } else { buyer(n) };
     only(0, Action::Ledger(ledger::Op::Open { account, overdraft: n < BUYERS }))
 }
 
-fn payment(n: usize, leg: u8) -> Vec<Step> {
+pub(super) fn payment(n: usize, leg: u8) -> Vec<Step> {
     let (from, to, amount) = (buyer(n), PAYEE.into(), 1_000 + n as i64 % 9_000);
     only(leg, Action::Ledger(ledger::Op::Transfer { from, to, amount, memo: None }))
 }
@@ -77,7 +77,7 @@ fn order(n: usize) -> Vec<Step> {
     only(0, Action::Doc(doc::Op { partition, key, change, condition }))
 }
 
-fn only(leg: u8, action: Action) -> Vec<Step> {
+pub(super) fn only(leg: u8, action: Action) -> Vec<Step> {
     vec![Step { op: 0, leg, action }]
 }
 
@@ -85,6 +85,6 @@ fn buyer(n: usize) -> Text {
     format!("buyer-{}", n % BUYERS).into()
 }
 
-fn order_id(n: usize) -> Text {
+pub(super) fn order_id(n: usize) -> Text {
     format!("{:036x}", (n as u128).wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835)).into()
 }

@@ -14,8 +14,8 @@ use ledgerline_model::{
 use ledgerline_node::{Done, Message, Node, Output};
 use ledgerline_protocol::{
     self as protocol, Admin, AttemptId, BranchBody, Clock, Commit, Decision, FeedOffset, Fence,
-    Finish, Moment, Page, Prepare, Readings, Reply, Request, RequestId, ShardRead, Step,
-    ToCoordinator, ToShard, Tuning, TxnKey, Vote, codec, work,
+    Finish, FrameWriter, Moment, Page, Prepare, Readings, Reply, Request, RequestId, ShardRead,
+    Step, ToCoordinator, ToShard, Tuning, TxnKey, Vote, codec, work,
 };
 use ledgerline_storage::MemoryDisk;
 
@@ -34,6 +34,8 @@ pub struct Rig {
     pub readings: Vec<Readings>,
     /// Of the leader's turns.
     pub cost: Cost,
+    /// If there is one, branches and decisions go in frames.
+    pub frames: Option<FrameWriter>,
     hosts: Vec<Host>,
     leader: (NodeId, Term),
     now: Moment,
@@ -92,6 +94,7 @@ impl Rig {
         let mut rig = Self {
             readings: Vec::new(),
             cost: Cost::default(),
+            frames: None,
             hosts: [3, 4, 5].map(NodeId).map(host).into(),
             leader: (COORDINATOR, Term(0)),
             now: Moment(0),
@@ -117,11 +120,26 @@ impl Rig {
     }
 
     pub fn prepare_steps(&mut self, steps: Vec<Step>, basis: Option<(Timestamp, Query)>) -> Branch {
+        self.branches.push((Bytes::new(), None));
+        self.prepare_as(self.branches.len() - 1, steps, basis)
+    }
+
+    /// Sends a branch that has picked its seats again, as the steps that it is bound to.
+    pub fn bind(&mut self, branch: Branch, steps: Vec<Step>) {
+        self.prepare_as(branch, steps, None);
+    }
+
+    fn prepare_as(
+        &mut self,
+        branch: Branch,
+        steps: Vec<Step>,
+        basis: Option<(Timestamp, Query)>,
+    ) -> Branch {
         let (snapshot, read) = basis.unzip();
         let body =
             BranchBody { snapshot, conditions_first: false, reads: Vec::from_iter(read), steps };
-        let (branch, body) = (self.branches.len(), Bytes::from(codec::encode(&body)));
-        self.branches.push((body.clone(), None));
+        let body = Bytes::from(codec::encode(&body));
+        self.branches[branch] = (body.clone(), None);
         self.send(ToShard::Prepare(Prepare {
             attempt: attempt(branch),
             floor: self.floor as u64,
@@ -180,8 +198,32 @@ impl Rig {
     }
 
     pub fn send(&mut self, message: ToShard) {
-        let input = Input::Message(COORDINATOR, Message::Protocol(message.into()));
+        match (&mut self.frames, message) {
+            (Some(frame), ToShard::Prepare(it)) => frame.prepare(it.clone().with(()), &it.body),
+            (Some(frame), ToShard::Finish(it)) => frame.finish(it),
+            (_, message) => self.deliver(message.into()),
+        }
+        if self.frames.as_ref().is_some_and(FrameWriter::is_full) {
+            self.send_frame();
+        }
+    }
+
+    fn send_frame(&mut self) {
+        self.frames
+            .as_mut()
+            .and_then(FrameWriter::take)
+            .into_iter()
+            .for_each(|it| self.deliver(it));
+    }
+
+    fn deliver(&mut self, message: protocol::Message) {
+        let input = Input::Message(COORDINATOR, Message::Protocol(message));
         self.host(self.leader.0).inputs.push_back(input);
+    }
+
+    /// Every branch below this one has been decided, in whatever order.
+    pub fn raise_floor(&mut self, floor: Branch) {
+        self.floor = self.floor.max(floor);
     }
 
     /// Has the leader hand over to a follower.
@@ -191,6 +233,7 @@ impl Rig {
 
     /// In each millisecond, the nodes take turns until they have nothing left to do.
     pub fn run(&mut self, millis: u64) {
+        self.send_frame();
         for _ in 0..millis {
             self.now = self.now + Duration::from_millis(1);
             while (0..self.hosts.len()).filter(|&index| self.turn(index)).count() > 0 {}
