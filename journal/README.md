@@ -161,6 +161,7 @@ The code of a design that lost is often a patch beside its page.
 - [A shard leader's maps and index, and one busy payee](a-leaders-memory.md)
 - [A branch's memory at its shard](a-branchs-memory.md)
 - [Balances in memory, and what else a shard's leader spends](balances-in-memory.md)
+- [A busy shard's leader: claims, the hottest payee, and what stores spend](a-busy-shard-leader.md)
 - [Answering a repeated scan from memory](recent-pages.md)
 - [A flood of reads](a-flood-of-reads.md)
 
