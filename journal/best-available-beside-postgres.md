@@ -53,7 +53,7 @@ Each got the run just after the best. Its decision leader had died after the sha
 The simulator makes lone claims only once the faults are over, and the model's lone buyer is no longer alone once an attempt is unfinished.
 
 Such a pick is now given the same run, and its puts wait for the dead attempt as any resend's do. In a smaller run with five kills, the build before
-failed that rule, and this one passed its audit. The shard remembers the run only in memory, so if its leader changes too and the intent was parked, the buyer can still get the next best.
+failed that rule, and this one passed its audit. The shard remembers the run only in memory, so if its leader changes too and the intent was parked, [the pick waits for that](a-busy-shard-leader.md#claims).
 
 ## How the benchmark does it
 

@@ -48,7 +48,7 @@ At 30,000 a second that is 7% of one decision leader's thread, so binding simply
 **So the goal of 30,000 a second with a p99 of 50 ms was missed there,** and has not been tried on a quiet machine. At that rate the backlog grew throughout, and on those four cores it did for sales by name too.
 At 10,000 a second the p99 was still 107 ms, probably because the first buyers of each block wait for its map. The p99 of 5,000 racers for 100 seats was 51 to 104 ms.
 
-A claim costs the seats' leader about 15 µs more than a sale by name. A profile gives the map about half of that, with its build. The table's lookups and scans take a quarter of the thread. Three things remain to be tried:
+A claim costs the seats' leader about 15 µs more than a sale by name. A profile gives the map about half of that, with its build. The table's lookups and scans take a quarter of the thread. [Later work](a-busy-shard-leader.md) took up these three:
 
 - Tell the map of a whole run at once, where it now takes each seat by itself four times.
 - Read each block of the table once for a run's conditions, which lie side by side.
