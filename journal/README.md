@@ -112,6 +112,7 @@ The code of a design that lost is often a patch beside its page.
 **Who leads**
 
 - [One placement policy](one-placement-policy.md)
+- [Homes for leaders](homes-for-leaders.md)
 - [Quick failover](quick-failover.md)
 - [A leader that is late](a-late-leader.md)
 - [A leader whose host steals its cores](a-robbed-leader.md)

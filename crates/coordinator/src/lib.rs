@@ -35,6 +35,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::{sync::Arc, time::Duration};
 
 use ledgerline_model::{GroupId, NodeId, Timestamp, Topology};
+use ledgerline_protocol::distances::Reach;
 use ledgerline_protocol::{
     AttemptId, Clock, Every, LayoutMark, Message, Moment, Outbox, Reply, Request, RequestId,
     Response, Tuning, work,
@@ -327,6 +328,15 @@ impl Coordinator {
     /// Whether this node leads the catalog, and has silent members yet to replace. A successor would wait for them afresh.
     pub fn is_healing(&self) -> bool {
         self.catalog.as_ref().is_some_and(|it| it.is_healing(&self.shared))
+    }
+
+    /// That of the catalog, which stands for all the groups of coordinators.
+    pub fn set_reach(&mut self, reach: Reach) {
+        self.shared.timestamp_client.reach = reach;
+    }
+
+    pub fn reach(&self) -> Reach {
+        self.shared.timestamp_client.reach
     }
 
     /// The date to put in a new id, once it is known. This node's own clock may be wrong.

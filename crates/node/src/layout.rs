@@ -117,6 +117,7 @@ impl Node {
     fn update_replicas(&mut self) {
         for replica in self.role.replicas() {
             replica.set_layout(&self.topology);
+            replica.take_ranks(&self.topology);
             replica.look_for_another_home(&self.topology);
             replica.set_leaving(self.topology.is_leaving(self.me));
             if self.is_drained {

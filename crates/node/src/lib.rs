@@ -383,6 +383,11 @@ impl Node {
         if let Role::Coordinator(coordinator) = &self.role { coordinator.parked() } else { 0 }
     }
 
+    /// What the round trips between zones add to each call that it takes.
+    pub fn allowance_for_distance(&self) -> Duration {
+        if let Role::Coordinator(it) = &self.role { it.reach().allowance() } else { Duration::ZERO }
+    }
+
     /// On a coordinator, the date to put in a new id, once it is known.
     pub fn date_ms(&self) -> Option<u64> {
         if let Role::Coordinator(it) = &self.role { it.date_ms() } else { None }

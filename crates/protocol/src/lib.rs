@@ -9,6 +9,7 @@ pub mod changes;
 mod check;
 pub mod closing;
 pub mod codec;
+pub mod distances;
 pub mod endorsement;
 mod feed;
 mod frame;

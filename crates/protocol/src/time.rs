@@ -22,6 +22,8 @@ pub struct Clock {
     pub helpers_worked: Duration,
     /// For how long a hypervisor has kept this machine's cores waiting of late, for each 100 ms of their work.
     pub stolen_percent: u16,
+    /// How idle this machine has been of late, where the system says. Each core counts for 100.
+    pub idle_percent: Option<u16>,
 }
 
 impl Add<Duration> for Moment {

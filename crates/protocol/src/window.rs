@@ -3,13 +3,16 @@
 //! Turning a commit away costs a coordinator half as much as taking it, so a crowd should wait in
 //! the clients. All their windows together hold what the coordinator has lately answered in
 //! [`TIMELY`]. By Little's law, they then grow for as long as calls take less than that, whatever the
-//! reason, and under overload a call waits about that long. That keeps every batch full.
+//! reason, and under overload a call waits about that long. That keeps every batch full. Where zones are far apart,
+//! they hold more, for the [round trips](crate::distances::Reach::allowance) that every call takes.
 //!
 //! A client may ignore its window for as long as that does no harm. But once more has been asked of
 //! the coordinator than the windows hold, and for longer than a burst takes, it is *crowded*, and
 //! each window is a [limit](ClientWindows::limit).
 //!
 //! `journal/a-window-for-each-client.md` has the measurements.
+
+use std::time::Duration;
 
 use crate::Moment;
 use crate::timing::TIMELY;
@@ -38,6 +41,8 @@ pub struct ClientWindows {
     clients: usize,
     /// Transactions that wait for a key, and so load nobody.
     parked: usize,
+    /// What distance adds to every call.
+    allowance: Duration,
 }
 
 /// One client's part.
@@ -73,7 +78,8 @@ impl ClientWindows {
         self.clients = self.clients + usize::from(unanswered > 0) - usize::from(before > 0);
         self.unanswered = self.unanswered + unanswered - before;
         let parked = self.parked.min(self.unanswered) * unanswered / self.unanswered.max(1);
-        let best = self.served.add(served, now);
+        let [period, span] = [TIMELY, TIMELY + self.allowance].map(|it| it.as_millis() as usize);
+        let best = self.served.add(served, now) * span / period;
         let failed = &mut self.failed.at(now)[0];
         *failed += before.saturating_sub(unanswered + served);
         if self.unanswered + *failed > best.max(LEAST_TOTAL) + self.parked {
@@ -83,7 +89,7 @@ impl ClientWindows {
         let clients = self.clients + usize::from(unanswered == 0);
         let share = (best / part).max(LEAST_TOTAL) / clients;
         // A little less, so that under overload a client with more than its share gives some back.
-        let own = client.served.add(served, now) * 7 / 8 / part;
+        let own = client.served.add(served, now) * span / period * 7 / 8 / part;
         let window = own.max(share).max(LEAST) + parked;
         client.named = window;
         window
@@ -104,6 +110,10 @@ impl ClientWindows {
     /// Nobody knows here whose they are, so they are shared out in proportion to the calls unanswered.
     pub fn set_parked(&mut self, parked: usize) {
         self.parked = parked;
+    }
+
+    pub fn allow_for_distance(&mut self, allowance: Duration) {
+        self.allowance = allowance;
     }
 }
 
@@ -140,7 +150,6 @@ impl Counts {
 #[cfg(test)]
 mod tests {
     use std::collections::VecDeque;
-    use std::time::Duration;
 
     use super::*;
 
@@ -209,6 +218,15 @@ mod tests {
     #[test]
     fn a_long_round_trip_is_not_taken_for_overload() {
         assert_eq!(Model::default().run(&[20, 20], 100, 200), (vec![20, 20], 200));
+    }
+
+    #[test]
+    fn nor_is_a_longer_call_whose_round_trips_are_known() {
+        for (round_trip_ms, rates) in [(0, [1, 1]), (100, [20, 20])] {
+            let mut model = Model::default();
+            model.windows.allow_for_distance(Duration::from_millis(4 * round_trip_ms));
+            assert_eq!(model.run(&[20, 20], 100, 330), (rates.into(), 330));
+        }
     }
 
     #[test]

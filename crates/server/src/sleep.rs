@@ -123,6 +123,7 @@ impl Sleeper {
             }
             if self.reading_steal.is_due(clock.now) {
                 clock.stolen_percent = self.steal.read();
+                clock.idle_percent = self.steal.idle_percent();
             }
             self.metered = clock;
         }

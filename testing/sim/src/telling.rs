@@ -14,6 +14,9 @@ impl Story {
         if self == Self::Claims {
             return crate::claiming::tell(seed);
         }
+        if self == Self::Regions {
+            return crate::regions::tell(self, seed);
+        }
         if self == Self::Carts {
             return crate::carts::tell(seed);
         }
@@ -62,6 +65,7 @@ impl Story {
             | Self::Attrition
             | Self::Outages
             | Self::Claims
+            | Self::Regions
             | Self::Tangle
             | Self::Carts
             | Self::Archive => setup,
@@ -96,6 +100,7 @@ impl Story {
             | Self::Attrition
             | Self::Outages
             | Self::Claims
+            | Self::Regions
             | Self::Tangle
             | Self::Carts
             | Self::Archive => {

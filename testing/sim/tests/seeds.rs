@@ -134,6 +134,11 @@ fn with_one_old_disk_more_some_seed_finds_the_loss() {
 }
 
 #[test]
+fn ordinary_seeds_pass_over_three_regions() {
+    assert_all_pass(&seeds_of_all_sizes(1_000_010..1_000_022), &[Story::Regions]);
+}
+
+#[test]
 fn ordinary_seeds_pass_with_whole_frames() {
     assert_all_pass(&seeds_of_all_sizes(1_000_000..1_000_030), &[Story::Frames]);
 }

@@ -128,9 +128,11 @@ impl Inbox {
         withdrawn
     }
 
-    /// So many of the node's transactions wait for a key.
-    pub fn set_parked(&mut self, parked: usize) {
-        lock(&self.shared.windows).set_parked(parked);
+    /// So many of the node's transactions wait for a key, and distance adds so much to every call.
+    pub fn set_harmless_waits(&mut self, parked: usize, allowance: std::time::Duration) {
+        let mut windows = lock(&self.shared.windows);
+        windows.set_parked(parked);
+        windows.allow_for_distance(allowance);
     }
 
     /// The node must have it already, because requests are planned by it.

@@ -16,6 +16,7 @@ use std::{collections::VecDeque, mem, ops::Range, sync::Arc, time::Duration};
 
 use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::{ByGroup, GroupId, NodeId, Term, Timestamp, Topology};
+use ledgerline_protocol::distances::Reach;
 use ledgerline_protocol::endorsement::Members;
 use ledgerline_protocol::pledge::{AboutPledges, ForNotary};
 use ledgerline_protocol::{AttemptId, Message, Moment, Outbox, Stamps, probe, timing};
@@ -54,6 +55,8 @@ pub enum Demand {
 
 pub struct TimestampClient {
     pub deposits: Deposits,
+    /// Of the catalog.
+    pub reach: Reach,
     waiting: VecDeque<(Moment, Purpose)>,
     /// What commits need of the next batch.
     ordered: Demand,
@@ -107,6 +110,7 @@ impl TimestampClient {
         let (waiting, issued, fences) = Default::default();
         Self {
             deposits: Deposits::default(),
+            reach: Reach::default(),
             waiting,
             ordered: Demand::None,
             newest_batch: first_batch,
@@ -188,7 +192,7 @@ impl TimestampClient {
     }
 
     fn has_room(&self, now: Moment) -> bool {
-        self.batches.len() < BATCHES
+        self.batches.len() < BATCHES + self.reach.more_under_way()
             && self.batches.last().is_none_or(|last| now - last.closed >= BATCH_GAP)
     }
 

@@ -99,6 +99,11 @@ impl CpuMeter {
         self.usage
     }
 
+    /// Of all the machine's cores, in a round.
+    pub fn idle(&self) -> Option<Duration> {
+        self.clock.idle_percent.map(|it| super::ROUND * it.into() / 100)
+    }
+
     /// The longest that this node may have kept a ping waiting of late, for whatever reason: one
     /// stretch until it was read, and one until the pong was written.
     pub fn longest_hold(&self) -> Duration {

@@ -13,7 +13,7 @@ use ledgerline_model::GroupId;
 use ledgerline_protocol::Moment;
 use serde::{Deserialize, Serialize};
 
-/// Room for three round trips between regions.
+/// And three round trips to the farthest zone: to the heir, to each group's leader, and to a majority of that group.
 const OFFER_LASTS: Duration = Duration::from_millis(250);
 
 /// When it was made, by the clock of the leader that made it.
@@ -27,9 +27,16 @@ pub struct HandBack {
     offer: Offer,
     /// On an heir: the groups that have not answered for it.
     awaited: BTreeSet<GroupId>,
+    /// The round trip to the farthest zone.
+    pub distance: Duration,
 }
 
 impl HandBack {
+    /// Whether the last one could still be accepted in the usual time. Another would take its place.
+    pub fn is_under_way(&self, now: Moment) -> bool {
+        now - Moment(self.offer.0) < 4 * self.distance && self.offer.0 <= now.0
+    }
+
     pub fn make_offer(&mut self, now: Moment) -> Offer {
         self.offer = Offer(now.0);
         self.offer
@@ -46,7 +53,7 @@ impl HandBack {
     }
 
     pub fn stands(&self, offer: Offer, now: Moment) -> bool {
-        offer == self.offer && now - Moment(offer.0) <= OFFER_LASTS
+        offer == self.offer && now - Moment(offer.0) <= OFFER_LASTS + 3 * self.distance
     }
 }
 

@@ -74,13 +74,14 @@ impl Heir {
         }
         let waited = now - self.chosen;
         // The checks that have cleared a hand-back soon mean nothing.
-        let is_stale = self.reason == Reason::Preferred && waited > PROMPT;
+        let is_stale =
+            matches!(self.reason, Reason::Preferred | Reason::Crowded) && waited > PROMPT;
         if is_stale || fitness < self.fitness {
             return Step::GiveUp;
         }
         let lack = if self.is_link_to_blame { of_replicated } else { of_all };
         let may_wait = match self.reason {
-            Reason::Preferred => true,
+            Reason::Preferred | Reason::Crowded => true,
             Reason::Unfit | Reason::Outdone => is_of_use && waited < PATIENCE,
         };
         let is_ready = self.would_be_prompt(lack, now)

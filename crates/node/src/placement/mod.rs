@@ -5,31 +5,39 @@
 //! reach, and how long a transaction waits for the network, a CPU and the disk. If that is poor, it has
 //! its followers measure theirs, and the policy compares.
 //!
-//! - `prober` and `cpu` measure;
-//! - `policy` decides;
+//! - `prober`, `ranging`, `cpu` and `disk` measure;
+//! - `policy` decides, by those measures and by `precedence`;
 //! - `hand_back` finds a safe moment for a shard's return to its preferred leader;
 //! - `heir` has a shard's leader go on serving until its heir has nearly all of the log;
 //! - this file carries their messages, and transfers leadership.
 
 mod cpu;
+mod disk;
 mod hand_back;
 mod heir;
 mod policy;
+mod precedence;
 mod prober;
+mod ranging;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::{Group, GroupId, GroupKind, NodeId, Topology};
+use ledgerline_protocol::distances::FARTHEST;
 use ledgerline_protocol::{Clock, Every, Moment, probe, timing::BRANCH_WAIT};
 use ledgerline_replica::{Fitness, Replica, Round};
 use ledgerline_storage::Fault;
 use serde::{Deserialize, Serialize};
 
 use self::cpu::CpuMeter;
+use self::disk::{DiskDelay, read_delay};
 use self::hand_back::{HandBack, Offer};
 use self::heir::{Heir, Step};
 use self::policy::{Health, Policy, Reason};
+use self::precedence::{Load, Precedence};
 use self::prober::{FOLLOWERS_FRESH_ROUNDS, FRESH_ROUNDS, Gaps, Pong, Prober};
+use self::ranging::{Ranging, other_zone};
 use crate::role::Role;
 
 /// The policy needs five or six rounds to act, and should do so in little over a second.
@@ -40,11 +48,6 @@ const TICK: Duration = Duration::from_millis(20);
 const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(1);
 /// A follower measures for this long after a question, so that it does not depend on the leader's link.
 const ASKED_ROUNDS: u32 = 3;
-/// Only a decision group's syncs are on a commit's path. The other groups' logs can lag a little.
-const OTHER_DISKS_MATTER_LESS_BY: u32 = 3;
-/// A disk that is merely busy gives some piece of a fetch sooner than this (guessed). Waits are counted in
-/// whole ticks of a replica, so they come out up to 25 ms short.
-const SLOW_READ: Duration = Duration::from_millis(50);
 /// Leading may make a read wait this long. Beyond it the disk is to blame: the request has been refused
 /// by then, so to change leader every few seconds is no worse than to keep this one.
 const HUNG_READ: Duration = BRANCH_WAIT;
@@ -81,6 +84,8 @@ pub enum Signal {
     /// Have you still a majority? Only a leader that has one answers.
     Check(Offer),
     Intact(Offer),
+    /// It needs cluster version 18.
+    ReportWithLoad(u64, Health, Load),
 }
 
 pub struct Placement {
@@ -91,6 +96,11 @@ pub struct Placement {
     ticks: Every,
     cpu: CpuMeter,
     prober: Prober,
+    ranging: Ranging,
+    /// How many decision groups the node led when this round began.
+    groups_led: u16,
+    /// To whom it last handed each, and in which round.
+    departures: BTreeMap<GroupId, (NodeId, u64)>,
     replicas: BTreeMap<GroupId, Watched>,
     hand_back: HandBack,
     /// Whom this node's shard is to be handed to.
@@ -112,33 +122,11 @@ struct Watched {
 }
 
 impl Watched {
-    fn new(group: &Group, topology: &Topology) -> Self {
+    fn new(group: &Group, topology: &Topology, me: NodeId) -> Self {
         let needed = prober::needed_by(group, topology).count() as u16;
-        let policy = Policy::new(group.kind, group.members[0], needed);
+        let policy = Policy::new(group.kind, Precedence::of(group, topology.ranks(), me), needed);
         let (disk, log) = Default::default();
         Self { policy, asked: None, disk, log }
-    }
-}
-
-/// The sum and the count of this round's samples of a wait, and what the last round's came to.
-#[derive(Default)]
-struct DiskDelay {
-    sum: Duration,
-    count: u32,
-    ms: u16,
-}
-
-impl DiskDelay {
-    fn sample(&mut self, wait: Duration) {
-        (self.sum, self.count) = (self.sum + wait, self.count + 1);
-    }
-
-    fn end_round(&mut self, kind: GroupKind) {
-        // On average, a sample finds a write half done.
-        let delay = 2 * self.sum / self.count.max(1);
-        let is_decision = matches!(kind, GroupKind::Decision);
-        let ms = whole_ms(delay / if is_decision { 1 } else { OTHER_DISKS_MATTER_LESS_BY });
-        *self = Self { ms, ..Self::default() };
     }
 }
 
@@ -153,22 +141,19 @@ fn whole_ms(duration: Duration) -> u16 {
     duration.as_millis().try_into().unwrap_or(u16::MAX)
 }
 
-/// What the replica's reads count for. A follower that is compared `with_reads` counts any wait, so that
-/// it does not outdo a leader whose disk is only just slower.
-fn read_delay(replica: &Replica, with_reads: bool) -> Option<Duration> {
-    Some(replica.read_wait()).filter(|&wait| with_reads || wait >= SLOW_READ)
-}
-
 fn is_shard(group: &Group) -> bool {
     matches!(group.kind, GroupKind::Shard { .. })
 }
 
 impl Placement {
     pub fn new(topology: Arc<Topology>, me: NodeId, clock: Clock) -> Self {
-        let watch = |group: &Group| (group.id, Watched::new(group, &topology));
+        let watch = |group: &Group| (group.id, Watched::new(group, &topology, me));
         Self {
             replicas: topology.groups_of(me).map(watch).collect(),
             prober: Prober::new(),
+            ranging: Ranging::default(),
+            groups_led: 0,
+            departures: BTreeMap::new(),
             cpu: CpuMeter::new(clock),
             now: clock.now,
             next_round: clock.now,
@@ -185,10 +170,11 @@ impl Placement {
     pub fn set_topology(&mut self, topology: Arc<Topology>) {
         let mut earlier = std::mem::take(&mut self.replicas);
         for group in topology.groups_of(self.me) {
-            let mut watched =
-                earlier.remove(&group.id).unwrap_or_else(|| Watched::new(group, &topology));
+            let mut watched = earlier
+                .remove(&group.id)
+                .unwrap_or_else(|| Watched::new(group, &topology, self.me));
             watched.policy.set_needed(prober::needed_by(group, &topology).count() as u16);
-            watched.policy.set_preferred(group.members[0]);
+            watched.policy.set_precedence(Precedence::of(group, topology.ranks(), self.me));
             self.replicas.insert(group.id, watched);
         }
         self.topology = topology;
@@ -230,12 +216,17 @@ impl Placement {
                 replica.is_leader() && replica.group() != Topology::CATALOG
             };
             let is_overtasked = role.replicas().filter(is_led).count() > 1;
+            // One that is being handed over has no heirs, and counts at its successor.
+            let kept = role.replicas().filter(is_led).filter(|it| it.heirs().is_some()).count();
+            self.groups_led = if matches!(role, Role::Coordinator(_)) { kept as u16 } else { 0 };
+            self.share_distances(role);
             if matches!(role, Role::Coordinator(it) if it.is_healing()) {
-                self.watched(Topology::CATALOG).policy.miss_preferred();
+                self.watched(Topology::CATALOG).policy.restart_probations(|_| true);
             }
             // The preferred leader would wait afresh, so a stand-in must have its time to give outcomes.
             if let Role::Coordinator(it) = role {
-                it.groups_about_to_serve().for_each(|it| self.watched(it).policy.miss_preferred());
+                it.groups_about_to_serve()
+                    .for_each(|it| self.watched(it).policy.restart_probations(|_| true));
             }
             role.replicas()
                 .for_each(|replica| self.begin_round(replica, is_fetching, is_overtasked));
@@ -247,6 +238,28 @@ impl Placement {
             } else {
                 send(to, group, signal);
             }
+        }
+    }
+
+    /// A coordinator that leads nothing pings for this alone, since the calls that it passes on take as long as any.
+    fn share_distances(&mut self, role: &mut Role) {
+        let catalog = self.topology.group(Topology::CATALOG);
+        if matches!(role, Role::Coordinator(_))
+            && self.groups_led == 0
+            && !self.topology.layout().homes.is_empty()
+        {
+            self.signals.extend(catalog.members.map(|to| (to, catalog.id, Signal::Ping(self.now))));
+        }
+        if !self.ranging.has_ranged() {
+            return;
+        }
+        let distances = self.ranging.distances(&self.topology, self.me, self.now);
+        self.hand_back.distance = self.ranging.farthest();
+        for replica in role.replicas() {
+            replica.set_reach(distances.reach(self.topology.group(replica.group())));
+        }
+        if let Role::Coordinator(coordinator) = role {
+            coordinator.set_reach(distances.reach(catalog));
         }
     }
 
@@ -300,8 +313,16 @@ impl Placement {
                 self.signals.push((from, id, Signal::Pong { sent, held_ms, disk_ms, leads }));
             }
             (Signal::Pong { sent, held_ms, disk_ms, leads }, _) => {
-                let excused =
+                let mut excused =
                     Duration::from_millis(held_ms.into()) + self.cpu.own_share_of_round_trip();
+                let zone = other_zone(&topology, self.me, from);
+                if let Some(zone) = zone.filter(|_| is_member && sent <= self.now) {
+                    self.ranging.note_pong(from, zone, self.now - sent, self.now);
+                    // Whoever has named homes has chosen these distances, so they are no illness.
+                    if !topology.layout().homes.is_empty() {
+                        excused += FARTHEST;
+                    }
+                }
                 let took = (self.now - sent).saturating_sub(excused);
                 let (sent, took) = (sent.min(self.now), took.min(LONGEST_ROUND_TRIP));
                 self.prober.note_pong(group, from, Pong { leads, sent, took, disk_ms });
@@ -328,9 +349,28 @@ impl Placement {
                     health.lacks_quorum =
                         !self.prober.has_majority_without(group, from, FOLLOWERS_FRESH_ROUNDS);
                 }
-                self.signals.push((from, id, Signal::Report(round, health)));
+                let report = if topology.layout().versions.active >= ClusterVersion::FOLLOWERS_LOADS
+                {
+                    let groups = health.load.groups + self.groups_rested_from(id);
+                    Signal::ReportWithLoad(round, health, Load { groups, ..health.load })
+                } else {
+                    Signal::Report(round, health)
+                };
+                self.signals.push((from, id, report));
                 self.watched(id).asked = Some(Asked { rounds_left: ASKED_ROUNDS, thorough });
                 self.ping_for(group, thorough);
+            }
+            (Signal::ReportWithLoad(asked, theirs, mut load), _) => {
+                // A follower counts its groups once a round, and only when it has been elected.
+                let untold =
+                    self.departures.values().filter(|it| it.0 == from && asked <= it.1 + 2);
+                load.groups = load.groups.saturating_add(untold.count() as u16);
+                self.handle_signal(
+                    from,
+                    id,
+                    Signal::Report(asked, Health { load, ..theirs }),
+                    role,
+                );
             }
             (Signal::Report(asked, theirs), Some(replica)) if is_member => {
                 let my_gaps = self.prober.gaps(group, &topology, FRESH_ROUNDS);
@@ -360,8 +400,9 @@ impl Placement {
                     self.signals.push((leader, shard.group(), Signal::Accept(offer)));
                 }
             }
-            (Signal::Accept(offer), Some(replica)) if from == group.members[0] => {
-                self.place(replica, self.hand_back.stands(offer, self.now));
+            (Signal::Accept(offer), Some(replica)) if is_member => {
+                let is_due = self.watched(id).policy.due_heir().is_some_and(|it| it.0 == from);
+                self.place(replica, is_due && self.hand_back.stands(offer, self.now));
             }
             // The sender has no business sending that.
             _ => {}
@@ -384,6 +425,10 @@ impl Placement {
                 probe!("the preferred leader gets its group back");
                 tracing::info!(group, to, "handing back to the preferred leader");
             }
+            Reason::Crowded => {
+                probe!("a stand-in passes its group to a follower that has less to do");
+                tracing::info!(group, to, ?comparison, "handing over to spread the load");
+            }
             Reason::Outdone => {
                 probe!("a leader gives way to a follower that would serve better");
                 tracing::warn!(
@@ -404,10 +449,14 @@ impl Placement {
             }
             false => replica.transfer_leadership(heir),
         }
+        if self.topology.group(replica.group()).kind == GroupKind::Decision {
+            self.departures.insert(replica.group(), (heir, self.prober.round()));
+            self.replicas.values_mut().for_each(|it| it.policy.note_departure(heir));
+        }
     }
 
     fn tick(&mut self, replica: &mut Replica) {
-        let (now, preferred) = (self.now, self.topology.group(replica.group()).members[0]);
+        let now = self.now;
         let Watched { policy, disk, log, .. } = self.watched(replica.group());
         disk.sample(replica.disk_wait());
         log.sample(replica.write_age());
@@ -415,9 +464,7 @@ impl Placement {
             replica.leader().into_iter().for_each(|leader| policy.note_leader(leader));
             return policy.step_down(now);
         }
-        if replica.fitness_of(preferred) < Fitness::Fit {
-            policy.miss_preferred();
-        }
+        policy.restart_probations(|it| replica.fitness_of(it) < Fitness::Fit);
         self.place(replica, false);
     }
 
@@ -452,17 +499,17 @@ impl Placement {
         let unhindered = Health { gaps: Gaps::default(), waiting_ms: 0, ..mine };
         policy.lead(if is_fetching { unhindered } else { mine }, now);
         if is_fetching {
-            policy.miss_preferred();
+            policy.restart_probations(|_| true);
         }
         if mine.is_busy() && !is_overtasked {
             policy.note_busy();
         }
-        let (is_in_doubt, is_due) = (policy.is_in_doubt(), policy.is_due_to_hand_back());
-        let (thorough, preferred) = (mine.gaps.leaders > 0, group.members[0]);
+        let (is_in_doubt, due_heir) = (policy.is_in_doubt(), policy.due_heir());
+        let thorough = mine.gaps.leaders > 0;
         self.ping_for(group, thorough);
         let (round, with_reads) = (self.prober.round(), slow_read.is_some());
         for follower in group.members.into_iter().filter(|&node| node != self.me) {
-            if is_in_doubt || follower == preferred {
+            if is_in_doubt || self.replicas[&group.id].policy.is_a_claimant(follower) {
                 let suspects = self.prober.suspects(group, &topology, thorough);
                 self.signals.push((
                     follower,
@@ -471,8 +518,10 @@ impl Placement {
                 ));
             }
         }
-        if is_due && is_shard(group) {
-            self.signals.push((preferred, group.id, Signal::Offer(self.hand_back.make_offer(now))));
+        if let Some((heir, _)) = due_heir.filter(|_| is_shard(group))
+            && !self.hand_back.is_under_way(now)
+        {
+            self.signals.push((heir, group.id, Signal::Offer(self.hand_back.make_offer(now))));
         }
     }
 
@@ -494,7 +543,14 @@ impl Placement {
             worked_ms: whole_ms(cpu.worked),
             contention: cpu.contention,
             is_resting: watched.policy.is_resting(self.now),
+            load: Load { groups: self.groups_led, idle_ms: self.cpu.idle().map(whole_ms) },
         }
+    }
+
+    /// Other than that one, where its rest counts by itself.
+    fn groups_rested_from(&self, besides: GroupId) -> u16 {
+        let others = self.replicas.iter().filter(|it| ![besides, Topology::CATALOG].contains(it.0));
+        others.filter(|it| it.1.policy.is_resting(self.now)).count() as u16
     }
 
     fn ping_for(&mut self, own: &Group, thorough: bool) {

@@ -1,6 +1,6 @@
 //! Whether a group should have another leader, and which.
 //!
-//! There are three reasons to move, and [`Policy::choose`] has them all. The one that matters under
+//! There are four reasons to move, and [`Policy::choose`] has them all. The one that matters under
 //! faults is that a follower *outdoes* the leader: it would serve much better, round after round. The
 //! policy does not know why. A slow or lossy link, a slow disk, a starved CPU and a partial cut all
 //! arrive here as the same few numbers, a [`Health`], which leader and follower measure in the same way
@@ -15,6 +15,7 @@ use ledgerline_protocol::{Lag, Moment};
 use ledgerline_replica::Fitness;
 use serde::{Deserialize, Serialize};
 
+use super::precedence::{Load, Precedence};
 use super::prober::{FRESH_ROUNDS, Gaps};
 
 /// A follower outdoes its leader if the leader's delay is twice its own and this much more. That is
@@ -55,6 +56,11 @@ const STILL_SLOW_ROUNDS: u32 = 3;
 const WELL_AGAIN_ROUNDS: u32 = 10;
 /// A follower that has answered none of this many rounds' questions is out of reach, and not just behind.
 const UNREACHED_ROUNDS: u32 = 5;
+/// A stand-in looks for a follower with more room only once it has led for so long, and its outage is over.
+const SPREADS_AFTER_ROUNDS: u32 = LAST_PROBATION_ROUND - PROBATION_ROUNDS;
+/// What each decision group that a follower leads beyond its leader's adds to its delay (guessed). A node's own work is
+/// taken out of what it measures, so the best machine would otherwise look as good with all the groups as with one.
+const MS_FOR_EACH_GROUP: u64 = MARGIN_MS / 2;
 
 /// How well a replica serves, or would serve, by what it measured in the last round.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -80,6 +86,9 @@ pub struct Health {
     pub contention: u16,
     /// It was outdone as a leader not long ago.
     pub is_resting: bool,
+    /// It is sent beside the rest, since the released build has no such field.
+    #[serde(skip)]
+    pub load: Load,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,14 +96,16 @@ pub enum Reason {
     /// The leader is draining, has no table, or its owner needs a new term.
     Unfit,
     Outdone,
-    /// The preferred leader is well again. Preferred leaders spread the load over the machines.
+    /// A member of a better rank is well again. Ranks keep leaders at home, and spread them over its machines.
     Preferred,
+    /// The leader is a stand-in, and a follower's node or machine has much less to do.
+    Crowded,
 }
 
 /// One replica's part in the policy, whether it leads or follows.
 pub struct Policy {
     kind: GroupKind,
-    preferred: NodeId,
+    precedence: Precedence,
     /// How many other groups the leader works with.
     needed: u16,
     /// The last leader that this replica followed, since its last rest began.
@@ -112,8 +123,6 @@ struct Tenure {
     was_overdue: bool,
     mine: Health,
     followers: BTreeMap<NodeId, Follower>,
-    /// Good rounds on end of the preferred leader.
-    probation: u32,
     /// For how many more rounds it counts as busy.
     busy_rounds: u32,
     was_outdone: bool,
@@ -133,6 +142,8 @@ struct Follower {
     evidence: u32,
     /// Its gaps when the evidence began, if it began with those.
     first_gaps: Option<Gaps>,
+    /// Good rounds on end in which it has had a better claim than the leader.
+    probation: u32,
 }
 
 /// What a replica remembers of having been outdone.
@@ -157,25 +168,35 @@ impl Health {
 
     /// It worked, or was ready to, for half of the round.
     pub fn is_busy(&self) -> bool {
+        self.ready_ms() >= super::whole_ms(super::ROUND / 2)
+    }
+
+    /// For how long it worked, or was ready to.
+    fn ready_ms(&self) -> u16 {
         let ready_ms = u64::from(self.worked_ms) * (100 + u64::from(self.contention)) / 100;
-        Duration::from_millis(ready_ms) >= super::ROUND / 2
+        super::whole_ms(super::ROUND.min(Duration::from_millis(ready_ms)))
     }
 
     /// A follower has little work, and would wait longer for a core if it had the leader's.
     fn delay_ms_in_place_of(&self, leader: &Self) -> u64 {
-        self.delay_ms() + u64::from(leader.worked_ms) * u64::from(self.contention) / 100
+        self.delay_ms()
+            + u64::from(leader.worked_ms) * u64::from(self.contention) / 100
+            + MS_FOR_EACH_GROUP
+                * u64::from(self.load.groups.saturating_sub(leader.load.groups.max(1)))
     }
 }
 
 impl Policy {
-    pub fn new(kind: GroupKind, preferred: NodeId, needed: u16) -> Self {
-        Self { kind, preferred, needed, predecessor: None, term: None, rest: Rest::default() }
+    pub fn new(kind: GroupKind, precedence: impl Into<Precedence>, needed: u16) -> Self {
+        let precedence = precedence.into();
+        Self { kind, precedence, needed, predecessor: None, term: None, rest: Rest::default() }
     }
 
-    pub fn set_preferred(&mut self, preferred: NodeId) {
-        if std::mem::replace(&mut self.preferred, preferred) != preferred {
-            self.miss_preferred();
+    pub fn set_precedence(&mut self, precedence: Precedence) {
+        if self.precedence.betters != precedence.betters {
+            self.restart_probations(|_| true);
         }
+        self.precedence = precedence;
     }
 
     pub fn set_needed(&mut self, needed: u16) {
@@ -248,9 +269,22 @@ impl Policy {
         })
     }
 
+    /// Whether the follower may have a better claim to the group than this leader, and so should measure.
+    pub fn is_a_claimant(&self, follower: NodeId) -> bool {
+        let is_crowded = self.term.as_ref().is_some_and(|Tenure { rounds, mine, .. }| {
+            *rounds > SPREADS_AFTER_ROUNDS && mine.load.is_crowded(mine.is_busy())
+        });
+        self.precedence.betters.contains(&follower)
+            || is_crowded
+                && self.kind != GroupKind::Catalog
+                && self.precedence.is_a_stand_in
+                && self.precedence.shares_my_home(follower)
+    }
+
     /// Takes a follower's answer to the question of round `asked`, and the leader's gaps as they are by
-    /// now. Returns whether it is time to try the preferred leader's disk.
+    /// now. Returns whether it is time to try that follower's disk.
     pub fn hear(&mut self, from: NodeId, asked: u64, theirs: Health, my_gaps: Gaps) -> bool {
+        let has_a_claim = self.claim_of(from, theirs).is_some();
         let Some(term) = &mut self.term else { return false };
         term.mine.gaps = term.mine.gaps.min(my_gaps);
         let (mine, follower) = (term.mine, term.followers.entry(from).or_default());
@@ -301,31 +335,65 @@ impl Policy {
                 };
             follower.evidence = evidence.min(ENOUGH_EVIDENCE + EVIDENCE_PER_ROUND);
         }
-        if from == self.preferred {
+        if has_a_claim {
             // Well short of being outdone, so that it does not come and go.
             let is_well = 2 * theirs.delay_ms() <= 3 * mine.delay_ms() + MARGIN_MS
                 && !Lag::is_much_worse(2 * theirs.lag(), mine.lag());
-            let has_failed_its_trial = term.probation + 1 == VERDICT_ROUND
+            let has_failed_its_trial = follower.probation + 1 == VERDICT_ROUND
                 && u64::from(theirs.last_write_ms) > 2 * u64::from(mine.last_write_ms) + MARGIN_MS;
             let goes_on = is_well && !theirs.is_resting && !has_failed_its_trial;
-            term.probation = if goes_on { term.probation + 1 } else { 0 };
+            follower.probation = if goes_on { follower.probation + 1 } else { 0 };
             if theirs.last_write_ms.min(mine.last_write_ms) >= SLOW_WRITE_MS {
                 term.busy_rounds = CALM_ROUNDS;
             }
+        } else {
+            follower.probation = 0;
         }
-        from == self.preferred && term.probation == TRIAL_ROUND
+        follower.probation == TRIAL_ROUND
     }
 
-    /// The preferred leader is down, silent, draining or catching up, or must wait for a takeover.
-    pub fn miss_preferred(&mut self) {
-        self.term.iter_mut().for_each(|term| term.probation = 0);
+    fn claim_of(&self, follower: NodeId, theirs: Health) -> Option<Reason> {
+        let mine = self.term.as_ref()?.mine;
+        if self.precedence.betters.contains(&follower) {
+            return Some(Reason::Preferred);
+        }
+        (self.is_a_claimant(follower) && theirs.load.has_more_room_than(mine.load, mine.ready_ms()))
+            .then_some(Reason::Crowded)
     }
 
-    pub fn is_due_to_hand_back(&self) -> bool {
-        self.term.as_ref().is_some_and(|term| {
-            let due = if term.busy_rounds > 0 { LAST_PROBATION_ROUND } else { PROBATION_ROUNDS };
-            term.probation >= due
-        })
+    /// Those followers are down, silent, draining or catching up, or must wait for a takeover.
+    pub fn restart_probations(&mut self, mut picks: impl FnMut(NodeId) -> bool) {
+        let followers = self.term.iter_mut().flat_map(|term| &mut term.followers);
+        followers.filter(|it| picks(*it.0)).for_each(|(_, it)| it.probation = 0);
+    }
+
+    /// Another of this node's groups is going to that follower. So the node is less crowded, and the follower more.
+    pub fn note_departure(&mut self, heir: NodeId) {
+        let Some(Tenure { mine, followers, .. }) = &mut self.term else { return };
+        mine.load.groups = mine.load.groups.saturating_sub(1);
+        if let Some(Follower { health, .. }) = followers.get_mut(&heir) {
+            health.load.groups = health.load.groups.saturating_add(1);
+        }
+    }
+
+    /// The follower that has been on probation for long enough, and has the best claim.
+    pub fn due_heir(&self) -> Option<(NodeId, Reason)> {
+        let term = self.term.as_ref()?;
+        let claim = |(&node, it): (&NodeId, &Follower)| {
+            let reaches_as_much =
+                !it.health.lacks_quorum && it.health.gaps.leaders <= term.mine.gaps.leaders;
+            let reason = self.claim_of(node, it.health).filter(|_| reaches_as_much)?;
+            let burden =
+                (reason == Reason::Crowded).then(|| it.health.load.burden(term.mine.ready_ms()));
+            Some(((burden, self.precedence.rank_of(node)), it.probation, (node, reason)))
+        };
+        let claims = || term.followers.iter().filter(|it| it.1.probation > 0).filter_map(claim);
+        let best = claims().map(|it| it.0).min()?;
+        // A better one that began a little later saves the group a second move. But it may never pass.
+        let due = if term.busy_rounds > 0 { LAST_PROBATION_ROUND } else { PROBATION_ROUNDS };
+        let passed =
+            claims().filter(|it| it.1 >= due + if it.0 == best { 0 } else { PROBATION_ROUNDS });
+        passed.min_by_key(|it| it.0).map(|it| it.2)
     }
 
     /// `heirs` are the followers that could take over at once, the furthest along first. A shard is
@@ -336,7 +404,7 @@ impl Policy {
         heirs: &[(NodeId, Fitness)],
         cleared: bool,
     ) -> Option<(NodeId, Reason)> {
-        let is_due_to_hand_back = self.is_due_to_hand_back();
+        let (due_heir, precedence) = (self.due_heir(), &self.precedence);
         let term = self.term.get_or_insert_default();
         let report = |node: &NodeId| term.followers.get(node);
         let is_resting = |node: &NodeId| report(node).is_some_and(|it| it.health.is_resting);
@@ -347,7 +415,12 @@ impl Policy {
             let fitter = heirs.iter().filter(|(_, fitness)| *fitness > mine);
             let heir = fitter
                 .min_by_key(|(node, it)| {
-                    (*it < Fitness::Fit, would_return(*node), is_resting(node))
+                    (
+                        *it < Fitness::Fit,
+                        would_return(*node),
+                        is_resting(node),
+                        precedence.home_of(*node),
+                    )
                 })
                 .filter(|(node, _)| !would_return(*node) || term.rounds > 1);
             return heir.map(|&(heir, _)| (heir, Reason::Unfit));
@@ -374,26 +447,27 @@ impl Policy {
         let is_settled = term.rounds > FRESH_ROUNDS as u32;
         let is_proven = |it: &Follower| it.round == term.rounds && it.evidence >= ENOUGH_EVIDENCE;
         if is_settled && better().any(|(_, it)| is_proven(it)) {
-            let merit = |it: &Follower| {
-                (it.health.gaps, it.health.is_resting, ENOUGH_EVIDENCE.saturating_sub(it.evidence))
+            let doubt = |it: &Follower| ENOUGH_EVIDENCE.saturating_sub(it.evidence);
+            let merit = |&(node, it): &(NodeId, &Follower)| {
+                let Health { gaps, is_resting, load, .. } = it.health;
+                // Whoever answers first is a round's evidence ahead of the rest, which is no merit.
+                let is_unproven = doubt(it) > 2 * EVIDENCE_PER_ROUND;
+                let burden = load.burden(term.mine.ready_ms());
+                (gaps, is_resting, is_unproven, precedence.home_of(node), burden)
             };
-            let (heir, _) = better().min_by_key(|(_, it)| merit(it))?;
+            let best = better().map(|it| merit(&it)).min()?;
+            let equals = better().filter(|it| merit(it) == best);
+            let heir = match self.kind {
+                GroupKind::Decision => precedence.pick(equals.map(|it| it.0).collect()),
+                _ => equals.min_by_key(|it| doubt(it.1))?.0,
+            };
             term.was_outdone = true;
             return Some((heir, Reason::Outdone));
         }
 
-        let reaches_as_much = report(&self.preferred).is_some_and(|it| {
-            !it.health.lacks_quorum && it.health.gaps.leaders <= term.mine.gaps.leaders
-        });
-        if is_due_to_hand_back
-            && cleared
-            && reaches_as_much
-            && fit().any(|node| node == self.preferred)
-        {
-            term.probation = 0;
-            return Some((self.preferred, Reason::Preferred));
-        }
-        None
+        let (heir, reason) = due_heir.filter(|it| cleared && fit().any(|node| node == it.0))?;
+        self.restart_probations(|it| it == heir);
+        Some((heir, reason))
     }
 
     /// Whether this leader serves in time. Its gaps count only if it is outdone, since others may have them too.

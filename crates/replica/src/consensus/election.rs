@@ -94,6 +94,10 @@ impl ElectionTimer {
         }
     }
 
+    pub fn set_preferred(&mut self, is_preferred: bool) {
+        self.is_preferred = is_preferred;
+    }
+
     /// A tick with a leader. Returns whether that has been silent for too long.
     pub fn tick_with_leader(&mut self, term: u64, silent_ticks: usize) -> bool {
         self.caution = self.caution.saturating_sub(1);

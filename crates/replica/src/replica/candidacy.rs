@@ -4,7 +4,7 @@
 
 use std::{cmp::Reverse, time::Duration};
 
-use ledgerline_model::{NodeId, Term, Timestamp, Topology};
+use ledgerline_model::{Membership, NodeId, Term, Timestamp, Topology};
 use ledgerline_protocol::probe;
 use raft::StateRole;
 use raft::eraftpb::{self, MessageType};
@@ -27,6 +27,8 @@ const PATIENT_SYNCS: u64 = 4;
 
 pub struct Candidacy {
     timer: ElectionTimer,
+    /// By member: its place in the order in which they stand.
+    ranks: [usize; Membership::MOST],
     /// The last term that it has won. Its owner forgets much when it yields, so none may be won twice.
     won_term: u64,
     /// The last tick at which a leader's message came late, and how late.
@@ -41,7 +43,16 @@ pub struct Candidacy {
 
 impl Candidacy {
     pub fn new(timer: ElectionTimer) -> Self {
-        Self { timer, won_term: 0, heard_late: None, stood: 0, ceded_term: 0, vote_request: None }
+        let ranks = std::array::from_fn(|member| member);
+        Self {
+            timer,
+            ranks,
+            won_term: 0,
+            heard_late: None,
+            stood: 0,
+            ceded_term: 0,
+            vote_request: None,
+        }
     }
 
     pub fn tick_as_leader(&mut self, term: u64) {
@@ -50,6 +61,19 @@ impl Candidacy {
 }
 
 impl Replica {
+    /// Followers stand in the order of their [ranks](ledgerline_model::layout::Ranks).
+    pub fn take_ranks(&mut self, topology: &Topology) {
+        let Candidacy { timer, ranks, .. } = &mut self.leadership.candidacy;
+        for (rank, node) in topology.ranks().line(&self.group).into_iter().enumerate() {
+            ranks[self.group.member_of(node).expect("it has the layout's group")] = rank;
+        }
+        timer.set_preferred(ranks[self.me.0] == 0);
+    }
+
+    fn rank_of(&self, member: Member) -> usize {
+        self.leadership.candidacy.ranks[member.0]
+    }
+
     /// A hint, which may be wrong. Unless a majority has it too, nothing comes of it.
     pub fn handle_peer_gone(&mut self, peer: NodeId) {
         let Some(member) = self.member_of(peer).filter(|&member| member != self.me) else { return };
@@ -63,11 +87,8 @@ impl Replica {
     /// together with the others. It stands early, and the preferred leader first.
     pub(super) fn expect_no_leader(&mut self) {
         if self.leader().is_none() {
-            self.leadership.candidacy.timer.expect_no_leader(
-                self.raft.term(),
-                self.me.0,
-                self.last_write(),
-            );
+            let (rank, write) = (self.rank_of(self.me), self.last_write());
+            self.leadership.candidacy.timer.expect_no_leader(self.raft.term(), rank, write);
         }
     }
 
@@ -162,12 +183,13 @@ impl Replica {
     }
 
     /// Two that stand at once grant each other's pre-votes, and then split the vote. So the one with the
-    /// shorter log, or else the later member, makes no use of the other's grant.
+    /// shorter log, or else the worse rank, makes no use of the other's grant.
     fn note_rival(&mut self, from: Member, request: &eraftpb::Message) {
         let raft = &self.raft;
-        let mine = (raft.log().last_term(), raft.log().last_index(), Reverse(self.me.0));
+        let mine =
+            (raft.log().last_term(), raft.log().last_index(), Reverse(self.rank_of(self.me)));
         if request.term == raft.term() + 1
-            && (request.log_term, request.index, Reverse(from.0)) > mine
+            && (request.log_term, request.index, Reverse(self.rank_of(from))) > mine
         {
             self.links[from.0].outbid_at = Some(self.time.ticks());
         }
@@ -308,7 +330,8 @@ impl Replica {
 
     fn lose_leader(&mut self, leader: Member) {
         self.raft.forget_leader();
-        let rank = self.me.0 - usize::from(leader.0 < self.me.0);
+        let rank =
+            self.rank_of(self.me) - usize::from(self.rank_of(leader) < self.rank_of(self.me));
         self.leadership.candidacy.timer.lose_leader(self.raft.term(), rank);
     }
 }

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use ledgerline_model::{NodeId, Term};
-use ledgerline_protocol::probe;
+use ledgerline_protocol::{distances::Reach, probe};
 use raft::StateRole;
 
 use super::candidacy::Candidacy;
@@ -28,6 +28,7 @@ const LAG_TICKS: u64 = 20;
 
 pub struct Leadership {
     pub candidacy: Candidacy,
+    pub reach: Reach,
     /// The term for which the owner was last told to lead, until it is told to yield.
     reign: Option<u64>,
     /// Of its entries in the last term that it has won.
@@ -54,6 +55,7 @@ impl Leadership {
         let (wanted, sent, confirmed) = Default::default();
         Self {
             candidacy: Candidacy::new(timer),
+            reach: Reach::default(),
             reign: None,
             author: Author::default(),
             overfull: Wait::default(),
@@ -110,6 +112,20 @@ impl Replica {
     /// It has been elected, though it may not serve yet.
     pub fn is_leader(&self) -> bool {
         self.raft.role() == StateRole::Leader
+    }
+
+    pub fn set_reach(&mut self, reach: Reach) {
+        self.leadership.reach = reach;
+    }
+
+    /// Whether a majority is much nearer, so that nothing should wait for this peer.
+    pub(super) fn is_far(&self, peer: Member) -> bool {
+        self.leadership.reach.is_far(peer.0)
+    }
+
+    /// How many entries, or rounds of confirmation, may be under way.
+    pub(super) fn window(&self) -> u64 {
+        WINDOW + self.leadership.reach.more_under_way() as u64
     }
 
     /// Makes this replica unfit to lead until it restarts.
@@ -304,7 +320,7 @@ impl Replica {
         if self.has_unannounced_sync() {
             self.leadership.sent = self.next_round();
             self.ask_followers();
-        } else if self.is_serving() && wanted > sent && sent.0 < confirmed.0 + WINDOW {
+        } else if self.is_serving() && wanted > sent && sent.0 < confirmed.0 + self.window() {
             self.ask_followers();
         }
     }

@@ -80,7 +80,8 @@ impl Replica {
             let has_just_spoken = self.links[peer.0].silent_ticks == 0;
             self.raft.matched(peer) + if has_just_spoken { lag } else { 0 } >= earlier
         };
-        let followers = self.peers().filter(keeps_up).count().saturating_sub(spare);
+        let near = self.peers().filter(|&peer| !self.is_far(peer));
+        let followers = near.filter(keeps_up).count().saturating_sub(spare);
         self.since_last_write() < TICK && self.group.members.quorums().replicates(followers)
     }
 

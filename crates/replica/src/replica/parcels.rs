@@ -19,7 +19,9 @@ impl Replica {
     /// Whether one is likely to be on ten soon. The owner must also know that the cluster's version allows it.
     pub fn can_propose_parcel(&self) -> bool {
         let keeps_up = |peer: &Member| {
-            self.raft.is_close_behind(*peer) && self.links[peer.0].fitness == Fitness::Fit
+            self.raft.is_close_behind(*peer)
+                && !self.is_far(*peer)
+                && self.links[peer.0].fitness == Fitness::Fit
         };
         self.links.len() == PIECES
             && self.may_append()

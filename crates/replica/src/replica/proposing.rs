@@ -10,7 +10,7 @@ use ledgerline_protocol::probe;
 use ledgerline_protocol::work::Work;
 use ledgerline_storage::{Fault, Job, Lane, Packing};
 
-use super::{Replica, WINDOW};
+use super::Replica;
 use crate::annex::Proposal;
 use crate::job::Finished;
 use crate::rollback::content::Draft;
@@ -143,7 +143,7 @@ impl Replica {
     /// It does not wait for parcels.
     fn has_room_for_entry(&self) -> bool {
         let (parcels, last_parcels) = self.count_parcels_after(self.applied.index);
-        self.last_index() - self.applied.index - parcels < WINDOW
+        self.last_index() - self.applied.index - parcels < self.window()
             && self.has_synced_all_but(last_parcels)
     }
 }

@@ -48,6 +48,22 @@ pub struct Bottleneck {
     pub longest: Duration,
 }
 
+/// Three zones that are far apart.
+#[derive(Clone, Debug)]
+pub struct Regions {
+    /// By node: 0, 1 or 2.
+    pub zones: Vec<usize>,
+    /// Between the first and the second, the first and the third, and the second and the third.
+    pub round_trips: [Duration; 3],
+}
+
+impl Regions {
+    fn one_way(&self, (from, to): Link) -> Duration {
+        let [from, to] = [from, to].map(|node| self.zones[usize::from(node.0)]);
+        if from == to { Duration::ZERO } else { self.round_trips[from + to - 1] / 2 }
+    }
+}
+
 pub struct Network {
     pub weather: Weather,
     /// With the time at which it will be empty.
@@ -55,6 +71,8 @@ pub struct Network {
     latency: Duration,
     /// By node: what takes the place of `latency` on its links, if it is longer. No healing ends this.
     distances: Vec<Duration>,
+    /// No healing ends this either.
+    pub regions: Option<Regions>,
     nodes: usize,
     links: Vec<LinkState>,
     /// By sender.
@@ -87,6 +105,7 @@ impl Network {
             bottleneck: None,
             latency,
             distances,
+            regions: None,
             nodes,
             links,
             limps,
@@ -148,7 +167,8 @@ impl Network {
     pub fn heal(&mut self) {
         let (horizon, distances) = (self.horizon, std::mem::take(&mut self.distances));
         let healed = Self::new(self.nodes, self.latency);
-        *self = Self { horizon, last_straggler: horizon, distances, ..healed };
+        let regions = self.regions.take();
+        *self = Self { horizon, last_straggler: horizon, distances, regions, ..healed };
     }
 
     pub fn is_cut(&self, link: Link) -> bool {
@@ -163,6 +183,7 @@ impl Network {
         }
         let [from, to] = [link.0, link.1].map(|node| self.distances[usize::from(node.0)]);
         let mut latency = around(from.max(to), dice);
+        latency += self.regions.as_ref().map_or(Duration::ZERO, |it| it.one_way(link));
         let Limp { delay, loss_per_thousand } = self.limps[usize::from(link.0.0)];
         if !delay.is_zero() {
             latency += delay + dice.within(delay / 2);

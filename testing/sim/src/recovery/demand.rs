@@ -17,6 +17,7 @@ use ledgerline_protocol::{Admin, CommitPlan, RequestId, Response};
 use ledgerline_storage::Lane;
 
 use super::refusals::may_be_refused;
+use super::timeout;
 use super::tries::Tries;
 use super::{await_hand_backs, awaiting_a_vouch};
 use crate::clients::{self, ops};
@@ -352,7 +353,7 @@ impl Demand {
         self.await_preferred_leaders(sim)?;
         self.await_new_leaders(sim)?;
         // Our own last questions must be out of that queue first.
-        let until = sim.now() + TIMEOUT;
+        let until = sim.now() + timeout(sim);
         while (!self.resolving.is_empty() || self.canary.is_some())
             && let Some(call) = self.run_until(sim, until)?
         {
@@ -360,8 +361,10 @@ impl Demand {
         }
         for id in leftovers {
             for node in self.coordinators.clone() {
-                let (call, until) =
-                    (sim.send(node, Ask::Resolve(id), TIMEOUT), sim.now() + TIMEOUT + POLL);
+                let (call, until) = (
+                    sim.send(node, Ask::Resolve(id), timeout(sim)),
+                    sim.now() + timeout(sim) + POLL,
+                );
                 while self.run_until(sim, until)?.is_some_and(|ended| ended != call) {}
                 if !sim.unsettled.contains(&id) {
                     break;
@@ -485,7 +488,7 @@ impl Demand {
         let unasked = sim.unsettled.difference(&self.asked).copied();
         let unasked = unasked.filter(|&id| Some(id) != canary);
         for id in Vec::from_iter(unasked.take(self.window - self.resolving.len())) {
-            self.resolving.insert(sim.send(node, Ask::Resolve(id), TIMEOUT), id);
+            self.resolving.insert(sim.send(node, Ask::Resolve(id), timeout(sim)), id);
             self.asked.insert(id);
         }
         if !self.has_served && self.canary.is_none() {
@@ -493,7 +496,7 @@ impl Demand {
             self.canaries.push(id);
             let canary =
                 sim.history.add(Transaction { id, ops: write_everywhere(sim, id), basis: None });
-            self.canary = Some(sim.send(node, canary, TIMEOUT));
+            self.canary = Some(sim.send(node, canary, timeout(sim)));
         }
     }
 

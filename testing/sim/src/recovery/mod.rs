@@ -30,6 +30,12 @@ use crate::{Dice, Sim, Time, ms, trace};
 /// For things that are promised, but not by any time.
 pub const PATIENCE: Duration = ms(60_000);
 
+/// That of a client. Between regions, a commit that nothing holds up takes as many as four of the longest round trips.
+fn timeout(sim: &Sim) -> Duration {
+    let round_trips = sim.cluster.network.regions.iter().flat_map(|it| it.round_trips);
+    demand::TIMEOUT + 4 * round_trips.max().unwrap_or_default()
+}
+
 /// Heals a majority of each group and leaves the rest broken. Within five seconds every id must
 /// have its outcome, no key may be held, and a new transaction must have committed in every shard.
 ///

@@ -89,6 +89,7 @@ impl Load {
         let room = cx.shared.tuning.transactions;
         let is_flooded = self.is_flooded(&cx.shared.tuning);
         self.admission.narrow(is_flooded.then(|| room.div_ceil(128)));
+        self.admission.allow_for_distance(cx.shared.timestamp_client.reach.allowance());
         proposals.note_sync(cx.replica.recent_write());
         self.admission.hold(proposals.is_behind() && !is_flooded);
         cx.shared.budget.slice()

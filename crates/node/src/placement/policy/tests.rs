@@ -295,3 +295,39 @@ fn a_replica_that_was_slow_only_while_it_led_stays_only_if_its_successor_was_out
         assert_eq!(leader.against(waiting(90), Health { is_resting, ..waiting(1) }), next_time);
     }
 }
+
+/// A leader in the far region, which hears from two members of better homes in each round.
+fn heir_of_two(healths: impl Fn(u32) -> [Health; 2]) -> Option<(NodeId, u32)> {
+    let mut precedence = Precedence::from(PREFERRED);
+    precedence.betters.push(OTHER);
+    precedence.line = vec![(PREFERRED, 0), (OTHER, 1)];
+    let mut policy = Policy::new(SHARD, precedence, 4);
+    (1..100).find_map(|round| {
+        policy.lead(waiting(1), Moment(0));
+        for (node, theirs) in [PREFERRED, OTHER].into_iter().zip(healths(round)) {
+            policy.hear(node, round.into(), theirs, Gaps::default());
+        }
+        policy.choose(Fitness::Fit, &HEIRS, true).map(|it| (it.0, round))
+    })
+}
+
+#[test]
+fn a_group_waits_a_little_for_the_better_of_two_homes_but_not_for_one_that_never_passes() {
+    let well_if = |is_well| [disk(if is_well { 1 } else { 90 }), waiting(1)];
+    assert_eq!(heir_of_two(|round| well_if(round > 3)), Some((PREFERRED, 3 + PROBATION_ROUNDS)));
+    assert_eq!(heir_of_two(|_| well_if(false)), Some((OTHER, PROBATION_ROUNDS)));
+    let cut_off = heir_of_two(|_| [lacking(1, waiting(1)), waiting(1)]);
+    assert_eq!(cut_off, Some((OTHER, PROBATION_ROUNDS)));
+    assert_eq!(heir_of_two(|round| well_if(round % 9 != 0)), Some((OTHER, 18)));
+}
+
+#[test]
+fn a_follower_that_leads_more_groups_than_its_leader_must_do_that_much_better() {
+    let leading = |groups| Health { load: Load { groups, idle_ms: None }, ..waiting(1) };
+    let against =
+        |ms, groups| Leader::of(GroupKind::Decision).against(waiting(ms), leading(groups));
+    assert_eq!(
+        [against(60, 1), against(60, 2), against(100, 2), against(100, 4)],
+        [Some(4), None, Some(4), None]
+    );
+}

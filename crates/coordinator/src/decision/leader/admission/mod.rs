@@ -21,7 +21,7 @@ mod line;
 mod trend;
 mod window;
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use ledgerline_model::{ByGroup, GroupId, Topology};
 use ledgerline_protocol::timing::{ADMISSION_WAIT, TIMELY};
@@ -173,8 +173,9 @@ impl Admission {
             };
             // From a refusal to its logged abort there are two round trips.
             let timely = if group == self.own { 2 * TIMELY } else { TIMELY };
-            self.lanes[group]
+            let lane = self.lanes[group]
                 .get_or_insert_with(|| AdmissionQueue::new(Window::new(size, timely), cause));
+            lane.window.allowance = self.large.window.allowance;
         }
     }
 
@@ -213,6 +214,14 @@ impl Admission {
     /// who wait for a key or for a shard that is away take no place in either.
     pub fn narrow(&mut self, most: Option<usize>) {
         self.window(self.own).cap = most;
+    }
+
+    /// Answers are timely for so much longer, since the groups' majorities are far away.
+    pub fn allow_for_distance(&mut self, allowance: Duration) {
+        if self.large.window.allowance != allowance {
+            let lanes = self.lanes.values_mut().flatten().chain([&mut self.large]);
+            lanes.for_each(|lane| lane.window.allowance = allowance);
+        }
     }
 
     /// Has transactions wait in the decision group's own lane, or ends that.

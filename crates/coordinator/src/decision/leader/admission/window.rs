@@ -28,6 +28,8 @@ pub struct Window {
     /// While there is one, the size counts only up to it.
     pub cap: Option<usize>,
     timely: Duration,
+    /// What the distance between zones adds to that.
+    pub allowance: Duration,
     /// In the order of their sequence numbers, all of which are above `cleared`.
     unanswered: VecDeque<Sent>,
     /// Of all those.
@@ -53,6 +55,7 @@ impl Window {
             most,
             cap: None,
             timely,
+            allowance: Duration::ZERO,
             unanswered,
             weight,
             cleared,
@@ -66,7 +69,7 @@ impl Window {
 
     /// Whether the group has answered nothing that was sent since a timely answer was due.
     pub fn is_overdue(&self, now: Moment) -> bool {
-        self.unanswered.front().is_some_and(|oldest| now - oldest.at > self.timely)
+        self.unanswered.front().is_some_and(|oldest| now - oldest.at > self.timely + self.allowance)
     }
 
     pub fn is_open(&self) -> bool {
@@ -96,7 +99,7 @@ impl Window {
         let before = self.weight;
         let Some(sent_at) = self.clear_through(sequence, now) else { return };
         let freed = before - self.weight;
-        self.resize(if now - sent_at > self.timely {
+        self.resize(if now - sent_at > self.timely + self.allowance {
             self.size.saturating_sub(freed.div_ceil(2))
         } else if self.size < 4 * before {
             self.size + freed
