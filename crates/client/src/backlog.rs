@@ -179,11 +179,12 @@ impl<T> Line<T> {
                 return Some((call, Age::New));
             }
         }
-        let assured = match kind {
-            Kind::Read => calls_in(SHORT_QUEUE, self.unpaced_size.max(size)).div_ceil(READS_PART),
-            Kind::Other => calls_in(allowance.old, self.unpaced_size.max(size)),
+        let unpaced = self.unpaced_size.max(size);
+        let (all, assured) = match kind {
+            Kind::Read => (allowance.all, calls_in(SHORT_QUEUE, unpaced).div_ceil(READS_PART)),
+            Kind::Other => (allowance.all.max(allowance.old), calls_in(allowance.assured, unpaced)),
         };
-        if out.all >= calls_in(allowance.all, size) && out.old[kind as usize] >= assured {
+        if out.all >= calls_in(all, size) && out.old[kind as usize] >= assured {
             return None;
         }
         Some((self.remove(oldest)?, Age::Old))
@@ -210,9 +211,10 @@ mod tests {
 
     const PATIENCE: Duration = Duration::from_secs(10);
     const SIZE: usize = 16;
+    const EIGHTH: Duration = Duration::from_millis(31);
     /// An eighth of the window, and all of it.
     const PACED: Allowance =
-        Allowance { all: Duration::ZERO, old: Duration::from_millis(31), is_rescue: false };
+        Allowance { all: Duration::ZERO, old: EIGHTH, assured: EIGHTH, is_rescue: false };
     const UNPACED: Allowance = Allowance { all: Duration::from_millis(250), ..PACED };
 
     /// Each call is named by its age in milliseconds.

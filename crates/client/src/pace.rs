@@ -1,7 +1,7 @@
 //! How much of a window the old calls of a crowd may take.
 //!
 //! A full window is a queue in the cluster, in which new calls wait too. But a cluster needs as many calls as it
-//! answers in the time that one takes, or it stands idle. So a crowd gets that many and a queue besides: a fair
+//! answers in the time that one takes, or it stands idle. So a crowd tops the new calls up to that many and a queue: a fair
 //! one during a surge and for a short time after, which clears most crowds, and from then on a short one.
 //!
 //! New calls overtake a crowd, which so gets only the capacity that they leave. If that would not serve it before its
@@ -20,8 +20,11 @@ const WINDOW_SPAN: Duration = Duration::from_millis(250);
 const PACED_AFTER: Duration = Duration::from_secs(3);
 /// Until then, old calls go while all the calls that are out make a shorter queue than this.
 const FAIR_QUEUE: Duration = Duration::from_millis(125);
-/// They may always make this one themselves, whatever new calls hold, so that nothing starves them.
+/// From then on, this one.
 pub const SHORT_QUEUE: Duration = Duration::from_millis(30);
+/// They may always hold this part of those calls, so that nothing starves them. The queue is then
+/// longer only while new calls alone take over four fifths of the capacity.
+const ASSURED_PART: u32 = 5;
 /// A crowd must have shrunk for this long before its end can be foreseen.
 const FORESEEN_AFTER: Duration = Duration::from_millis(200);
 /// It is rescued if it would last beyond this part of its calls' time. It clears more slowly once it is paced.
@@ -58,11 +61,15 @@ struct Traffic {
     abandoned: u64,
 }
 
-/// An old call may go if either is not reached. Each is the time in which a coordinator serves so many calls.
+/// An old call may go if any is not reached. Each is the time in which a coordinator serves so many calls.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Allowance {
+    /// For all the calls that are out. It is zero once the crowd is paced.
     pub all: Duration,
+    /// The same, if the old call is a commit.
     pub old: Duration,
+    /// For the old commits alone.
+    pub assured: Duration,
     /// New calls must not overtake.
     pub is_rescue: bool,
 }
@@ -120,7 +127,8 @@ impl Pace {
         } else {
             Duration::ZERO
         };
-        Allowance { all, old: usual + SHORT_QUEUE, is_rescue: self.needs_rescue(now) }
+        let old = usual + SHORT_QUEUE;
+        Allowance { all, old, assured: old / ASSURED_PART, is_rescue: self.needs_rescue(now) }
     }
 
     fn needs_rescue(&self, now: Instant) -> bool {

@@ -204,13 +204,14 @@ struct Coordinator {
     windows: ClientWindows,
     stream: ClientWindow,
     queue: VecDeque<(u64, u64)>,
+    served: usize,
 }
 
 impl Coordinator {
     fn new(driver: &mut Driver, capacity: usize, call_ms: u64) -> Self {
         let ends = driver.links.iter_mut().map(Link::play).collect();
         let (windows, stream, queue) = Default::default();
-        Self { capacity, call_ms, ends, windows, stream, queue }
+        Self { capacity, call_ms, ends, windows, stream, queue, served: 0 }
     }
 
     fn millisecond(&mut self, driver: &mut Driver, ms: u64) {
@@ -221,6 +222,7 @@ impl Coordinator {
             ref mut windows,
             ref mut stream,
             ref mut queue,
+            served: ref mut total,
         } = self;
         for (link, (calls, replies)) in ends.iter_mut().enumerate() {
             let tags = std::iter::from_fn(|| Some(calls.try_recv().ok()?.tag));
@@ -230,6 +232,7 @@ impl Coordinator {
             let due = (0..capacity).map_while(|_| queue.pop_front_if(|it| link == 0 && it.0 <= ms));
             answered.extend(due.map(|(_, tag)| tag));
             let (served, now) = (waiting - queue.len(), Moment(1_000 * ms));
+            *total += served;
             let window = windows.update(stream, queue.len(), served, now) as u32;
             let response = Some(Response::Outcome(Default::default()));
             let all = answered.into_iter().map(|tag| pb::Reply { tag, response: response.clone() });
@@ -298,6 +301,41 @@ fn surge_then(rate: usize) -> Vec<(u64, Option<u64>)> {
         }
     }
     ended
+}
+
+/// A coordinator serves 15 calls a millisecond, each in `call_ms` when there is no queue. Callers come at three times
+/// that for 8 s, and then at this rate. Returns how many were served from 5 to 8 s after the surge, and the
+/// longest wait of those who came then.
+fn after_a_surge(rate: usize, call_ms: u64) -> (usize, u64) {
+    const JUDGED: std::ops::Range<u64> = 14_000..17_000;
+    let mut driver = Driver::new(topology(), &Credentials::default(), guide());
+    let mut coordinator = Coordinator::new(&mut driver, 15, call_ms);
+    let (mut others, mut judged, mut served, mut longest) = (vec![], vec![], 0, 0);
+    for ms in 0..JUDGED.end + 1_000 {
+        for _ in 0..if (1_000..9_000).contains(&ms) { 45 } else { rate } {
+            let times = [driver.now, driver.now + Duration::from_millis(10_750)];
+            let callers = if JUDGED.contains(&ms) { &mut judged } else { &mut others };
+            callers.push((ms, start_with(&mut driver, COMMIT, times)));
+        }
+        let before = coordinator.served;
+        coordinator.millisecond(&mut driver, ms);
+        served += if JUDGED.contains(&ms) { coordinator.served - before } else { 0 };
+        let ended = judged.extract_if(.., |(_, ending)| ending.try_recv().is_ok());
+        longest = ended.map(|(made, _)| ms - made).fold(longest, u64::max);
+    }
+    (served, if judged.is_empty() { longest } else { u64::MAX })
+}
+
+#[test]
+fn five_seconds_after_a_surge_its_crowd_takes_the_spare_capacity_and_makes_only_a_short_queue() {
+    let cases = [(4, 20), (8, 20), (12, 20), (4, 80), (8, 80), (12, 80)];
+    let results = cases.map(|(rate, call_ms)| (rate, call_ms, after_a_surge(rate, call_ms)));
+    // With only a fifth to spare, the queue that a rescue leaves has yet to drain.
+    let queue_ms = |rate| if rate < 12 { 35 } else { 100 };
+    let is_good = |&(rate, call_ms, (served, longest))| {
+        served == 45_000 && longest <= call_ms + queue_ms(rate)
+    };
+    assert!(results.iter().all(is_good), "{results:?}");
 }
 
 #[test]
