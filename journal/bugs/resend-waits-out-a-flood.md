@@ -1,6 +1,6 @@
 # A client that only resent waited out a flood
 
-**What you would see.** A lookup of an interrupted commit can say "unknown" for ever, and an overloaded leader can turn away every resend.
+**What you would see.** A lookup of a commit that no node remembers, as after a power cut, says "unknown" for ever, and an overloaded leader can turn away every resend.
 
 **What to do.** Call `resolve`.
 
@@ -29,19 +29,32 @@ tell that it is a repeat. `resolve` ends the doubt in both cases.
 
 **Checked.** An independent check read the fix, and found no wrong answer and no lasting starvation.
 
+## A leader that dies between the votes and the decision
+
+Its keys were freed, but a lookup said "unknown" for ever, since a resend could still commit.
+
+**Fix.** A shard that drops an earlier leader's attempt keeps its id. If no branch of that id comes within two seconds, it names the id to the group, whose leader logs an abort as `unavailable`
+(`crates/participant/src/leader/orphans.rs`, and the decision leader's file of that name). It needs cluster version 18. A resend that comes sooner commits as before, and a lookup still changes nothing.
+
+That is done on a store's word. So the leader takes it only for an id that has no outcome, is not under way, and is dated no later than a second after its election, and for no more ids than a leader has room for.
+A store that has been taken over can thus abort an unsent id from before an election, if it can guess that id.
+
+**Tests.** `orphans` in the simulator, with groups of three, five and twelve, and two planted mistakes. The abort takes the path of a cancellation, and has no model of its own.
+
+**Cost.** A resend that comes over two seconds after the election is aborted, where it used to commit. The shard does not know the transaction's digest, so other content under that id gets the abort and not 422, as after `resolve`.
+
 ## Still open
 
-The outcome should be queryable within five seconds, and only `resolve`, which cancels, is sure to give one. If a decision leader dies before it has logged a commit, the keys are freed, but a lookup says "unknown" for ever, since a resend could still commit.
-That an overloaded leader turns away every resend has no test here.
+Only `resolve`, which cancels, is sure to give an outcome. A lookup says "unknown" for ever if no shard holds a vote for the commit when a new leader comes: after a power cut, or if it was turned away, or had reached no shard.
+So it does if the shard's leader changes within those seconds, or the leader would have to read the disk to look the id up. That an overloaded leader turns away every resend has no test here.
 
-**Why it stays.** A new leader cannot tell an id whose request died with its predecessor from one whose request is still on its way. The only true final answer is then a logged cancellation, which is what `resolve` is. Three ways around that were weighed, and none was built.
+**Why it stays.** A new leader cannot tell an id that nobody remembers from one whose request is still on its way. The only true final answer is then a logged cancellation, which is what `resolve` is.
 
 | option | why not |
 |---|---|
-| A lookup cancels an id that is over five seconds old | The documents say that a lookup changes nothing. A program that saves an id, looks it up and then commits would lose its sale. |
-| The new leader aborts the ids whose keys the shards ask about | It would pass the test, but misses every commit that reached no shard. A store could cancel other stores' sales, and none of the documented reasons would be true. |
+| A lookup cancels an id that is over five seconds old, or older than the last election | The documents say that a lookup changes nothing, and any token may make one. A program that saves an id, looks it up and then commits would lose its sale. |
 | Each id is logged before its branches are sent | A second round of syncs for every commit, and it still misses a request that was lost before that. |
 
 A resend without an outcome is new work for the same reason, so a leader that sheds load cannot favour it.
 
-**Expected to fail:** `open::waits::a_lookup_finds_the_outcome_of_a_commit_that_was_interrupted`.
+**Expected to fail:** `open::waits::a_lookup_finds_the_outcome_of_a_commit_that_a_power_cut_interrupted`.

@@ -4,7 +4,7 @@ use ledgerline_model::{GroupId, NodeId, Timestamp, Topology, layout::ClusterVers
 use ledgerline_protocol::closing::AboutClosing;
 use ledgerline_protocol::{
     CatalogsCall, CensusRound, HeirReport, Inquiry, LayoutMark, Leader, NodeReport, Nonce,
-    Recollection, ToCoordinator, ToShard,
+    ORPHANS_AT_ONCE, Recollection, ToCoordinator, ToShard,
 };
 
 use crate::Coordinator;
@@ -25,6 +25,14 @@ impl Coordinator {
             {
                 if let Some(decision_replica) = self.decision_replicas.find(inquiry.group) {
                     decision_replica.ask(from, Question::Inquiry(inquiry));
+                }
+            }
+            (ToCoordinator::Orphans(group, txns), _) if txns.len() <= ORPHANS_AT_ONCE => {
+                let version = self.shared.topology.layout().versions.active;
+                if let Some(decision_replica) = self.decision_replicas.find(group)
+                    && version >= ClusterVersion::ORPHANS
+                {
+                    decision_replica.handle_orphans(txns, shard.is_some(), &mut self.shared);
                 }
             }
             // Its feed has yet to begin.

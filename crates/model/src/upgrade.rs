@@ -72,6 +72,10 @@ impl ClusterVersion {
     pub const LOSSLESS_PARENTS: Self = Self(18);
     /// The layout may limit how many of the coordinators' disks are old, and replicas tell each other the limit.
     pub const OLD_DISKS: Self = Self(18);
+    /// A decision leader tells a gateway whether a shard that has no room is overloaded or away.
+    pub const CONGESTION: Self = Self(18);
+    /// A shard names the ids whose attempts a decision group's earlier leader has left with it.
+    pub const ORPHANS: Self = Self(18);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
     pub const NEWEST: Self = Self(18);

@@ -53,8 +53,8 @@ pub use lag::Lag;
 pub use layout::{AboutLayout, EncodedLayout, LayoutMark};
 pub use ledgerline_model::{ContentDigest, Risk};
 pub use message::{
-    Decision, Detour, Finish, Frame, Inquiry, Links, Message, Outbox, Prepare, ReadFailure, Reply,
-    ShardMemory, ShardRead, Stamps, ToCoordinator, ToShard, Vote,
+    Decision, Detour, Finish, Frame, Inquiry, Links, Message, ORPHANS_AT_ONCE, Outbox, Prepare,
+    ReadFailure, Reply, ShardMemory, ShardRead, Stamps, ToCoordinator, ToShard, Vote,
 };
 pub use names::{AttemptId, EntryTag, Leader, Nonce, TxnKey};
 pub use order::{Order, StampedOrder};

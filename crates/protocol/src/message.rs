@@ -261,7 +261,13 @@ pub enum ToCoordinator {
     Tallied(GroupId, Box<(Tally, AboutTallies)>),
     /// To a gateway: the group's leader is busy cancelling ids, and turns commits away. It needs cluster version 18.
     Flooded(GroupId),
+    /// From a shard's leader, and passed on once: it has dropped attempts of these ids that their decision group knew
+    /// nothing of, and no other has come since. It needs cluster version 18.
+    Orphans(GroupId, Vec<TxnKey>),
 }
+
+/// The most ids in a [`ToCoordinator::Orphans`].
+pub const ORPHANS_AT_ONCE: usize = 64;
 
 /// What a reminder says of its sender's links to the other coordinators.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

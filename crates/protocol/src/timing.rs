@@ -48,6 +48,9 @@ pub const INQUIRE_SELDOM: Duration = Duration::from_secs(1);
 /// ...and by now also through its followers, in case it alone is cut off from the coordinators.
 pub const ASK_FOR_HELP_AFTER: Duration = Duration::from_secs(1);
 
+/// A commit that a decision leader took with it has so long to be sent again, before its shards have it aborted.
+pub const ORPHAN_GRACE: Duration = Duration::from_secs(2);
+
 /// A transaction that has waited this long for admission is shed. That is long enough for an
 /// election, and after it the client had better hear that it is not being served.
 pub const ADMISSION_WAIT: Duration = Duration::from_secs(1);
@@ -89,6 +92,11 @@ const _: () = {
     // finish is then lost, the shard's next inquiry frees the keys.
     let freed = GIVE_UP_AFTER.as_millis() + 2 * RESEND_AFTER.as_millis();
     assert!(freed + INQUIRE_SELDOM.as_millis() < PROMISE.as_millis());
+    // An election, the grace and three rounds of naming an orphan leave a second to log its abort.
+    assert!(
+        ORPHAN_GRACE.as_millis() + 3 * INQUIRE_AGAIN_AFTER.as_millis() + 2_000
+            < PROMISE.as_millis()
+    );
     // A commit that goes again has time for admission, and its patience ends within the promise.
     assert!(ADMISSION_WAIT.as_millis() < LEAST_PATIENCE.as_millis());
     assert!(RESENT_PATIENCE.as_millis() + OVERTIME.as_millis() <= PROMISE.as_millis());

@@ -3,7 +3,7 @@
 use ledgerline_model::{GroupId, NodeId};
 use ledgerline_protocol::closing::AboutClosing;
 use ledgerline_protocol::{
-    Extent, Fence, Finish, Inquiry, KnownLeader, PageSize, ToCoordinator, ToShard, probe,
+    Extent, Fence, Finish, Inquiry, KnownLeader, PageSize, ToCoordinator, ToShard, TxnKey, probe,
 };
 use ledgerline_replica::Gathered;
 
@@ -48,6 +48,17 @@ impl DecisionReplica {
             }
         } else if let Some(leader) = self.replica.leader().filter(|_| from == asker) {
             shared.send(leader, ToCoordinator::Inquire(inquiry));
+        }
+    }
+
+    pub fn handle_orphans(&mut self, txns: Vec<TxnKey>, is_first_hand: bool, shared: &mut Shared) {
+        let is_held_up = self.is_held_up(shared.clock.now);
+        if let Some((decision_leader, mut cx)) = self.decision_leader(shared) {
+            if !is_held_up {
+                txns.into_iter().for_each(|txn| decision_leader.abort_orphan(txn, &mut cx));
+            }
+        } else if let Some(leader) = self.replica.leader().filter(|_| is_first_hand) {
+            shared.send(leader, ToCoordinator::Orphans(self.replica.group(), txns));
         }
     }
 

@@ -70,7 +70,7 @@ impl Adoption {
             probe!("a new shard leader claims a parked intent");
             let (attempt, intent) = self.intents.pop_front().expect("it was just seen");
             keys.picking.note_adoption(attempt.group, &intent);
-            holders.insert(attempt, intent, cx.now);
+            holders.insert(attempt, intent, None, cx.now);
             self.claimed = 0;
         }
         Ok(false)

@@ -1,6 +1,6 @@
 //! The branches that have arrived and have not been voted on: they wait for the thread, a key or the disk.
 
-use ledgerline_model::{Action, GroupId, NodeId, TxnId, doc, kv};
+use ledgerline_model::{Action, AppId, GroupId, NodeId, TxnId, doc, kv};
 use ledgerline_protocol::{
     AttemptId, BranchBody, FeedOffset, Moment, Prepare, prefetch, work::Work,
 };
@@ -28,6 +28,7 @@ pub struct Branch {
     pub attempt: AttemptId,
     pub coordinator: NodeId,
     pub txn: TxnId,
+    pub app: AppId,
     /// As in [`Prepare`].
     pub feed_end: FeedOffset,
     pub may_wait: bool,
@@ -81,6 +82,7 @@ impl Branch {
             attempt: prepare.attempt,
             coordinator,
             txn: prepare.txn.id,
+            app: prepare.txn.app,
             feed_end: prepare.feed_end,
             may_wait: prepare.may_wait,
             holds_failure: prepare.holds_failure,

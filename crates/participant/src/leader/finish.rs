@@ -3,7 +3,7 @@
 
 use ledgerline_model::NodeId;
 use ledgerline_protocol::work::{self, Work};
-use ledgerline_protocol::{AttemptId, Decision, Finish, Reply, probe};
+use ledgerline_protocol::{AttemptId, Decision, Finish, Reply, TxnKey, probe};
 
 use super::{Context, Leader, reply};
 
@@ -85,6 +85,10 @@ impl Leader {
             Decision::Abort | Decision::NoCommitAfter(_) => {
                 holder.intent.release(&mut self.keys.locks);
                 cx.stats.undone += 1;
+                if let (Decision::NoCommitAfter(_), Some(app)) = (decision, holder.app) {
+                    let txn = TxnKey { id: holder.intent.txn, app };
+                    self.orphans.note(attempt, txn, &self.sessions, cx.now);
+                }
                 self.keys.picking.note_end(attempt.group, &holder.intent, false, cx.setup);
             }
         }

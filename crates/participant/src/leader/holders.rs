@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use ledgerline_model::{ByGroup, GroupId, Timestamp};
+use ledgerline_model::{AppId, ByGroup, GroupId, Timestamp};
 use ledgerline_protocol::timing::IN_DOUBT_AFTER;
 use ledgerline_protocol::work::{self, Work};
 use ledgerline_protocol::{
@@ -20,6 +20,8 @@ const GLANCE_WORK: Work = 20;
 
 pub struct Holder {
     pub intent: Intent,
+    /// Whose id it has. The log does not say that of a parked one.
+    pub app: Option<AppId>,
     pub since: Moment,
     /// The last that was heard, so that repeats are not queued.
     decision: Option<Decision>,
@@ -39,11 +41,11 @@ pub struct Holders {
 }
 
 impl Holders {
-    pub fn insert(&mut self, attempt: AttemptId, intent: Intent, now: Moment) {
+    pub fn insert(&mut self, attempt: AttemptId, intent: Intent, app: Option<AppId>, now: Moment) {
         self.work[attempt.group] += intent.work;
         let family = intent.first_family();
         let ask_at = now + IN_DOUBT_AFTER;
-        let holder = Holder { intent, since: now, decision: None, family };
+        let holder = Holder { intent, app, since: now, decision: None, family };
         assert!(
             self.holders.insert(attempt, (ask_at, Box::new(holder))),
             "an attempt is voted for once"
@@ -155,7 +157,7 @@ pub mod tests {
                 work: 7,
                 effects: Vec::new(),
             };
-            holders.insert(attempt(sequence), intent, Moment::default());
+            holders.insert(attempt(sequence), intent, None, Moment::default());
         }
         holders
     }

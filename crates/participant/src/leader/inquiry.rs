@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
-use ledgerline_model::{ByGroup, GroupId, Term};
+use ledgerline_model::{ByGroup, GroupId, NodeId, Term};
 use ledgerline_protocol::timing::{ASK_FOR_HELP_AFTER, INQUIRE_AGAIN_AFTER, INQUIRE_SELDOM};
 use ledgerline_protocol::work::{self, Work};
 use ledgerline_protocol::{AttemptId, Every, Inquiry, Moment, Outbox, ToCoordinator};
@@ -131,9 +131,13 @@ pub fn help_ask(inquiry: Inquiry, now: Moment, setup: &Setup, out: &mut Outbox) 
 }
 
 fn ask_member(inquiry: Inquiry, turn: usize, setup: &Setup, out: &mut Outbox) {
-    let Some(group) = setup.topology.find_group(inquiry.group) else { return };
-    let member = group.members[(usize::from(setup.me.0) + turn) % group.members.len()];
+    let Some(member) = member_for(turn, inquiry.group, setup) else { return };
     out.push((member, ToCoordinator::Inquire(Inquiry { asker: setup.me, ..inquiry }).into()));
+}
+
+pub fn member_for(turn: usize, group: GroupId, setup: &Setup) -> Option<NodeId> {
+    let members = setup.topology.find_group(group)?.members;
+    Some(members[(usize::from(setup.me.0) + turn) % members.len()])
 }
 
 #[cfg(test)]

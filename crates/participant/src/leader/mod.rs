@@ -9,7 +9,7 @@
 //! - A branch that cannot be voted on at once is `waiting` among the `branches`, and comes back to `prepare`. One on many busy
 //!   keys gets the `right_of_way`.
 //! - `turn`, `schedule`, `fairness`, `long_branches` and `replay_limit` share out the thread and memory under load.
-//! - `recovery`, `takeover`, `adoption`, `inquiry`, `parking` and `session` are for failures, and for late messages.
+//! - `recovery`, `takeover`, `adoption`, `inquiry`, `orphans`, `parking` and `session` are for failures, and for late messages.
 //! - `picks` suggests seats for claims.
 //! - `reads` serves reads, `offers` timers, `tallies` the decision groups, and `observe` operators. `forecast` only prefetches.
 
@@ -25,6 +25,7 @@ mod lines;
 mod long_branches;
 mod observe;
 mod offers;
+mod orphans;
 mod parking;
 mod phase;
 mod picks;
@@ -93,6 +94,7 @@ pub struct Leader {
     memory: Memory,
     batches: batch::Batches,
     inquirer: inquiry::Inquirer,
+    orphans: orphans::Orphans,
     tallies: tallies::Tallies,
     /// The highest timestamp of any read or commit that it has seen. Its votes are for commits above it.
     issued: Timestamp,
@@ -151,6 +153,7 @@ impl Leader {
                 state.progress.clone(),
                 offers::Offers::new(setup.tuning.requests),
             ),
+            orphans: <_>::default(),
             inquirer: inquiry::Inquirer::new(),
             tallies: <_>::default(),
             issued: Timestamp::default(),

@@ -23,6 +23,7 @@ impl Leader {
         if !self.is_new(from, &prepare, cx) {
             return Ok(());
         }
+        self.orphans.forget(prepare.txn);
         work::charge(BYTE_WORK * prepare.body.len() as Work);
         let Ok(body) = self.forecast.decode(&prepare.body) else { return Ok(()) };
         let partition = branches::first_partition(&body);
@@ -88,7 +89,7 @@ impl Leader {
             Verdict::Valid(intent) => {
                 let vote = intent.reply(self.issued);
                 self.keys.picking.note_vote(branch.attempt, &intent, cx.setup);
-                self.holders.insert(branch.attempt, intent, cx.now);
+                self.holders.insert(branch.attempt, intent, Some(branch.app), cx.now);
                 self.answer(branch, vote, cx);
             }
             Verdict::Refused(reason, op) => self.answer(branch, Reply::Refused { reason, op }, cx),

@@ -52,6 +52,7 @@ impl Leader {
         has_worked |=
             self.slice(cx, |it, cx| Ok(it.expire_branch(cx) || it.expire_read(cx.now)))?;
         has_worked |= self.slice(cx, |it, cx| Ok(it.inquire(cx)))?;
+        has_worked |= self.slice(cx, |it, cx| Ok(it.orphans.name_some(cx)))?;
         has_worked |= self.slice(cx, |it, cx| Ok(it.wake_fetched(cx.now)))?;
         has_worked |= self.batches.offers.turn(&mut self.fetches, cx)?;
         self.wake_waiters(cx);

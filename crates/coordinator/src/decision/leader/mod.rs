@@ -15,7 +15,7 @@
 //! Nothing else is needed to follow one. `load`, with its `admission` and `feed_budget`, is told of each step. It can delay a commit,
 //! turn it away, have a branch for an overdue shard go first, or have it aborted as busy if the feeds are full.
 //! In a flood of cancellations, `warnings` has the gateways turn commits away instead.
-//! `retries`, `resolving`, `recovery` and `reopening` are for after a failure. `cold` fetches old
+//! `retries`, `resolving`, `orphans`, `recovery` and `reopening` are for after a failure. `cold` fetches old
 //! outcomes, `collect` lets old records go, `following` and `breaking` serve the log's readers, and `undo_timer` and `wait_timer` keep statistics.
 //! `foresight` only warms the cache.
 //!
@@ -36,6 +36,7 @@ mod finish;
 mod following;
 mod foresight;
 mod load;
+mod orphans;
 pub(super) mod parcelling;
 mod picking;
 mod prepare;
@@ -102,6 +103,7 @@ pub struct DecisionLeader {
     lookups: VecDeque<(Round, Caller, Request)>,
     aborts: aborts::Aborts,
     cold: ColdRequests,
+    orphans: orphans::Orphans,
     warnings: warnings::Warnings,
     undo_timer: UndoTimer,
     wait_timer: wait_timer::WaitTimer,
@@ -178,6 +180,7 @@ impl DecisionLeader {
             lookups: VecDeque::new(),
             aborts: <_>::default(),
             cold: ColdRequests::default(),
+            orphans: orphans::Orphans::new(shared),
             warnings: <_>::default(),
             undo_timer: UndoTimer::default(),
             wait_timer: <_>::default(),

@@ -97,16 +97,18 @@ fn a_decision_group_that_is_back_frees_its_keys_without_the_catalog() {
     assert!(is_freed, "the key of a decided sale is still held");
 }
 
-/// Its decision leader died with the votes on their way. The caller asks, and does not cancel.
+/// Every machine lost power with the votes on their way, so no node remembers it. The caller asks, and does not cancel.
 // Known issue: resend-waits-out-a-flood
 #[test]
 #[should_panic(expected = "its key is free, and a lookup says Some(Undecided)")]
-fn a_lookup_finds_the_outcome_of_a_commit_that_was_interrupted() {
+fn a_lookup_finds_the_outcome_of_a_commit_that_a_power_cut_interrupted() {
     let mut script = Script::new();
     script.hold(|_, message| message.is_vote());
     let call = script.begin(C2, vec![ops::take("block", "1", "ann")]);
     let id = script.history.call(call).ask.id().unwrap();
-    script.restart(&[C2]);
+    let topology = script.setup.topology.clone();
+    topology.nodes().for_each(|node| script.cluster.cut_power(node));
+    topology.nodes().for_each(|node| script.cluster.start(node));
     script.lose_held();
     script.await_leader(DECISION).unwrap();
     script.run_for(PROMISE);
