@@ -94,6 +94,7 @@ var (
 	errTurnedAway = map[pb.Unavailable]error{
 		pb.Unavailable_UNAVAILABLE_OVERLOADED: errors.New("the cluster is overloaded"),
 		pb.Unavailable_UNAVAILABLE_STALLED:    errors.New("a part of the cluster is behind or away"),
+		pb.Unavailable_UNAVAILABLE_CONGESTED:  errors.New("a part of the cluster is overloaded"),
 	}
 	errNoAnswer = errors.New("the cluster had no answer in time")
 )

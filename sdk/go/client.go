@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -180,6 +181,15 @@ func retry(ctx context.Context, deadline time.Time, try func() (Committed, error
 			return committed, err
 		}
 	}
+}
+
+// pauseAfter gives a congested part of the cluster the longest pause at once, since quick
+// repeats of its excess would fill the coordinator.
+func pauseAfter(refusal *pb.Reply, sends int) time.Duration {
+	if refusal.GetUnavailable() == pb.Unavailable_UNAVAILABLE_CONGESTED {
+		return 2 * backOff(math.MaxInt)
+	}
+	return backOff(sends)
 }
 
 // backOff is 5 to 10 ms at first, and doubles up to 640 ms. It is random, so that calls that were

@@ -192,7 +192,7 @@ func (d *dispatcher) takeReplies(l *link, replies *pb.Replies) {
 				d.end(c, reply)
 			} else if c.link == l && c.isInFlight() {
 				d.move(c, resting)
-				c.cause, c.since = cause, now.Add(backOff(c.sends))
+				c.cause, c.since = cause, now.Add(pauseAfter(reply, c.sends))
 			}
 		}
 		switch reply.GetResponse().(type) {

@@ -44,6 +44,7 @@ pub fn status_of(cause: Unavailable) -> StatusCode {
         Unavailable::Overloaded
         | Unavailable::Unverified
         | Unavailable::Stalled
+        | Unavailable::Congested
         | Unavailable::DiskFull => StatusCode::SERVICE_UNAVAILABLE,
     }
 }

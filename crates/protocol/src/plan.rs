@@ -233,7 +233,7 @@ pub(crate) struct Riskiest<'a>(Risk, &'a str);
 
 impl<'a> Riskiest<'a> {
     pub fn consider(&mut self, risk: Risk, partition: &'a str) {
-        if risk > self.0 {
+        if risk > self.0 || risk == self.0 && self.1.is_empty() {
             *self = Self(risk, partition);
         }
     }

@@ -201,6 +201,8 @@ pub enum Unavailable {
     Stalled,
     /// Most replicas of the decision group have only their reserve of disk left.
     DiskFull,
+    /// As [`Self::Stalled`], but that shard or group is known to be up. Between nodes it needs cluster version 18.
+    Congested,
 }
 
 impl fmt::Display for Unavailable {
@@ -209,6 +211,7 @@ impl fmt::Display for Unavailable {
             Self::TimedOut => "no answer came before the timeout",
             Self::Overloaded => "too many requests are in flight",
             Self::Stalled => "a part of the cluster that this request needs is behind or away",
+            Self::Congested => "a store or group that this request needs has too many requests",
             Self::DiskFull => "the coordinators' disks are full, so they take no new transactions",
             Self::Unverified => ledgerline_model::access::UNVERIFIED,
         })

@@ -124,6 +124,8 @@ const (
 	// A shard or group that this call needs is behind or away. Wait before sending it again.
 	// Calls that do not need it are served as usual.
 	Unavailable_UNAVAILABLE_STALLED Unavailable = 2
+	// The same, but that shard or group is up, and has too many calls.
+	Unavailable_UNAVAILABLE_CONGESTED Unavailable = 3
 )
 
 // Enum value maps for Unavailable.
@@ -132,11 +134,13 @@ var (
 		0: "UNAVAILABLE_TIMED_OUT",
 		1: "UNAVAILABLE_OVERLOADED",
 		2: "UNAVAILABLE_STALLED",
+		3: "UNAVAILABLE_CONGESTED",
 	}
 	Unavailable_value = map[string]int32{
 		"UNAVAILABLE_TIMED_OUT":  0,
 		"UNAVAILABLE_OVERLOADED": 1,
 		"UNAVAILABLE_STALLED":    2,
+		"UNAVAILABLE_CONGESTED":  3,
 	}
 )
 
@@ -4384,11 +4388,12 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\x12\x14\n" +
 	"\x10REASON_DISK_FULL\x10\v\x12\x19\n" +
 	"\x15REASON_WRONG_CURRENCY\x10\f\x12\x14\n" +
-	"\x10REASON_NONE_LEFT\x10\r*]\n" +
+	"\x10REASON_NONE_LEFT\x10\r*x\n" +
 	"\vUnavailable\x12\x19\n" +
 	"\x15UNAVAILABLE_TIMED_OUT\x10\x00\x12\x1a\n" +
 	"\x16UNAVAILABLE_OVERLOADED\x10\x01\x12\x17\n" +
-	"\x13UNAVAILABLE_STALLED\x10\x022\xc3\x03\n" +
+	"\x13UNAVAILABLE_STALLED\x10\x02\x12\x19\n" +
+	"\x15UNAVAILABLE_CONGESTED\x10\x032\xc3\x03\n" +
 	"\n" +
 	"Ledgerline\x12>\n" +
 	"\x06Commit\x12\x1c.ledgerline.v1.CommitRequest\x1a\x16.ledgerline.v1.Outcome\x12?\n" +

@@ -106,6 +106,8 @@ export class Call implements Ending {
         return "the cluster is overloaded";
       if (response.value === pb.Unavailable.UNAVAILABLE_STALLED)
         return "a part of the cluster is behind or away";
+      if (response.value === pb.Unavailable.UNAVAILABLE_CONGESTED)
+        return "a part of the cluster is overloaded";
       return "the cluster had no answer in time";
     }
     const isAnswer =
@@ -135,4 +137,14 @@ export class Call implements Ending {
  */
 export function backOffMs(tries: number): number {
   return 5 * 2 ** Math.min(tries, 6) * (1 + Math.random());
+}
+
+/**
+ * A congested part of the cluster gets the longest pause at once, since quick repeats of its excess
+ * would fill the coordinator.
+ */
+export function pauseAfterMs(refusal: Response, sends: number): number {
+  const isCongested =
+    refusal?.$case === "unavailable" && refusal.value === pb.Unavailable.UNAVAILABLE_CONGESTED;
+  return isCongested ? 2 * backOffMs(Infinity) : backOffMs(sends);
 }

@@ -1,6 +1,6 @@
 import { randomInt } from "node:crypto";
 import { BinaryWriter } from "@bufbuild/protobuf/wire";
-import { backOffMs, type Call, type Ending, type Response, type State } from "./call.js";
+import { type Call, type Ending, pauseAfterMs, type Response, type State } from "./call.js";
 import { Clock } from "./clock.js";
 import { Coordinators } from "./coordinators.js";
 import type { Endpoint } from "./endpoint.js";
@@ -190,7 +190,7 @@ export class Dispatcher {
       } else if (cause && call?.link === link && call.isInFlight) {
         this.#move(call, "resting");
         call.cause = cause;
-        call.since = now + backOffMs(call.sends);
+        call.since = now + pauseAfterMs(response, call.sends);
       }
       // A coordinator can turn calls away even while the thread that serves them is stuck.
       if (response?.$case !== "unavailable" && response?.$case !== "rejected") link.heard();

@@ -271,6 +271,7 @@ fn reply(Delivery { tag, about, response, .. }: Delivery) -> pb::Reply {
             Unavailable::TimedOut | Unavailable::Unverified | Unavailable::DiskFull,
         ) => unavailable(pb::Unavailable::TimedOut),
         Response::Unavailable(Unavailable::Stalled) => unavailable(pb::Unavailable::Stalled),
+        Response::Unavailable(Unavailable::Congested) => unavailable(pb::Unavailable::Congested),
         Response::Unavailable(Unavailable::Overloaded) => unavailable(pb::Unavailable::Overloaded),
         other => unreachable!("the node answered another kind of request: {other:?}"),
     };

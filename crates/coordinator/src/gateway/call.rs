@@ -88,6 +88,13 @@ impl Work {
         group.into_iter().chain(parts.iter().map(|part| part.shard))
     }
 
+    /// A read that is waiting for its timestamp needs its shards too.
+    pub fn needs_only_live_groups(&self, shared: &Shared) -> bool {
+        let parts = if let Self::Stamp(plan) = self { &plan.parts[..] } else { &[] };
+        let mut groups = self.groups(&shared.topology).chain(parts.iter().map(|it| it.shard));
+        groups.all(|group| shared.directory.is_up(group))
+    }
+
     /// `None` unless it goes to a decision group.
     pub fn forwarded_as(&self, topology: &Topology) -> Option<(GroupId, Kind)> {
         let (txn, kind) = match self {

@@ -114,7 +114,10 @@ impl Gateway {
             Request::Commit(plan) if is_oddly_dated(plan.key.id, shared) => Work::Vet(plan),
             request => Work::Forward(request),
         };
-        if let Err(cause) = self.check_room(&work, shared) {
+        if let Err(mut cause) = self.check_room(&work, shared) {
+            if cause == Unavailable::Stalled && work.needs_only_live_groups(shared) {
+                cause = Unavailable::Congested;
+            }
             return self.responses.push((client, Response::Unavailable(cause)));
         }
         let (now, places) = (shared.clock.now, occupancy::places_for(work.bytes()));

@@ -83,7 +83,7 @@ impl Gateway {
                 return self.begin_again(number, work, shared);
             }
             Err(ReadFailure::SnapshotExpired) => Response::Rejected(Rejection::SnapshotExpired),
-            Err(ReadFailure::Overloaded) => Response::Unavailable(Unavailable::Stalled),
+            Err(ReadFailure::Overloaded) => Response::Unavailable(Unavailable::Congested),
             Err(ReadFailure::ExaminesTooMuch) => {
                 too_large(shared.topology.limits().examined_bytes, "examined")
             }

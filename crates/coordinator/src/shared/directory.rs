@@ -107,6 +107,11 @@ impl Directory {
         if is_cut { Duration::MAX } else { self.lags[shard].at_worst() }
     }
 
+    /// Whether the group has a leader that is not known to have missed a question.
+    pub fn is_up(&self, group: GroupId) -> bool {
+        self.leaders[group].is_some() && self.unanswered[group] <= UNANSWERED
+    }
+
     /// The group's leader has been silent.
     pub fn doubt(&mut self, group: GroupId) {
         self.doubted.insert(group);

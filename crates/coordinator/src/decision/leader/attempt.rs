@@ -156,7 +156,7 @@ impl Attempt {
             let (Some(leader), progress) = (leader, &mut self.progress[at]) else { continue };
             let shard_term = match *progress {
                 Progress::Idle if front.is_none_or(|front| front == at) => {
-                    load.note_sent(branch.shard, id.sequence, branch.body.len(), cx.now);
+                    load.note_sent(branch, id.sequence, cx.now);
                     (*progress, self.slot) = (Progress::Sent(leader.term), None);
                     leader.term
                 }
@@ -352,6 +352,11 @@ impl Attempt {
 
     pub fn phase(&self) -> Phase {
         self.phase
+    }
+
+    /// While it awaits votes, that is about how long ago their branches were sent.
+    pub fn time_in_phase(&self, now: Moment) -> Duration {
+        now - self.phase_began
     }
 
     pub fn trying_since(&self) -> Option<Moment> {

@@ -5,13 +5,13 @@
 
 use std::time::Duration;
 
-use ledgerline_model::{GroupId, Reason, Term, Topology};
-use ledgerline_protocol::work::Allowance;
+use ledgerline_model::{GroupId, Reason, Term, Topology, layout::ClusterVersion};
 use ledgerline_protocol::{
     AttemptId, Branch, CommitPlan, Moment, Reply, Response, ToShard, Tuning, Unavailable, probe,
 };
+use ledgerline_protocol::{timing::TIMELY, work::Allowance};
 
-use super::admission::{Admission, Applicant, Verdict};
+use super::admission::{Admission, Applicant, Verdict, partitions::Partitions};
 use super::{Context, feed_budget::FeedBudget, proposals::Proposals};
 use crate::Shared;
 use crate::decision::feeds::{self, Feeds};
@@ -23,6 +23,7 @@ pub struct Load {
     group: GroupId,
     term: Term,
     admission: Admission,
+    partitions: Partitions,
     feeds: FeedBudget,
     /// The ids that have been taken on and have no outcome yet, and their size.
     ids: usize,
@@ -75,10 +76,14 @@ impl Load {
             return Err(shed(Unavailable::Overloaded, cx));
         }
         plan.replan(&cx.shared.topology);
+        if !self.partitions.have_room_for(&plan.branches) {
+            return Err(shed(for_the_gateway(Unavailable::Congested, cx), cx));
+        }
         let (bytes, is_crowded) = (plan.bytes() + plan.bytes_to_bind(), self.is_crowded(tuning));
         // Leave time to log an abort, which is a better answer than "unknown".
         let applicant = Applicant { plan, arrived: cx.now, deadline: cx.now + timeout * 4 / 5 };
-        self.admission.offer(applicant, is_crowded).map_err(|cause| shed(cause, cx))?;
+        let offered = self.admission.offer(applicant, is_crowded);
+        offered.map_err(|cause| shed(for_the_gateway(cause, cx), cx))?;
         Ok(self.add(Charge { bytes, ..Charge::default() }))
     }
 
@@ -103,8 +108,13 @@ impl Load {
     ) -> Option<(CommitPlan, Result<Moment, Unavailable>)> {
         while cx.shared.budget.allows(slice) {
             match self.admission.poll(self.is_crowded(&cx.shared.tuning), cx.now)? {
+                Verdict::Admitted(it) if !self.partitions.have_room_for(&it.plan.branches) => {
+                    return Some((it.plan, Err(for_the_gateway(Unavailable::Congested, cx))));
+                }
                 Verdict::Admitted(it) => return Some((it.plan, Ok(it.deadline))),
-                Verdict::TurnedAway(it, cause) => return Some((it.plan, Err(cause))),
+                Verdict::TurnedAway(it, cause) => {
+                    return Some((it.plan, Err(for_the_gateway(cause, cx))));
+                }
                 Verdict::Moved => {}
             }
         }
@@ -133,8 +143,9 @@ impl Load {
         self.admission.is_overdue(shard, now)
     }
 
-    pub fn note_sent(&mut self, shard: GroupId, sequence: u64, bytes: usize, now: Moment) {
-        self.admission.sent(shard, sequence, bytes, now);
+    pub fn note_sent(&mut self, branch: &Branch, sequence: u64, now: Moment) {
+        self.admission.sent(branch.shard, sequence, branch.body.len(), now);
+        self.partitions.sent(branch);
     }
 
     /// Takes any reply of this term, even to an attempt that has ended.
@@ -145,6 +156,17 @@ impl Load {
             Reply::Freed => {}
             _ => self.admission.answered(shard, sequence, now),
         }
+    }
+
+    /// The branch has been voted on after so long, unless it has waited for a key.
+    pub fn note_vote(&mut self, branch: &Branch, waited: Option<Duration>, now: Moment) {
+        let usual = self.admission.round_trip(branch.shard);
+        self.partitions.voted(branch, waited.unwrap_or_default().saturating_sub(usual), now);
+    }
+
+    /// Spares most votes a look at their plans.
+    pub fn wants_to_note_a_vote(&self, waited: Duration) -> bool {
+        waited > TIMELY || !self.partitions.is_empty()
     }
 
     pub fn note_waiting_for_a_key(&mut self, charge: &mut Charge) {
@@ -189,7 +211,18 @@ impl Load {
         let Shared { topology, tuning, .. } = shared;
         let admission = Admission::new(group, kinds(topology), tuning.attempts);
         let feeds = FeedBudget::new(feeds, tuning.feed_bytes, topology.shards().len());
-        Self { group, term, admission, feeds, ids: 0, bytes: 0, cancelling: 0, parked: 0 }
+        let partitions = Partitions::default();
+        Self {
+            group,
+            term,
+            admission,
+            partitions,
+            feeds,
+            ids: 0,
+            bytes: 0,
+            cancelling: 0,
+            parked: 0,
+        }
     }
 
     /// For an id that comes only to be cancelled.
@@ -202,6 +235,7 @@ impl Load {
 
     /// Each probe goes the way that the group's real work does.
     pub fn send_probes(&mut self, proposals: &mut Proposals, cx: &mut Context) {
+        self.partitions.tend(cx.now);
         for (group, sequence) in self.admission.poll_probes(cx.now) {
             probe!("a shut window probes its group");
             let id = AttemptId { group: self.group, term: self.term, sequence };
@@ -297,6 +331,11 @@ impl Load {
 /// Each group, and whether it is a shard.
 fn kinds(topology: &Topology) -> impl Iterator<Item = (GroupId, bool)> {
     topology.groups().iter().map(|group| (group.id, group.store().is_some()))
+}
+
+fn for_the_gateway(cause: Unavailable, cx: &Context) -> Unavailable {
+    let is_understood = cx.shared.topology.layout().versions.active >= ClusterVersion::CONGESTION;
+    if cause == Unavailable::Congested && !is_understood { Unavailable::Stalled } else { cause }
 }
 
 fn shed(cause: Unavailable, cx: &mut Context) -> Response {

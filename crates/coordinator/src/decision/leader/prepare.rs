@@ -83,6 +83,15 @@ impl DecisionLeader {
         let Some(attempt) = self.attempts.get_mut(sequence) else { return };
         let Some(Awaited { at, term }) = attempt.awaited_from(shard) else { return };
         attempt.report_contention(at, &reply, &mut self.contention);
+        let waited = attempt.time_in_phase(cx.now);
+        if self.load.wants_to_note_a_vote(waited) {
+            let was_parked = self.pending[&attempt.plan.key].charge.has_waited_for_a_key();
+            self.load.note_vote(
+                &attempt.plan.branches[at],
+                (!was_parked).then_some(waited),
+                cx.now,
+            );
+        }
         if term < self.fences[shard] {
             probe!("a fenced leader replies");
             return self.restart_with_new_leader(sequence, shard, cx);

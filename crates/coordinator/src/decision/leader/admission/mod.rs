@@ -10,6 +10,8 @@
 //! If some do not, or have none, transactions run out of time in the lane, or its [`Trend`] shows that they will.
 //! It is then kept short until it has been empty, or each would be begun with no time left.
 //!
+//! No window sees the queue of one partition, which its shard lets the others pass. [`partitions`] keeps that short.
+//!
 //! A large transaction holds up the log and its shards for tens of milliseconds. So large ones have a
 //! lane of their own, whose window takes one at a time, and small ones pass between them.
 //!
@@ -18,6 +20,7 @@
 //! shut probes its group.
 
 mod line;
+pub mod partitions;
 mod trend;
 mod window;
 
@@ -63,7 +66,7 @@ struct AdmissionQueue {
     waiting: Line,
     weight: usize,
     /// When its group last answered any attempt.
-    last_answer: Moment,
+    last_answer: Option<Moment>,
     /// It then holds only half of its window.
     is_standing: bool,
     trend: Trend,
@@ -112,6 +115,16 @@ impl AdmissionQueue {
         !self.is_held && self.window.is_open()
     }
 
+    /// A shard that has lately answered is not away.
+    fn refusal(&self, now: Moment) -> Unavailable {
+        let is_up = self.last_answer.is_some_and(|at| now - at < ADMISSION_WAIT);
+        if self.cause == Unavailable::Stalled && is_up {
+            Unavailable::Congested
+        } else {
+            self.cause
+        }
+    }
+
     fn short_length(&self) -> usize {
         self.window.size().div_ceil(2)
     }
@@ -157,7 +170,7 @@ impl Admission {
         groups: impl Iterator<Item = (GroupId, bool)>,
         attempts: usize,
     ) -> Self {
-        let large = AdmissionQueue::new(Window::new(1, TIMELY), Unavailable::Stalled);
+        let large = AdmissionQueue::new(Window::new(1, TIMELY), Unavailable::Congested);
         let ((lanes, occupied), burst_weight) = (Default::default(), BURST_WINDOWS * attempts);
         let mut admission = Self { own, lanes, large, attempts, occupied, burst_weight };
         admission.add_groups(groups);
@@ -199,7 +212,7 @@ impl Admission {
 
     /// The group has answered that attempt, whether or not the attempt is still under way.
     pub fn answered(&mut self, group: GroupId, sequence: u64, now: Moment) {
-        self.lane_mut(group).last_answer = now;
+        self.lane_mut(group).last_answer = Some(now);
         self.window(group).answered(sequence, now);
     }
 
@@ -261,8 +274,12 @@ impl Admission {
         self.lane(group).window.is_overdue(now)
     }
 
+    pub fn round_trip(&self, group: GroupId) -> Duration {
+        self.lane(group).window.round_trip()
+    }
+
     pub fn last_answer(&self, group: GroupId) -> Moment {
-        self.lane(group).last_answer
+        self.lane(group).last_answer.unwrap_or_default()
     }
 
     /// The groups whose windows are shut.
@@ -275,7 +292,7 @@ impl Admission {
     pub fn offer(&mut self, applicant: Applicant, is_crowded: bool) -> Result<(), Unavailable> {
         let holds_up = |lane: &AdmissionQueue| !lane.waiting.is_empty() || !lane.is_open();
         let group = self.find_lane(&applicant.plan, holds_up).unwrap_or(self.own);
-        self.check_room(group, is_crowded)?;
+        self.check_room(group, is_crowded, applicant.arrived)?;
         self.push(group, applicant);
         Ok(())
     }
@@ -289,12 +306,12 @@ impl Admission {
         lane.waiting.prefetch();
         self.occupied.extend(is_occupied.then_some(from));
         if is_shed {
-            return Some(Verdict::TurnedAway(applicant, self.lane(from).cause));
+            return Some(Verdict::TurnedAway(applicant, self.lane(from).refusal(now)));
         }
         let Some(closed) = self.find_lane(&applicant.plan, |lane| !lane.is_open()) else {
             return Some(Verdict::Admitted(applicant));
         };
-        if let Err(cause) = self.check_room(closed, is_crowded) {
+        if let Err(cause) = self.check_room(closed, is_crowded, now) {
             return Some(Verdict::TurnedAway(applicant, cause));
         }
         self.push(closed, applicant);
@@ -329,14 +346,14 @@ impl Admission {
         needs.find(|&group| picks(self.lane(group)))
     }
 
-    fn check_room(&self, group: GroupId, is_crowded: bool) -> Result<(), Unavailable> {
-        let lane @ AdmissionQueue { window, weight, is_standing, cause, .. } = self.lane(group);
+    fn check_room(&self, group: GroupId, is_crowded: bool, now: Moment) -> Result<(), Unavailable> {
+        let lane @ AdmissionQueue { window, weight, is_standing, .. } = self.lane(group);
         let room = match (*is_standing || window.cap.is_some(), is_crowded) {
             (true, _) => lane.short_length(),
             (false, true) => self.burst_weight.div_ceil(CROWDED_PART),
             (false, false) => self.burst_weight,
         };
-        if *weight < room { Ok(()) } else { Err(*cause) }
+        if *weight < room { Ok(()) } else { Err(lane.refusal(now)) }
     }
 
     fn push(&mut self, group: GroupId, applicant: Applicant) {

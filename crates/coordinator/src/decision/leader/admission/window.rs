@@ -37,6 +37,8 @@ pub struct Window {
     cleared: u64,
     /// When it was last open, or heard an answer, or probed.
     silent_since: Moment,
+    /// Of the newest attempt that has been answered.
+    round_trip: Duration,
 }
 
 struct Sent {
@@ -48,7 +50,7 @@ struct Sent {
 impl Window {
     pub fn new(most: usize, timely: Duration) -> Self {
         let least = (most / LEAST_PART).max(LEAST).min(most);
-        let (unanswered, weight, cleared, silent_since) = Default::default();
+        let (unanswered, weight, cleared, silent_since, round_trip) = Default::default();
         Self {
             size: least,
             least,
@@ -60,6 +62,7 @@ impl Window {
             weight,
             cleared,
             silent_since,
+            round_trip,
         }
     }
 
@@ -70,6 +73,10 @@ impl Window {
     /// Whether the group has answered nothing that was sent since a timely answer was due.
     pub fn is_overdue(&self, now: Moment) -> bool {
         self.unanswered.front().is_some_and(|oldest| now - oldest.at > self.timely + self.allowance)
+    }
+
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip
     }
 
     pub fn is_open(&self) -> bool {
@@ -99,7 +106,8 @@ impl Window {
         let before = self.weight;
         let Some(sent_at) = self.clear_through(sequence, now) else { return };
         let freed = before - self.weight;
-        self.resize(if now - sent_at > self.timely + self.allowance {
+        self.round_trip = now - sent_at;
+        self.resize(if self.round_trip > self.timely + self.allowance {
             self.size.saturating_sub(freed.div_ceil(2))
         } else if self.size < 4 * before {
             self.size + freed

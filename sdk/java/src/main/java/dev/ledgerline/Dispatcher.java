@@ -279,7 +279,7 @@ final class Dispatcher {
         } else if (call.link == link && call.isInFlight()) {
           move(call, State.RESTING);
           call.lastRefusal = refusal.get();
-          call.since = now + Retries.backOffNanos(call.sends);
+          call.since = now + call.pauseNanosAfter(reply);
         }
       }
       // A coordinator can turn calls away even while the thread that serves them is stuck.

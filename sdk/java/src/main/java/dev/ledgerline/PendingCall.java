@@ -101,6 +101,17 @@ final class PendingCall {
     return deadline - now < Math.min(LEAST_TIME_LEFT, (deadline - made) / 4);
   }
 
+  /**
+   * A congested part of the cluster gets the longest pause at once, since quick repeats of its
+   * excess would fill the coordinator.
+   */
+  long pauseNanosAfter(Reply refusal) {
+    return switch (refusal.getUnavailable()) {
+      case UNAVAILABLE_CONGESTED -> 2 * Retries.backOffNanos(Integer.MAX_VALUE);
+      default -> Retries.backOffNanos(sends);
+    };
+  }
+
   /** Returns nothing if the reply ends the call. */
   Optional<String> whyNotAnsweredBy(Reply reply) {
     if (reply.hasUnavailable()) {
@@ -108,6 +119,7 @@ final class PendingCall {
           switch (reply.getUnavailable()) {
             case UNAVAILABLE_OVERLOADED -> "the cluster is overloaded";
             case UNAVAILABLE_STALLED -> "a part of the cluster is behind or away";
+            case UNAVAILABLE_CONGESTED -> "a part of the cluster is overloaded";
             default -> "the cluster had no answer in time";
           });
     }
