@@ -129,6 +129,8 @@ The code of a design that lost is often a patch beside its page.
 - [The coordinator names each client's window](a-window-for-each-client.md)
 - [Clients that keep asking](forwarding.md)
 - [Clearing a crowd](clearing-a-crowd.md)
+- [First tries first](first-tries-first.md)
+- [One hot partition](one-hot-partition.md)
 - [Why more load meant fewer sales](more-load-fewer-sales.md)
 - [A backlog starved the payees](a-backlog-starves-the-payees.md)
 - [A coordinator's turns](a-coordinators-turns.md)

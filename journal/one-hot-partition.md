@@ -44,7 +44,8 @@ The test is `hot_shard::a_hot_block_costs_only_its_own_excess`. It has not been 
 
 **What failed: quick resends.** With a pause of 100 ms, the refusals filled the leader's thread from about 6,000 a second on, and sales stopped altogether. That is worse than before, when each try took 2 s. With 250 ms and three buyers in five for the hot block they fell to a sixth.
 So a refusal that comes at once needs a budget for retries. The Rust client has one: a window of them in 250 ms. The Go, TypeScript and Java clients began at 5 ms, and now pause for 0.6 to 1.3 s after `CONGESTED`.
-**A client of another make that resends at once can still fill the leader**, as it can while a shard is away. The API's [filter of refused ids](first-tries-first.md) could hold such resends off undecoded. That is the next thing to build.
+For any other client, the API remembers the id in [a filter](first-tries-first.md) for 0.5 to 1 s, and turns its resends away itself, undecoded if they come on a stream. The simulator has no API, so that has only its own test, in `tests::crowds`.
+The price is that a commit which meets congestion once waits for at least half a second. Resends for a shard that is away are not held off, so that they follow its return at once, and they can still load the leader.
 
 **A wrong scene.** We first made the shard slow by giving all three of its machines rivals for their cores. Its leadership then went round the three, every 2 to 3 s, and it sold nothing for a second or more each time.
 Those machines were 800 times too slow, with turns and replays that were not in proportion, so this was not traced. The other shards lost nothing.

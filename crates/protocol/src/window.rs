@@ -85,7 +85,7 @@ impl ClientWindows {
         if self.unanswered + *failed > best.max(LEAST_TOTAL) + self.parked {
             self.too_full.add(1, now);
         }
-        let part = if client.excess.add(0, now) > 0 { 2 } else { 1 };
+        let part = if client.has_lately_exceeded(now) { 2 } else { 1 };
         let clients = self.clients + usize::from(unanswered == 0);
         let share = (best / part).max(LEAST_TOTAL) / clients;
         // A little less, so that under overload a client with more than its share gives some back.
@@ -122,6 +122,10 @@ impl ClientWindow {
     /// that wait for so long that they are sent again, at every step.
     pub fn note_excess(&mut self, now: Moment) {
         self.excess.add(1, now);
+    }
+
+    pub fn has_lately_exceeded(&mut self, now: Moment) -> bool {
+        self.excess.add(0, now) > 0
     }
 
     pub fn unanswered(&self) -> usize {

@@ -124,6 +124,11 @@ impl NodeHandle {
     }
 
     pub(crate) async fn exchange(&self, request: Request, timeout: Duration) -> Delivery {
+        if let Request::Commit(plan) = &request
+            && self.shared.held_off.contains(plan.key.id.to_bytes(), self.shared.now())
+        {
+            return self.turn_away(0, Shed::HeldOff);
+        }
         let letter = Letter::new(0, request, timeout);
         let Some(connection) = &self.connection else { return self.post(letter).await };
         let Some((call, counted)) = connection.admit(&self.shared, &letter.request) else {

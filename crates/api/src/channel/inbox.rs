@@ -5,7 +5,7 @@ use std::sync::{Arc, atomic::Ordering::Acquire};
 use std::{task::Waker, time::Duration};
 
 use ledgerline_model::{Topology, TxnId};
-use ledgerline_protocol::{Request, RequestId, Response, timing::PROMISE};
+use ledgerline_protocol::{Request, RequestId, Response, Unavailable, timing::PROMISE};
 use slab::Slab;
 use tokio::time::Instant;
 
@@ -154,6 +154,9 @@ impl Inbox {
             let begun = self.unanswered.remove((id.0 % (1 << PLACE_BITS)) as usize);
             let Some(Begun { mailbox, tag, about, doubts, counted, .. }) = begun else { continue };
             counted.end(&response);
+            if let (Response::Unavailable(Unavailable::Congested), Some(id)) = (&response, about) {
+                self.shared.held_off.insert(id.to_bytes(), self.shared.now());
+            }
             let mut delivery = Delivery { about, doubts, ..Delivery::new(tag, response) };
             if let bytes @ 1.. = delivery.bytes() {
                 delivery.charge = answers::admit(&self.shared.answers, mailbox.answers(), bytes);

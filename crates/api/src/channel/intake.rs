@@ -7,6 +7,7 @@ use std::{collections::VecDeque, mem, sync::Arc, task::Context};
 
 use ledgerline_model::Topology;
 
+use super::refusals::Id;
 use super::window::{Counted, Kind, Window, is_served};
 use super::{Delivery, Letter, Mailbox, NodeHandle, OwnMailbox, Shed};
 use crate::auth::denial::Denial;
@@ -38,13 +39,15 @@ impl Intake {
         self.window.unanswered()
     }
 
-    /// Each call comes with its tag, and with its kind unless it counts against no window.
+    /// Each call comes with its tag, and with its kind unless it counts against no window. `id_of` finds a commit's id
+    /// without decoding it.
     ///
     /// Decoding and planning are most of a call's cost here, so `plan` sees only those that find room.
     /// If it gives no letter, it has undertaken to answer the call, or to submit it to the mailbox later.
     pub fn take<C>(
         &mut self,
         calls: impl ExactSizeIterator<Item = (u64, Option<Kind>, C)>,
+        id_of: impl Fn(&C) -> Option<Id>,
         mut plan: impl FnMut(C, Counted, &Mailbox) -> Result<Option<Letter>, Denial>,
     ) {
         let Self { node, topology, mailbox, window, excess, ready, .. } = self;
@@ -52,13 +55,20 @@ impl Intake {
         window.update(node.shared(), earlier + calls.len(), 0);
         let (room, is_swamped) = (node.room_for(mailbox), node.is_swamped());
         let mut window = window.room(node.shared());
+        let (held_off, now) = (&node.shared().held_off, node.shared().now());
+        let holds_off = !held_off.is_empty(now);
         for (before, (tag, kind, call)) in (earlier..).zip(calls) {
             let is_work = matches!(kind, Some(Kind::Work));
             if is_swamped && before >= ASSURED_CALLS || is_work && letters.len() >= room {
                 ready.push_back(node.turn_away(tag, Shed::QueueFull));
                 continue;
             }
-            let Some(counted) = kind.map_or(Some(Counted::default()), |it| window.take(it)) else {
+            if holds_off && id_of(&call).is_some_and(|id| held_off.contains(id, now)) {
+                ready.push_back(node.turn_away(tag, Shed::HeldOff));
+                continue;
+            }
+            let take = |kind| window.take(kind, || id_of(&call));
+            let Some(counted) = kind.map_or(Some(Counted::default()), take) else {
                 excess.note();
                 ready.push_back(node.turn_away(tag, Shed::BeyondWindow));
                 continue;

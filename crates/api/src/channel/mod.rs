@@ -19,6 +19,7 @@ mod letter;
 mod mailbox;
 mod multiplexed;
 mod queue;
+pub(crate) mod refusals;
 #[cfg(test)]
 mod tests;
 mod warrant;
@@ -38,7 +39,7 @@ pub(crate) use self::mailbox::{Mailbox, OwnMailbox};
 use self::multiplexed::Service;
 pub(crate) use self::multiplexed::{Arrival, Multiplexed};
 pub use self::{handle::NodeHandle, inbox::Inbox};
-use self::{queue::Queue, warrant::Phase};
+use self::{queue::Queue, refusals::Refusals, warrant::Phase};
 use crate::limits::answers::Account;
 
 /// The node answers by a request's timeout, unless its thread is stuck. This is for when it is.
@@ -53,6 +54,8 @@ pub fn channel(wake: impl Fn() + Send + Sync + 'static) -> (NodeHandle, Inbox) {
         latest_date: Mutex::default(),
         topology: Mutex::default(),
         windows: Mutex::default(),
+        refusals: Refusals::new(refusals::OF_A_CROWD),
+        held_off: Refusals::new(refusals::OF_CONGESTION),
         service: Mutex::default(),
         began: Instant::now(),
         answers: Account::default(),
@@ -75,12 +78,15 @@ pub(crate) struct Shared {
     /// Once the node has had a later one than it started with.
     topology: Mutex<Option<Arc<Topology>>>,
     windows: Mutex<ClientWindows>,
+    /// The commits that were beyond their windows, and those whose shards were congested.
+    refusals: Refusals,
+    held_off: Refusals,
     service: Mutex<Service>,
     began: Instant,
     /// What all clients have yet to collect.
     answers: Account,
     /// By [`Shed`].
-    shed: [AtomicU64; 4],
+    shed: [AtomicU64; 5],
     phase: watch::Sender<Phase>,
     /// Some request that the node has taken may have lost its warrant.
     needs_review: AtomicBool,
@@ -96,6 +102,7 @@ pub(crate) enum Shed {
     QueueFull,
     TimedOutInQueue,
     AnswersUncollected,
+    HeldOff,
 }
 
 impl Shared {
@@ -105,6 +112,7 @@ impl Shared {
             Shed::BeyondWindow | Shed::QueueFull | Shed::AnswersUncollected => {
                 Unavailable::Overloaded
             }
+            Shed::HeldOff => Unavailable::Congested,
             Shed::TimedOutInQueue => Unavailable::TimedOut,
         };
         Delivery::new(tag, Response::Unavailable(cause))

@@ -89,7 +89,8 @@ impl Multiplexed {
             (!groups.is_empty() && all_within(served, STUCK), all_within(prompt, TIMELY))
         };
         let call = Unanswered { connection: self, node, groups, since, counts, is_served: false };
-        let counted = if counts { self.take_place(node) } else { Some(Counted::default()) };
+        let counted =
+            if counts { self.take_place(node, request) } else { Some(Counted::default()) };
         if counted.is_none() && !is_prompt {
             self.excess.note();
             return None;
@@ -97,11 +98,11 @@ impl Multiplexed {
         Some((call, counted.unwrap_or_default()))
     }
 
-    fn take_place(&self, node: &Shared) -> Option<Counted> {
+    fn take_place(&self, node: &Shared, request: &Request) -> Option<Counted> {
         let mut window = lock(&self.window);
         let unanswered = window.unanswered() + 1;
         window.update(node, unanswered, 0);
-        window.room(node).take(Kind::Work)
+        window.room(node).take(Kind::Work, || Some(request.txn()?.id.to_bytes()))
     }
 
     fn groups_of(&self, request: &Request) -> Vec<GroupId> {

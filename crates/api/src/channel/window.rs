@@ -4,6 +4,9 @@
 //! nothing. The excess of any other is turned away before it is decoded. What the node takes on is then
 //! answered in time, and one client's flood leaves the others their shares.
 //!
+//! A commit that has been [turned away before](super::refusals) has only the room that first tries leave. So those
+//! find room as soon as there are fewer of them than the node can serve, however large a crowd is still resending.
+//!
 //! The lone calls of one HTTP/2 connection [share a window](super::multiplexed) too.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -14,12 +17,15 @@ use std::time::Duration;
 use ledgerline_model::{GroupId, Outcome, Reason};
 use ledgerline_protocol::{ClientWindow, Moment, Response, Unavailable};
 
+use super::refusals::{Id, Refusals};
 use super::{Shared, lock};
 
 /// A call that has waited this long no longer counts: it waits for a key, or for a group that is away.
 pub const STUCK: Duration = Duration::from_millis(500);
 /// Calls that arrive within this time are counted together.
 const GRAIN: Duration = Duration::from_millis(25);
+/// Resends may always hold this part of the limit, so that no flood of first tries starves them.
+const ASSURED_PART: usize = 8;
 
 /// Each has a window's worth of room, so that no crowd of commits keeps out a question about an id.
 #[derive(Clone, Copy)]
@@ -28,11 +34,18 @@ pub enum Kind {
     Question,
 }
 
+#[derive(Clone, Copy)]
+enum Class {
+    FirstTry,
+    Resend,
+    Question,
+}
+
 #[derive(Default)]
 pub struct Window {
     client: ClientWindow,
-    /// For each grain of time: when it began, and by [`Kind`] how many of its calls still count.
-    counts: VecDeque<(Moment, [Arc<AtomicUsize>; 2])>,
+    /// For each grain of time: when it began, and by [`Class`] how many of its calls still count.
+    counts: VecDeque<(Moment, [Arc<AtomicUsize>; 3])>,
     /// Each unanswered question holds that of its decision group, however long it has waited.
     questions: BTreeMap<GroupId, Arc<()>>,
 }
@@ -41,9 +54,13 @@ pub struct Window {
 pub struct Room<'a> {
     window: &'a mut Window,
     now: Moment,
-    limit: usize,
-    /// By [`Kind`].
-    left: [usize; 2],
+    refusals: &'a Refusals,
+    /// Whether resends are told from first tries. A client that has kept to its window orders its own calls.
+    ranks: bool,
+    /// `None` unless the node is crowded.
+    limit: Option<usize>,
+    /// By [`Class`]. They matter only if there is a limit.
+    counted: [usize; 3],
 }
 
 /// A call counts until this is dropped, or until it is stuck.
@@ -67,40 +84,65 @@ impl Window {
         lock(&node.windows).limit(&self.client, node.now()).is_some()
     }
 
-    pub fn room(&mut self, node: &Shared) -> Room<'_> {
+    pub fn room<'a>(&'a mut self, node: &'a Shared) -> Room<'a> {
         let now = node.now();
         while self.counts.pop_front_if(|(since, _)| now - *since >= STUCK).is_some() {}
         if self.counts.back().is_none_or(|(since, _)| now - *since >= GRAIN) {
             self.counts.push_back((now, Default::default()));
         }
         let limit = lock(&node.windows).limit(&self.client, now);
-        let counted = |kind: usize| self.counts.iter().map(|it| it.1[kind].load(Relaxed)).sum();
-        let left = |kind| limit.map_or(usize::MAX, |limit| limit.saturating_sub(counted(kind)));
-        Room { left: [0, 1].map(left), window: self, now, limit: limit.unwrap_or(usize::MAX) }
+        let count = |class: usize| self.counts.iter().map(|it| it.1[class].load(Relaxed)).sum();
+        let counted = limit.map_or([0; 3], |_| [0, 1, 2].map(count));
+        let ranks = limit.is_some() && self.client.has_lately_exceeded(now);
+        Room { window: self, now, refusals: &node.refusals, ranks, limit, counted }
     }
 }
 
 impl Room<'_> {
-    /// `None` if the call must be turned away.
-    pub fn take(&mut self, kind: Kind) -> Option<Counted> {
-        let Some(left) = self.left[kind as usize].checked_sub(1) else {
+    /// `None` if the call must be turned away. `id` gives a commit's id, and is called only on a crowded node.
+    pub fn take(&mut self, kind: Kind, id: impl FnOnce() -> Option<Id>) -> Option<Counted> {
+        let id = self.limit.and_then(|_| id());
+        let class = match kind {
+            Kind::Question => Class::Question,
+            Kind::Work
+                if self.ranks && id.is_some_and(|id| self.refusals.contains(id, self.now)) =>
+            {
+                Class::Resend
+            }
+            Kind::Work => Class::FirstTry,
+        };
+        if !self.has_room_for(class) {
             // A client is not asked to hold questions back.
             if let Kind::Work = kind {
                 self.window.client.note_excess(self.now);
             }
+            id.inspect(|&id| self.refusals.insert(id, self.now));
             return None;
-        };
-        self.left[kind as usize] = left;
-        let count = &self.window.counts.back().expect("`room` has left one").1[kind as usize];
+        }
+        self.counted[class as usize] += 1;
+        let count = &self.window.counts.back().expect("`room` has left one").1[class as usize];
         count.fetch_add(1, Relaxed);
         Some(Counted { young: Some(count.clone()), question: None })
+    }
+
+    fn has_room_for(&self, class: Class) -> bool {
+        let ([first_tries, resends, questions], Some(limit)) = (self.counted, self.limit) else {
+            return true;
+        };
+        match class {
+            Class::FirstTry => first_tries < limit,
+            Class::Resend => {
+                first_tries + resends < limit || resends < limit.div_ceil(ASSURED_PART)
+            }
+            Class::Question => questions < limit,
+        }
     }
 
     /// A question waits for nothing but its group, so there it counts until it is answered. A leader that
     /// is behind answers in large batches, and the windows that follow from those would otherwise keep it behind.
     pub fn take_of_group(&mut self, mut counted: Counted, group: GroupId) -> Option<Counted> {
         let questions = self.window.questions.entry(group).or_default();
-        (Arc::strong_count(questions) <= self.limit).then(|| {
+        (Arc::strong_count(questions) <= self.limit.unwrap_or(usize::MAX)).then(|| {
             counted.question = Some(questions.clone());
             counted
         })

@@ -32,6 +32,7 @@ use super::framing::{framed, trailers};
 use super::timeout;
 use crate::auth::caller::Caller;
 use crate::auth::denial::Denial;
+use crate::channel::refusals::Id;
 use crate::channel::window::{Counted, Kind};
 use crate::channel::{Delivery, Intake, Letter, Mailbox};
 use crate::doubts::Doubts;
@@ -112,7 +113,7 @@ impl Session {
             (call.tag, kind, call)
         });
         let topology = self.api.topology();
-        self.intake.take(calls, |mut call, counted, mailbox| match &mut call.request {
+        self.intake.take(calls, id_of, |mut call, counted, mailbox| match &mut call.request {
             Some(Encoded::Commit(work) | Encoded::Read(work)) if is_costly(work.len()) => {
                 // While it waits it is charged for its own size, so it must not keep much more.
                 if work.len() < message.len() / 2 {
@@ -152,6 +153,14 @@ impl Session {
         }
         replies
     }
+}
+
+/// Every encoder that we know of writes a commit's id first.
+fn id_of(call: &Call) -> Option<Id> {
+    /// The key of field 1, and its length.
+    const HEAD: &[u8] = &[1 << 3 | 2, size_of::<Id>() as u8];
+    let Some(Encoded::Commit(commit)) = &call.request else { return None };
+    commit.strip_prefix(HEAD)?.first_chunk().copied()
 }
 
 async fn submit_costly(

@@ -166,7 +166,8 @@ impl Underway {
         let topology = api.topology();
         let mut intake = Intake::new(api.node.clone(), topology.clone(), excess);
         let calls = (0..texts.len()).map(|index| (index as u64, Some(Kind::Work), index));
-        intake.take(calls, |index, counted, _| {
+        let id_of = |&index: &usize| id_in(texts[index]).map(TxnId::to_bytes);
+        intake.take(calls, id_of, |index, counted, _| {
             let draft = Draft::read(texts[index].get().as_bytes())?;
             ids[index] = draft.id.or_else(|| date_ms.map(|it| api.ids.draw(it)));
             let timeout = draft.timeout.unwrap_or(usual).saturating_sub(waited);

@@ -129,6 +129,7 @@ impl Labelled<'_> {
             ("queue_full", Shed::QueueFull),
             ("timed_out_in_queue", Shed::TimedOutInQueue),
             ("answers_uncollected", Shed::AnswersUncollected),
+            ("held_off", Shed::HeldOff),
         ] {
             let help = "Requests that the API turned away itself";
             self.with("reason", name).counter("api_shed", help, channel.count_of(why));

@@ -120,16 +120,23 @@ impl Node {
 impl Stream {
     fn send(&mut self, count: usize, request: Encoded, timeout_ms: u32) {
         let calls = vec![Call { tag: 1, timeout_ms, request: Some(request) }; count];
+        self.exchange(calls);
+    }
+
+    /// Returns the replies that have come.
+    fn exchange(&mut self, calls: Vec<Call>) -> Vec<pb::Reply> {
+        self.unanswered += calls.len();
         self.calls.send(framed(&pb::Calls { calls }.encode_to_vec()).into()).unwrap();
-        self.unanswered += count;
-        let mut context = Context::from_waker(Waker::noop());
+        let (mut context, mut all) = (Context::from_waker(Waker::noop()), Vec::new());
         while let Poll::Ready(frame) = Pin::new(&mut self.replies).poll_frame(&mut context) {
             let frame = frame.unwrap().unwrap().into_data().unwrap();
             let pb::Replies { replies, window } = pb::Replies::decode(&frame[5..]).unwrap();
             let overloaded = Some(reply::Response::Unavailable(pb::Unavailable::Overloaded.into()));
             self.turned_away += replies.iter().filter(|it| it.response == overloaded).count();
             (self.window, self.unanswered) = (window as usize, self.unanswered - replies.len());
+            all.extend(replies);
         }
+        all
     }
 }
 
@@ -195,6 +202,85 @@ async fn over_http_too_a_crowd_is_served_in_time_and_the_overload_ends_with_the_
     node.tick().await;
     let statuses = futures_util::future::try_join_all(calls).await.unwrap();
     assert!(statuses.iter().all(|&it| it == 200) && longest_wait <= TICK, "{longest_wait:?}");
+}
+
+/// Buyers come at three times the capacity for 8 s, and then at half of it. Each resends once a second, for ten, an id
+/// that was made a minute ago with its basket. Returns, for each second, how many were served, and the longest wait of
+/// those who came in it.
+async fn surge_of_resends(node: &mut Node) -> Vec<(usize, usize)> {
+    const SECONDS: usize = 22;
+    let mut stream = node.open().await;
+    let sale = pb::CommitRequest::from(everything());
+    let made_ms = TxnId::generate().unix_ms() - 60_000;
+    // A buyer's number is its calls' tag. Each has the tick in which it came, until it is served.
+    let (mut buyers, mut came) = (Vec::<Option<usize>>::new(), Vec::new());
+    let mut seconds = vec![(0, 0); SECONDS];
+    for tick in 0..SECONDS * SECOND {
+        let first = buyers.len();
+        let count = if tick < 8 * SECOND { 3 * CAPACITY } else { CAPACITY / 2 };
+        buyers.resize(first + count, Some(tick));
+        came.push(first..buyers.len());
+        let due = came.iter().rev().step_by(SECOND).take(10).rev().flat_map(Clone::clone);
+        let calls = due.filter(|&buyer| buyers[buyer].is_some()).map(|buyer| {
+            let id = TxnId::from_parts(made_ms, buyer as u128).to_bytes().into();
+            let ops = sale.ops[..1].to_vec();
+            let commit = pb::CommitRequest { id, ops, ..Default::default() }.encode_to_vec();
+            let request = Some(Encoded::Commit(commit.into()));
+            Call { tag: buyer as u64, timeout_ms: 1_000, request }
+        });
+        for reply in stream.exchange(calls.collect()) {
+            if matches!(reply.response, Some(reply::Response::Outcome(_)))
+                && let Some(since) = buyers[reply.tag as usize].take()
+            {
+                seconds[tick / SECOND].0 += 1;
+                let longest = &mut seconds[since / SECOND].1;
+                *longest = (tick - since).max(*longest);
+            }
+        }
+        node.tick().await;
+    }
+    seconds.into_iter().map(|(served, ticks)| (served, ticks * TICK.as_millis() as usize)).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn buyers_who_come_after_a_surge_do_not_join_the_crowd_that_is_still_resending() {
+    let seconds = surge_of_resends(&mut Node::new()).await;
+    // This leader works on calls that have timed out, as many have before the node is found to be crowded.
+    let is_busy = seconds[3..16].iter().all(|&(served, _)| served > CAPACITY * SECOND * 9 / 10);
+    let is_prompt = seconds[9..].iter().all(|&(_, longest_ms)| longest_ms <= 200);
+    assert!(is_busy && is_prompt, "{seconds:?}");
+}
+
+/// The node says that each commit's shard is congested, and it comes back in the next tick, on a stream and alone.
+#[tokio::test(start_paused = true)]
+async fn a_commit_whose_shard_is_congested_reaches_the_node_only_now_and_then_but_its_resolve_at_once()
+ {
+    let mut node = Node::new();
+    let mut stream = node.open().await;
+    let [streamed, lone] = [(); 2].map(|()| Transaction { id: TxnId::generate(), ..everything() });
+    let commit = Encoded::Commit(pb::CommitRequest::from(streamed.clone()).encode_to_vec().into());
+    let question = pb::IdRequest { id: streamed.id.to_bytes().into(), timeout_ms: 0 };
+    let question = Encoded::Resolve(question.encode_to_vec().into());
+    let (mut commits, mut resolves) = (Vec::new(), 0);
+    for _ in 0..5 * SECOND {
+        stream.send(1, commit.clone(), 1_000);
+        stream.send(1, question.clone(), 1_000);
+        let (handle, request) = (node.handle.clone(), Caller::default().commit(&TOPOLOGY, &lone));
+        tokio::spawn(async move { handle.call(request.unwrap(), 100 * TICK).await });
+        sleep(TICK).await;
+        for (id, request, _) in Vec::from_iter(node.inbox.drain()) {
+            let response = if let Request::Commit(plan) = request {
+                commits.push(plan.key.id);
+                Response::Unavailable(Unavailable::Congested)
+            } else {
+                resolves += 1;
+                Response::Undecided
+            };
+            node.inbox.respond([(id, response)]);
+        }
+    }
+    let times = [streamed.id, lone.id].map(|id| commits.iter().filter(|&&it| it == id).count());
+    assert!(times.iter().all(|it| (5..=10).contains(it)) && resolves == 5 * SECOND, "{times:?}");
 }
 
 /// Only decoding could tell that the call is malformed.
