@@ -34,7 +34,7 @@ mod shared;
 use std::collections::{BTreeSet, VecDeque};
 use std::{sync::Arc, time::Duration};
 
-use ledgerline_model::{GroupId, NodeId, Timestamp, Topology};
+use ledgerline_model::{GroupId, NodeId, Timestamp, Topology, layout::ClusterVersion};
 use ledgerline_protocol::distances::Reach;
 use ledgerline_protocol::{
     AttemptId, Clock, Every, LayoutMark, Message, Moment, Outbox, Reply, Request, RequestId,
@@ -145,6 +145,8 @@ impl Coordinator {
         self.shared.budget = Budget::new(&self.shared.tuning);
         self.spent_before = work::spent();
         self.shared.clock = clock;
+        self.shared.waves.has_sequels =
+            self.shared.topology.layout().versions.active >= ClusterVersion::SEQUELS;
         self.shared.dates.set_clock(clock);
         self.shared.stopwatch.advance(clock.now);
         self.catalog.iter_mut().for_each(|it| it.replica.set_clock(clock));

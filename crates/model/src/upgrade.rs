@@ -76,6 +76,8 @@ impl ClusterVersion {
     pub const CONGESTION: Self = Self(18);
     /// A shard names the ids whose attempts a decision group's earlier leader has left with it.
     pub const ORPHANS: Self = Self(18);
+    /// A frame's branches and commits leave out what they share with the one before.
+    pub const SEQUELS: Self = Self(18);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
     pub const NEWEST: Self = Self(18);

@@ -101,7 +101,7 @@ impl ToShard {
 /// Validate this branch, claim its keys and vote. Repeating it changes nothing.
 ///
 /// A branch that has a [claim](crate::BranchBody::claim) asks only for seats. The same attempt then sends it again, bound.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Prepare<Body = Bytes> {
     pub attempt: AttemptId,
     /// The sender's attempts below this sequence number are over.
@@ -119,7 +119,7 @@ pub struct Prepare<Body = Bytes> {
 }
 
 /// Never acknowledged: a shard that misses it makes an [`Inquiry`].
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Finish {
     pub attempt: AttemptId,
     /// As in [`Prepare`].
@@ -354,8 +354,7 @@ pub struct Vote {
     pub writes: WritesHash,
     /// The shard has served reads or applied commits up to this timestamp, all without this branch.
     pub above: Timestamp,
-    /// These two are always zero and the largest number. A build of cluster version 15 or earlier then takes a
-    /// timestamp from after the vote, as this one does anyway.
+    /// No build since cluster version 16 reads these two. Zero is the shortest to encode.
     pub arrival: u64,
     pub observer: u64,
     /// Its reads are good now, but may not have been all the time since their snapshot.

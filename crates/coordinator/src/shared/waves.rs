@@ -67,6 +67,8 @@ const READERS_WAIT: Duration = Duration::from_millis(1);
 
 pub struct Waves {
     pub distance: Distance,
+    /// Whether the cluster's version allows them in frames.
+    pub has_sequels: bool,
     pub company: Company,
     /// At least one.
     stretch: f64,
@@ -146,6 +148,7 @@ impl Waves {
     pub fn new(tuning: &Tuning) -> Self {
         Self {
             distance: Distance::default(),
+            has_sequels: false,
             company: Company::Few,
             stretch: 1.0,
             syncs_take: Duration::ZERO,
@@ -187,14 +190,16 @@ impl Waves {
     }
 
     pub fn hold_finish(&mut self, to: NodeId, finish: Finish) {
-        self.place_for(to, finish.is_urgent).frame.finish(finish);
+        let has_sequels = self.has_sequels;
+        self.place_for(to, finish.is_urgent).frame.finish(finish, has_sequels);
     }
 
     pub fn hold_branch(&mut self, to: NodeId, prepare: Prepare<()>, body: &Bytes) {
+        let has_sequels = self.has_sequels;
         let held = self.place_for(to, prepare.may_wait);
         held.first_branch.get_or_insert(prepare.attempt);
         if FrameWriter::takes(body) {
-            held.frame.prepare(prepare, body);
+            held.frame.prepare(prepare, body, has_sequels);
         } else {
             let message = ToShard::Prepare(prepare.with(body.clone())).into();
             held.messages.extend(held.frame.take().into_iter().chain([message]));

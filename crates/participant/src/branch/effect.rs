@@ -98,7 +98,7 @@ impl Intent {
             writes: self.writes_hash(),
             above: issued,
             arrival: 0,
-            observer: u64::MAX,
+            observer: 0,
             has_rewritten_reads,
             currencies,
         })

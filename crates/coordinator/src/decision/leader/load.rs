@@ -65,13 +65,14 @@ impl Load {
         timeout: Duration,
         cx: &mut Context,
     ) -> Result<Charge, Response> {
-        if cx.replica.refusal() == Some(Reason::DiskFull) {
+        let refusal = cx.replica.refusal();
+        if refusal == Some(Reason::DiskFull) {
             return Err(Response::Unavailable(Unavailable::DiskFull));
         }
         let tuning = &cx.shared.tuning;
         if !self.has_room_for_a_commit(tuning.transactions)
             || self.bytes >= tuning.transaction_bytes
-            || cx.replica.refusal().is_some()
+            || refusal.is_some()
         {
             return Err(shed(Unavailable::Overloaded, cx));
         }
