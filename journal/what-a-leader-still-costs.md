@@ -62,8 +62,32 @@ The API's work did not change, so the last column allows for the machine's speed
 - **The clock is not retuned.** [This patch](what-a-leader-still-costs-clock.patch) to `cb6a93b3` reads a variant from a file ten times a second. Four took turns of 2 s at the peak: as it is, always with helpers,
   that without stretching, and that with ticks of 3.6 ms. The medians were 141 to 409 ms, and followed the machine and not the variant. It wants a quiet one.
 
+## The wave as the unit
+
+We expected to halve the 7 µs with no message from a gateway to its own leader, no timer for each attempt, and one header for a frame. **That was a wrong guess: together they are under a tenth.**
+These are shares of a leader's core thread on `fbcdbcc8`, at the peak on a crowded machine, where buyers gave up and the thread did its own writes and packing.
+
+| part | % | what became of it |
+|---|--:|---|
+| The gateway's messages to and from its own leader | 0.4 | Left. A second path would save no more |
+| Timers | under 0.5 | Left |
+| Writing branches and finishes into frames | 3.8 | Most parts are now *sequels*, which leave out what the one before has said |
+| Asking twice for each request whether a majority has room | 0.7 | It asks once |
+| Decoding votes | 2.3 | A vote lost nine bytes that no build reads. Not measured |
+| Counting them | 4.9 | |
+| Admitting, beginning and proposing, but for the frames | 14 | |
+| Applying its own entries and the other groups', but for the frames | 15 | |
+| Taking requests and answering, in the gateway and the channel | 6 | |
+| Sockets, with their system calls, and framing | 24 | |
+
+In the benchmark, built with LTO, sequels took a third off the samples for writing branches and a quarter off those for finishes. Asking once took a third off queueing a request.
+In all it went from 7.59 µs to 7.45, as medians of five runs in turns. Their ranges were 7.1 to 7.8 and 7.1 to 7.5, so **the gain is a few percent, and within the noise.**
+
+A build without LTO misleads here. Its hottest instruction in applying was a call to `FeedOffset::next`, which is one addition.
+
 ## What is left
 
-- To halve the 7 µs, the wave must replace the attempt and the call as the unit: no message from a gateway to its own leader, no timer for each, and one header for a frame.
-- With groups of twelve at 7,000 a second, the steps of checkouts are a sixth of the leader's thread. Most of the rest is sockets, and messages with large envelopes to and from the followers and the notaries.
+- No step of a checkout has over a twentieth of the thread. So 6 µs needs fewer steps, as in one object for a wave in the gateway, the admission and the attempts alike, with today's path kept for exceptions. That is a second path, and was not built.
+- Its longest turns, which apply an entry or begin a wave, are as they were.
+- With groups of twelve at 7,000 a second, the steps of checkouts are a sixth of the leader's thread. Most of the rest is [messages to and from the other coordinators](following-many-groups.md).
 - The API's 11 µs are 2.4 for Protobuf, 1.5 for the digest, 1.2 to encode branches, 0.5 for JSON and 2 for HTTP/2, with nothing else above 0.5. Six would need branches written straight from the wire.
