@@ -3,7 +3,7 @@
 **Problem.** [On 54 machines](where-the-time-goes.md) every coordinator's core thread was 0.7 to 0.8 busy from 80,000 checkouts a second on, with a tenth of the load each.
 The sockets also moved to their own thread and back 160 times in two minutes.
 
-**Every figure for the rules below is from the simulator.** None has run on separate machines.
+**Every gain below is from the simulator.** Nothing here has run on separate machines.
 
 ## Where the time goes
 
@@ -80,6 +80,9 @@ So there are two lengths. The 2.5 is fitted to this model's round trip, and with
 - **The sockets move only after 0.3 s, and return only after 5.** If they returned because threads queued for cores, they stay for 30 s. That queueing caused the flapping is an inference from the rule, which had no other likely exit.
 
 With the rules left to themselves, slowdown 1 gave a thread of 0.60 and a mean wait of 28.5, before the shards counted as far. Slowdown 3 gave 0.69 and 30.7, since only some leaders reached 0.8.
+
+Twelve real coordinators with `--own-ids`, at 3,200 a second on four cores that compilers shared, **showed no clear change.** In turns, the medians were 100, 139 and 98 ms before, and 115, 125 and 108 after.
+They followed the CPU that the cluster got, and every audit passed. No thread there can be 0.8 busy.
 
 All of these only delay messages, so no outcome depends on them.
 
