@@ -246,11 +246,11 @@ mod tests {
 
     /// Each field changes now and then, and the numbers go both ways and round the ends.
     fn part(number: u64) -> ToShard {
-        let rarely = |period: u64| number % period == 0;
+        let rarely = |period: u64| number.is_multiple_of(period);
         let sequence = if rarely(31) { u64::MAX } else { (1 << 57) + number - number % 3 * 5 };
         let (group, term) = (GroupId(rarely(29).into()), Term(rarely(23).into()));
         let (attempt, floor) = (AttemptId { group, term, sequence }, (1 << 57) + number / 9);
-        if number % 2 == 0 {
+        if rarely(2) {
             let place = FeedOffset(if rarely(41) { u128::MAX } else { u128::from(number / 2) });
             let commit = Decision::Commit { at: Timestamp(number), place };
             let decision = if rarely(37) { Decision::Abort } else { commit };
