@@ -199,8 +199,10 @@ impl Rig {
 
     pub fn send(&mut self, message: ToShard) {
         match (&mut self.frames, message) {
-            (Some(frame), ToShard::Prepare(it)) => frame.prepare(it.clone().with(()), &it.body),
-            (Some(frame), ToShard::Finish(it)) => frame.finish(it),
+            (Some(frame), ToShard::Prepare(it)) => {
+                frame.prepare(it.clone().with(()), &it.body, true)
+            }
+            (Some(frame), ToShard::Finish(it)) => frame.finish(it, true),
             (_, message) => self.deliver(message.into()),
         }
         if self.frames.as_ref().is_some_and(FrameWriter::is_full) {
