@@ -22,7 +22,18 @@ The table is read in order of key, so a map is now built only as far as the pick
 A run that has been found may not be the best, since rows interleave: `A6` and `A7` lie around `A60`. Any such row's stem begins both the run's key and the next unread one,
 so a pick looks those few stems up, and reads on if one has another row. A block whose numbers are not padded to one width so waits until its stem has been read.
 
-The benchmark `busiest` gives a claim 23.1 µs with the first two rows and the comparison by words, and 18.5 with the rings and a quicker reading of intents.
+| the block's leader, µs a claim | before | all but the rings | all |
+|---|--:|--:|--:|
+| That cluster at 12,000 a second, one run each | 46 | 24 | |
+| Two such clusters side by side at 6,000 a second, twice | 45, 43 | | 29, 28 |
+| Their p99, ms | 382, 823 | | 86, 108 |
+| The benchmark `busiest`, without sockets | | 23.1, 21.5 | 18.5 |
+
+So the cost is about halved at the higher rate, and falls by a third at the lower, where waking up counts for more. The blocks and the map were not timed apart.
+**30,000 a second was not run here**, since four cores cannot carry it. Every audit was clean.
+
+`best-available.toml` ran twice on those cores while three shard leaders and three decision leaders were killed within 14 s, at 10,000 and 6,000 buyers a second beside the races.
+Both audits passed. Both runs were overloaded once the races and kills began, and 44,000 and 8,900 buyers gave up.
 
 | not built | why |
 |---|---|
