@@ -25,6 +25,13 @@ pub struct RaftMessage {
     entries: Vec<(u64, Bytes)>,
 }
 
+/// An election, or the pre-vote for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ballot {
+    pub term: u64,
+    pub is_pre_vote: bool,
+}
+
 macro_rules! kinds {
     ($($kind:ident),*) => {
         #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -78,6 +85,27 @@ impl RaftMessage {
 
     pub fn is_from_a_voter(&self) -> bool {
         matches!(self.kind, Kind::MsgRequestPreVoteResponse | Kind::MsgRequestVoteResponse)
+    }
+
+    /// A request for a vote, as from a log that is longer than any which ends in `last_term`. It names nothing as replicated.
+    pub fn outbidding(last_term: u64, Ballot { term, is_pre_vote }: Ballot) -> Self {
+        Self {
+            kind: if is_pre_vote { Kind::MsgRequestPreVote } else { Kind::MsgRequestVote },
+            term,
+            position: Position { term: last_term, index: u64::MAX / 2 },
+            commit: Position::default(),
+            reject: false,
+            reject_hint: 0,
+            context: Bytes::new(),
+            entry_id: None,
+            entries: Vec::new(),
+        }
+    }
+
+    /// The ballot in which the sender votes for the receiver.
+    pub fn grant(&self) -> Option<Ballot> {
+        let is_pre_vote = matches!(self.kind, Kind::MsgRequestPreVoteResponse);
+        (self.is_from_a_voter() && !self.reject).then_some(Ballot { term: self.term, is_pre_vote })
     }
 
     pub fn is_about_votes(&self) -> bool {

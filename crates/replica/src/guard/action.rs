@@ -3,8 +3,9 @@
 use ledgerline_model::{Term, loss::Cause};
 
 use super::evidence::Sequel;
-use super::{Answer, Report};
+use super::{Answer, Dispute, Report};
 use crate::basics::Member;
+use crate::consensus::raft_message::Ballot;
 
 #[derive(Default)]
 #[must_use]
@@ -53,6 +54,16 @@ pub enum Action {
     /// To every peer.
     Report(Report),
     Invite(Member, Term),
+    /// To every peer.
+    Tell {
+        dispute: Dispute,
+        is_a_witness: bool,
+    },
+    Plead {
+        to: Member,
+        ballot: Ballot,
+        dispute: Dispute,
+    },
 
     /// Have the standing, the marks and the history written with the next frame.
     LogState,

@@ -2,7 +2,7 @@
 
 use ledgerline_model::Term;
 
-use super::{Action, Answer, Guard, Report, Response, View};
+use super::{Action, Answer, Dispute, Guard, Report, Response, View};
 use crate::basics::{EntryId, Member};
 use crate::consensus::raft_message::RaftMessage;
 use crate::rollback::history::History;
@@ -74,6 +74,11 @@ pub enum Evidence<'a> {
     Report(Member, Report),
     /// Its link has shown that the invitation is for this life.
     Invitation(Term),
+    Dispute {
+        from: Member,
+        dispute: Dispute,
+        is_a_witness: bool,
+    },
 
     /// Somebody outside the group knows that it has had this term.
     Term(Term),
@@ -150,6 +155,7 @@ impl Guard {
             Evidence::Tick => {
                 self.standing.tick();
                 self.ask_around(step);
+                self.tick_dispute(step);
                 step.resume_with(Rest::TickMuster);
             }
             Evidence::StoodStill => self.service.note_waking(view.ticks),
@@ -175,6 +181,9 @@ impl Guard {
                 self.hear_of_use(from, is_in_use, is_excused, step);
             }
             Evidence::Raft { from, message, announced, marks, last } => {
+                let is_log_immaterial =
+                    message.grant().is_some_and(|it| self.weigh_vote(from, it, last, step));
+                let last = last.filter(|_| !is_log_immaterial);
                 let finding =
                     self.detector.judge_message(from, message, announced, marks, last, view.log);
                 self.act_on_word_of(from, marks, finding, step);
@@ -184,6 +193,9 @@ impl Guard {
             Evidence::Answer { from, nonce, answer } => self.hear(from, nonce, answer, step),
             Evidence::Report(from, report) => self.hear_report(from, report, step),
             Evidence::Invitation(era) => self.hear_invitation(era, step),
+            Evidence::Dispute { from, dispute, is_a_witness } => {
+                self.hear_of_dispute(from, dispute, is_a_witness, view);
+            }
 
             Evidence::Term(term) => self.hear_of_term(term, step),
             Evidence::Serving => self.note_in_use(step),

@@ -106,6 +106,7 @@ impl Guard {
     /// A leader has every entry of its own term.
     pub(super) fn note_last_entry(&mut self, last: EntryId, step: &mut Step) {
         let view = step.view;
+        self.look_for_a_dispute(last, view);
         let is_of_its_reign = view.is_leader() && last.position.term == view.raft().term();
         if view.log.has_an_entry_of_a_second_life(view.peers_ends(), &view.group.members) {
             // The other may have been replicated before this leader went back. Its own may make the

@@ -238,6 +238,7 @@ impl Guard {
             self.take_generation(step);
         }
         let Some(term) = self.standing.end_inquiry(is_informed, step.rng) else { return };
+        self.disputes.note_rejoining(term.max(step.view.raft().term()));
         step.act(Action::Rejoin(Term(term)));
         step.resume_with(Rest::CheckFloor);
     }

@@ -7,6 +7,7 @@
 //! - `rejoin` and `inquiry`: the replica's standing, and the questions that take it from suspect to sound;
 //! - `limit`: going on with fewer answers, where an operator has said how many disks can be old;
 //! - `detector` and `findings`: proof that a disk has gone back or a log has forked, and what follows from it;
+//! - `dispute`: electing a leader from one of the two logs that such a fork has left;
 //! - `hearsay` and `peers`: whose word counts;
 //! - `service`: whether the group has served since this machine booted;
 //! - `muster` and `refounding`: going on by the word of the decision groups;
@@ -14,6 +15,7 @@
 
 mod action;
 mod detector;
+mod dispute;
 mod evidence;
 mod findings;
 mod hearsay;
@@ -32,6 +34,8 @@ use raft::eraftpb;
 
 pub use self::action::{Action, Response};
 use self::detector::Detector;
+pub use self::dispute::Dispute;
+use self::dispute::Disputes;
 pub use self::evidence::Evidence;
 use self::hearsay::Hearsay;
 pub use self::limit::Limit;
@@ -54,6 +58,7 @@ pub struct Guard {
     refounding: Refounding,
     /// See `limit`.
     old_disks: Option<u8>,
+    disputes: Disputes,
     /// A tick. See [`Evidence::MayHaveBeenResumed`].
     stands_back_until: u64,
     /// It is a former holder that a stale layout has opened again, and it has promised nothing since.
@@ -124,6 +129,7 @@ impl Guard {
             service: Service::default(),
             refounding: Refounding::default(),
             old_disks: None,
+            disputes: Disputes::at_start(found.term.0),
             stands_back_until: 0,
             has_kept_witness: found.has_kept_witness,
             is_discarding_log: false,

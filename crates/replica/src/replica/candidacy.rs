@@ -14,8 +14,10 @@ use crate::basics::{Fitness, Member};
 use crate::consensus::election::{
     ElectionTimer, LEASE_TICKS, PROMPT_TICKS, TIMELY_TICKS, would_be_quicker,
 };
-use crate::guard::{Act, Evidence};
+use crate::consensus::raft_message::{Ballot, RaftMessage};
+use crate::guard::{Act, Dispute, Evidence};
 use crate::rollback::content::{Author, Tag};
+use crate::rollback::marks::Marks;
 
 /// A request for a pre-vote that arrives this soon after the replica's own has crossed it.
 const CROSSING_TICKS: u64 = 2;
@@ -169,6 +171,26 @@ impl Replica {
                 }
             }
             _ => self.raft.step(message),
+        }
+    }
+
+    /// The candidate has all that was replicated, so this replica's log and floor are no reason to refuse it.
+    pub(super) fn handle_plea(
+        &mut self,
+        from: Member,
+        ballot: Ballot,
+        dispute: Dispute,
+        marks: &Marks,
+    ) {
+        let message = RaftMessage::outbidding(dispute.term, ballot);
+        if self.accepts(Evidence::Raft {
+            from,
+            message: &message,
+            announced: None,
+            marks,
+            last: None,
+        }) {
+            self.step(from, message.into_raft(from, self.me, self.links.len()));
         }
     }
 

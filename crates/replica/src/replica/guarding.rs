@@ -113,6 +113,12 @@ impl Replica {
             }
             Action::Report(report) => self.send_to_all(|| Message::Leaderless(report)),
             Action::Invite(guest, era) => self.send(guest, Message::Invite(era)),
+            Action::Tell { dispute, is_a_witness } => {
+                self.send_to_all(|| Message::Dispute { dispute, is_a_witness });
+            }
+            Action::Plead { to, ballot, dispute } => {
+                self.send(to, Message::Plea { ballot, dispute })
+            }
 
             Action::LogState => self.log_durable_state(),
             Action::LogGenerations => self.log_generations(),

@@ -173,6 +173,7 @@ impl Replica {
         let group = topology.group(self.group.id);
         self.group = group.clone();
         self.guard.set_old_disks(topology.layout().old_disks_of(group));
+        self.guard.allow_disputes_at(topology.layout().versions.active);
         self.observe(Evidence::Tenures(group.into()));
     }
 

@@ -150,6 +150,7 @@ impl Replica {
         replica.look_for_another_home(topology);
         replica.guard.set_old_disks(topology.layout().old_disks_of(&replica.group));
         replica.take_ranks(topology);
+        replica.guard.allow_disputes_at(topology.layout().versions.active);
         replica.measure_room();
         replica.observe(Evidence::Tenures((&replica.group).into()));
         if found.past.provenance == Provenance::Behind {

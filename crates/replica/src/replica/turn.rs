@@ -68,10 +68,14 @@ impl Replica {
             Message::WantParcel { id, entry } => self.handle_want_parcel(from, id, entry),
             Message::Leaderless(report) => self.observe(Evidence::Report(from, report)),
             Message::Invite(era) => self.observe(Evidence::Invitation(era)),
+            Message::Dispute { dispute, is_a_witness } => {
+                self.observe(Evidence::Dispute { from, dispute, is_a_witness });
+            }
             _ if !self.may(Act::TakePart) || self.is_from_a_fork(from, &message, &marks, last) => {}
             Message::Raft(message) => {
                 self.step(from, message.into_raft(from, self.me, self.links.len()))
             }
+            Message::Plea { ballot, dispute } => self.handle_plea(from, ballot, dispute, &marks),
             Message::Announce(announcement) => self.handle_announcement(from, announcement),
             Message::WantPiece { entry, offset, most } => {
                 self.send_piece(from, entry, offset, most)

@@ -10,7 +10,7 @@ use ledgerline_sim::clients::{Clients, Everyday, ops};
 use ledgerline_sim::cluster::network::both_ways;
 use ledgerline_sim::cluster::platter::Directory;
 use ledgerline_sim::cluster::resumption::WallClock::Behind;
-use ledgerline_sim::{Dice, Setup, Shape, ms};
+use ledgerline_sim::{Dice, Setup, Shape, ms, probes};
 use ledgerline_storage::Lane;
 
 use crate::{LOST_TRACK, Script};
@@ -126,6 +126,10 @@ fn live(script: &mut Script, leader: NodeId, followers: &[NodeId], entries: usiz
         script.run_for(ms(5));
         (id, call)
     }));
+    if script.setup.topology.group(GROUP).members.len() > 6 {
+        // Its leader puts off its own sync.
+        script.run_for(ms(60));
+    }
     script.cluster.network.cut(&Vec::from_iter(followers.iter().map(|&it| (leader, it))));
     script.release();
     script.run_for(ms(2));
@@ -165,13 +169,28 @@ fn a_group_forgets_no_outcome_though_its_followers_have_entries_of_two_lives() -
 }
 
 /// Only the first life's followers can see that the two differ, and they are too few to elect one of themselves.
-// Known issue: resumed-leader-leaves-no-leader
 #[test]
-#[should_panic(expected = "nobody leads")]
 fn and_elects_a_leader() {
     crate::untallied::begin();
     assert!(outlasts_two_lives(6, [4, 1], [2, 1]).unwrap(), "{LOST_TRACK}");
     assert!(outlasts_two_lives(6, [3, 2], [2, 1]).unwrap(), "nobody leads");
+    probes::demand("a candidate pleads for the last vote").unwrap();
+}
+
+/// Whichever life has the longer log, and whether or not one follower has heard from neither.
+#[test]
+fn however_the_two_lives_have_divided_the_followers() -> Result<()> {
+    crate::untallied::begin();
+    let of_six = [[3, 2], [2, 3], [2, 2], [4, 1], [1, 4], [3, 1], [1, 3]].map(|it| (6, it));
+    let of_twelve = [[6, 5], [5, 6], [5, 5]].map(|it| (12, it));
+    for (size, reached) in of_six.into_iter().chain(of_twelve) {
+        for entries in [[1, 1], [1, 2], [2, 1]] {
+            let case = format!("of {size}: {reached:?} {entries:?}");
+            let has_a_leader = outlasts_two_lives(size, reached, entries).context(case.clone())?;
+            ensure!(has_a_leader, "nobody leads, {case}");
+        }
+    }
+    Ok(())
 }
 
 /// One follower tells two others of the first life's entries, loses them in a crash, and helps the second to a majority.
@@ -214,25 +233,29 @@ fn but_not_on_the_word_of_a_follower_that_had_yet_to_sync() -> Result<()> {
 
 /// One follower gives the first life a majority, and comes back on this disk. It has so many milliseconds to rejoin
 /// through the second life, which then finds out. Returns the members, and an outcome that the first life told.
-fn with_an_old_disk_too(is_empty: bool, rejoins_ms: u64) -> (Script, Vec<NodeId>, TxnId) {
+fn with_an_old_disk_too(
+    size: usize,
+    is_empty: bool,
+    rejoins_ms: u64,
+) -> (Script, Vec<NodeId>, TxnId) {
     crate::untallied::begin();
-    let (mut script, members) = settled(6);
-    let (leader, fickle) = (members[0], members[3]);
+    let ((mut script, members), half) = (settled(size), size / 2);
+    let (leader, fickle) = (members[0], members[half]);
     script.cluster.has_lost_data = true;
     script.expect_exposure(&members, GROUP);
     let old = script.cluster.host(fickle).drive.state().directory(GROUP).copy();
-    let told = *live(&mut script, leader, &members[3..], 1).first().expect(LOST_TRACK);
+    let told = *live(&mut script, leader, &members[half..], 1).first().expect(LOST_TRACK);
     script.cluster.cut_power(fickle);
     script.cluster.swap_files(fickle, GROUP, if is_empty { Directory::default() } else { old });
     script.cluster.start(fickle);
 
-    script.cluster.thaw(settled(6).0.cluster.freeze(leader), Behind);
+    script.cluster.thaw(settled(size).0.cluster.freeze(leader), Behind);
     script.cluster.network.heal();
     let rest =
-        Vec::from_iter(script.setup.topology.nodes().filter(|it| !members[..4].contains(it)));
-    script.cut(&members[..3], &rest);
+        Vec::from_iter(script.setup.topology.nodes().filter(|it| !members[..=half].contains(it)));
+    script.cut(&members[..half], &rest);
     script.run_for(ms(rejoins_ms));
-    live(&mut script, leader, &members[1..4], 2);
+    live(&mut script, leader, &members[1..=half], 2);
     script.cluster.expose(leader);
     script.cluster.network.heal();
     (script, members, told)
@@ -241,8 +264,8 @@ fn with_an_old_disk_too(is_empty: bool, rejoins_ms: u64) -> (Script, Vec<NodeId>
 /// Half of the group has the second life's entries, though the first had a majority.
 #[test]
 fn nor_if_one_of_that_half_has_come_back_on_an_old_disk() {
-    for is_empty in [true, false] {
-        let (mut script, members, told) = with_an_old_disk_too(is_empty, 700);
+    for (size, is_empty) in [(6, true), (6, false), (12, true), (12, false)] {
+        let (mut script, members, told) = with_an_old_disk_too(size, is_empty, 700);
         let all = Vec::from_iter(script.setup.topology.nodes());
         script.cut(&members[..1], &all);
         script.run_for(ms(5_000));
@@ -256,7 +279,7 @@ fn nor_if_one_of_that_half_has_come_back_on_an_old_disk() {
 #[test]
 #[should_panic(expected = "an outcome is forgotten")]
 fn a_group_forgets_no_outcome_if_the_resumed_leader_rejoins_beside_an_empty_disk() {
-    let (mut script, members, told) = with_an_old_disk_too(true, 0);
+    let (mut script, members, told) = with_an_old_disk_too(6, true, 0);
     script.run_for(ms(5_000));
     let again = script.call(members[1], Ask::Lookup(told), ms(500));
     assert!(!matches!(again, Some(Response::Undecided)), "an outcome is forgotten");
@@ -327,7 +350,16 @@ fn resume_a_leader_among_cuts(group: GroupId, seed: u64) -> Result<()> {
     script.finish()
 }
 
-/// A decision leader could leave its group without another, as above.
+#[test]
+fn a_decision_leader_may_be_resumed_under_load_among_random_cuts() -> Result<()> {
+    let seeds = std::env::var("RESUMPTIONS").map_or(Ok(4), |it| it.parse())?;
+    let failed =
+        (0..seeds).filter_map(|it| Some((it, resume_a_leader_among_cuts(GROUP, it).err()?)));
+    let failed = Vec::from_iter(failed.map(|(seed, error)| format!("seed {seed}: {error:#}")));
+    ensure!(failed.is_empty(), "{}", failed.join("\n"));
+    Ok(())
+}
+
 #[test]
 fn a_shards_or_the_catalogs_leader_may_be_resumed_under_load_among_random_cuts() -> Result<()> {
     (0..8).try_for_each(|seed| {
