@@ -14,7 +14,7 @@ mod turns;
 mod warm;
 mod witness;
 
-use std::collections::{BTreeMap, btree_map::Entry};
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 use std::fs::{self, DirBuilder, OpenOptions};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
@@ -114,7 +114,14 @@ impl DataDir {
             }
             replicas.insert(group.id, Arc::new(replica));
         }
-        // Only now, so that a start that is refused changes nothing.
+        // Only now, so that a start that is refused changes nothing. One sync does for all the replicas' names.
+        replicas.values().try_for_each(|it| create_private_directory(&it.path))?;
+        let mut parents = BTreeSet::new();
+        for replica in replicas.values() {
+            if parents.insert(replica.path.canonicalize()?.parent().map(Path::to_owned)) {
+                create_durably(&replica.path, 1)?;
+            }
+        }
         for group in topology.groups_of(me) {
             replicas[&group.id].claim(&topology.describe_replica(group, me))?;
         }
@@ -170,6 +177,8 @@ impl DataDir {
             fs::rename(draft, &replica.path)?;
         }
         replica.check_owner(&owner)?;
+        // The data directory's own name is durable already.
+        create_durably(&replica.path, 1)?;
         replica.claim(&owner)?;
         let disk = self.files.share(Arc::new(replica))?;
         locked(&self.replicas).insert(group.id, disk.clone());
@@ -280,11 +289,9 @@ impl ReplicaDir {
         }
     }
 
-    /// Once the directory bears this owner's label, whatever is in it counts as the replica's own.
+    /// Once the directory bears this owner's label, whatever is in it counts as the replica's own. Its name must be durable.
     fn claim(&self, owner: &str) -> io::Result<()> {
         let path = &self.path;
-        // The data directory's own name is durable already.
-        create_durably(path, 1)?;
         self.hold()?;
         let is_named = !label::owners(path).is_empty()
             || directory::owner_in(&directory::identity(self).unwrap_or_default()).is_some();
