@@ -3,7 +3,7 @@
 ## The problem
 
 A power cut of everything that killed one machine [healed itself](bugs/twelve-wait-for-a-dead-machine.md). The same cut left that machine's shards waiting for an operator if it spared one host or one zone,
-or if the coordinators [restarted once more](bugs/restart-forgets-a-power-cut.md). `testing/defects/ordinary-failures.py` shows all three on c05bddb9's rules.
+or if the coordinators [restarted once more](bugs/restart-forgets-a-power-cut.md). `testing/defects/ordinary-failures.py` shows all three: nothing sold in 8 s. With the rule below, twelve hosts sell after 1.6 to 1.7 s in each.
 
 Those shards need a founder, and a decision group spoke for one only if every member had rebooted, which each knew only in memory.
 
@@ -37,7 +37,18 @@ After a reboot the roll call waited a second for silent spares, in case they hol
 | Count that second from the process's start | It saves nothing on quick disks, nor if the leader is on a host that was spared. Not built. |
 | Do not wait if all the silent spares are on one host | Chosen. No host has two replicas of a shard, and a known shard also answers by two of three. Old ids are still held for 1.5 s. |
 
-With syncs of 80 ms, `partial_cuts::a_dead_machines_spare_does_not_slow_the_recovery` holds the recovery to that without spares.
+In the simulator, six coordinators with syncs of 80 ms sell after 4.0 s without a dead spare. With one, the old rule took 5.1 s.
+
+We had guessed that this was all. But the logs of real processes showed a coordinator of twelve spending a second before it read any log: it synced the data directory once for each of its twelve replicas. It now does so once.
+
+| twelve hosts, one dead, syncs of 80 ms | seconds from the processes' start to a sale, in three alternating runs |
+|---|---|
+| Before | 6.5, 7.0, 6.6 |
+| Without the wait for spares | 6.7, 5.8, 6.1 |
+| And with one sync of the directory | 5.1, 5.7, 4.9 |
+
+That is `ordinary-failures.py --only "80 ms"`, with 51 processes under `strace` on four cores, which a load of over 100 shared. So **two of the three still missed the five seconds**, and a quiet machine has yet to be tried.
+In one more run of 5.2 s, the start took 1.0 s, rejoining 1.3 s, elections 0.95 s, the roll call and the founder 1.2 s, and the takeover 0.7 s. Not tried: logging the founder's fence with the roll call's, which could save two syncs.
 
 ## Splits and merges
 
