@@ -52,6 +52,7 @@ and each must have a log that the candidate's continues. It then meets every quo
 
 `testing/models/two_lives.py` tries every division of 4 to 12 members, with a minority of bad disks and lost last writes. No outcome is forgotten, and somebody can plead unless a follower has rejoined. Six weakened rules fail.
 It looks only at the state in which the votes are cast. That a vote lapses when its sender restarts rests on the links, as in any election.
+In the simulator, all 30 staged divisions of six and twelve elect a leader, and so did 150 random resumptions of a decision leader of six under load (`RESUMPTIONS=150`). Those seeds were not run without the rule.
 
 **What remains.** The wait in a group of three is right, as above, and so is that after a follower has rejoined: it may have helped both lives. A follower that has only restarted counts as one that has rejoined, since its disk does not say when it last did. That could be mended.
 A second machine that is resumed unseen could now cost an outcome where the group used to wait.
