@@ -23,7 +23,7 @@ import time
 import uuid
 from contextlib import closing, suppress
 from http.client import HTTPConnection, HTTPException
-from itertools import combinations, pairwise
+from itertools import combinations, pairwise, takewhile
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -112,7 +112,8 @@ class Stretched(Cluster):
     def call(self, region: str, path: str, body: Json | None = None) -> Json:
         connection = HTTPConnection(self.apis[self.nodes_in(region)[0]], timeout=3)
         with suppress(OSError, ValueError, HTTPException), closing(connection):
-            connection.request("POST" if body else "GET", path, body and json.dumps(body).encode())
+            text = json.dumps(body).encode() if body else None
+            connection.request("POST" if body else "GET", path, text)
             return dict(json.load(connection.getresponse()))
         return {}
 
@@ -226,8 +227,13 @@ def measure_waits(cluster: Stretched, homes: list[str]) -> None:
     buyers.audit()
 
 
+def is_carried(step: Json) -> bool:
+    """A few of its buyers may be caught in the next step's overload."""
+    return bool(100 * step["gave_up"] < step["bought"] and step["p50_ms"]["bought"] < 1_000)
+
+
 def capacity(cluster: Stretched, region: str, top_rate: int) -> float:
-    """The most purchases a second on a ladder up to that rate, in a step where nobody gave up."""
+    """The most purchases a second on a ladder up to that rate, before a step is not carried."""
     steps = [top_rate * step // 6 for step in range(1, 7)]
     ladder = "".join(f"[[phase]]\nseconds = 4\nrate = {it}\nreads = {it // 10}\n" for it in steps)
     peak = (ROOT / "workloads/peak.toml").read_text().split("[[phase]]")[0]
@@ -240,7 +246,8 @@ def capacity(cluster: Stretched, region: str, top_rate: int) -> float:
         waits = f"median {it['p50_ms']['bought']} ms, {it['gave_up']} gave up"
         print(f"{rate:6} buyers a second: {it['bought_per_s']:.0f} bought, {waits}", flush=True)
     cluster.note(f"the audit {report['audit']}", report["audit"] == "passed")
-    return max((it["bought_per_s"] for it in report["phases"] if not it["gave_up"]), default=0.0)
+    carried = takewhile(is_carried, report["phases"])
+    return max((float(it["bought_per_s"]) for it in carried), default=0.0)
 
 
 def measure_capacity(cluster: Stretched, homes: list[str], top_rate: int) -> None:
