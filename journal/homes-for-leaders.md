@@ -32,11 +32,45 @@ With every leader at home, votes are local, and a checkout waits for the nearest
 
 Two trips are conceivable: followers in the second region could learn among themselves that an entry is replicated, and have a shard's replica there log the tally. Tallies would then leave the shards' Raft logs, and need a new model. That was not built.
 
-Four things waited for more than those three:
+## What each change gains by itself
 
-- A leader put off the round that counts its own sync, when its followers would make a majority without it. For a shard that is the far region.
-- Commits waited for a parcel's tenth holder, who is far, until parcels paused. None is made now, so a stretched cluster saves no bytes.
-- Only three entries could be under way, so they left in bunches.
-- So could only eight batches of timestamps.
+These are from the scripts in `testing/sim/tests/scripted/regions.rs`, with one change taken out at a time. Waits are the median and the p99 in ms, at 2,000 checkouts a second.
 
-Endorsements needed no change, since the last batch's quickest members are asked. Nor did the choice of talliers.
+| without | nearest region at 12 ms | at 70 ms |
+|---|--:|--:|
+| Nothing: six coordinators, and twelve | 41.6/43.4, 41.4/43.0 | 215/217, 215/217 |
+| More than three entries under way. They leave in bunches | 45.0/51.3 | 246/283 |
+| More than eight batches of timestamps | 41.7/44.4 | 236/273 |
+| Making no parcel whose tenth holder is far, with twelve | 41.7/59.5 | |
+| Counting only near followers when a leader puts off the round for its own sync | No change | No change |
+
+- The last row was a wrong guess, at this load. It stays for shards that log large batches all the time, where a tally would wait for the far region. No test shows that.
+- Without the excuse for distance, a home in the far region never gets its leaders. Without ranks in elections, the far region wins some.
+- Endorsements and the choice of talliers needed no change, since both go by who was last the quickest.
+- Clients' windows were tried alone only in their unit test. Calls of 330 ms carry 2 a millisecond without the allowance, and all 40 that are offered with it.
+- With twelve coordinators, losing the home pauses sales for 0.97 s, and with six for 0.90.
+
+## On real processes
+
+`testing/drills/regions.py` ran on four cores of a machine whose load was 80 to 160, with a build from just before the changes to piles. All but the first run kept their data in memory. Every audit was clean.
+
+| | runs | goal |
+|---|---|---|
+| Median checkout in east, ms | 83, 69, 68, 67. The quickest took 40 | Under 50: **not shown** |
+| The same with no homes, and with no delays | 100; 17 and 15, of which the quickest took 4 | |
+| Pause when east falls silent, s | 0.58, 0.93 | 1.5 |
+| A move to mid and back, s | 2.9 to 3.8, pausing for 0.20 to 0.24 | 10, pausing under 1 |
+
+A bare round trip to mid took 13.5 ms. The rest of the gap to the simulator is probably waits for a core, since each trip needs three followers and a proxy to run. A quiet machine has not been tried.
+
+For capacity, each region had one core, and the generator and the proxies shared the fourth. It is one run.
+
+| buyers a second | 3,000 | 6,000 | 9,000 | 12,000 | 15,000 | 18,000 |
+|---|--:|--:|--:|--:|--:|--:|
+| Bought, with every region | 2,867 | 5,778 | 8,764 | 11,555 | 13,935 | 16,754 |
+| Median, and gave up | 90, 0 | 105, 1 | 471, 12 | 1,015, 208 | 8,536, 210 | 454, 0 |
+| Bought, without east | 2,855 | 5,751 | 8,644 | 9,302 | 8,936 | 10,065 |
+| Median, and gave up | 256, 0 | 328, 1 | 820, 257 | 2,459, 9,576 | 9,229, 22,317 | 9,798, 29,161 |
+
+There is no cliff at 250 ms. The drill first took the best step in which nobody gave up, which gave 16,754 against 2,855: a last step that drained after the load had ended, and one buyer in 23,000.
+After seeing that, it was changed to stop at the first step with a median of a second, or with 1% giving up. That gives 8,764 against 8,644, but 12,000 failed by only 15 ms. So between three quarters and all of the capacity is left, and the steps are too coarse to say more.

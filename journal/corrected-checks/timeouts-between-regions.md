@@ -2,9 +2,9 @@
 
 **This has had no review yet.**
 
-The check of the five seconds sends each request with a timeout of 400 ms. The new story `regions` first used it as it was, and seed 5000001000011 failed with "no new transaction has committed".
+The check of the five seconds sends each request with a timeout of 400 ms. The new story `regions` first used it as it was, and one of its first seventeen seeds failed with "no new transaction has committed".
 
-**Why the test was wrong.** That seed's regions are 100 ms apart. A commit through a coordinator away from home then takes four round trips and its syncs, so it cannot be answered in 400 ms.
+**Why the test was wrong.** Some seeds' regions are 100 ms apart, and that one's commits took over 400 ms. A commit through a coordinator away from home then takes four round trips and its syncs, so it cannot be answered in 400 ms.
 The trace shows a transaction committing in every second after the healing, and each of the check's own calls timing out first.
 
 **The change.** Where the simulated network has regions, each timeout is longer by four of the longest round trips (`testing/sim/src/recovery/mod.rs`). The bound of five seconds is the same.
