@@ -65,6 +65,7 @@ The code of a design that lost is often a patch beside its page.
 - [A layout in the catalog](a-layout-in-the-catalog.md)
 - [The safest layout, and other warnings that became defaults](the-safest-layout.md)
 - [Healing](healing.md)
+- [Healing from the last replica](healing-from-the-last-replica.md)
 - [Keeping a former holder's copy usable](bequests.md)
 - [What a copy costs buyers](what-a-copy-costs.md)
 - [Splitting a shard](splitting-a-shard.md)

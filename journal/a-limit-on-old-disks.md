@@ -44,6 +44,20 @@ The cluster file's number is part of its fingerprint, so an edit is refused, whe
 - The scripts in `old_disks` stage the two histories of the proof. With as many old disks as the limit allows the group waits. With one more a seat is sold twice, and the check of the history says so.
 - The story `outages` does the same under load, with changes of the limit and moves. Four planted mistakes are caught.
 
+### On real processes
+
+`testing/defects/ordinary-failures.py -- --old-disks 1`, on twelve hosts with eight buyers. These are single runs, on four cores of a machine whose load was over 100. The stores agreed with the buyers after each.
+
+| failure | until a sale on every shard | without a limit |
+|---|--:|---|
+| Power cut, two machines dead | 2.1 s | an operator |
+| Power cut, a zone dead | 2.1 s | an operator |
+| A zone is dead, and a second reboots | 2.5 s | an operator |
+| Ten others | 0.1 to 1.7 s | no operator |
+| Power cut, one machine dead, syncs of 80 ms | over 8 s, and 6.0 s in a second run | 6.2 s |
+
+The last row is [a bug of its own](bugs/dead-machine-slows-a-recovery.md). `limit-on-old-disks.py` lowers and raises the number, and puts back two disks from the time of the lower one.
+
 ## What remains
 
 - With an old disk among just enough members, the others may expose it. They then wait for one more.

@@ -60,6 +60,5 @@ Nobody gave up, and both audits passed. The noise hides what a copy costs. Neith
 ## Not built
 
 - Giving a member back to a former holder with its files.
-- Rebuilding a shard that has lost two of its three nodes at once, which [was tried and undone](bugs/two-losses-are-not-healed.md).
 - Changing a group's size.
 - A coordinator that gains a replica does not shrink the others' share of its memory until it restarts.

@@ -415,6 +415,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [power-cut-stalls-a-split](power-cut-stalls-a-split.md): A power cut that killed a machine stalled a split or a merge
 - [overruled-voter-strands-its-shard](overruled-voter-strands-its-shard.md): A replica that voted just before it was overruled stranded its shard
 - [default-spares-heal-nothing](default-spares-heal-nothing.md): The default spares could not heal a small store
+- [two-losses-are-not-healed](two-losses-are-not-healed.md): A shard that had lost two nodes waited beside idle spares
 - [twelve-wait-for-a-dead-machine](twelve-wait-for-a-dead-machine.md): After a power cut, twelve machines waited for one that was dead
 - [twin-forms-after-a-rekey](twin-forms-after-a-rekey.md): A twin formed after a `rekey`
 - [twins-displace-each-other](twins-displace-each-other.md): Two machines that ran one node kept displacing each other

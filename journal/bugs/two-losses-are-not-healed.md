@@ -1,10 +1,6 @@
-# A shard waits beside idle spares
+# A shard waited beside idle spares
 
-**What you would see.** A shard that loses two nodes at once waits beside idle spares.
-
-**What to do.** Bring one back, or [rebuild them](../../docs/recovery.md#rebuilding-a-machine-in-place).
-
-**Open for two losses at once, and fixed for a shard that has yet to form.** The documents gave it as a shortfall, and a review of them against the promises counted it as a bug.
+**Fixed,** for two losses at once and for a shard that has yet to form. The documents gave it as a shortfall, and a review of them against the promises counted it as a bug.
 
 **How it shows.** A shard loses two nodes at once, and its survivor has every sale. Spares are idle, and none is used. So it was if a node of a new store died before its shard had formed.
 
@@ -17,8 +13,6 @@
 An independent check lost confirmed sales with it. Of the two that went down, one was a sale behind, and the planner moved the other. The newcomer skipped to a position that only the survivor and that former holder had reached, and by joining gave up its inheritance.
 The survivor lost its disk during the copy. Both others came back, yet no member had a whole table, and the vouches that `status` offered gave up the sales. Without a spare, the same lost disk costs nothing.
 
-The planner cannot ask two silent nodes which has the second copy. A safe fix must let a hollow newcomer fetch the table from its predecessor after it has joined.
+The planner cannot ask two silent nodes which has the second copy. So the newcomer now [copies the survivor before it joins](../healing-from-the-last-replica.md).
 
-**Tests.** `open::healing::a_store_is_added_though_one_of_its_nodes_dies_before_it_has_formed` and `healing::so_are_two_whose_survivor_lacks_a_sale`.
-
-**Expected to fail:** `open::healing::a_shard_that_loses_two_nodes_at_once_is_healed`.
+**Tests.** `open::healing::a_store_is_added_though_one_of_its_nodes_dies_before_it_has_formed`, `open::healing::a_shard_that_loses_two_nodes_at_once_is_healed`, `healing::so_are_two_whose_survivor_lacks_a_sale`, the scripts in `survivors`, and [`two-losses-are-not-healed.py`](../../testing/defects/two-losses-are-not-healed.py).

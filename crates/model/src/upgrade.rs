@@ -80,6 +80,8 @@ impl ClusterVersion {
     pub const SEQUELS: Self = Self(18);
     /// The members of an even group tell each other that a leader has had two lives, and a candidate pleads for votes.
     pub const DISPUTES: Self = Self(18);
+    /// A shard's last replica says so, and a newcomer makes a [first copy](crate::layout::FirstCopy) of its table.
+    pub const FIRST_COPIES: Self = Self(18);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
     pub const NEWEST: Self = Self(18);

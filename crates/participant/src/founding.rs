@@ -30,6 +30,8 @@ pub struct Founding {
     nonce: Nonce,
     /// Of the whole log, replicated or not. Every entry holds only transactions that have committed.
     log: Progress,
+    /// Without the entries that it has yet to apply.
+    table: Progress,
     /// The groups whose feeds the log has yet to be seen to meet. It is empty once one is out of reach.
     awaited: BTreeSet<GroupId>,
     latest_fence: Term,
@@ -43,12 +45,13 @@ pub struct Founding {
 }
 
 impl Founding {
-    pub fn new(nonce: Nonce, log: Progress, since: Moment, setup: &Setup) -> Self {
+    pub fn new(nonce: Nonce, [log, table]: [Progress; 2], since: Moment, setup: &Setup) -> Self {
         let awaited = setup.topology.decision_groups().iter().map(|it| it.id).collect();
         let asking = Every::new(ASK_AGAIN_AFTER);
         Self {
             nonce,
             log,
+            table,
             awaited,
             latest_fence: Term::default(),
             without_a_witness: BTreeMap::new(),
@@ -99,6 +102,10 @@ impl Founding {
         }
         self.latest_fence = self.latest_fence.max(fence);
         let logged = self.log.place(group);
+        let shared = match replica.refounder().relies_on_a_first_copy() {
+            true => self.table.place(group),
+            false => logged,
+        };
         let is_unproved = self.is_glancing()
             && has_known_a_leader != KnownLeader::Yes
             && replica.refounder().has_suspects();
@@ -111,13 +118,13 @@ impl Founding {
             replica.refounder().give_up();
         } else if is_unproved && !may_go_on {
             // Each of the two groups would be confirming the other's disks.
-        } else if (dropped..=end).contains(&logged) {
+        } else if dropped <= shared && (dropped..=end).contains(&logged) {
             self.follows_a_power_cut |= is_unproved;
             self.awaited.remove(&group);
             if self.awaited.is_empty() {
                 self.advance(replica, setup);
             }
-        } else if logged < dropped || is_askers {
+        } else if logged.min(shared) < dropped || is_askers {
             // Otherwise the glance was at a replica that is behind, and another will answer.
             probe!("a log does not meet its feeds, so its shard waits");
             let group = &setup.topology.group(group).name;
@@ -145,7 +152,12 @@ impl Founding {
         } else if let Some(term) =
             replica.refounder().pick_era(self.latest_fence, self.follows_a_power_cut)
         {
-            *self = Self::new(Nonce { term, ..self.nonce }, self.log.clone(), self.since, setup);
+            *self = Self::new(
+                Nonce { term, ..self.nonce },
+                [self.log.clone(), self.table.clone()],
+                self.since,
+                setup,
+            );
         }
     }
 }

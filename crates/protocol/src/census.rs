@@ -95,4 +95,7 @@ pub enum Condition {
     Sound,
     /// It is sound, but another member may have old log for readers that it lacks.
     Backfilling,
+    /// It is sound, and its peers have long been silent. As of this index, its table has all that the feeds have dropped.
+    /// It needs cluster version 18.
+    Alone(u64),
 }

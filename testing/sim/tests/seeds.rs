@@ -128,9 +128,15 @@ fn ordinary_seeds_pass_with_as_many_old_disks_as_each_limit_allows() {
 }
 
 #[test]
-#[should_panic]
 fn with_one_old_disk_more_some_seed_finds_the_loss() {
-    (1_000_000..1_000_016).for_each(|seed| drop(ledgerline_sim::outages::tell(seed, 1).unwrap()));
+    let complaint = |seed| match std::panic::catch_unwind(|| {
+        ledgerline_sim::outages::tell(seed, 1).map(drop)
+    }) {
+        Ok(told) => told.err().map(|it| format!("{it:#}")),
+        Err(panic) => panic.downcast_ref::<String>().cloned(),
+    };
+    let is_of_a_loss = |it: String| it.contains("Forgotten") || it.contains("A WRONG ANSWER");
+    assert!((1_000_000..1_000_100).filter_map(complaint).any(is_of_a_loss));
 }
 
 #[test]

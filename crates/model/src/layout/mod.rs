@@ -29,7 +29,7 @@ pub use self::lineage::{Lineage, Stage, Succession};
 pub use self::old_disks::{OldDisks, Unconfirmed};
 pub use self::ranks::{NewHomes, Ranks};
 pub use self::succession::OldShards;
-pub use self::tenure::Tenure;
+pub use self::tenure::{FirstCopy, Tenure};
 use crate::cluster::{ClusterFile, Members, NodeEntry};
 pub use crate::upgrade::{ClusterVersion, Versions};
 use crate::{GroupId, Invalid, Membership, NodeId, StoreKind, Timestamp};

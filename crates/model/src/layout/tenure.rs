@@ -18,6 +18,16 @@ pub struct Tenure {
     /// When the tenure before this one began, unless this one is from before cluster version 15.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub follows: Option<Timestamp>,
+    /// Only if it began while its shard had a single replica left.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_copy: Option<FirstCopy>,
+}
+
+/// What a newcomer must have before it helps to refound its shard: that member's table, as of this index or later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FirstCopy {
+    pub survivor: usize,
+    pub index: u64,
 }
 
 impl Tenure {
@@ -31,8 +41,13 @@ impl Tenure {
 impl Group {
     /// Of that member's present holder.
     pub fn tenure(&self, member: usize) -> &Tenure {
-        static FIRST: Tenure =
-            Tenure { since: Timestamp(0), is_new: false, predecessors: Vec::new(), follows: None };
+        static FIRST: Tenure = Tenure {
+            since: Timestamp(0),
+            is_new: false,
+            predecessors: Vec::new(),
+            follows: None,
+            first_copy: None,
+        };
         self.tenures.get(member).unwrap_or(&FIRST)
     }
 
@@ -75,7 +90,7 @@ impl Layout {
         }
         let tenure = &mut group.tenures[member];
         tenure.follows = (from != to).then_some(tenure.since);
-        (tenure.since, tenure.is_new) = (version, true);
+        (tenure.since, tenure.is_new, tenure.first_copy) = (version, true, None);
         tenure.predecessors.extend((from != to).then_some(from));
         let pool = group.store().map_or(Pool::Coordinators, Pool::Store);
         self.node_mut(to).pool = pool;

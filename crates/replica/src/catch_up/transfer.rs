@@ -250,11 +250,7 @@ impl Download {
         logged: RangeInclusive<u64>,
     ) -> Option<(Checkpoint, Vec<Chore>)> {
         let offer = self.offer.as_ref().filter(|it| logged.contains(&it.position.index))?;
-        let lacks_state = self.state.as_ref().is_some_and(|it| it.wanted().is_some());
-        if lacks_state || !matches!(self.copy, Copy::None) {
-            return None;
-        }
-        let runs = match_copies(&offer.runs, &self.copied, table.runs()).ok()?;
+        let runs = self.arrived_runs(offer, table)?;
         self.copied.retain(|copy| !runs.iter().any(|run| Arc::ptr_eq(run, copy)));
         self.invested_ticks = 0;
         let mut manifest = self.offer.take().expect("it was just here");
@@ -262,6 +258,30 @@ impl Download {
             manifest.state = state.into_bytes();
         }
         Some((Checkpoint { manifest, runs }, self.discard_copies_except(&[])))
+    }
+
+    pub fn is_complete(&self, table: &Table) -> bool {
+        self.offer.as_ref().is_some_and(|offer| self.arrived_runs(offer, table).is_some())
+    }
+
+    /// `None` while any part of the offer is missing.
+    fn arrived_runs(&self, offer: &Manifest, table: &Table) -> Option<Vec<Arc<Run>>> {
+        let lacks_state = self.state.as_ref().is_some_and(|it| it.wanted().is_some());
+        if lacks_state || !matches!(self.copy, Copy::None) {
+            return None;
+        }
+        match_copies(&offer.runs, &self.copied, table.runs()).ok()
+    }
+
+    /// Forgets the offer, and returns the removals of what has arrived. A chunk that is being written goes with a later call.
+    pub fn abandon(&mut self) -> Vec<Chore> {
+        (self.offer, self.state) = (None, None);
+        let mut removals = self.discard_copies_except(&[]);
+        if let Copy::Fetching(Partial { info, file, .. }) = &mut self.copy {
+            removals.extend(file.take().map(|it| discard(&self.disk, info.name, it)));
+            self.copy = Copy::None;
+        }
+        removals
     }
 
     pub fn offered_bytes(&self) -> Option<u64> {

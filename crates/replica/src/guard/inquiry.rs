@@ -26,7 +26,8 @@ impl Guard {
     pub fn could_inherit(&self, view: &View) -> bool {
         self.is_newcomer(view)
             && self.standing.is_suspect()
-            && (view.raft().term(), view.last_index()) == (0, 0)
+            && ((view.raft().term(), view.last_index()) == (0, 0)
+                || self.has_only_a_first_copy(view))
             && view.tenure().testator().is_some()
     }
 
@@ -86,7 +87,10 @@ impl Guard {
 
     fn as_asker(&self, view: &View) -> Asker {
         let idle_ticks = u32::try_from(view.ticks - self.standing.inherited_at).unwrap_or(u32::MAX);
-        if self.could_inherit(view) && TICK * idle_ticks < view.tuning.replace_after {
+        // After two losses at once, the predecessor's files may be all that is left of the floor.
+        let is_patient =
+            TICK * idle_ticks < view.tuning.replace_after || view.tenure().first_copy.is_some();
+        if self.could_inherit(view) && is_patient {
             Asker::Legatee
         } else if self.is_newcomer(view) {
             Asker::Newcomer

@@ -11,6 +11,7 @@
 //! - `hearsay` and `peers`: whose word counts;
 //! - `service`: whether the group has served since this machine booted;
 //! - `muster` and `refounding`: going on by the word of the decision groups;
+//! - `survivor`: giving a shard's last replica a peer to go on with;
 //! - `vouching`: going on by an operator's word.
 
 mod action;
@@ -26,6 +27,7 @@ mod peers;
 mod refounding;
 mod rejoin;
 mod service;
+mod survivor;
 mod view;
 mod vouching;
 
@@ -43,6 +45,7 @@ pub use self::muster::Report;
 use self::refounding::Refounding;
 pub use self::rejoin::{Answer, Standing};
 use self::service::Service;
+use self::survivor::Survivor;
 pub use self::view::View;
 use crate::basics::Member;
 use crate::rollback::history::History;
@@ -56,6 +59,7 @@ pub struct Guard {
     tenures: Tenures,
     service: Service,
     refounding: Refounding,
+    survivor: Survivor,
     /// See `limit`.
     old_disks: Option<u8>,
     disputes: Disputes,
@@ -128,6 +132,7 @@ impl Guard {
             tenures: found.tenures,
             service: Service::default(),
             refounding: Refounding::default(),
+            survivor: Survivor::default(),
             old_disks: None,
             disputes: Disputes::at_start(found.term.0),
             stands_back_until: 0,
@@ -156,6 +161,7 @@ impl Guard {
                 view.is_shard()
                     && view.raft().leader().is_none()
                     && !self.has_forked()
+                    && !self.lacks_its_first_copy(view)
                     && !stands_back
             }
             // An answer promises that the asker's predecessors stay refused, even after a restart.

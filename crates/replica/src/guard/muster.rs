@@ -62,7 +62,7 @@ pub struct Muster {
 }
 
 impl Report {
-    fn can_found(&self) -> bool {
+    pub fn can_found(&self) -> bool {
         self.is_whole && !self.is_lost && !self.is_stalled && self.end.index > 0
     }
 

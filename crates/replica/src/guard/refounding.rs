@@ -62,6 +62,8 @@ struct Bid {
 enum Stage {
     /// Nothing has been changed anywhere.
     Glancing,
+    /// The same, but nobody could follow it. See `survivor`.
+    Alone,
     Fencing(Era),
     Inviting(Era),
 }
@@ -102,9 +104,21 @@ impl Guard {
         let (own, muster) = (self.report(view), &self.refounding.muster);
         let guests = muster.guests(own, view.links.len());
         !own.would_vote_for(own.end)
+            || matches!(self.refounding.bid, Some(Bid { stage: Stage::Alone, .. }))
             || muster.reports().any(|(member, life, it)| {
                 !it.would_vote_for(own.end) && guests.contains(&(member, life))
             })
+    }
+
+    /// Whether its only guest has, or is to get, just a copy of its table. See `survivor`.
+    pub fn relies_on_a_first_copy(&self, view: &View) -> bool {
+        let guests = match self.refounding.bid.as_ref().map(|it| &it.stage) {
+            Some(Stage::Alone) => return true,
+            Some(Stage::Fencing(era) | Stage::Inviting(era)) => era.guests.clone(),
+            _ => self.refounding.muster.guests(self.report(view), view.links.len()),
+        };
+        let mut tenures = guests.iter().map(|(guest, _)| view.group.tenure(guest.0));
+        tenures.any(|it| it.is_new && it.first_copy.is_some())
     }
 
     /// Whether the furthest log among those that report has all that was replicated, unless a disk is old unawares.
@@ -133,6 +147,9 @@ impl Guard {
     pub(super) fn pick_era(&mut self, fence: Term, follows_a_power_cut: bool, step: &mut Step) {
         let (own, size) = (self.as_founder(step.view), step.view.links.len());
         let Refounding { muster, bid, .. } = &mut self.refounding;
+        if bid.take_if(|it| matches!(it.stage, Stage::Alone)).is_some() {
+            self.survivor.met_feeds_at = Some(step.view.ticks);
+        }
         let bid = bid.as_mut().filter(|_| muster.has_a_following(own, size));
         let terms = muster.reports().map(|(.., it)| it.term);
         let latest = terms.fold(own.term.max(fence), Term::max);
@@ -230,11 +247,14 @@ impl Guard {
                 .any(|(member, life, it)| guests.contains(&(member, life)) && is_continued(&it))
         };
         let will_do = || view.is_hollow && !view.may_have_a_second_life() && has_a_whole_guest();
-        Report { is_whole: own.is_whole || will_do(), ..own }
+        let has_lost_data = |member| muster.reports().any(|it| it.0 == member && it.2.is_lost);
+        let is_lost = own.is_lost && !self.stands_in_for(view).is_some_and(has_lost_data);
+        Report { is_whole: own.is_whole || will_do(), is_lost, ..own }
     }
 
     /// Begins a bid, or ends one.
     fn reconsider(&mut self, own: Report, step: &mut Step) {
+        let is_alone = own.can_found() && self.wants_to_glance_alone(step.view);
         let (Refounding { muster, bid, .. }, links) = (&mut self.refounding, step.view.links);
         // Such a peer has just come back, or has a leader. Either way no founder may be needed.
         let is_undecided = |peer: Member| {
@@ -254,12 +274,15 @@ impl Guard {
             Some(Bid { stage: Stage::Fencing(era) | Stage::Inviting(era), .. }) => {
                 own.term <= era.first && !own.is_lost && era.has_guests(muster, own, |_| true)
             }
+            Some(Bid { stage: Stage::Alone, .. }) => is_alone,
+            None if is_alone => true,
             _ => !has_undecided && muster.is_called(step.view.me(), own, links.len()),
         };
         if !is_wanted {
             self.refounding.give_up();
         } else if bid.is_none() {
-            *bid = Some(Bid { number: step.rng.u64(..), end: own.end, stage: Stage::Glancing });
+            let stage = if is_alone { Stage::Alone } else { Stage::Glancing };
+            *bid = Some(Bid { number: step.rng.u64(..), end: own.end, stage });
         }
     }
 
@@ -297,7 +320,7 @@ impl Guard {
         if self.may(Act::Refound, view)
             && is_unchanged
             && has_accepted(&own)
-            && !own.is_lost
+            && !self.as_founder(view).is_lost
             && era.has_guests(&self.refounding.muster, own, has_accepted)
         {
             probe!("a shard is refounded");

@@ -16,6 +16,7 @@ mod candidacy;
 mod checkpoint;
 mod envelopes;
 pub mod fetches;
+mod first_copy;
 mod gathering;
 mod guarding;
 mod hollow;
@@ -44,6 +45,7 @@ mod value_log;
 use std::{io, sync::Arc};
 
 use bytes::Bytes;
+use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::status::StorageStats;
 use ledgerline_model::{Group, GroupId, NodeId, Term, Timestamp, Topology};
 use ledgerline_protocol::Tuning;
@@ -172,9 +174,15 @@ impl Replica {
     pub fn set_layout(&mut self, topology: &Topology) {
         let group = topology.group(self.group.id);
         self.group = group.clone();
-        self.guard.set_old_disks(topology.layout().old_disks_of(group));
-        self.guard.allow_disputes_at(topology.layout().versions.active);
+        self.tell_guard_of(topology);
         self.observe(Evidence::Tenures(group.into()));
+    }
+
+    fn tell_guard_of(&mut self, topology: &Topology) {
+        let layout = topology.layout();
+        self.guard.set_old_disks(layout.old_disks_of(&self.group));
+        self.guard.allow_first_copies(layout.versions.active >= ClusterVersion::FIRST_COPIES);
+        self.guard.allow_disputes_at(layout.versions.active);
     }
 
     pub fn tenure(&self) -> Timestamp {

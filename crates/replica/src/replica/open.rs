@@ -148,9 +148,8 @@ impl Replica {
         };
         replica.free_once_sealed(&found.superseded);
         replica.look_for_another_home(topology);
-        replica.guard.set_old_disks(topology.layout().old_disks_of(&replica.group));
         replica.take_ranks(topology);
-        replica.guard.allow_disputes_at(topology.layout().versions.active);
+        replica.tell_guard_of(topology);
         replica.measure_room();
         replica.observe(Evidence::Tenures((&replica.group).into()));
         if found.past.provenance == Provenance::Behind {

@@ -19,6 +19,11 @@ impl Refounder<'_> {
         self.0.guard.has_suspects(&self.0.view())
     }
 
+    /// Whether what it has applied must meet the feeds, without the rest of its log.
+    pub fn relies_on_a_first_copy(&self) -> bool {
+        self.0.guard.relies_on_a_first_copy(&self.0.view())
+    }
+
     /// Whether the furthest log among those that report has all that was replicated, unless a disk is old unawares.
     pub fn has_met_every_quorum(&self) -> bool {
         self.0.guard.has_met_every_quorum(&self.0.view())

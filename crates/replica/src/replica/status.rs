@@ -85,6 +85,11 @@ impl From<&Replica> for ReplicaReport {
                 status::Standing::Suspect { .. } => Condition::Suspect,
                 status::Standing::CatchingUp { .. } => Condition::CatchingUp,
                 status::Standing::Copying => Condition::Copying,
+                status::Standing::Sound
+                    if let Some(index) = replica.guard.survives_alone_at(&replica.view()) =>
+                {
+                    Condition::Alone(index)
+                }
                 status::Standing::Sound if replica.is_backfilling() => Condition::Backfilling,
                 status::Standing::Sound => Condition::Sound,
             },

@@ -17,7 +17,7 @@ use crate::message::Message;
 impl Replica {
     /// Its table is going to be replaced, and may be given up before then.
     pub(super) fn is_copying(&self) -> bool {
-        self.is_hollow() && self.gap.is_none()
+        self.is_hollow() && self.gap.is_none() || self.first_copy().is_some()
     }
 
     pub(super) fn handle_decline(&mut self, from: Member, is_too_large: bool) {
@@ -140,6 +140,7 @@ impl Replica {
 
     /// Installs a copy that is complete, once the log is known to lead on from it.
     pub(super) fn finish_download(&mut self) {
+        self.advance_first_copy();
         let logged = self.raft.store().base().index..=self.replicated_index();
         let offered = self.download.offered().filter(|it| logged.contains(&it.index));
         if offered.is_some_and(|it| it != self.raft.store().position_of(it.index)) {
@@ -173,7 +174,8 @@ impl Replica {
     }
 
     fn ask_for_offer(&mut self) {
-        self.send(self.download.source(), Message::Want { index: self.raft.store().base().index });
+        let index = self.first_copy().map_or(self.raft.store().base().index, |it| it.index);
+        self.send(self.download.source(), Message::Want { index });
     }
 
     /// Asks for the next chunk that is missing, if one is.

@@ -71,6 +71,12 @@ impl Replica {
             Message::Dispute { dispute, is_a_witness } => {
                 self.observe(Evidence::Dispute { from, dispute, is_a_witness });
             }
+            Message::Offer(manifest, state) if self.first_copy().is_some() => {
+                self.handle_offer(from, manifest, state)
+            }
+            Message::Chunk { run, offset, bytes } if self.first_copy().is_some() => {
+                self.handle_chunk(run, offset, bytes)
+            }
             _ if !self.may(Act::TakePart) || self.is_from_a_fork(from, &message, &marks, last) => {}
             Message::Raft(message) => {
                 self.step(from, message.into_raft(from, self.me, self.links.len()))

@@ -4,11 +4,12 @@
 //! former holder out, and its successor needs a verified majority to begin. So a member is moved only while its
 //! group serves and has such a majority without it. Otherwise the silent holder may be the group's best hope.
 //!
-//! A shard that has yet to form needs neither.
+//! A shard that has yet to form needs neither. Nor does one whose last replica could refound it: the newcomer then
+//! copies that replica's table before it promises anything.
 
 use std::{collections::BTreeSet, time::Duration};
 
-use ledgerline_model::layout::{Homes, Layout, Pool, Zones};
+use ledgerline_model::layout::{FirstCopy, Homes, Layout, Pool, Zones};
 use ledgerline_model::{Group, Invalid, NodeId, Term, Topology};
 use ledgerline_protocol::{Condition, probe};
 
@@ -118,6 +119,7 @@ pub fn with_members_moved(view: View) -> Option<Layout> {
         moved.insert(group.id);
         let next: &mut Layout = next.get_or_insert_with(|| topology.layout().clone());
         next.reseat(group.id, member, to, version);
+        next.group_mut(group.id).tenures[member].first_copy = first_copy(view, group);
         if has_never_voted(view, group) {
             // A newcomer would wait for verified answers, which nobody can give until it has answered itself.
             let tenure = &mut next.group_mut(group.id).tenures[member];
@@ -195,7 +197,8 @@ fn reason(view: View, group: &Group, member: usize) -> Option<Reason> {
     };
     let Some(leader) = census.leader(group) else {
         let is_gone = census.absence(group, member) >= replace_after;
-        return (is_gone && has_never_voted(view, group)).then_some(reason);
+        let can_go_on = has_never_voted(view, group) || first_copy(view, group).is_some();
+        return (is_gone && can_go_on).then_some(reason);
     };
     let sound = others.clone().filter(|&other| is_sound(view, group, other));
     // A disk is sound however far behind it is, and the holder may have the second copy of all that it lacks.
@@ -224,6 +227,19 @@ fn reason(view: View, group: &Group, member: usize) -> Option<Reason> {
     // An heir serves only after the handover, which waits for all of its members.
     let serves = leader.serves || topology.lineage().is_waiting(group.id);
     (is_ready && serves).then_some(reason)
+}
+
+/// `None` unless the shard has one replica left, which could refound it. A newcomer is not replaced in its turn, since
+/// only it can inherit from its predecessor.
+fn first_copy(view: View, group: &Group) -> Option<FirstCopy> {
+    let is_settled = !group.has_newcomer() && !view.topology.lineage().is_waiting(group.id);
+    if group.store().is_none() || view.census.leader(group).is_some() || !is_settled {
+        return None;
+    }
+    (0..group.members.len()).find_map(|survivor| match condition(view, group, survivor)? {
+        Condition::Alone(index) => Some(FirstCopy { survivor, index }),
+        _ => None,
+    })
 }
 
 /// Whether it is unformed, and those of its replicas that answer are still waiting for the rest.
