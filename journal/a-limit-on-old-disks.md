@@ -39,7 +39,7 @@ The cluster file's number is part of its fingerprint, so an edit is refused, whe
 
 ## Evidence
 
-- [`old-disks.rs`](../testing/models/old-disks.txt) walks every size from 3 to 12 under every limit, from a power cut and at random, with empty disks beside the old ones. With one more old disk it breaks.
+- [`old-disks.rs`](../testing/models/old-disks.txt) walks every size from 3 to 12 under every limit, from a power cut and at random, with empty disks beside the old ones. With one more old disk it breaks, except that the walks did not find that for nine and eleven members under a limit of 0.
 - [`limits.py`](../testing/models/limits.py) explores the 69 ways to raise a limit, by counts of members. Its rules for moves and parcels are only arithmetic.
 - The scripts in `old_disks` stage the two histories of the proof. With as many old disks as the limit allows the group waits. With one more a seat is sold twice, and the check of the history says so.
 - The story `outages` does the same under load, with changes of the limit and moves. Four planted mistakes are caught.
