@@ -44,7 +44,7 @@ In the API's model, `tests::crowds::buyers_who_come_after_a_surge_do_not_join_th
 
 The Rust client's [paced crowd](clearing-a-crowd.md#allowing-for-the-time-that-a-call-takes) held a call's usual time and 30 ms, however many new calls were out. By Little's law everybody then waits that long, divided by the part of the capacity that newcomers leave.
 
-**Decision** (`crates/client/src/pace.rs`). The crowd tops the new calls up to that time's worth, and has only a fifth of it whatever they hold. In the client's model, the longest wait from 5 to 8 s after a surge of three times the capacity:
+**Decision** (`crates/client/src/pace.rs`). A crowd that cannot be served before its calls run out of time only tops the new calls up to that time's worth, and has a fifth of it whatever they hold. Any other crowd keeps its share. In the client's model, the longest wait from 5 to 8 s after a surge of three times the capacity:
 
 | a call takes, ms | newcomers' load | before | after |
 |--:|--:|--:|--:|
@@ -54,7 +54,10 @@ The Rust client's [paced crowd](clearing-a-crowd.md#allowing-for-the-time-that-a
 The coordinator was fully used in all. One pair of real runs had 3,000 buyers a second, and 18,000 for 6 s. From the sixth to the twelfth second after it, medians fell from 186-334 ms to 88-152, and p99s from 689-1,192 to 188-501, where 40 and 100 were usual.
 In the surge 29,748 gave up before, and 29,715 after.
 
-**The price.** Where calls have become much slower than the client thinks usual, a crowd clears more slowly.
+**A version that lost: the same for every crowd.** The model's coordinator is as quick with a short queue as with a long one. Real nodes sold about a fifth less, since their batches were smaller.
+With 3,500 buyers a second, every node was killed, lost its witness, and was started 4 s later. In four pairs, 566, 3,262, 4 and 1,125 gave up with that version, against 13, 0, 113 and 23. The surge's pair above was run with it too.
+
+**The price.** A hopeless crowd is served somewhat more slowly. One that can be saved still makes newcomers wait as before, for up to ten seconds after its surge.
 
 **Left as it was.** In both builds the [rescue](clearing-a-crowd.md#rescuing-a-crowd) had the newcomers of the first three seconds wait for up to ten, and 4,061 and 2,540 of them gave up. Without it more would be lost from the crowd, so that is a choice between sales and waits.
 

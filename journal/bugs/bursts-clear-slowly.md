@@ -35,6 +35,6 @@ On `ac6ee001`, on quiet cores, the four took 0, 3, 4 and 4 s. That passes, by no
 
 **Tried.** The fixes for [surges](retries-outlast-the-surge.md) and for [overload that was noticed late](overload-is-noticed-late.md). Side by side on eight seeds, they showed neither a gain nor a loss here.
 
-A fifth cause was that [a paced crowd held its share beside the newcomers'](../first-tries-first.md#clients-that-keep-to-their-windows), so their wait grew with their load, up to the whole 250 ms. That is fixed, and the search has not been run since.
+A fifth cause was that [a paced crowd held its share beside the newcomers'](../first-tries-first.md#clients-that-keep-to-their-windows), so their wait grew with their load, up to the whole 250 ms. That is fixed only for a crowd that cannot be served in time, and the search has not been run since.
 
 **Expected to fail:** `test_search`, in `tests/test_known_issues.py`. It runs the first four seeds, and may pass by luck. A failed audit fails CI.

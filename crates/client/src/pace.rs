@@ -1,7 +1,7 @@
 //! How much of a window the old calls of a crowd may take.
 //!
 //! A full window is a queue in the cluster, in which new calls wait too. But a cluster needs as many calls as it
-//! answers in the time that one takes, or it stands idle. So a crowd tops the new calls up to that many and a queue: a fair
+//! answers in the time that one takes, or it stands idle. So a crowd gets that many and a queue besides: a fair
 //! one during a surge and for a short time after, which clears most crowds, and from then on a short one.
 //!
 //! New calls overtake a crowd, which so gets only the capacity that they leave. If that would not serve it before its
@@ -22,8 +22,8 @@ const PACED_AFTER: Duration = Duration::from_secs(3);
 const FAIR_QUEUE: Duration = Duration::from_millis(125);
 /// From then on, this one.
 pub const SHORT_QUEUE: Duration = Duration::from_millis(30);
-/// They may always hold this part of those calls, so that nothing starves them. The queue is then
-/// longer only while new calls alone take over four fifths of the capacity.
+/// A crowd that can be served in time may hold that many calls beside the new ones, since a longer queue makes fuller
+/// batches. One that cannot has only this part of them, so that newcomers do not wait in vain for as long as it lasts.
 const ASSURED_PART: u32 = 5;
 /// A crowd must have shrunk for this long before its end can be foreseen.
 const FORESEEN_AFTER: Duration = Duration::from_millis(200);
@@ -128,16 +128,30 @@ impl Pace {
             Duration::ZERO
         };
         let old = usual + SHORT_QUEUE;
-        Allowance { all, old, assured: old / ASSURED_PART, is_rescue: self.needs_rescue(now) }
+        let is_hopeless = self.lasts_s(now) > self.patience_s() + PACED_AFTER.as_secs_f64();
+        let assured = if is_hopeless { old / ASSURED_PART } else { old };
+        Allowance { all, old, assured, is_rescue: self.needs_rescue(now) }
     }
 
     fn needs_rescue(&self, now: Instant) -> bool {
-        let (Traffic { made, served, abandoned }, shrinking) = (self.since_peak, now - self.peak.1);
-        let spare = served.saturating_sub(made + abandoned) as f64;
-        let lasts_s = shrinking.as_secs_f64() * self.peak.0 as f64 / spare;
-        (FORESEEN_AFTER..PACED_AFTER).contains(&shrinking)
-            && spare > LEAST_SPARE * served as f64
-            && lasts_s > SAFE_PART * self.patience.1.as_secs_f64() / self.patience.0 as f64
+        (FORESEEN_AFTER..PACED_AFTER).contains(&(now - self.peak.1))
+            && self.spare() > LEAST_SPARE * self.since_peak.served as f64
+            && self.lasts_s(now) > SAFE_PART * self.patience_s()
+    }
+
+    /// The calls that have come off the crowd by being served, since its peak.
+    fn spare(&self) -> f64 {
+        let Traffic { made, served, abandoned } = self.since_peak;
+        served.saturating_sub(made + abandoned) as f64
+    }
+
+    /// How long after its peak all of the crowd would have been served, at that rate.
+    fn lasts_s(&self, now: Instant) -> f64 {
+        (now - self.peak.1).as_secs_f64() * self.peak.0 as f64 / self.spare()
+    }
+
+    fn patience_s(&self) -> f64 {
+        self.patience.1.as_secs_f64() / self.patience.0 as f64
     }
 }
 
@@ -158,6 +172,19 @@ mod tests {
         });
         assert_eq!(Vec::from_iter(paced), [0, 0, 0, 0, 1, 1, 0, 0, 0, 0, 1]);
         assert_eq!(pace.allowance(pace.latest + ALONE_AFTER).all, WINDOW_SPAN);
+    }
+
+    #[test]
+    fn only_a_crowd_that_cannot_be_served_in_time_gives_up_its_share() {
+        let shares = [2_000, 200].map(|served| {
+            let (start, patience) = (Instant::now(), Duration::from_secs(10));
+            let mut pace = Pace::new(start);
+            pace.note_call(start, start + patience);
+            pace.note_waiting(4_000, start);
+            (0..served).for_each(|_| pace.note_answer(Duration::ZERO));
+            pace.allowance(start + patience / 2).assured
+        });
+        assert_eq!(shares, [SHORT_QUEUE, SHORT_QUEUE / ASSURED_PART]);
     }
 
     #[test]
