@@ -69,6 +69,7 @@ The code of a design that lost is often a patch beside its page.
 - [Keeping a former holder's copy usable](bequests.md)
 - [What a copy costs buyers](what-a-copy-costs.md)
 - [Splitting a shard](splitting-a-shard.md)
+- [More decision groups for a cluster that is selling](more-decision-groups.md)
 - [Keeping what a release stored](formats.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [The oldest version that runs](the-oldest-version-that-runs.md)

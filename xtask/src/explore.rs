@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 const SEARCHES: [(&str, u64); 2] = [
     ("storm,limits,slog,cold", 20_000),
     (
-        "rush,tangle,chronic,reshape,heal,archive,carts,split,split-alone,frames,upheaval,upgrade,attrition,outages,claims",
+        "rush,tangle,chronic,reshape,heal,archive,carts,split,split-alone,frames,upheaval,upgrade,attrition,outages,claims,regroup",
         2_000,
     ),
 ];

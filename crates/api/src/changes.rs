@@ -33,7 +33,7 @@ const BACKLOG_LIFE: Duration = Duration::from_secs(3);
 const LATE: Response = Response::Unavailable(Unavailable::TimedOut);
 
 pub struct Feed {
-    reader: FeedReader,
+    reader: Mutex<Arc<FeedReader>>,
     pages: Semaphore,
     /// Each with the end of its life.
     backlogs: Mutex<Vec<(Backlog, Instant)>>,
@@ -50,7 +50,15 @@ pub struct Subscription {
 impl Feed {
     pub fn new(topology: &Topology, me: NodeId) -> Self {
         let (reader, pages) = (FeedReader::new(topology, me), Semaphore::new(PAGES_AT_ONCE));
-        Self { reader, pages, backlogs: Mutex::default() }
+        Self { reader: Mutex::new(reader.into()), pages, backlogs: Mutex::default() }
+    }
+
+    fn reader(&self, topology: &Topology, me: NodeId) -> Arc<FeedReader> {
+        let mut reader = self.reader.lock().expect("a panic ends the process");
+        if !reader.has_every_group_of(topology) {
+            *reader = FeedReader::new(topology, me).into();
+        }
+        reader.clone()
     }
 
     fn backlogs(&self) -> MutexGuard<'_, Vec<(Backlog, Instant)>> {
@@ -185,7 +193,7 @@ impl Api {
         // A first hold may have come too late for that mark.
         self.follow(holds, latest).await.inspect_err(|_| *awaited = None)?;
         let backlog = match kept {
-            Some((rest, _)) => rest.extended_to(latest),
+            Some((rest, _)) => rest.extended_to(&topology, latest),
             None => Backlog::new(&topology, after, latest),
         };
         let backlog = (backlog, Instant::now() + BACKLOG_LIFE);
@@ -205,7 +213,9 @@ impl Api {
             return Err(self.node.drop_answer());
         }
         let most = (wanted.limit.unwrap_or(MOST_TRANSACTIONS) as usize, PAGE_BYTES);
-        let filled = self.feed.reader.fill(self, &self.topology(), &mut backlog, most).await;
+        let topology = self.topology();
+        let filled =
+            self.feed.reader(&topology, self.me).fill(self, &topology, &mut backlog, most).await;
         filled
             .map_err(|_| LATE)?
             .map_err(|NotKept| Response::Rejected(Rejection::CursorExpired))?;

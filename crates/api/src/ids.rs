@@ -5,12 +5,13 @@
 //! a leader and is one of the few that the load needs. HTTP clients that make their own are told in a
 //! header which groups have leaders.
 
-use std::{iter, sync::Arc, time::Duration};
+use std::time::{Duration, SystemTime};
+use std::{iter, sync::Arc};
 
 use axum::http::{HeaderName, Method, StatusCode};
 use axum::response::IntoResponse;
 use futures_util::StreamExt;
-use ledgerline_model::{GroupId, NodeId, Topology, TxnId};
+use ledgerline_model::{Date, GroupId, NodeId, Topology, TxnId};
 use ledgerline_protocol::{Request, Response, Unavailable};
 use tokio::{sync::watch, time::Instant};
 
@@ -41,6 +42,11 @@ pub async fn await_date(node: &NodeHandle, timeout: Duration) -> Option<(u64, Du
     None
 }
 
+/// For advice that clients may ignore, and so even while the node does not know the date.
+pub fn likely_date_ms(node: &NodeHandle) -> u64 {
+    node.date_ms().unwrap_or_else(|| Date::from(SystemTime::now()).0)
+}
+
 pub fn senders_clock_ms(request: &axum::extract::Request) -> Option<u64> {
     let told = request.headers().get(CLOCK_HEADER).filter(|_| request.method() == Method::POST);
     told?.to_str().ok()?.parse().ok()
@@ -58,55 +64,70 @@ pub async fn turn_away_as_early(request: axum::extract::Request) -> axum::respon
 /// The answer if the date did not come in time. It has no id, since nothing has been sent.
 pub const UNDATED: Response = Response::Unavailable(Unavailable::Stalled);
 
-pub struct Ids {
+pub struct Ids(watch::Sender<Choice>);
+
+struct Choice {
     topology: Arc<Topology>,
-    /// Never every decision group.
-    avoided: watch::Sender<Vec<GroupId>>,
-    /// Those, and the ones that the load does not need. Never every decision group either.
-    closed: watch::Sender<Vec<GroupId>>,
+    /// How many decision groups take the ids of the present date.
+    in_use: usize,
+    /// Never all of those.
+    avoided: Vec<GroupId>,
+    /// Those, and the ones that the load does not need.
+    closed: Vec<GroupId>,
 }
 
 impl Ids {
     pub fn new(topology: Arc<Topology>) -> Self {
-        Self { topology, avoided: watch::Sender::default(), closed: watch::Sender::default() }
+        let (in_use, avoided, closed) = Default::default();
+        Self(watch::Sender::new(Choice { topology, in_use, avoided, closed }))
     }
 
     /// `date_ms` is the node's, since an id that was dated by a wrong clock would be refused, or soon
     /// be forgotten.
     pub fn draw(&self, date_ms: u64) -> TxnId {
         let generate = || TxnId::generate_at(date_ms);
-        let closed = self.closed.borrow();
-        let is_open = |&id: &TxnId| !closed.contains(&self.topology.decision_group_of(id));
+        let Choice { topology, closed, .. } = &*self.0.borrow();
+        // The date may have fewer groups than when the choice was made.
+        let is_any = topology.decision_groups_at(date_ms).iter().all(|it| closed.contains(&it.id));
+        let is_open = |&id: &TxnId| is_any || !closed.contains(&topology.decision_group_of(id));
         iter::repeat_with(generate).find(is_open).expect("ids never end")
     }
 
     pub fn header(&self) -> Option<[(&'static str, String); 1]> {
-        let avoided = self.avoided.borrow();
-        let groups = self.topology.decision_groups().iter();
+        let Choice { topology, in_use, avoided, .. } = &*self.0.borrow();
+        let groups = topology.decision_groups()[..*in_use].iter();
         let digits = groups.map(|group| if avoided.contains(&group.id) { '0' } else { '1' });
         (!avoided.is_empty()).then(|| [(HEADER, digits.collect())])
     }
 
-    /// Keeps up with the node's knowledge of the leaders, for as long as there is a choice to make.
+    /// Keeps up with the node's knowledge of the leaders, while there is a choice to make.
     pub async fn follow(&self, me: NodeId, node: &NodeHandle) {
-        while self.topology.is_coordinator(me) && self.topology.decision_groups().len() > 1 {
-            if let Response::Leaders(leaders, open) =
-                node.call(Request::Leaders, STATUS_TIMEOUT).await
+        loop {
+            let topology =
+                node.later_topology().unwrap_or_else(|| self.0.borrow().topology.clone());
+            if !topology.is_coordinator(me) {
+                return;
+            } else if topology.decision_groups().len() > 1
+                && let Response::Leaders(leaders, open) =
+                    node.call(Request::Leaders, STATUS_TIMEOUT).await
             {
-                self.learn(&leaders, open.into());
+                let date_ms = likely_date_ms(node);
+                self.0.send_replace(Choice::new(topology, date_ms, &leaders, open.into()));
             }
             tokio::time::sleep(ASK_INTERVAL).await;
         }
     }
+}
 
-    fn learn(&self, leaders: &[Option<NodeId>], open: usize) {
-        let groups = self.topology.decision_groups();
-        let ids = groups.iter().map(|group| group.id);
-        let leaderless =
-            Vec::from_iter(ids.clone().filter(|id| leaders[usize::from(id.0)].is_none()));
-        let avoided = if leaderless.len() < groups.len() { leaderless } else { Vec::new() };
+impl Choice {
+    fn new(topology: Arc<Topology>, date_ms: u64, leaders: &[Option<NodeId>], open: usize) -> Self {
+        let groups = topology.decision_groups_at(date_ms);
+        let (ids, in_use) = (groups.iter().map(|group| group.id), groups.len());
+        let is_led = |id: &GroupId| matches!(leaders.get(usize::from(id.0)), Some(Some(_)));
+        let leaderless = Vec::from_iter(ids.clone().filter(|id| !is_led(id)));
+        let avoided = if leaderless.len() < in_use { leaderless } else { Vec::new() };
         let spare = ids.filter(|id| !avoided.contains(id)).skip(open.max(1));
-        self.closed.send_replace(spare.chain(avoided.iter().copied()).collect());
-        self.avoided.send_replace(avoided);
+        let closed = spare.chain(avoided.iter().copied()).collect();
+        Self { topology, in_use, avoided, closed }
     }
 }

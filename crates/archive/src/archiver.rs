@@ -39,6 +39,7 @@ const GROUP_BYTES: usize = 4 << 20;
 const WATCH_PERIOD: Duration = Duration::from_secs(2);
 /// A hold that stands still lapses after a day.
 const LONGEST_STANDSTILL: Duration = Duration::from_secs(12 * 3_600);
+const LATER_BUILD: &str = "the cluster has a later build";
 const OUTRUN: &str = "another base was quicker";
 const GAP: &str = "the log has a gap, so the base must be taken again";
 
@@ -110,20 +111,32 @@ impl Draft {
         self.read_from[group] <= lowest_mark(&cursors)
     }
 
+    /// The logs of decision groups that have been added are read from their beginnings, so the chain goes on.
+    fn add_groups_of(&mut self, layout: &Layout) {
+        let cursors = &mut self.segment.summary.cursors;
+        let added = layout.coordinator_groups().skip(cursors.len());
+        cursors.extend(added.map(|it| (it.id, LogCursor::default())));
+        self.is_urgent = true;
+    }
+
     /// Returns the mark of the last entry that decides anything.
     fn add(&mut self, group: GroupId, stretch: Stretch) -> Result<Option<Timestamp>> {
         let Summary { cursors, resolved, dates, .. } = &mut self.segment.summary;
         let mut decided = None;
         if group == Topology::CATALOG {
             for entry in &stretch.entries {
-                dates.extend(history::dates_in(entry)?);
+                dates.extend(history::dates_in(entry).context(LATER_BUILD)?);
             }
         } else {
             for entry in &stretch.entries {
-                for fact in history::facts_in(entry)? {
+                for fact in history::facts_in(entry).context(LATER_BUILD)? {
                     match fact {
                         Fact::Decided(..) => decided = Some(entry.mark),
                         Fact::Fenced { shard, .. } => self.asked[shard] = Asked::NotYet,
+                        Fact::Joined(last) => ensure!(
+                            cursors.iter().any(|it| it.0 == last),
+                            "decision groups have just been added"
+                        ),
                         _ => {}
                     }
                 }
@@ -131,7 +144,8 @@ impl Draft {
         }
         let own = cursors.iter_mut().find(|(it, _)| *it == group).expect("it was read from there");
         own.1 = cursor_after(&stretch, stretch.entries.len());
-        *resolved = lowest_mark(cursors);
+        // A group that has just been added has no commit below the others' marks.
+        *resolved = lowest_mark(cursors).max(*resolved);
         self.segment.logs.push((group, stretch));
         Ok(decided)
     }
@@ -146,10 +160,6 @@ fn catalog_index(summary: &Summary) -> u64 {
     summary.cursors[0].1.index
 }
 
-fn coordinator_groups(layout: &Layout) -> impl Iterator<Item = &Group> {
-    layout.groups.iter().filter(|group| group.store().is_none())
-}
-
 /// A backup must not release the hold of a continuous archive in the same place.
 fn reader(archive: u64, is_continuous: bool) -> u64 {
     archive ^ u64::from(is_continuous)
@@ -158,7 +168,7 @@ fn reader(archive: u64, is_continuous: bool) -> u64 {
 /// As [`Archiver::release`], for the archive with this [id](crate::Identity::id), whose files may be gone.
 pub async fn release(source: &impl Source, archive: u64, is_continuous: bool) -> Result<()> {
     let ((_, layout), reader) = (source.follow(Vec::new()).await?, reader(archive, is_continuous));
-    let groups = layout.groups.iter().filter(|it| it.kind == GroupKind::Decision);
+    let groups = layout.coordinator_groups().filter(|it| it.kind == GroupKind::Decision);
     source.follow(groups.map(|it| (it.id, Hold::Release { reader })).collect()).await.map(drop)
 }
 
@@ -457,11 +467,17 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
         let (fresh, layout) = self.hold(holds).await?;
         let new_draft = || Draft::after(&tail, ByGroup::default(), self.source.now());
         let mut draft = slot.take().unwrap_or_else(new_draft);
+        let added = layout.coordinator_groups().skip(tail.cursors.len());
+        let added = Vec::from_iter(added.map(|it| (it.id, 0)));
+        if !added.is_empty() {
+            self.hold(added.into_iter()).await?;
+            draft.add_groups_of(&layout);
+        }
         let cursors = draft.segment.summary.cursors.clone();
         draft.segment.summary.layout = layout.version.max(tail.layout);
 
         cursors.iter().for_each(|(group, _)| _ = &mut lenders[*group]);
-        let due = coordinator_groups(&layout).zip(cursors);
+        let due = layout.coordinator_groups().zip(cursors);
         let due = due.filter(|(group, _)| draft.is_due(group.id, self.source.now()));
         let (lenders, is_one_read) = (&*lenders, Cell::new(false));
         let reads = due.map(async |(group, (_, after))| {
@@ -485,8 +501,7 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
                 draft.read_from[group.id] = first.after.mark;
             }
             for stretch in stretches {
-                let decided =
-                    draft.add(group.id, stretch).context("the cluster has a later build")?;
+                let decided = draft.add(group.id, stretch)?;
                 draft.is_urgent |= decided.is_some();
                 self.owed.update(|owed| owed.max(decided.unwrap_or_default()));
             }
@@ -634,9 +649,9 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
     /// Goes on from where the logs end now.
     async fn begin_chain(&self, tail: Option<Summary>) -> Result<()> {
         let (_, layout) = self.source.follow(Vec::new()).await?;
-        let (_, layout) = self.hold(coordinator_groups(&layout).map(|it| (it.id, 0))).await?;
+        let (_, layout) = self.hold(layout.coordinator_groups().map(|it| (it.id, 0))).await?;
         let end = async |group: &Group| Ok((group.id, end_of_log(self.source, group).await?.1));
-        let ends = coordinator_groups(&layout).map(end);
+        let ends = layout.coordinator_groups().map(end);
         let cursors = join_all(ends).await.into_iter().collect::<Result<Vec<_>>>()?;
         let (number, dates) =
             tail.map_or((self.first_number, Vec::new()), |it| (it.number + 1, it.dates));

@@ -25,6 +25,7 @@ const GROUPS_AT_ONCE: usize = 4;
 const LAYOUT_TRIES: usize = 5;
 /// For one replica to take a checkpoint.
 const PATIENCE: Duration = Duration::from_secs(5);
+const GROWN: &str = "decision groups have just been added";
 
 pub struct BaseTaker<'a, S, P> {
     source: &'a S,
@@ -74,7 +75,7 @@ impl<'a, S: Source, P: Place> BaseTaker<'a, S, P> {
     pub async fn take(&self, start: &Summary, losses: &Losses) -> Result<Base> {
         let layout = self.layout().await?;
         (self.report)(Progress::Step("Copying each group's files", layout.groups.len() as u64));
-        let groups = layout.groups.iter().filter(|it| it.store().is_none()).zip(&start.cursors);
+        let groups = layout.coordinator_groups().zip(&start.cursors);
         let copy = async |(group, (_, after)): (_, &(_, LogCursor))| {
             self.copy(group, after.index, |_| Ok(())).await
         };
@@ -87,6 +88,8 @@ impl<'a, S: Source, P: Place> BaseTaker<'a, S, P> {
         for part in parts.iter().filter(|it| it.group != Topology::CATALOG) {
             let (mark, feeds) = history::saved_feeds(&part.image.state)?;
             earliest = earliest.max(mark);
+            let last = history::last_added(&part.image.state)?;
+            ensure!(last.is_none_or(|it| parts.iter().any(|part| part.group == it)), GROWN);
             for feed in feeds.iter().filter(|it| it.dropped() > FeedOffset::default()) {
                 dropped.entry(feed.shard).or_default()[part.group] = feed.dropped();
             }
@@ -97,16 +100,17 @@ impl<'a, S: Source, P: Place> BaseTaker<'a, S, P> {
         let is_known =
             |id: &GroupId| shards.iter().any(|it| it.id == *id) || layout.has_retired(*id);
         ensure!(dropped.keys().all(is_known), "the layout has just changed");
+        ensure!(parts.iter().all(|it| it.group < layout.next_group), GROWN);
         let groups = || layout.groups.iter().filter(|it| it.kind == GroupKind::Decision);
         // Only its feeds can show that a checkpoint of an heir has all of its parents' rows.
         let mut heirs =
             layout.successions.iter().filter(|it| it.stage.is_committed()).flat_map(|it| &it.heirs);
-        let has_feeds = |feeds: &ByGroup<FeedOffset>| groups().all(|it| feeds[it.id].0 > 0);
-        ensure!(
-            heirs.all(|it| dropped.get(it).is_some_and(has_feeds)),
-            "a shard has just been replaced"
-        );
-        let places_in = |image: &Image| saved_places(&image.state, groups().map(|it| it.id));
+        let has_feeds = |heir: &GroupId| {
+            let mut older = groups().filter(|it| it.id < *heir);
+            dropped.get(heir).is_some_and(|feeds| older.all(|it| feeds[it.id].0 > 0))
+        };
+        ensure!(heirs.all(has_feeds), "a shard has just been replaced");
+        let places_in = |image: &Image| saved_places(&image.state);
         let copy = async |shard: &Group| {
             let meets_the_feeds = |image: &Image| {
                 let (places, feeds) = (places_in(image)?.1, dropped.get(&shard.id));

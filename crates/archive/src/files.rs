@@ -243,7 +243,11 @@ impl Segment {
 
     /// Its number does not show that: the place may have been put back, and the other one written anew.
     pub fn follows_on_from(&self, last: &Summary) -> bool {
-        self.summary.chain == last.chain && self.starts().eq(last.cursors.iter().copied())
+        // The log of a decision group that has been added is read from its beginning.
+        let mut starts = self.starts();
+        self.summary.chain == last.chain
+            && starts.by_ref().take(last.cursors.len()).eq(last.cursors.iter().copied())
+            && starts.all(|(_, it)| it == LogCursor::default())
     }
 }
 

@@ -11,6 +11,7 @@ mod cluster;
 mod demo;
 mod dev;
 mod export;
+mod groups;
 mod home;
 mod host;
 mod init;
@@ -71,6 +72,7 @@ enum Command {
     Archive(archive::Args),
     Restore(restore::Args),
     Shard(shard::Args),
+    Groups(groups::Args),
     Upgrade(upgrade::Args),
     OldDisks(old_disks::Args),
     Vouch(vouch::Args),
@@ -115,6 +117,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Bootstrap(args) => bootstrap::run(args),
         Command::Host(args) => host::run(args),
         Command::Home(args) => home::run(args),
+        Command::Groups(args) => groups::run(args),
         Command::Store(args) => store::run(args),
         Command::Changes(args) => changes::run(args).or_else(unless_the_reader_has_left),
         Command::Export(args) => export::run(args).or_else(unless_the_reader_has_left),

@@ -155,6 +155,7 @@ impl Driver {
 
     fn follow_layout(&mut self, context: &mut Context) {
         let Some(later) = self.layouts.poll(&self.routes, context) else { return };
+        self.decision_groups = later.decision_groups().iter().map(|group| group.id).collect();
         for &node in self.routes.set_topology(later.clone()) {
             self.links.push(Link::new(Dialler::node(&later, node, &self.layouts.credentials)));
             self.repeats.push([Repeats::new(), Repeats::new()]);

@@ -10,7 +10,7 @@ use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnord
 use http::Method;
 use ledgerline_model::Topology;
 use ledgerline_model::layout::{Layout, NewHomes, NewHost, NewStore, OldHost, OldShards, Versions};
-use ledgerline_model::layout::{OldDisks, Unconfirmed};
+use ledgerline_model::layout::{MoreGroups, OldDisks, Unconfirmed};
 use ledgerline_proto::pb::{self, ledgerline_client::LedgerlineClient};
 use serde::{Serialize, de::DeserializeOwned, de::IgnoredAny};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -104,6 +104,12 @@ impl Client {
     /// repeat the call changes nothing.
     pub async fn replace_shards(&self, shards: &OldShards) -> Result<(), Error> {
         self.reshape("/v1/layout/successions", shards).await
+    }
+
+    /// Returns once the layout has the decision groups, which the cluster then puts to use by itself. To repeat the
+    /// call changes nothing.
+    pub async fn add_groups(&self, more: &MoreGroups) -> Result<(), Error> {
+        self.reshape("/v1/layout/groups", more).await
     }
 
     /// It needs the root token. To repeat the call changes nothing.

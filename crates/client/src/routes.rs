@@ -70,6 +70,8 @@ pub struct Routes {
     /// How many groups the load needs, by each coordinator's word. Zero if it has not said.
     needed: Vec<usize>,
     windows: Vec<usize>,
+    /// How many decision groups take new ids, by the word of the coordinator that named the most, and which that was.
+    in_use: (usize, usize),
     /// For the catalog and each decision group.
     targets: ByGroup<usize>,
     /// The decision groups that are fit for new work. There is at least one.
@@ -83,7 +85,7 @@ impl Routes {
     pub fn new(topology: Arc<Topology>, guide: watch::Sender<Guide>) -> Self {
         let (nodes, views, trusted, lags, needed, windows, targets, fit, resting) =
             Default::default();
-        let first = topology.clone();
+        let (first, in_use) = (topology.clone(), (topology.decision_groups_at(0).len(), 0));
         let mut routes = Self {
             topology,
             nodes,
@@ -94,6 +96,7 @@ impl Routes {
             lags,
             needed,
             windows,
+            in_use,
             targets,
             fit,
             resting,
@@ -123,12 +126,14 @@ impl Routes {
         &self.nodes[known..]
     }
 
-    /// A coordinator that names a leader which this layout does not put in its group.
+    /// A coordinator that names a leader which this layout does not put in its group, or more groups.
     pub fn has_later_layout(&self) -> Option<NodeId> {
         let is_strange = |view: &[Option<NodeId>], group: &Group| matches!(view.get(usize::from(group.id.0)), Some(Some(it)) if !group.members.contains(it));
         let groups = self.topology.coordinator_groups();
         let at = self.views.iter().position(|view| groups.iter().any(|it| is_strange(view, it)));
-        at.map(|at| self.nodes[at])
+        let (in_use, teller) = self.in_use;
+        let has_more = in_use > self.topology.decision_groups_at(u64::MAX).len();
+        at.or(has_more.then_some(teller)).map(|at| self.nodes[at])
     }
 
     pub fn losses(&self) -> u64 {
@@ -157,6 +162,12 @@ impl Routes {
 
     pub fn hear(&mut self, coordinator: usize, leaders: pb::Leaders) {
         self.reach.note(coordinator, Some(&leaders));
+        let in_use = leaders.decision_groups.len();
+        if in_use >= self.in_use.0
+            && std::mem::replace(&mut self.in_use, (in_use, coordinator)).0 < in_use
+        {
+            self.choose();
+        }
         self.set_needed(coordinator, leaders.open_groups as usize);
         self.set_view(coordinator, leaders.into());
     }
@@ -282,11 +293,12 @@ impl Routes {
             let serves = self.trusted[leader] && !self.reach.is_cut_off(leader);
             serves.then_some((self.lags[leader], group.id))
         };
-        let led = Vec::from_iter(self.topology.decision_groups().iter().filter_map(lag_of));
+        let groups = self.topology.decision_groups_at(u64::MAX).iter().take(self.in_use.0);
+        let led = Vec::from_iter(groups.clone().filter_map(lag_of));
         let mut sorted = led.clone();
         sorted.sort_unstable();
         let Some(&(usual, _)) = sorted.get(sorted.len() / 2) else {
-            return self.topology.decision_groups().iter().map(|group| group.id).collect();
+            return groups.map(|group| group.id).collect();
         };
         let open = led.iter().take(self.needed().unwrap_or(led.len()));
         let usual = open.map(|&(lag, _)| lag).min().map_or(usual, |best| best.max(usual));

@@ -216,7 +216,7 @@ impl Firing {
     }
 
     fn draw_id(&mut self, groups: &[GroupId], shared: &Shared) -> TxnId {
-        let date_ms = shared.dates.for_a_new_id_ms().unwrap_or(shared.clock.unix_ms);
+        let date_ms = date_ms(shared);
         loop {
             self.draws += 1;
             let id = TxnId::from_parts(
@@ -230,6 +230,10 @@ impl Firing {
     }
 }
 
+fn date_ms(shared: &Shared) -> u64 {
+    shared.dates.for_a_new_id_ms().unwrap_or(shared.clock.unix_ms)
+}
+
 fn bytes_of(offer: &TimerOffer) -> usize {
     TIMER_BYTES + offer.timer.len()
 }
@@ -237,7 +241,7 @@ fn bytes_of(offer: &TimerOffer) -> usize {
 /// The decision groups for which a client would draw its ids.
 fn open_groups(shared: &Shared) -> Vec<GroupId> {
     let leaders = shared.directory.live_leaders(&shared.topology);
-    let groups = shared.topology.decision_groups().iter().map(|group| group.id);
+    let groups = shared.topology.decision_groups_at(date_ms(shared)).iter().map(|group| group.id);
     let led = groups.filter(|group| leaders[usize::from(group.0)].is_some());
     led.take(shared.open_groups.count(shared.clock.now).into()).collect()
 }

@@ -45,7 +45,7 @@ impl Coordinator {
     }
 
     pub(crate) fn ask_for_groups(&mut self) {
-        let Shared { open_groups, topology, tuning, clock, out, waves, cores, .. } =
+        let Shared { open_groups, topology, tuning, clock, out, waves, cores, dates, .. } =
             &mut self.shared;
         let Some(thread_load) = self.thread_load.poll(*clock) else { return };
         let contention = self.thread_load.contention();
@@ -61,7 +61,8 @@ impl Coordinator {
         waves.company = self.company.handle_period(busy_groups, busy, clock.now);
         *lends = cores::is_worth_lending(lends.is_some(), busy, contention, tuning)
             .then_some(tuning.lent_entry_bytes);
-        let groups = topology.decision_groups().len() as u16;
+        let groups =
+            topology.decision_groups_at(dates.believed_ms().unwrap_or(clock.unix_ms)).len() as u16;
         let are_all_open = open_groups.count(clock.now) >= groups;
         self.sockets.handle_period(are_all_open, (busy, contention), tuning, clock.now);
         let is_home =

@@ -49,6 +49,8 @@ pub enum Fact {
     Succeeded(Vec<GroupId>),
     /// The group has gone on from a loss.
     Broken,
+    /// The decision groups up to this one may have commits above the log's mark.
+    Joined(GroupId),
 }
 
 /// What a checkpoint has of one shard's feed.
@@ -130,6 +132,7 @@ fn facts_with(entry: &AppliedEntry, named: &Named) -> Result<Vec<Fact>, Malforme
             Record::Succeed { parents, .. } | Record::SucceedWrapping { parents, .. } => {
                 Fact::Succeeded(parents)
             }
+            Record::Ratified(it) => Fact::Joined(it.last),
             Record::Break(Break::Begins(_)) => Fact::Broken,
             Record::Break(Break::Ends(_) | Break::Waived(_))
             | Record::Expire(_)
@@ -181,6 +184,11 @@ pub fn saved_feeds(state: &[u8]) -> Result<(Timestamp, Vec<SavedFeed>), Malforme
         SavedFeed { shard, fence: feed.fence, end: feed.end, commits }
     });
     Ok((state.newest, feeds.collect()))
+}
+
+/// The last decision group that a checkpoint knows to have been added.
+pub fn last_added(state: &[u8]) -> Result<Option<GroupId>, Malformed> {
+    Ok(State::decode(state)?.last_added())
 }
 
 /// That of a restored cluster's decision groups, which commit above `newest`.

@@ -85,7 +85,7 @@ impl Coordinator {
         let owners = self.shared.topology.stores().iter().flat_map(|store| &store.shards);
         let replaced = owners.filter(|&&shard| topology.lineage().is_replaced(shard));
         replaced.for_each(|&shard| self.gateway.handle_new_leader(shard));
-        self.shared.topology = topology;
+        self.gateway.set_topology(topology, &mut self.shared);
     }
 
     /// The latest that this node's replica of the catalog has applied.

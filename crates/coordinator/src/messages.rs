@@ -1,11 +1,11 @@
 //! Hands each message from another node to the part that it is for, if its sender may say such a thing.
 
 use ledgerline_model::{GroupId, NodeId, Timestamp, Topology, layout::ClusterVersion};
-use ledgerline_protocol::closing::AboutClosing;
 use ledgerline_protocol::{
     CatalogsCall, CensusRound, HeirReport, Inquiry, LayoutMark, Leader, NodeReport, Nonce,
     ORPHANS_AT_ONCE, Recollection, ToCoordinator, ToShard,
 };
+use ledgerline_protocol::{closing::AboutClosing, growth::AboutGrowth};
 
 use crate::Coordinator;
 use crate::catalog::Catalog;
@@ -148,6 +148,7 @@ impl Coordinator {
             (ToCoordinator::Timers(offers), Some(shard)) => {
                 self.firing.handle_offers(shard, offers)
             }
+            (ToCoordinator::Growth(message), None) => self.handle_growth(from, *message),
             // The sender has no business sending that.
             _ => {}
         }
@@ -239,6 +240,22 @@ impl Coordinator {
         let topology = &self.shared.topology;
         (sender == node || topology.is_coordinator(sender))
             && topology.shards().iter().any(|it| it.id == shard && it.members.contains(&node))
+    }
+
+    fn handle_growth(&mut self, from: NodeId, message: AboutGrowth) {
+        match (message, &mut self.catalog) {
+            (AboutGrowth::Ratify { group, proposal, dowry }, _) => {
+                if !self.is_held_up(group)
+                    && let Some((decision_leader, mut cx)) = self.decision_leader_of(group)
+                {
+                    decision_leader.ratify(from, proposal, dowry, &mut cx);
+                }
+            }
+            (AboutGrowth::Ratified { group, proposal, latest_ms, dowry }, Some(catalog)) => {
+                catalog.handle_ratified(group, proposal, latest_ms, dowry);
+            }
+            (AboutGrowth::Ratified { .. }, None) => {}
+        }
     }
 
     fn handle_closing(&mut self, from: NodeId, sender: Option<GroupId>, message: AboutClosing) {

@@ -42,7 +42,9 @@ impl Backlog {
         self.groups.iter().all(|it| it.through >= self.until) && self.bytes() < bytes
     }
 
-    pub fn extended_to(self, until: Timestamp) -> Self {
+    pub fn extended_to(mut self, topology: &Topology, until: Timestamp) -> Self {
+        let nothing = Fetched { through: self.after, ..Fetched::default() };
+        self.groups.resize(self.groups.len().max(topology.decision_groups().len()), nothing);
         Self { until, ..self }
     }
 

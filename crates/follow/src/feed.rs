@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use futures_util::future::join_all;
-use ledgerline_model::{ByGroup, Group, NodeId, Timestamp, Topology};
+use ledgerline_model::{ByGroup, Group, GroupId, NodeId, Timestamp, Topology};
 use ledgerline_protocol::lending::{Borrow, Lent};
 
 use crate::{Backlog, Lenders, NotKept, Replicas, backlog::Fetched};
@@ -25,6 +25,14 @@ impl FeedReader {
         Self { lenders: groups.map(|it| (it.id, Lenders::for_the_feed(it, me))).collect() }
     }
 
+    /// Otherwise another must be made for this topology.
+    pub fn has_every_group_of(&self, topology: &Topology) -> bool {
+        topology
+            .decision_groups()
+            .iter()
+            .all(|it| usize::from(it.id.0) < self.lenders.values().len())
+    }
+
     /// Fetches until about so many commits or bytes can be merged, or all that is left.
     /// The groups are asked side by side.
     pub async fn fill(
@@ -35,6 +43,8 @@ impl FeedReader {
         (most, most_bytes): (usize, usize),
     ) -> Result<Result<(), NotKept>> {
         let (until, bytes) = (backlog.until, most_bytes.min(most * COMMIT_BYTES));
+        let groups = topology.decision_groups().iter().take(backlog.groups.len());
+        let last = groups.map(|it| it.id).max();
         loop {
             let groups = topology.decision_groups().iter().zip(&mut backlog.groups);
             let mut open = Vec::from_iter(groups);
@@ -48,7 +58,7 @@ impl FeedReader {
             let mut reads = Vec::new();
             for (group, fetched) in open {
                 if fetched.bytes < share {
-                    reads.push(self.read_page(replicas, group, until, fetched));
+                    reads.push(self.read_page(replicas, group, (until, last), fetched));
                 }
             }
             for result in join_all(reads).await {
@@ -63,12 +73,14 @@ impl FeedReader {
         &self,
         replicas: &impl Replicas,
         group: &Group,
-        until: Timestamp,
+        (until, last): (Timestamp, Option<GroupId>),
         fetched: &mut Fetched,
     ) -> Result<Result<(), NotKept>> {
         let next = Borrow::Changes { after: fetched.through, until };
         match self.lenders[group.id].borrow(replicas, group, next, PATIENCE).await? {
             Ok(Lent::Changes(page)) => fetched.add(page),
+            Ok(Lent::ChangesAmong(it, page)) if Some(it) <= last => fetched.add(page),
+            Ok(Lent::ChangesAmong(..)) => bail!("there are more decision groups by now"),
             Ok(other) => bail!("{} answered {other:?}", group.name),
             Err(NotKept) => return Ok(Err(NotKept)),
         }

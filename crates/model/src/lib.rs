@@ -16,6 +16,7 @@ mod digest;
 pub mod doc;
 pub mod export;
 pub mod form;
+mod homes_of_ids;
 mod id;
 mod invalid;
 pub mod json;

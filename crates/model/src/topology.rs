@@ -11,9 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::{ClusterFile, Members, NodeEntry};
 use crate::layout::{Layout, Lineage, NodeRecord, Pool, Ranks, SLOTS};
-use crate::{
-    ByGroup, ByNode, Group, GroupId, Invalid, Limits, NodeId, StoreKind, Timestamp, TxnId,
-};
+use crate::{ByGroup, ByNode, Group, GroupId, Invalid, Limits, NodeId, StoreKind, Timestamp};
 
 #[derive(Clone, Debug)]
 pub struct Topology {
@@ -121,8 +119,9 @@ impl Topology {
 
     fn of(origin: Origin, layout: Layout) -> Result<Self, Invalid> {
         layout.check()?;
-        let (shards, coordinator_groups): (Vec<_>, Vec<_>) =
-            layout.groups.iter().cloned().partition(|group| group.store().is_some());
+        let shards =
+            Vec::from_iter(layout.groups.iter().filter(|it| it.store().is_some()).cloned());
+        let coordinator_groups = layout.coordinator_groups().cloned().collect();
         let pool = layout.nodes.iter().filter(|node| node.pool == Pool::Coordinators);
         let coordinators = pool.map(|it| it.id).filter(|it| !origin.unused.contains(it)).collect();
         let lineage = Lineage::of(&layout);
@@ -193,7 +192,8 @@ impl Topology {
                 })
         };
         earlier.layout.nodes.iter().all(|node| self.node(node.id).name == node.name)
-            && earlier.coordinator_groups.len() == self.coordinator_groups.len()
+            && earlier.layout.growths.len() <= self.layout.growths.len()
+            && self.layout.growths.iter().zip(&earlier.layout.growths).all(|(a, b)| a.continues(b))
             && earlier
                 .groups()
                 .iter()
@@ -349,6 +349,7 @@ impl Topology {
         &self.coordinator_groups
     }
 
+    /// Without those that have [yet to join](Layout::has_yet_to_join). More can come, and only last.
     pub fn decision_groups(&self) -> &[Group] {
         &self.coordinator_groups[1..]
     }
@@ -358,20 +359,16 @@ impl Topology {
         &self.shards
     }
 
-    /// Whether the group is a shard that gets no requests yet.
+    /// Whether the group is a new one that gets no requests yet.
     pub fn is_forming(&self, group: &Group) -> bool {
         group.store().is_some_and(|store| self.stores[store].is_forming)
             || self.lineage.is_waiting(group.id)
+            || self.layout.has_yet_to_join(group.id)
     }
 
     /// The store nodes that hold no shard. Some may be for one store only.
     pub fn spares(&self) -> impl Iterator<Item = NodeId> {
         self.nodes().filter(|&node| self.is_idle(node) && self.pool_of(node) != Pool::Coordinators)
-    }
-
-    pub fn decision_group_of(&self, id: TxnId) -> GroupId {
-        let groups = self.decision_groups();
-        groups[(xxh3_64(&id.to_bytes()) % groups.len() as u64) as usize].id
     }
 
     pub fn stores(&self) -> &[Store] {

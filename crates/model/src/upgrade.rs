@@ -82,6 +82,8 @@ impl ClusterVersion {
     pub const DISPUTES: Self = Self(18);
     /// A shard's last replica says so, and a newcomer makes a [first copy](crate::layout::FirstCopy) of its table.
     pub const FIRST_COPIES: Self = Self(18);
+    /// Decision groups can be [added](crate::layout::Growth).
+    pub const GROWTHS: Self = Self(18);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
     pub const NEWEST: Self = Self(18);

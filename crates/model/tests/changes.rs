@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 
 use ledgerline_model::cluster::{ClusterFile, NodeEntry, StoreEntry};
 use ledgerline_model::layout::{
-    Change, Homes, Layout, NewHost, NewStore, OldShards, Pool, SLOTS, Stage, Zones,
+    Change, ClusterVersion, GrowthStage, Homes, Layout, MoreGroups, NewHost, NewStore, OldShards,
+    Pool, SLOTS, Stage, Versions, Zones,
 };
-use ledgerline_model::{GroupId, Invalid, NodeId, StoreKind, Timestamp, Topology};
+use ledgerline_model::{GroupId, Invalid, NodeId, StoreKind, Timestamp, Topology, TxnId};
 
 /// `home` is `HOST` or `HOST@ZONE`.
 fn node(number: usize, home: &str) -> NodeEntry {
@@ -237,4 +238,64 @@ fn stores_that_an_operator_has_parted_since_keep_their_hosts() {
     let shared_hosts = Some(two_stores("a b c d e f f h i d e f h i").placement());
     let parted = ClusterFile { shared_hosts, ..two_stores("a b c d e f g h i d e f h i") };
     assert!(!payments_could_heal_by(parted, |_| {}));
+}
+
+fn grow(topology: &Topology, count: usize) -> Result<Topology, Invalid> {
+    change(topology, Change::AddGroups(MoreGroups { count, overcommit: false }), 0)
+}
+
+fn upgraded(topology: &Topology) -> Topology {
+    let (required, active) = (ClusterVersion::NEWEST, ClusterVersion::NEWEST);
+    change(topology, Change::Upgrade(Versions { required, active }), 0).unwrap()
+}
+
+fn switched_at(topology: &Topology, from_ms: u64) -> Topology {
+    let mut layout = topology.layout().clone();
+    layout.advance_growth(GrowthStage::Switched { from_ms, since: Timestamp(from_ms) });
+    topology.with_layout(layout).unwrap()
+}
+
+#[test]
+fn a_growth_moves_only_the_ids_from_its_date_on() {
+    let first = upgraded(&cluster("a b c"));
+    let forming = grow(&first, 2).unwrap();
+    let second = switched_at(&forming, 100);
+    let third = switched_at(&grow(&second, 3).unwrap(), 200);
+    let homes = |topology: &Topology, date_ms| {
+        let ids = (0..64).map(|random| TxnId::from_parts(date_ms, random));
+        Vec::from_iter(ids.map(|id| topology.decision_group_of(id)))
+    };
+    assert_eq!(homes(&forming, 500), homes(&first, 500));
+    assert_eq!(homes(&third, 99), homes(&first, 99));
+    assert_eq!(homes(&third, 199), homes(&second, 199));
+    let counts = [99, 100, 199, 200].map(|it| BTreeSet::from_iter(homes(&third, it)).len());
+    assert_eq!(counts, [1, 2, 2, 3]);
+    assert!(!forming.extends(&second) && !switched_at(&forming, 101).extends(&second));
+}
+
+#[test]
+fn new_decision_groups_get_idle_leaders_and_keep_to_the_zones() {
+    let spares = ["d@east", "e@west"].into_iter().zip(3..).map(|(it, number)| node(number, it));
+    let more = Change::AddCoordinators(NewHost { spares: spares.collect(), authority: None });
+    let topology = change(&upgraded(&cluster("a@east b@west c@north")), more, 0).unwrap();
+    let grown = grow(&topology, 2).unwrap();
+    let members = grown.groups()[2].members;
+    assert_eq!(members[0], NodeId(3), "the leaders are in the east");
+    assert_eq!(BTreeSet::from_iter(members.map(|it| grown.node(it).zone.clone())).len(), 3);
+}
+
+#[test]
+fn a_growth_is_refused_with_the_reason() {
+    let problem = |result: Result<Topology, Invalid>| result.unwrap_err().problem;
+    let old = cluster("a b c d e f");
+    assert!(problem(grow(&old, 2)).contains("upgrade finish"));
+    let first = upgraded(&old);
+    assert!(problem(grow(&first, 0)).contains("none can be removed"));
+    assert!(problem(grow(&first, usize::MAX)).contains("must be at most 3"));
+    assert!(
+        problem(grow(&add_store(&first, "gifts", 1, 0).unwrap(), 2)).contains("gifts is being")
+    );
+    let growing = grow(&first, 2).unwrap();
+    assert!(problem(grow(&growing, 3)).contains("are being added"));
+    assert!(problem(add_store(&growing, "gifts", 1, 0)).contains("are being added"));
 }

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use ledgerline_model::{GroupId, NodeId, Timestamp, Topology};
-use ledgerline_protocol::LayoutMark;
+use ledgerline_protocol::{LayoutMark, Tuning};
 use ledgerline_replica::Replica;
 use ledgerline_storage::Fault;
 
@@ -34,6 +34,11 @@ impl Node {
             self.role = Role::store(replica, &self.topology, self.me, tuning, life);
         }
         self.update_replicas();
+    }
+
+    /// For each of its replicas, since more of them may share the budget than at its start.
+    pub fn set_memory(&mut self, share: &Tuning) {
+        self.role.replicas().for_each(|it| it.set_memory(share));
     }
 
     /// A node of this cluster has called, which this node's layout lacks.

@@ -32,6 +32,7 @@ impl Node {
                 if let protocol::Message::WhoLeads(group, _) = message {
                     self.placement.note_doubt(group);
                 }
+                let message = message.among(self.topology.layout().last_joined());
                 let (to, message) = match &self.role {
                     Role::Coordinator(coordinator) => coordinator.route(to, message),
                     Role::Store(_) | Role::Spare => (to, message),
@@ -129,6 +130,11 @@ impl Node {
                 if sender_shard.is_none()
                     && self.topology.pool_of(from) != Pool::Coordinators
                     && !matches!(message, Response(..)) => {}
+            // Otherwise a takeover would end without their feeds. It asks again, and has the layout by then.
+            (Among(last, answer), _) if Some(last) <= self.topology.layout().last_joined() => {
+                self.route(from, (*answer).into())?;
+            }
+            (Among(..), _) => protocol::probe!("a shard lacks the layout for a fence's answer"),
             (Shard(message), _) => self.tell_shard(from, std::iter::once(message))?,
             (Coordinator(message), Role::Coordinator(coordinator)) => {
                 if let (
@@ -230,8 +236,12 @@ fn may_tell_shard(topology: &Topology, from: NodeId, shard: GroupId, message: &T
         ToShard::Survey(group)
         | ToShard::Tally(group, _)
         | ToShard::Retally(group, _)
-        | ToShard::RollCall(group, _)
         | ToShard::ShorterFeed(group, _) => is_decision_group(*group),
+        // A new group joins only once it serves.
+        ToShard::RollCall(group, _) => {
+            is_decision_group(*group)
+                || is_member(topology, from, *group) && topology.layout().has_yet_to_join(*group)
+        }
         ToShard::Closed(closed) => closed.shard == shard && topology.is_coordinator(from),
         ToShard::Extent(extent) => is_decision_group(extent.group) || is_peer(),
         ToShard::Probe(attempt) => is_decision_group(attempt.group),

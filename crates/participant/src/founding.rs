@@ -69,6 +69,13 @@ impl Founding {
         self.awaited.iter().copied().collect()
     }
 
+    /// A decision group has joined.
+    pub fn add_group(&mut self, group: GroupId) {
+        if !self.awaited.is_empty() {
+            self.awaited.insert(group);
+        }
+    }
+
     pub fn ask(&mut self, shard: GroupId, now: Moment, setup: &Setup, out: &mut Outbox) {
         if !self.asking.is_due(now) {
             return;

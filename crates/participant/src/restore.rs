@@ -40,12 +40,9 @@ pub struct RestoredShard {
 }
 
 /// The newest commit that a checkpoint with this state has, and its place in each of the groups' feeds.
-pub fn saved_places(
-    state: &[u8],
-    groups: impl Iterator<Item = GroupId>,
-) -> Result<(Timestamp, ByGroup<FeedOffset>), Malformed> {
+pub fn saved_places(state: &[u8]) -> Result<(Timestamp, ByGroup<FeedOffset>), Malformed> {
     let State { progress, .. } = codec::decode(state)?;
-    Ok((progress.newest, groups.map(|group| (group, progress.place(group))).collect()))
+    Ok((progress.newest, progress.into_places()))
 }
 
 /// That of a restored cluster's shards, which have no snapshot before `newest`.

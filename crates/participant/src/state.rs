@@ -97,7 +97,8 @@ pub struct Progress {
 
 impl State {
     pub fn new(topology: &Topology) -> Self {
-        let groups = topology.coordinator_groups().iter();
+        // Every replica begins alike, whichever layout its node has.
+        let groups = topology.coordinator_groups()[..=topology.decision_groups_at(0).len()].iter();
         let places = groups.map(|group| (group.id, FeedOffset::default())).collect();
         let (newest, horizon, parkings, inheritance, tallies) = Default::default();
         Self {
@@ -140,6 +141,10 @@ impl State {
 impl Progress {
     pub fn place(&self, group: GroupId) -> FeedOffset {
         self.places[group]
+    }
+
+    pub fn into_places(self) -> ByGroup<FeedOffset> {
+        self.places
     }
 
     pub fn advance(&mut self, group: GroupId, place: FeedOffset, at: Timestamp) {

@@ -41,8 +41,14 @@ impl FeedOffset {
     }
 
     /// Where the shard's feed ends, or will once its log has the succession that the shard comes from.
-    pub fn end_of(shard: GroupId, lineage: &Lineage, logged: &impl Fn(GroupId) -> Self) -> Self {
-        let unlogged_origin = |it| (logged(it) == Self(0)).then(|| lineage.origin_of(it)).flatten();
+    pub fn end_of(
+        [group, shard]: [GroupId; 2],
+        lineage: &Lineage,
+        logged: &impl Fn(GroupId) -> Self,
+    ) -> Self {
+        // A decision group that was added after an heir begins its feed at zero.
+        let unlogged_origin =
+            |it| (logged(it) == Self(0) && group < it).then(|| lineage.origin_of(it)).flatten();
         if unlogged_origin(shard).is_none() {
             return logged(shard);
         }
@@ -211,6 +217,9 @@ mod tests {
             FeedOffset(0)
         };
         let expected = (0..20_000).fold(0, |end, _| 2 * (end + 1) % BEGINNINGS + 1);
-        assert_eq!(FeedOffset::end_of(GroupId(60_000), &lineage, &logged), FeedOffset(expected));
+        assert_eq!(
+            FeedOffset::end_of([GroupId(0), GroupId(60_000)], &lineage, &logged),
+            FeedOffset(expected)
+        );
     }
 }

@@ -1,6 +1,7 @@
 //! The layout as it is logged and sent, and what a node says whose layout may be out of date.
 
 use bytes::Bytes;
+use ledgerline_model::layout::GrowthStage;
 use ledgerline_model::{GroupId, Timestamp, Topology, layout::Layout};
 use serde::{Deserialize, Serialize};
 
@@ -38,13 +39,18 @@ pub enum AboutLayout {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LayoutMark {
     pub version: Timestamp,
-    /// No shard of a higher number has had a commit.
+    /// No group of a higher number has had a commit. It is [`GroupId::NONE`] while a date is
+    /// [proposed](crate::growth), which no earlier layout shows.
     pub last_open: GroupId,
 }
 
 impl LayoutMark {
     pub fn of(topology: &Topology) -> Self {
         let open = topology.shards().iter().rfind(|shard| !topology.is_forming(shard));
-        Self { version: topology.version(), last_open: open.map_or(Topology::CATALOG, |it| it.id) }
+        let deciding = topology.decision_groups_at(u64::MAX).last();
+        let stage = topology.layout().growths.last().map(|it| it.stage);
+        let any = matches!(stage, Some(GrowthStage::Proposed { .. })).then_some(GroupId::NONE);
+        let last_open = open.into_iter().chain(deciding).map(|it| it.id).chain(any).max();
+        Self { version: topology.version(), last_open: last_open.unwrap_or(Topology::CATALOG) }
     }
 }

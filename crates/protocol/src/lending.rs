@@ -75,6 +75,8 @@ pub enum Lent {
     /// This replica will never have it.
     NotKept,
     Losses(Vec<AcceptedLoss>),
+    /// For a reader that also reads the decision groups up to this one. It needs cluster version 18.
+    ChangesAmong(GroupId, ChangePage),
 }
 
 /// A loss that a group has gone on from. Archives hold these, so the encoding is frozen.

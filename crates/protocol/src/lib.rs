@@ -14,6 +14,7 @@ pub mod endorsement;
 mod feed;
 mod frame;
 mod gathered;
+pub mod growth;
 mod hash_map;
 mod lag;
 mod layout;

@@ -36,6 +36,8 @@ pub enum Message {
     Replies(Vec<(AttemptId, Reply)>),
     /// From a replica of the first group to one of the second.
     Succession([GroupId; 2], Box<crate::AboutSuccession>),
+    /// For a node that knows of the decision groups up to this one. It needs cluster version 18.
+    Among(GroupId, Box<crate::growth::FenceAnswer>),
 }
 
 /// A message between two coordinators whose own link is cut or poor, by way of a third.
@@ -264,6 +266,8 @@ pub enum ToCoordinator {
     /// From a shard's leader, and passed on once: it has dropped attempts of these ids that their decision group knew
     /// nothing of, and no other has come since. It needs cluster version 18.
     Orphans(GroupId, Vec<TxnKey>),
+    /// It needs cluster version 18.
+    Growth(Box<crate::growth::AboutGrowth>),
 }
 
 /// The most ids in a [`ToCoordinator::Orphans`].

@@ -131,7 +131,10 @@ impl Site {
     pub fn deliver_replicas(&mut self, node: &mut Node) -> Result<()> {
         while let Some(report) = self.steward.poll() {
             match report? {
-                steward::Report::Opened(group, replica) => node.handle_opened(group, *replica),
+                steward::Report::Opened(group, replica) => {
+                    node.handle_opened(group, *replica);
+                    node.set_memory(&self.settings.tuning(node.topology()));
+                }
                 steward::Report::Visited(visited) => node.handle_visited(visited),
             }
         }

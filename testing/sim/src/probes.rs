@@ -26,6 +26,7 @@ const OF_OTHER_STORIES: &[(Story, &str)] = &[
     (Story::Claims, "a pick waits for its rivals"),
     (Story::Heal, "a member is given to another node"),
     (Story::Heal, "a peer tells a former holder of its successor"),
+    (Story::Regroup, "the catalog switches to more decision groups"),
     (Story::Split, "a commit is planned again for its shards' heirs"),
     (Story::Split, "a read is planned again for a shard's heirs"),
     (Story::Split, "a try at sealing is abandoned"),

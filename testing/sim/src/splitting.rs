@@ -132,6 +132,10 @@ impl Operator {
         begun
     }
 
+    pub fn strike_at(&mut self, at: Time, group: GroupId) {
+        self.agenda.add(at, Step::Strike(group));
+    }
+
     fn strike(&mut self, cluster: &mut Cluster, group: GroupId) {
         let Some(leader) = cluster.leader(group) else { return };
         trace!(cluster.now(), "FAULT: the leader {leader} of group {group} is struck");

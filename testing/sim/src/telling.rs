@@ -17,6 +17,9 @@ impl Story {
         if self == Self::Regions {
             return crate::regions::tell(self, seed);
         }
+        if self == Self::Regroup {
+            return crate::regrouping::tell(seed);
+        }
         if self == Self::Carts {
             return crate::carts::tell(seed);
         }
@@ -66,6 +69,7 @@ impl Story {
             | Self::Outages
             | Self::Claims
             | Self::Regions
+            | Self::Regroup
             | Self::Tangle
             | Self::Carts
             | Self::Archive => setup,
@@ -101,6 +105,7 @@ impl Story {
             | Self::Outages
             | Self::Claims
             | Self::Regions
+            | Self::Regroup
             | Self::Tangle
             | Self::Carts
             | Self::Archive => {

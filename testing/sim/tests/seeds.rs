@@ -65,6 +65,11 @@ fn ordinary_seeds_pass_with_timers_currencies_and_scans_in_reverse() {
 }
 
 #[test]
+fn ordinary_seeds_pass_while_decision_groups_are_added() {
+    assert_all_pass(&seeds_of_all_sizes(1_000_000..1_000_024), &[Story::Regroup]);
+}
+
+#[test]
 fn ordinary_seeds_pass_with_claims() {
     assert_all_pass(&seeds_of_all_sizes(1_000_000..1_000_060), &[Story::Claims]);
 }

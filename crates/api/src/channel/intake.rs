@@ -77,7 +77,10 @@ impl Intake {
                 Ok(Some(letter)) => {
                     let counted = match letter.request.txn().filter(|_| !is_work) {
                         Some(txn) => {
-                            window.take_of_group(letter.counted, topology.decision_group_of(txn.id))
+                            let later = node.later_topology();
+                            let group =
+                                later.as_ref().unwrap_or(topology).decision_group_of(txn.id);
+                            window.take_of_group(letter.counted, group)
                         }
                         None => Some(letter.counted),
                     };

@@ -3,7 +3,7 @@
 use ledgerline_model::Timestamp;
 use ledgerline_proto::pb::{self, leaders::Place, reply::Response};
 
-use crate::{Api, coordinators::Coordinators};
+use crate::{Api, coordinators::Coordinators, ids};
 
 /// Completes a reply to `leaders`, and leaves any other as it is. `told` is the version of the layout whose
 /// coordinators the stream has been told.
@@ -16,7 +16,7 @@ pub fn fill_in(api: &Api, told: &mut Option<Timestamp>, mut reply: pb::Reply) ->
         if told.replace(topology.version()) != Some(topology.version()) {
             leaders.coordinators = Some(Coordinators::of(&topology).into());
         }
-        for group in topology.decision_groups() {
+        for group in topology.decision_groups_at(ids::likely_date_ms(&api.node)) {
             leaders.push_decision_groups(match leaders.nodes.get(usize::from(group.id.0)) {
                 Some(&node) if node == i32::from(api.me.0) => Place::Here,
                 Some(0..) => Place::Elsewhere,

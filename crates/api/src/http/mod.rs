@@ -6,6 +6,7 @@ mod console;
 mod data;
 mod dates;
 mod decode;
+mod groups;
 mod integer;
 mod layout;
 mod lending;
@@ -87,6 +88,7 @@ pub fn routes(api: &Api) -> Vec<Route> {
             Route::new(Member, "/v1/coordinators", get(layout::coordinators)),
             Route::new(Member, "/v1/layout", get(layout::layout)),
             Route::new(Admin, "/v1/layout/stores", post(layout::add_store)).with_body(),
+            Route::new(Admin, "/v1/layout/groups", post(groups::add_groups)).with_body(),
             Route::new(Admin, "/v1/layout/successions", post(layout::replace_shards)).with_body(),
             Route::new(Admin, "/v1/layout/homes", post(layout::set_homes)).with_body(),
             Route::new(Need::Root, "/v1/layout/hosts", post(layout::add_host)).with_body(),

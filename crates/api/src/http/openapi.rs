@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 use utoipa::OpenApi;
 
 use super::{
-    batch, changes, data, dates, layout, metrics, operate, pins, portable, schemas, tokens,
+    batch, changes, data, dates, groups, layout, metrics, operate, pins, portable, schemas, tokens,
 };
 use crate::problem;
 
@@ -40,6 +40,7 @@ use crate::problem;
         layout::coordinators,
         layout::add_store,
         layout::replace_shards,
+        groups::add_groups,
         layout::add_host,
         layout::add_coordinators,
         layout::remove_host,

@@ -29,7 +29,7 @@ const KINDS: &str = "rwsSmaR0?";
 const ANYONE: &str = KINDS;
 
 /// Who may call what. It is written out, and not derived from the code, so that it can disagree.
-const RULES: [(&str, &str); 55] = [
+const RULES: [(&str, &str); 56] = [
     ("GET /", ANYONE),
     ("GET /console.css", ANYONE),
     ("GET /console.js", ANYONE),
@@ -76,6 +76,7 @@ const RULES: [(&str, &str); 55] = [
     ("POST /v1/layout/stores", "aR"),
     ("POST /v1/layout/successions", "aR"),
     ("POST /v1/layout/homes", "aR"),
+    ("POST /v1/layout/groups", "aR"),
     ("POST /v1/layout/hosts", "R"),
     ("POST /v1/layout/coordinators", "R"),
     ("POST /v1/layout/removals", "R"),

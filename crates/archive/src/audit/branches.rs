@@ -44,7 +44,7 @@ impl MissingBranches {
         let mut missing =
             Self { layout: layout.version, lineage: Lineage::of(layout), ..Self::default() };
         for part in base.parts.iter().filter(|it| layout.slots_of(it.group).is_some()) {
-            let (newest, places) = saved_places(&part.image.state, groups.iter().copied())?;
+            let (newest, places) = saved_places(&part.image.state)?;
             missing
                 .checkpoints
                 .insert(part.group, Checkpoint { newest, places, passed: ByGroup::default() });
@@ -68,7 +68,7 @@ impl MissingBranches {
     pub fn add(&mut self, group: GroupId, txn: TxnId, at: Timestamp, branches: Branches) {
         for (shard, body, writes) in branches {
             let ends = &mut self.groups[group].1;
-            let place = FeedOffset::end_of(shard, &self.lineage, &|it| ends[it]).next();
+            let place = FeedOffset::end_of([group, shard], &self.lineage, &|it| ends[it]).next();
             ends[shard] = place;
             self.offer(group, shard, Commit { place, txn, at, body, writes });
         }

@@ -167,6 +167,7 @@ impl<'a> Audit<'a> {
                     let next = Timestamp(above.0 + 1);
                     parents.iter().for_each(|&it| self.takeovers.note_commit(group, it, next));
                 }
+                Fact::Joined(_) => {}
                 Fact::Broken => {
                     self.broken[group] = true;
                     self.end_for_a_loss(above, group, layout);

@@ -200,7 +200,8 @@ impl<P: Place> Restore<'_, P> {
                 let decides =
                     |it: &&Part| it.group != catalog && layout.slots_of(it.group).is_none();
                 let mut parts = Vec::from_iter(parts.filter(decides));
-                let is_mixed = parts.len() != self.topology.decision_groups().len();
+                let is_mixed = parts.len() != self.topology.decision_groups().len()
+                    || !layout.growths.is_empty();
                 parts.retain(|it| is_mixed || it.group == group.id);
                 (parts, is_mixed)
             }

@@ -232,7 +232,7 @@ async fn ignore_window(
 }
 
 fn leader_for(client: &Client, id: TxnId) -> NodeId {
-    let group = client.topology().decision_group_of(id);
+    let group = client.decision_group_of(id);
     client.leader_of(group).unwrap_or(client.topology().group(group).members[0])
 }
 

@@ -1,5 +1,6 @@
 //! The part of `status` that shows the layout: hosts, zones, spares, and the changes that are under way.
 
+use ledgerline_model::Date;
 use ledgerline_model::overview::LayoutStatus;
 
 use crate::table::table;
@@ -31,5 +32,8 @@ pub fn summary(layout: &LayoutStatus) -> String {
         lines.push(format!("No spare could replace a missing replica of: {groups}. `ledgerline host add` adds some."));
     }
     lines.extend(layout.successions.iter().map(|it| format!("{}.", it.detail)));
+    let now_ms = Date::from(std::time::SystemTime::now()).0;
+    let growth = layout.growth.iter().filter(|it| it.from_ms.is_none_or(|it| it > now_ms));
+    lines.extend(growth.map(|it| format!("{}.", it.detail)));
     lines.join("\n")
 }

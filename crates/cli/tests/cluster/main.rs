@@ -28,6 +28,7 @@ mod links;
 mod mishaps;
 mod on_sale;
 mod refounding;
+mod regrouping;
 mod rekey;
 mod removed_files;
 mod safe_defaults;

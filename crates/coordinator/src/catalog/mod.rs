@@ -12,6 +12,7 @@ pub mod census;
 mod closing;
 mod dating;
 pub mod endorser;
+mod growing;
 mod log;
 mod opening;
 mod orders;
@@ -109,6 +110,7 @@ struct Reign {
     thefts: thefts::Thefts,
     reshaping: Reshaping,
     successions: Successions,
+    growing: growing::Growing,
     census: Census,
     /// The census or the log has moved on since the planner was last asked.
     is_plan_due: bool,
@@ -459,6 +461,7 @@ impl Catalog {
                 let view = View { topology, census, fences, version, replace_after };
                 let layout = reshaping::raised(shared)
                     .or_else(|| reign.successions.next(view, shared.clock.now))
+                    .or_else(|| reign.growing.next(view, &reign.fences, shared))
                     .or_else(|| {
                         let layout = reign.revocations.may_list().then(|| topology.layout())?;
                         let registry = &self.state.registry;
@@ -492,6 +495,9 @@ impl Catalog {
     }
 
     fn answer_fence(&self, fence: Fence, shared: &mut Shared) {
+        if self.is_ahead_of_its_node(shared) {
+            return;
+        }
         let in_force = self.state.fences[fence.shard];
         let as_of = self.replica.applied_term();
         shared

@@ -127,6 +127,7 @@ impl Catalog {
         let Some(reign) = &mut self.reign else { return };
         reign.confirmation.take_if(|it| self.replica.is_in_use() && !it.is_contradicted);
         let Some(confirmation) = &mut reign.confirmation else { return };
+        confirmation.follow(&shared.topology);
         if self.replica.is_excused() {
             confirmation.excuse_the_silent(shared.clock.now);
         }

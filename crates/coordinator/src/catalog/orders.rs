@@ -193,6 +193,7 @@ impl Stance {
                 | Change::AddStore(..)
                 | Change::AddCoordinators(_)
                 | Change::SetHomes(_)
+                | Change::AddGroups(_)
                 | Change::Upgrade(_) => None,
             },
             _ => None,

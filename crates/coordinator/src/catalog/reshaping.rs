@@ -31,7 +31,7 @@ impl Default for Reshaping {
     }
 }
 
-/// Whether it is a new shard that has yet to have a leader. It has no commits.
+/// Whether it is a new shard that has yet to have a leader, or a decision group that has yet to join. It has no commits.
 pub fn is_unformed(group: &Group, topology: &Topology, fences: &ByGroup<Term>) -> bool {
     match topology.lineage().origin_of(group.id) {
         Some(succession) => succession.stage == Stage::Forming,
@@ -55,11 +55,11 @@ impl Reshaping {
             return;
         }
         let Shared { topology, out, .. } = shared;
-        for shard in topology.shards().iter().filter(|it| is_unformed(it, topology, fences)) {
+        for group in topology.groups().iter().filter(|it| is_unformed(it, topology, fences)) {
             // No call of the gateway has this number, so the answers are dropped.
-            let order = |node| Request::Admin(node, Admin::Bootstrap(shard.id));
+            let order = |node| Request::Admin(node, Admin::Bootstrap(group.id));
             out.extend(
-                shard
+                group
                     .members
                     .map(|it| (it, Message::Request(RequestId(0), order(it), BOOTSTRAP_PERIOD))),
             );

@@ -24,6 +24,8 @@ pub struct Confirmation {
     nonce: Nonce,
     asking: Every,
     unheard: BTreeSet<GroupId>,
+    /// The last group that it has begun to ask.
+    last: Option<GroupId>,
     halted: BTreeSet<GroupId>,
     newest: Timestamp,
     /// Empty until some group has answered.
@@ -41,7 +43,15 @@ impl Confirmation {
     fn of(nonce: Nonce, unheard: BTreeSet<GroupId>) -> Self {
         let (halted, newest, fences, excused_from, is_contradicted) = Default::default();
         let asking = Every::new(ASK_AGAIN_AFTER);
-        Self { nonce, asking, unheard, halted, newest, fences, excused_from, is_contradicted }
+        let last = unheard.last().copied();
+        Self { nonce, asking, unheard, last, halted, newest, fences, excused_from, is_contradicted }
+    }
+
+    /// An answer may have brought a layout with more groups.
+    pub fn follow(&mut self, topology: &Topology) {
+        let groups = topology.decision_groups().iter().map(|it| it.id);
+        self.unheard.extend(groups.clone().filter(|&it| Some(it) > self.last));
+        self.last = groups.max();
     }
 
     pub fn ask(&mut self, shared: &mut Shared) {

@@ -31,6 +31,8 @@ impl DecisionReplica {
             match question {
                 _ if self.is_held_up(shared.clock.now) => {}
                 Question::Inquiry(inquiry) => self.handle_inquiry(from, inquiry, shared),
+                // Its answer would not name the groups that have been added.
+                Question::Fence(_) if shared.topology.version() < self.state.ratified.layout => {}
                 Question::Fence(fence) => self.handle_fence(from, fence, shared),
             }
         }
@@ -84,7 +86,8 @@ impl DecisionReplica {
         let has_known_a_leader = match fence.size {
             PageSize::Glance => {
                 self.observe(Evidence::Glance, shared);
-                let feed_end = self.state.feeds.end_of(fence.shard, &shared.topology);
+                let feed_end =
+                    self.state.feeds.end_of([fence.group, fence.shard], &shared.topology);
                 self.clearance.has_known_a_leader_of(fence.shard, feed_end)
             }
             _ => KnownLeader::No,

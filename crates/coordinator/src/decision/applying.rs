@@ -85,6 +85,7 @@ impl DecisionReplica {
             }
         }
         self.state.feeds.end_entry();
+        self.replica.lender.last_added = self.state.last_added();
         self.replica.lender.trail.annotate(self.state.newest, void);
         // The first release logged commits in any order.
         if !is_sorted {

@@ -10,6 +10,7 @@ impl DecisionReplica {
     pub(super) fn restore_checkpoint(&mut self, state: &[u8]) {
         self.state = State::decode(state).expect("checksummed");
         self.replica.lender.trail.annotate(self.state.newest, Vec::new());
+        self.replica.lender.last_added = self.state.last_added();
         // Or a stretch that ends in this very turn would pass for as old as the cluster.
         self.pass_on_holds();
         self.state.feeds.rebuild_indexes();

@@ -152,8 +152,9 @@ impl Feeds {
         heirs.iter().for_each(|&heir| self.by_shard[heir].end = self.by_shard[heir].end.max(start));
     }
 
-    pub fn end_of(&self, shard: GroupId, topology: &Topology) -> FeedOffset {
-        FeedOffset::end_of(shard, topology.lineage(), &|it| self.by_shard[it].end)
+    /// The feed is named by this group and the shard.
+    pub fn end_of(&self, feed: [GroupId; 2], topology: &Topology) -> FeedOffset {
+        FeedOffset::end_of(feed, topology.lineage(), &|it| self.by_shard[it].end)
     }
 
     /// Where each feed ends now, without its commits.

@@ -69,6 +69,22 @@ impl Holds {
         Wanted { after_index: logs.chain(all).min().unwrap_or(u64::MAX), now_ms, since_ms }
     }
 
+    /// Those that a group which has just been added must have, so that no reader loses its place.
+    pub fn for_a_new_log(&self) -> Vec<Hold> {
+        let since_ms = self.now_ms.saturating_sub(DAY_MS);
+        let logs = self.logs.iter().filter(|(_, it)| it.moved_ms >= since_ms);
+        let logs = logs.map(|(&reader, it)| Hold::Log {
+            reader,
+            after: 0,
+            is_continuous: it.is_continuous,
+        });
+        logs.chain((self.feed_ms >= Some(since_ms)).then_some(Hold::Feed)).collect()
+    }
+
+    pub fn has_reader_of(&self, hold: Hold) -> bool {
+        matches!(hold, Hold::Log { reader, .. } if self.logs.contains_key(&reader))
+    }
+
     pub fn is_any_kept(&self) -> bool {
         self.wanted(false).after_index < u64::MAX
     }

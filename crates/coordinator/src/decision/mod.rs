@@ -123,6 +123,7 @@ impl DecisionReplica {
         // First, so that no heir's fence gets ahead of its feed.
         if let Some((decision_leader, cx)) = self.decision_leader(shared) {
             decision_leader.follow_successions(&cx);
+            decision_leader.follow_growths(&cx);
         }
         self.answer_questions(shared);
         let is_held_up = self.is_held_up(shared.clock.now);

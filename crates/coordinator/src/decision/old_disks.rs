@@ -92,7 +92,8 @@ impl DecisionReplica {
                 .max(shared.timestamp_client.issued())
                 .max(self.clearance.issued());
             let fences = self.state.feeds.iter().map(|(shard, it)| (shard, it.fence)).collect();
-            let (group, layout) = (self.replica.group(), shared.topology.version());
+            let (group, layout) =
+                (self.replica.group(), shared.topology.version().max(self.state.ratified.layout));
             shared.send(to, ToCoordinator::Serves { group, nonce, newest, fences, layout });
         }
     }

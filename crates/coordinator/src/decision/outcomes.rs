@@ -8,10 +8,10 @@ use std::{ops::ControlFlow, sync::Arc};
 
 use ledgerline_model::claim::Run;
 use ledgerline_model::{AppId, GroupId, Outcome, Term, Timestamp, Topology, TxnId, limits};
-use ledgerline_protocol::lending::Hold;
 use ledgerline_protocol::{
     AttemptId, ContentDigest, FeedOffset, Fence, Nonce, TxnKey, WritesHash, codec, probe, work,
 };
+use ledgerline_protocol::{growth::Ratified, lending::Hold};
 use ledgerline_replica::ParcelId;
 use ledgerline_storage::table::{Retention, Verdict, family_of};
 use ledgerline_storage::{Fault, Job, Miss, Table};
@@ -97,6 +97,7 @@ pub enum Record<'a> {
         #[serde(borrow)]
         bodies: Vec<(FeedOffset, &'a serde_bytes::Bytes)>,
     },
+    Ratified(Ratified),
 }
 
 impl Record<'_> {
@@ -193,6 +194,9 @@ pub struct State {
     /// No entry with a higher mark names a parcel. It is the highest timestamp while one that does is being applied.
     #[serde(skip)]
     pub named_through: Option<Timestamp>,
+    /// The latest proposal of a [growth](ledgerline_protocol::growth), or else the default.
+    #[serde(skip)]
+    pub ratified: Ratified,
 }
 
 /// Any number of these follow a [`State`]. Format 11 has none.
@@ -208,6 +212,7 @@ enum Tail {
         first_open: ParcelId,
         references: References,
     },
+    Ratified(Ratified),
 }
 
 impl State {
@@ -231,6 +236,7 @@ impl State {
             tallied,
             first_open: None,
             named_through: None,
+            ratified: Ratified::default(),
         }
     }
 
@@ -250,6 +256,9 @@ impl State {
             let references = self.feeds.references();
             codec::encode_into(&Tail::Parcels { first_open, references }, &mut bytes);
         }
+        if self.last_added().is_some() {
+            codec::encode_into(&Tail::Ratified(self.ratified), &mut bytes);
+        }
         bytes
     }
 
@@ -258,6 +267,7 @@ impl State {
         for part in codec::decode_each(tail) {
             match part? {
                 Tail::Holds(holds) => state.holds = holds,
+                Tail::Ratified(it) => state.ratified = it,
                 Tail::Count(count) => state.count = count,
                 Tail::Authors(authors) => state.authors = authors,
                 Tail::Parcels { first_open, references } => {
@@ -283,6 +293,11 @@ impl State {
             authors: self.authors.clone(),
             ..*self
         }
+    }
+
+    /// No decision group beyond this one, or beyond the first ones, has a commit up to [`Self::newest`].
+    pub fn last_added(&self) -> Option<GroupId> {
+        (self.ratified != Ratified::default()).then_some(self.ratified.last)
     }
 
     pub fn has_expired(&self, txn: TxnKey) -> bool {
@@ -391,6 +406,10 @@ impl State {
             }
             Record::Bodies { shard, through, bodies } => {
                 self.feeds.of_mut(shard).make_whole(through, &bodies);
+                return Applied::Followed;
+            }
+            Record::Ratified(it) => {
+                self.ratified = it;
                 return Applied::Followed;
             }
             Record::Newest(_) => return Applied::Followed,

@@ -10,6 +10,7 @@ mod call;
 pub mod forwarding;
 pub mod occupancy;
 mod reads;
+mod regrouping;
 mod retries;
 
 use std::collections::{BTreeMap, VecDeque};

@@ -30,6 +30,10 @@ impl<K: Hash + Eq, V> Keyed<K, V> {
         self.places.len()
     }
 
+    pub fn keys(&self) -> impl Iterator<Item = &K> {
+        self.entries.iter().flatten().map(|it| &it.0)
+    }
+
     pub fn contains_key(&self, key: &K) -> bool {
         self.place_of(key).is_some()
     }

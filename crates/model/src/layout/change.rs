@@ -31,6 +31,7 @@ pub enum Change {
     Upgrade(Versions),
     SetHomes(super::NewHomes),
     OldDisks(OldDisks),
+    AddGroups(super::MoreGroups),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,8 +99,10 @@ impl Change {
             Self::SetHomes(homes) => homes.set_in(&mut layout)?,
             Self::Upgrade(versions) => layout.versions.raise_to(*versions),
             Self::OldDisks(limit) => limit.set_in(&mut layout)?,
+            Self::AddGroups(more) => more.add_to(&mut layout, topology, unused)?,
             Self::AddStore(store, _) if store.is_in(topology)? => {}
             Self::AddStore(NewStore { name, kind, shards }, spares) => {
+                layout.check_not_growing("name")?;
                 let holders = Spares::place(topology, spares, *shards, None)?;
                 let record = StoreRecord { name: name.clone(), kind: *kind, is_forming: true };
                 layout.next_group = layout.next_group.max(unused);

@@ -23,6 +23,7 @@ impl Layout {
         }
         self.check_groups()?;
         self.check_successions()?;
+        self.check_growths()?;
         let lineage = Lineage::of(self);
         (0..self.stores.len()).try_for_each(|store| self.check_slots(store, &lineage))
     }

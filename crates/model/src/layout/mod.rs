@@ -8,6 +8,7 @@
 mod authority;
 mod change;
 mod check;
+mod growth;
 mod homes;
 mod lineage;
 mod old_disks;
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::authority::Authority;
 pub use self::change::{Change, NODES_PER_HOST, NewHost, NewStore, OldHost};
+pub use self::growth::{Growth, GrowthStage, MoreGroups};
 pub use self::homes::{Homes, Zones};
 pub use self::lineage::{Lineage, Stage, Succession};
 pub use self::old_disks::{OldDisks, Unconfirmed};
@@ -70,6 +72,9 @@ pub struct Layout {
     /// An operator's word that no more coordinators than this are ever on [old disks](OldDisks) at once. Without it any minority may be.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub old_disks: Option<u8>,
+    /// Oldest first. They stay for good, because an id may have any date.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub growths: Vec<Growth>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -50,6 +50,7 @@ impl OldShards {
                 Ok(())
             }
             (None, false) => {
+                layout.check_not_growing("shard")?;
                 layout.next_group = layout.next_group.max(unused);
                 layout.push_succession(&self.parents(topology)?, topology, spares)
             }

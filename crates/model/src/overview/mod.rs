@@ -1,5 +1,6 @@
 //! What operators are told about the whole cluster, put together from each node's own status.
 
+mod growth;
 mod health;
 mod succession;
 
@@ -7,6 +8,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::growth::GrowthStatus;
 pub use self::health::{Health, Move};
 pub use self::succession::SuccessionStatus;
 use crate::layout::Pool;
@@ -45,6 +47,9 @@ pub struct LayoutStatus {
     pub lacking_spares: Vec<String>,
     /// The splits and merges that are under way.
     pub successions: Vec<SuccessionStatus>,
+    /// The latest decision groups to be added.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub growth: Option<GrowthStatus>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -183,6 +188,7 @@ impl LayoutStatus {
             version: topology.version(),
             hosts: hosts.collect(),
             forming,
+            growth: GrowthStatus::new(topology),
             moves: health.moves(),
             leaving: leaving.map(|node| topology.node(node).name.clone()).collect(),
             lacking_spares: health.lacking_spares(),

@@ -78,6 +78,13 @@ impl Leader {
         }
     }
 
+    /// A decision group has joined.
+    pub fn add_group(&mut self, group: GroupId) {
+        if let Phase::TakingOver(takeover) = &mut self.phase {
+            takeover.add_group(group, self.batches.progress.place(group));
+        }
+    }
+
     /// Nobody has voted since the log's last entry, which has every intent.
     pub fn note_that_the_log_is_complete(&mut self) {
         if let Phase::TakingOver(takeover) = &mut self.phase {

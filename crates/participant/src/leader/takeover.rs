@@ -129,6 +129,11 @@ impl Replay {
 }
 
 impl Feed {
+    fn after(after: FeedOffset) -> Self {
+        let (commits, is_complete, asked, rehearsed) = Default::default();
+        Self { commits, after, is_complete, asked, rehearsed }
+    }
+
     fn next_to_rehearse(&self) -> Option<&Commit> {
         self.commits.get(self.commits.partition_point(|commit| commit.place <= self.rehearsed))
     }
@@ -147,19 +152,7 @@ impl Feed {
 
 impl Takeover {
     pub fn new(nonce: Nonce, state: &State, setup: &Setup, now: Moment) -> Self {
-        let feed = |group| {
-            let after = state.progress.place(group);
-            (
-                group,
-                Feed {
-                    commits: VecDeque::new(),
-                    after,
-                    is_complete: false,
-                    asked: None,
-                    rehearsed: FeedOffset::default(),
-                },
-            )
-        };
+        let feed = |group| (group, Feed::after(state.progress.place(group)));
         let feeds =
             setup.topology.coordinator_groups().iter().map(|group| feed(group.id)).collect();
         let stage = Stage::Fencing { since: now, asking: Every::new(ASK_AGAIN_AFTER) };
@@ -177,6 +170,15 @@ impl Takeover {
             stage,
             pins: Pins::default(),
             is_vouched: false,
+        }
+    }
+
+    /// If it has all its answers already, then its fence is among those that the group [begins with](ledgerline_protocol::growth).
+    pub fn add_group(&mut self, group: GroupId, logged: FeedOffset) {
+        let is_skipped = !self.awaits_closings && self.skipped.contains_key(&group);
+        if matches!(self.stage, Stage::Fencing { .. }) && !is_skipped {
+            probe!("a takeover hears of another decision group");
+            self.feeds.insert(group, Feed::after(logged));
         }
     }
 

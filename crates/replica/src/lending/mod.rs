@@ -19,7 +19,7 @@ pub mod trail;
 
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
-use ledgerline_model::{NodeId, Timestamp};
+use ledgerline_model::{GroupId, NodeId, Timestamp};
 use ledgerline_protocol::lending::{AppliedEntry, Borrow, ChangePage, Lent, LogCursor, Stretch};
 use ledgerline_protocol::{Moment, RequestId, Tuning, codec, probe};
 use ledgerline_storage::{Fault, Job, Lane};
@@ -54,6 +54,8 @@ pub struct Lender {
     /// The group may be on old disks, which newer ones will replace. What it has logged since its mark last moved may
     /// then be taken back, and a reader that is beyond that mark may be right.
     pub may_be_old: bool,
+    /// The last group that has been added, whose commits a reader of these would otherwise miss.
+    pub last_added: Option<GroupId>,
     /// No checkpoint from before this index is lent.
     least_checkpoint: u64,
     loans: Loans,
@@ -119,6 +121,7 @@ impl Lender {
             custody: Custody::default(),
             whole_after,
             may_be_old: false,
+            last_added: None,
             least_checkpoint: 1,
             loans,
             recent: Recent::default(),
@@ -153,7 +156,10 @@ impl Lender {
     }
 
     pub fn answers(&mut self) -> impl Iterator<Item = (Reader, Lent)> {
-        self.answers.drain(..)
+        self.answers.drain(..).map(|(reader, lent)| match (lent, self.last_added) {
+            (Lent::Changes(page), Some(last)) => (reader, Lent::ChangesAmong(last, page)),
+            (lent, _) => (reader, lent),
+        })
     }
 
     /// The replica is about to be closed. Returns all who still wait.

@@ -10,6 +10,12 @@ use super::Replica;
 const HEARD_TICKS: u32 = 40;
 
 impl Replica {
+    /// Takes the bounds that [follow](ledgerline_protocol::Tuning::within) from its share of the node's memory.
+    pub fn set_memory(&mut self, share: &ledgerline_protocol::Tuning) {
+        (self.tuning.memory_bytes, self.tuning.log_bytes) = (share.memory_bytes, share.log_bytes);
+        self.table.limit_cache(share.index_cache_bytes);
+    }
+
     pub fn status(&self, work: Work) -> ReplicaStatus {
         ReplicaStatus {
             group: self.group.id,

@@ -12,6 +12,13 @@ impl Table {
         (share < memtable::STRIPES).then(|| families.inspect(|_| work::charge(cost::ROW / 4)))
     }
 
+    /// No key is in a higher family. It reads nothing from the disk, but visits every family that is in memory.
+    pub fn last_family(&self) -> Option<u64> {
+        let in_memory = (0..).map_while(|share| self.families_in_memory(share)).flatten();
+        let runs = self.layers.iter().flat_map(|layer| &layer.runs);
+        in_memory.chain(runs.map(|run| run.last_family())).max()
+    }
+
     /// A cursor at the first key not below `from`. It sees all that is on the disk, and of what is in memory
     /// these families, which must be in order.
     pub fn seek_across<'a>(

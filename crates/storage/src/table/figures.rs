@@ -8,6 +8,10 @@ impl Table {
         self.layers.cache_bytes()
     }
 
+    pub fn limit_cache(&mut self, most_bytes: usize) {
+        self.cache_bytes = most_bytes;
+    }
+
     /// What is logged but in no run, and not yet being written to one.
     pub fn unflushed_bytes(&self) -> usize {
         self.active.logged().len()

@@ -81,7 +81,7 @@ impl View<'_> {
     }
 
     pub(super) fn feed_end(&self, shard: GroupId) -> FeedOffset {
-        self.state.feeds.end_of(shard, self.topology())
+        self.state.feeds.end_of([self.replica.group(), shard], self.topology())
     }
 
     /// Of each member. It changes when that replica restarts, or finds that it has lost data.

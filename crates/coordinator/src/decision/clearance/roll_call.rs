@@ -39,6 +39,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_model::{GroupId, NodeId, Term, Timestamp, Topology, status::Halt};
+use ledgerline_protocol::growth::Ratified;
 use ledgerline_protocol::{
     AboutLayout, Every, FeedOffset, LayoutMark, Message, Moment, Nonce, Request, ToCoordinator,
     ToShard,
@@ -69,6 +70,8 @@ pub struct RollCall {
     by_replica: BTreeMap<(GroupId, NodeId), FeedOffset>,
     /// The shards' terms that it has heard of, and that are not yet fences in the log.
     unfenced: BTreeMap<GroupId, Term>,
+    /// Its layout has [proposed a date](ledgerline_protocol::growth) that the log lacks, and the next leader's layout may too.
+    lacks_a_proposal: bool,
     /// The shards whose leaders have answered, whatever they said.
     heard: BTreeSet<GroupId>,
     /// The version that this node has, and the later ones that shards have named.
@@ -154,6 +157,7 @@ impl RollCall {
             leap: None,
             by_replica: BTreeMap::new(),
             unfenced: BTreeMap::new(),
+            lacks_a_proposal: false,
             heard: BTreeSet::new(),
         };
         roll_call.handle_topology(&shared.topology);
@@ -180,9 +184,9 @@ impl RollCall {
         }
         self.count_spares(topology);
         // It need not wait for a layout whose shards it can all ask.
-        self.later_layouts.retain(|_, named| topology.find_group(named.last_open).is_none());
+        self.later_layouts.retain(|_, named| !topology.has_caught_up_with(named.last_open));
         let LayoutMark { version, last_open } = self.named_by_others;
-        self.lacks_a_shard = version > self.layout && topology.find_group(last_open).is_none();
+        self.lacks_a_shard = version > self.layout && !topology.has_caught_up_with(last_open);
     }
 
     pub(super) fn await_layout(&mut self, shard: GroupId, layout: LayoutMark) {
@@ -287,6 +291,7 @@ impl RollCall {
         self.silent.values().any(|&replies| replies == Replies::TooFew)
             || !self.later_layouts.is_empty()
             || !self.unfenced.is_empty()
+            || self.lacks_a_proposal
     }
 
     fn is_vouched(&self) -> bool {
@@ -417,6 +422,8 @@ impl RollCall {
         self.is_listening = shared.listening.has_just_begun();
         self.heed(shared.forgotten, &shared.topology);
         self.unfenced.retain(|&shard, term| *term > view.state.feeds.of(shard).fence);
+        let due = Ratified::due_from(replica.group(), &shared.topology);
+        self.lacks_a_proposal = due.is_some_and(|it| it.layout > view.state.ratified.layout);
         for (&shard, replies) in &mut self.silent {
             let members = shared.topology.group(shard).members;
             let answers = members.iter().filter_map(|&it| self.by_replica.get(&(shard, it)));

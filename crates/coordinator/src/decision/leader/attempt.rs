@@ -170,7 +170,10 @@ impl Attempt {
                 floor,
                 txn: self.plan.key,
                 shard_term,
-                feed_end: cx.state.feeds.end_of(branch.shard, &cx.shared.topology),
+                feed_end: cx
+                    .state
+                    .feeds
+                    .end_of([cx.replica.group(), branch.shard], &cx.shared.topology),
                 may_wait: front == Some(at),
                 holds_failure: self.blame.holds_failures(),
                 body: (),

@@ -17,7 +17,7 @@
 //! In a flood of cancellations, `warnings` has the gateways turn commits away instead.
 //! `retries`, `resolving`, `orphans`, `recovery` and `reopening` are for after a failure. `cold` fetches old
 //! outcomes, `collect` lets old records go, `following` and `breaking` serve the log's readers, and `undo_timer` and `wait_timer` keep statistics.
-//! `foresight` only warms the cache.
+//! `ratifying` is for when groups are added, and `foresight` only warms the cache.
 //!
 //! Nobody hears an outcome, commit or abort, before it has come back from the log. A leader that is
 //! deposed just vanishes: its clients ask again, and its shards ask what happened.
@@ -41,6 +41,7 @@ pub(super) mod parcelling;
 mod picking;
 mod prepare;
 mod proposals;
+mod ratifying;
 mod recovery;
 mod relogging;
 mod reopening;
@@ -95,6 +96,8 @@ pub struct DecisionLeader {
     recalled: BTreeSet<GroupId>,
     /// The version whose successions are in the log, or on their way there.
     layout: Timestamp,
+    /// Likewise, that whose proposal of a date this leader has logged.
+    ratifying: Timestamp,
     proposals: Proposals,
     last_entry: LastEntry,
     parcelling: parcelling::Parcelling,
@@ -173,6 +176,7 @@ impl DecisionLeader {
             fences: feeds.clone().map(|(shard, feed)| (shard, feed.fence)).collect(),
             recalled: feeds.filter(|(_, feed)| feed.fenced_by.is_none()).map(|it| it.0).collect(),
             layout: Timestamp::default(),
+            ratifying: Timestamp::default(),
             proposals: Proposals::new(shared.tuning.turn_work, shared.tuning.entry_bytes),
             last_entry: LastEntry::default(),
             parcelling: <_>::default(),

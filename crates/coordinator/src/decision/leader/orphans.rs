@@ -34,6 +34,7 @@ impl DecisionLeader {
         let is_plausible = txn.id.unix_ms() <= self.orphans.latest_ms
             && txn.app != ANY_APP
             && cx.shared.topology.decision_group_of(txn.id) == self.group
+            && self.may_take_on(txn.id, cx)
             && self.orphans.left > 0;
         // Such an id may have committed, in a log that this one has replaced.
         let may_be_lost =

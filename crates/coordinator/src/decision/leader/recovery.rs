@@ -76,7 +76,7 @@ impl DecisionLeader {
             return;
         }
         for it in topology.layout().successions.iter().filter(|it| it.stage.is_committed()) {
-            if feeds.of(it.heirs[0]).end == FeedOffset::default() {
+            if feeds.of(it.heirs[0]).end == FeedOffset::default() && self.group < it.heirs[0] {
                 let (parents, heirs) = (it.parents.clone(), it.heirs.clone());
                 let record = match it.wraps {
                     true => Record::SucceedWrapping { parents, heirs },

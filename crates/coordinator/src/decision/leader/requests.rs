@@ -41,7 +41,9 @@ impl DecisionLeader {
         cx: &mut Context,
     ) -> Result<(), Fault> {
         work::charge(cost::STEP);
-        let Some(txn) = request.txn() else { return Ok(()) };
+        let Some(txn) = request.txn().filter(|it| self.may_take_on(it.id, cx)) else {
+            return Ok(());
+        };
         // A leader that is behind is asked about the same ids again and again. The table cannot have
         // an outcome that is still pending, and a search of all its layers would put the leader further behind.
         let is_pending = self.pending.contains_key(&txn)
