@@ -1,12 +1,8 @@
 """docs/backup.md's recovery from a mass deletion, and its mirror in a real PostgreSQL."""
 
-import glob
 import json
-import os
-import shutil
 import subprocess
 import sys
-import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
@@ -14,10 +10,9 @@ import psycopg
 import pytest
 
 import mirror_to_postgres
-from harness import PATIENCE, ROOT, dev, eventually, orders, payments, running, seats, tool
+from databases import connect, database
+from harness import PATIENCE, ROOT, dev, eventually, orders, payments, running, seats
 from ledgerline import Client, Rejected, Unresolvable
-
-NOBODY = 65_534
 
 
 def ledgerline(cluster, *words):
@@ -68,25 +63,8 @@ def test_a_mass_deletion_is_undone_as_the_manual_says(tmp_path):
 
 @pytest.fixture
 def postgres():
-    initdb = tool(*glob.glob("/usr/lib/postgresql/*/bin/initdb"), "initdb")
-    with tempfile.TemporaryDirectory() as directory:
-        options = {"cwd": directory, "user": None if os.geteuid() else NOBODY}
-        if options["user"]:
-            shutil.chown(directory, NOBODY)
-        setup = [initdb, "-D", "data", "-U", "test", "-E", "UTF8", "--no-locale", "--no-sync"]
-        subprocess.run(setup, check=True, capture_output=True, **options)
-        server = [os.path.join(os.path.dirname(initdb), "postgres"), "-D", "data", "-F"]
-        with running([*server, "-h", "", "-k", directory], **options):
-            address = f"host={directory} user=test dbname=postgres"
-
-            def connect():
-                try:
-                    return psycopg.connect(address, autocommit=True)
-                except psycopg.OperationalError:
-                    return None
-
-            with eventually("PostgreSQL to start", connect) as db:
-                yield address, db
+    with database() as it, connect(it.dsn) as db:
+        yield f"host=127.0.0.1 port={it.port} user=test dbname=postgres", db
 
 
 def test_the_mirror_applies_each_change_once_though_it_is_killed(cluster, client, postgres):
@@ -166,8 +144,8 @@ def test_the_mirror_refuses_tables_that_do_not_go_with_its_cursor(cluster, clien
 def test_the_mirrors_of_two_databases_have_different_pins(client, postgres, monkeypatch):
     names, pin = [], client.pin
     monkeypatch.setattr(client, "pin", lambda it, **terms: names.append(it) or pin(it, **terms))
-    for database in ("postgres", "template1"):
-        with psycopg.connect(f"{postgres[0]} dbname={database}") as db:
+    for name in ("postgres", "template1"):
+        with psycopg.connect(f"{postgres[0]} dbname={name}") as db:
             db.execute(mirror_to_postgres.TABLES)
             mirror_to_postgres.copy(db, client)
     assert len(set(names)) == 2

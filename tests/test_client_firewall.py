@@ -10,7 +10,7 @@ import pytest
 
 from ledgerline import Unavailable
 from ledgerline._calls import Cluster
-from ledgerline._coordinators import COORDINATORS_PATH, LAYOUT_HEADER
+from ledgerline._coordinators import COORDINATORS_PATH, LAYOUT_HEADER, Coordinators
 from ledgerline._sends import Answer, Send, Silence, Start, Wait
 
 ADDRESSES = [f"127.0.0.1:{port}" for port in range(1, 13)]
@@ -43,7 +43,7 @@ class Flight:
 class Network:
     def __init__(self, given):
         self.now, self.silent_until, self.delays = 0, 0, {GIVEN: 0.001}
-        self.cluster, self.listed = Cluster(given, None, None, 10), ADDRESSES
+        self.cluster, self.listed = Cluster(Coordinators(given, None, None), 10), ADDRESSES
 
     def remove(self, url):
         self.listed = [it for it in self.listed if f"http://{it}" != url]

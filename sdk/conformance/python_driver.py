@@ -6,13 +6,27 @@ import json
 import random
 import sys
 import time
+from contextlib import AsyncExitStack, nullcontext, suppress
 from datetime import datetime, timezone
 from decimal import Decimal
 from functools import cache
 from typing import Any
 
+import psycopg
+
 import ledgerline
-from ledgerline import AsyncClient, AsyncTransaction, Documents, Entry, Item, Kv, Ledger, Op, Read
+from ledgerline import (
+    AsyncClient,
+    AsyncTransaction,
+    Documents,
+    Entry,
+    Item,
+    Kv,
+    Ledger,
+    Op,
+    Read,
+    postgres,
+)
 from ledgerline._json import encode
 from python_bodies import run_body
 
@@ -161,6 +175,11 @@ async def perform(request: Message) -> Message:
                 if any(it.id == id for it in page.transactions):
                     break
             return {"results": heard}
+        case "postgres":
+            try:
+                committed = await with_sql(client, request, ops)
+            except (postgres.Pending, postgres.Lost) as incomplete:
+                return {"outcome": type(incomplete).__name__.lower()}
         case "stray":
             return await stray(client, request, ops)
         case "count":
@@ -199,6 +218,24 @@ async def count(client: AsyncClient, request: Message, meanwhile: list[Op]) -> M
         return found.value["count"]
 
     return {"outcome": "committed", "value": await client.transact(body, id=request.get("id"))}
+
+
+async def with_sql(client: AsyncClient, request: Message, ops: list[Op]) -> ledgerline.Committed:
+    async def body(connection: psycopg.AsyncConnection[Any]) -> list[Op]:
+        for statement in request["sql"]:
+            with suppress(psycopg.Error) if request.get("key") == "hide" else nullcontext():
+                await connection.execute(statement)
+        return ops
+
+    async with AsyncExitStack() as stack:
+        connections = [
+            await stack.enter_async_context(await psycopg.AsyncConnection.connect(request[it]))
+            for it in ("dsn", "finisher")
+            if it in request
+        ]
+        return await postgres.transact_async(
+            client, connections[0], body, request.get("id"), finisher=connections[-1]
+        )
 
 
 async def stray(client: AsyncClient, request: Message, ops: list[Op]) -> Message:

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/google/uuid"
@@ -22,6 +23,7 @@ import (
 type Client struct {
 	dispatcher *dispatcher
 	timeout    time.Duration
+	given      []endpoint
 }
 
 // New returns a client, which connects in the background. It fails only for a bad [Config].
@@ -33,7 +35,7 @@ func New(config Config) (*Client, error) {
 	if config.Timeout <= 0 {
 		config.Timeout = defaultTimeout
 	}
-	return &Client{startDispatcher(endpoints), config.Timeout}, nil
+	return &Client{startDispatcher(endpoints), config.Timeout, slices.Clone(endpoints)}, nil
 }
 
 // Close closes the connections. Calls that are under way end as if they had timed out.

@@ -46,6 +46,8 @@ type endpoint struct {
 	// authorities is nil for the system's.
 	authorities *x509.CertPool
 	token       string
+	// If cluster is set, no other takes the calls. Likewise app.
+	cluster, app string
 	// learntFrom is nil if the address was given.
 	learntFrom *pb.Coordinators
 }
@@ -171,8 +173,11 @@ func (e endpoint) connect(ctx context.Context, flow *inflow) (context.Context, p
 	if e.token != "" {
 		ctx = metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+e.token)
 	}
-	if e.learntFrom != nil {
-		ctx = metadata.AppendToOutgoingContext(ctx, "expected-cluster", e.learntFrom.GetCluster())
+	if cluster := cmp.Or(e.cluster, e.learntFrom.GetCluster()); cluster != "" {
+		ctx = metadata.AppendToOutgoingContext(ctx, "expected-cluster", cluster)
+	}
+	if e.app != "" {
+		ctx = metadata.AppendToOutgoingContext(ctx, "ledgerline-app", e.app)
 	}
 	return ctx, pb.NewLedgerlineClient(connection), nil
 }

@@ -39,6 +39,8 @@ type request struct {
 	TimeoutMs            int `json:"timeout_ms"`
 	CancelAfterMs        int `json:"cancel_after_ms"`
 	ForMs                int `json:"for_ms"`
+	DSN, Finisher        string
+	SQL                  []string
 }
 
 // A step is an operation or a read.
@@ -186,6 +188,8 @@ func perform(ctx context.Context, client *ledgerline.Client, r request) (answer,
 		return stray(ctx, client, r)
 	case "body":
 		return body(ctx, client, r)
+	case "postgres":
+		return withSQL(ctx, client, r)
 	case "count":
 		return count(ctx, client, r)
 	default:

@@ -1,6 +1,7 @@
 """The asyncio client."""
 
 import asyncio
+import copy
 import inspect
 import os
 import sys
@@ -14,6 +15,7 @@ from typing import Any, TypeVar, cast, overload
 from ._calls import Call, Cluster, Pages, Results, Retries
 from ._changes import Changes
 from ._connections import AsyncConnections, Connections, Local, Sort, import_early, this_process
+from ._coordinators import Coordinators
 from ._interactive import Interactive
 from ._outcomes import Aborted, Committed, Rejected
 from ._stores import Op, Page, Read
@@ -47,11 +49,23 @@ class AsyncClient:
         timeout: float = 10.0,
     ) -> None:
         import_early(is_async=True)
-        self._cluster = cluster = Cluster(urls, token, ca_file, timeout)
+        self._use(Cluster(Coordinators(urls, token, ca_file), timeout))
+
+    def _use(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self._bound: dict[tuple[str, str], AsyncClient] = {}
         self._connections = Local(
             lambda: (this_process(), asyncio.get_running_loop()),
             lambda: AsyncConnections(cluster.http_options),
         )
+
+    def _bound_to(self, cluster: str, app: str) -> "AsyncClient":
+        """A client whose calls only that cluster takes, and only as that application's."""
+        if (cluster, app) not in self._bound:
+            bound = copy.copy(self)
+            bound._use(self._cluster.bound_to(cluster, app))
+            self._bound.setdefault((cluster, app), bound)
+        return self._bound[cluster, app]
 
     def new_id(self) -> str:
         """A fresh id, of a decision group that was up when this client last heard.
@@ -125,7 +139,8 @@ class AsyncClient:
         return await self._ask(self._cluster.resolve(id))
 
     async def close(self) -> None:
-        await self._connections.get().close()
+        for client in (self, *self._bound.values()):
+            await client._connections.get().close()
 
     async def __aenter__(self) -> "AsyncClient":
         return self

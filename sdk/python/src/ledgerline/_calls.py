@@ -4,7 +4,6 @@ A call is a generator. It yields each `Step` that it wants taken, and is given w
 """
 
 import math
-import os
 import random
 import time
 from collections.abc import Generator, Sequence
@@ -197,14 +196,8 @@ class Exchange:
 class Cluster:
     """Where the coordinators are, and the calls that can be made of them."""
 
-    def __init__(
-        self,
-        urls: str | Sequence[str] | None,
-        token: str | None,
-        ca_file: str | os.PathLike[str] | None,
-        timeout: float,
-    ) -> None:
-        self.coordinators = Coordinators(urls, token, ca_file)
+    def __init__(self, coordinators: Coordinators, timeout: float) -> None:
+        self.coordinators, self._first_name = coordinators, ""
         self._favourite = Favourite(len(self.coordinators.urls))
         self._lookout = Lookout(self.coordinators)
         self._deciding = ""
@@ -217,6 +210,21 @@ class Cluster:
 
     def new_id(self) -> str:
         return new_id_among(self._deciding, self._clock)
+
+    def first_name(self) -> Call[str]:
+        """Of the cluster that this was first asked about. Raises if that refuses the client."""
+        deadline = time.monotonic() + self.timeout
+        while not self._first_name:
+            yield from self.read([], None)
+            self._first_name = self.coordinators.cluster
+            if not self._first_name:
+                if time.monotonic() > deadline:
+                    raise Unavailable("no coordinator has named its cluster")
+                yield back_off(2)
+        return self._first_name
+
+    def bound_to(self, cluster: str, app: str) -> "Cluster":
+        return Cluster(self.coordinators.bound_to(cluster, app), self.timeout)
 
     def awaits_date(self) -> bool:
         return not (self._clock.is_checked() or self._is_date_hopeless)

@@ -1,5 +1,6 @@
 """Where the coordinators are: those that were given, and those that the cluster has told of."""
 
+import copy
 import os
 from collections.abc import Sequence
 from typing import Any
@@ -43,6 +44,17 @@ class Coordinators:
         self.given = [(url if "://" in url else scheme + url).rstrip("/") for url in given]
         if token and not all(url.lower().startswith("https://") for url in self.given):
             raise ValueError("a token is never sent in the clear, so every URL must be https://")
+        self._authorities = authorities_in(ca_file) if ca_file else None
+        bearer = {"Authorization": f"Bearer {token}"} if token else {}
+        self._options: dict[str, Any] = {
+            "headers": {"Content-Type": "application/json"} | bearer,
+            "limits": httpx.Limits(max_connections=1),
+            "verify": trusting(self._authorities),
+            "trust_env": False,
+        }
+        self._know_only_the_given()
+
+    def _know_only_the_given(self) -> None:
         # Calls go to these. Those on standby are only asked whether a given one has been removed.
         self.urls = self.given
         self.standby: list[str] = []
@@ -53,15 +65,18 @@ class Coordinators:
         # The last that this client has asked about.
         self.layout: str | None = None
         self.cluster = self._version = ""
-        self._authorities = authorities_in(ca_file) if ca_file else None
-        bearer = {"Authorization": f"Bearer {token}"} if token else {}
-        self._options: dict[str, Any] = {
-            "headers": {"Content-Type": "application/json"} | bearer,
-            "limits": httpx.Limits(max_connections=1),
-            "verify": trusting(self._authorities),
-            "trust_env": False,
-        }
         self._learnt_options = self._options
+
+    def bound_to(self, cluster: str, app: str) -> "Coordinators":
+        """The same, whose calls only that cluster takes, and only as that application's."""
+        headers = self._options["headers"] | {"Expected-Cluster": cluster}
+        if not all("!" <= it <= "~" for it in app) or ("Authorization" in headers and not app):
+            raise ValueError("give the token's application as `app`, or set LEDGERLINE_APP")
+        bound = copy.copy(self)
+        headers |= {"Ledgerline-App": app} if app else {}
+        bound._options = self._options | {"headers": headers}
+        bound._know_only_the_given()
+        return bound
 
     def http_options(self, url: str) -> dict[str, Any]:
         return self._options if url in self.given else self._learnt_options

@@ -1,5 +1,6 @@
 """The blocking client."""
 
+import copy
 import inspect
 import os
 import sys
@@ -14,6 +15,7 @@ from typing import Any, TypeVar, cast, overload
 from ._calls import Call, Cluster, Pages, Results, Retries
 from ._changes import Changes
 from ._connections import Connections, Local, import_early, this_process
+from ._coordinators import Coordinators
 from ._interactive import Interactive
 from ._outcomes import Aborted, Committed, Rejected
 from ._sends import Step
@@ -44,8 +46,20 @@ class Client:
         timeout: float = 10.0,
     ) -> None:
         import_early(is_async=False)
-        self._cluster = cluster = Cluster(urls, token, ca_file, timeout)
+        self._use(Cluster(Coordinators(urls, token, ca_file), timeout))
+
+    def _use(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self._bound: dict[tuple[str, str], Client] = {}
         self._connections = Local(this_process, lambda: Connections(cluster.http_options))
+
+    def _bound_to(self, cluster: str, app: str) -> "Client":
+        """A client whose calls only that cluster takes, and only as that application's."""
+        if (cluster, app) not in self._bound:
+            bound = copy.copy(self)
+            bound._use(self._cluster.bound_to(cluster, app))
+            self._bound.setdefault((cluster, app), bound)
+        return self._bound[cluster, app]
 
     def new_id(self) -> str:
         """A fresh id, of a decision group that was up when this client last heard.
@@ -142,7 +156,8 @@ class Client:
         return self._run(self._cluster.resolve(id))
 
     def close(self) -> None:
-        self._connections.get().close()
+        for client in (self, *self._bound.values()):
+            client._connections.get().close()
 
     def __enter__(self) -> "Client":
         return self

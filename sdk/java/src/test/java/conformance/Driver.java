@@ -105,6 +105,9 @@ public final class Driver {
       long unixMs,
       int callers,
       int limit,
+      String dsn,
+      String finisher,
+      List<String> sql,
       long forMs,
       long timeoutMs,
       long cancelAfterMs) {}
@@ -174,6 +177,7 @@ public final class Driver {
       case "changes" -> changes(client, request);
       case "stray" -> stray(client, request, ops);
       case "body" -> Bodies.run(client, request.key(), ops.get(0), ops.get(1));
+      case "postgres" -> WithSql.run(client, request, ops);
       case "count" -> count(client, request, ops);
       default -> new Sale(client, request).run();
     };
@@ -227,7 +231,7 @@ public final class Driver {
     return Map.of("results", heard);
   }
 
-  private static Map<String, ?> outcome(Committed committed) {
+  static Map<String, ?> outcome(Committed committed) {
     Map<String, Object> said = new HashMap<>(Map.of("outcome", "committed", "id", committed.id()));
     said.put("timestamp", committed.timestamp().toString());
     if (!committed.claimed().isEmpty()) {

@@ -80,6 +80,14 @@ final class Dispatcher {
     return links.inService.get(0).endpoint;
   }
 
+  String cluster() {
+    return links.cluster();
+  }
+
+  List<Endpoint> given() {
+    return links.all.stream().map(it -> it.endpoint).filter(it -> it.cluster().isEmpty()).toList();
+  }
+
   boolean hasLeft(Endpoint endpoint) {
     return links.hasLeft(endpoint);
   }
@@ -263,14 +271,15 @@ final class Dispatcher {
       PendingCall call = calls.get(reply.getTag());
       if (reply.getTag() == PROBE.getTag()) {
         link.probeAnswered(reply, now);
-        if (reply.hasLeaders()) {
-          clock.hear(reply.getLeaders().getLatestMs(), link.probeSent());
-        }
         if (reply.getLeaders().hasCoordinators()) {
           for (Link dropped : links.learn(link, reply.getLeaders().getCoordinators())) {
             dropped.stream.ifPresent(stream -> stream.end("it is no longer a coordinator"));
           }
           routes = new Routes(links.inService);
+        }
+        // Whoever has waited for the date may then ask for the cluster's name.
+        if (reply.hasLeaders()) {
+          clock.hear(reply.getLeaders().getLatestMs(), link.probeSent());
         }
       } else if (call != null) {
         Optional<String> refusal = call.whyNotAnsweredBy(reply);

@@ -26,12 +26,22 @@ record Endpoint(
     Access access,
     Optional<String> cluster) {
   /** What an endpoint shares with those that it tells of. No authorities means the system's. */
-  record Access(boolean usesTls, List<Certificate> authorities, Optional<String> token) {}
+  record Access(
+      boolean usesTls,
+      List<Certificate> authorities,
+      Optional<String> token,
+      Optional<Binding> binding) {}
+
+  /** Only this cluster takes the calls, and only as this application's, unless that is empty. */
+  record Binding(String cluster, String app) {}
 
   private static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
   private static final Metadata.Key<String> EXPECTED_CLUSTER =
       Metadata.Key.of("expected-cluster", Metadata.ASCII_STRING_MARSHALLER);
+
+  private static final Metadata.Key<String> APP =
+      Metadata.Key.of("ledgerline-app", Metadata.ASCII_STRING_MARSHALLER);
 
   /** {@link java.net.URI} finds no host in a name that has an underscore. */
   private static final Pattern URL =
@@ -56,7 +66,8 @@ record Endpoint(
       require(
           usesTls || !hasCredentials,
           "a token or an authority needs https://, but the URL is " + given);
-      endpoints.add(at(url, new Access(usesTls, authorities, token), Optional.empty()));
+      endpoints.add(
+          at(url, new Access(usesTls, authorities, token, Optional.empty()), Optional.empty()));
     }
     return endpoints;
   }
@@ -91,6 +102,15 @@ record Endpoint(
         .toList();
   }
 
+  Endpoint boundTo(Binding binding) {
+    require(
+        binding.app().matches(access.token().isPresent() ? "[!-~]+" : "[!-~]*"),
+        "give the token's application, or set LEDGERLINE_APP");
+    Access bound =
+        new Access(access.usesTls(), access.authorities(), access.token(), Optional.of(binding));
+    return new Endpoint(host, port, credentials, bound, cluster);
+  }
+
   boolean hasAddressOf(Endpoint other) {
     return host.equalsIgnoreCase(other.host) && port == other.port;
   }
@@ -106,7 +126,12 @@ record Endpoint(
 
   Metadata headers() {
     Metadata headers = new Metadata();
-    cluster.ifPresent(expected -> headers.put(EXPECTED_CLUSTER, expected));
+    Optional<Binding> binding = access.binding();
+    binding
+        .map(Binding::cluster)
+        .or(() -> cluster)
+        .ifPresent(it -> headers.put(EXPECTED_CLUSTER, it));
+    binding.map(Binding::app).filter(it -> !it.isEmpty()).ifPresent(it -> headers.put(APP, it));
     access.token().ifPresent(secret -> headers.put(AUTHORIZATION, "Bearer " + secret));
     return headers;
   }

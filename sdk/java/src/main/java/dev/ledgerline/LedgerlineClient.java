@@ -226,6 +226,21 @@ public final class LedgerlineClient extends Reader implements AutoCloseable {
     return at(snapshot);
   }
 
+  /** Returns the name of the cluster that answers now. */
+  String cluster() {
+    var unused = blocking().await(Requests::checkClock);
+    if (dispatcher.cluster().isEmpty()) {
+      throw new UnavailableException("no coordinator has named its cluster");
+    }
+    return dispatcher.cluster();
+  }
+
+  /** Returns a client with connections of its own. */
+  LedgerlineClient boundTo(Endpoint.Binding binding) {
+    List<Endpoint> endpoints = dispatcher.given().stream().map(it -> it.boundTo(binding)).toList();
+    return new LedgerlineClient(new Dispatcher(endpoints), timeout, executor);
+  }
+
   Results readAt(Optional<Timestamp> snapshot, List<? extends Read<?>> reads) {
     return blocking().await(requests -> requests.read(snapshot, reads));
   }

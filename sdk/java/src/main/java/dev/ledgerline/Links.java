@@ -23,6 +23,11 @@ final class Links {
     inService = all;
   }
 
+  /** Returns the name of the one that calls go to, which is empty until a coordinator answers. */
+  String cluster() {
+    return known.getCluster();
+  }
+
   /** Returns whether it was learnt from a cluster that calls no longer go to. */
   boolean hasLeft(Endpoint endpoint) {
     return endpoint.cluster().filter(it -> !it.equals(known.getCluster())).isPresent();

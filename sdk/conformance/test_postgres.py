@@ -1,0 +1,185 @@
+"""A sale with SQL. Each test is about one rule of docs/postgres.md, and fails without it."""
+
+import subprocess
+import time
+from contextlib import contextmanager
+
+import pytest
+
+from databases import connect, database, pooler, resolver
+from drivers import BUILD_TOOLS, driving, finish
+from harness import BINARY, PATIENCE, dev, eventually, seats, tool
+from ledgerline import Aborted, Client
+from steps import add
+
+WAITING_FOR_A_STANDBY = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+
+
+@pytest.fixture(scope="session", params=["python", "go", "java"])
+def language(request):
+    if request.param in BUILD_TOOLS:
+        tool(BUILD_TOOLS[request.param])
+    return request.param
+
+
+@pytest.fixture
+def shop(cluster):
+    with database() as it:
+        it.run("CREATE TABLE orders (buyer text); CREATE TABLE quota AS SELECT 100 AS left_over")
+        with resolver(it.dsn, cluster.env):
+            pass
+        yield it
+
+
+def sell(driver, shop, name, *more_sql, **fields):
+    fields = {"dsn": shop.dsn, "ops": [add(name, "sold", 1)]} | fields
+    return driver.start("postgres", sql=["INSERT INTO orders VALUES ('ann')", *more_sql], **fields)
+
+
+def totals(auditor, shop, name):
+    """Seats, rows, and what is still prepared."""
+    sold = auditor.read(seats.get(name, "sold"))
+    return sold.value if sold else 0, len(shop.run("SELECT * FROM orders")), len(shop.prepared())
+
+
+@contextmanager
+def gate(shop, number):
+    """Gives a statement that waits until the block has ended."""
+    with connect(shop.dsn) as connection:
+        connection.execute("SELECT pg_advisory_lock(%s)", [number])
+        yield f"SELECT pg_advisory_xact_lock({number})"
+
+
+def await_locks(shop, count):
+    waits = "SELECT pid FROM pg_locks WHERE NOT granted"
+    eventually("calls to wait for locks", lambda: len(shop.run(waits)) >= count)
+
+
+def make_synchronous(shop):
+    shop.run("ALTER SYSTEM SET synchronous_standby_names = '*'")
+    shop.run("SELECT pg_reload_conf()")
+    states = "SELECT sync_state FROM pg_stat_replication"
+    eventually("the standby", lambda: shop.run(states) == ["sync"])
+
+
+def test_both_commit_or_neither(driver, shop, auditor, name):
+    assert finish(sell(driver, shop, name))["outcome"] == "committed"
+    refused = finish(sell(driver, shop, name, ops=[add(name, "sold", 1, most=1)]))
+    assert (refused["outcome"], refused["reason"]) == ("aborted", "out_of_bounds")
+    assert finish(sell(driver, shop, name, ops=[add("", "sold", 1)]))["outcome"] == "rejected"
+    assert "division by zero" in finish(sell(driver, shop, name, "SELECT 1 / 0"))["outcome"]
+    assert totals(auditor, shop, name) == (1, 1, 0)
+
+
+def test_calls_under_one_id_take_effect_once(driver, shop, auditor, name):
+    id = driver.new_id()
+    with gate(shop, 2) as second_gate:
+        with gate(shop, 1) as first_gate:
+            first = sell(driver, shop, name, first_gate, id=id)
+            await_locks(shop, 1)
+            second = sell(driver, shop, name, second_gate, id=id)
+            await_locks(shop, 2)
+        answer = finish(first)
+    assert finish(second) == finish(sell(driver, shop, name, id=id)) == answer
+    # On a stalled machine the second call takes the first for dead, and cancels the id.
+    sales = {"committed": 1, "aborted": 0}[answer["outcome"]]
+    assert totals(auditor, shop, name) == (sales, sales, 0)
+
+
+def test_a_resend_settles_what_a_dead_caller_prepared(cluster, driver, shop, auditor, name):
+    id = driver.new_id()
+    shop.abandon(cluster, "", id)
+    assert finish(sell(driver, shop, name, id=id))["reason"] == "cancelled"
+    assert totals(auditor, shop, name) == (0, 0, 0)
+
+
+@pytest.mark.parametrize("sql", ["SELECT 1 / 0", "ROLLBACK; BEGIN"])
+def test_a_body_that_hides_the_end_of_its_transaction_sells_nothing(
+    driver, shop, auditor, name, sql
+):
+    said = finish(sell(driver, shop, name, sql, key="hide"))["outcome"]
+    assert "transaction is aborted" in said or 'cursor "ledgerline" does not exist' in said
+    assert totals(auditor, shop, name) == (0, 0, 0)
+
+
+def test_a_cancelled_wait_for_the_standby_sells_nothing(driver, shop, auditor, name):
+    with database(shop) as standby:
+        make_synchronous(shop)
+        standby.crash()
+        sale = sell(driver, shop, name, "SET client_min_messages = error")
+        [pid] = eventually("the wait", lambda: shop.run(WAITING_FOR_A_STANDBY))
+        shop.run("SELECT pg_cancel_backend(%s)", pid)
+        standby.start()
+        assert finish(sale)["outcome"] == "aborted"
+    assert totals(auditor, shop, name) == (0, 0, 0)
+
+
+def test_a_commit_that_postgresql_misses_is_pending_and_survives_a_failover(
+    language, cluster, wires, shop, auditor, name
+):
+    with database(shop) as standby, driving(language, cluster, wires.urls) as driver:
+        make_synchronous(shop)
+        with gate(shop, 1) as wait:
+            sale = sell(driver, shop, name, wait)
+            await_locks(shop, 1)
+            wires.lose_answers()
+        eventually("the seat", lambda: auditor.read(seats.get(name, "sold")))
+        shop.crash()
+        wires.mend()
+        assert finish(sale)["outcome"] == "pending"
+        standby.command("pg_ctl", "promote")
+        with resolver(standby.dsn, cluster.env):
+            eventually("the row", lambda: totals(auditor, standby, name) == (1, 1, 0))
+
+
+def test_what_an_asynchronous_failover_has_lost_is_called_so(driver, shop, name):
+    with database(shop) as standby:
+        standby.crash()
+        id = finish(sell(driver, shop, name))["id"]
+        shop.crash()
+        standby.start()
+        standby.command("pg_ctl", "promote")
+        assert finish(sell(driver, standby, name, id=id)) == {"outcome": "lost"}
+
+
+def test_callers_that_fill_a_pool_keep_no_row_locked(driver, shop, auditor, name):
+    hot = ["UPDATE quota SET left_over = left_over - 1", "SELECT pg_sleep(0.1)"]
+    with pooler(shop, size=2) as (work, other):
+        sales = [sell(driver, shop, name, *hot, dsn=work, finisher=other) for _ in range(8)]
+        assert {it.result(PATIENCE)["outcome"] for it in sales} == {"committed"}
+    assert totals(auditor, shop, name) == (8, 8, 0)
+
+
+def test_the_application_must_be_the_tokens(language, secure_cluster, shop, name):
+    app = "it's:a\\shop"
+    words = [BINARY, "token", "create", "--app", app, "read:seats", "write:seats"]
+    token = subprocess.check_output(words, env=secure_cluster.env, text=True).strip()
+
+    def outcome_as(given):
+        with driving(language, secure_cluster, TOKEN=token, APP=given) as driver:
+            return finish(sell(driver, shop, name))["outcome"]
+
+    eventually("the token to be known", lambda: outcome_as(app) == "committed")
+    assert outcome_as("shop") == "rejected"
+    assert "LEDGERLINE_APP" in outcome_as("")
+    assert (shop.run("SELECT count(*) FROM orders"), shop.prepared()) == ([1], [])
+
+
+def test_another_cluster_at_the_same_addresses_decides_nothing(
+    language, cluster, wires, shop, name, tmp_path
+):
+    with dev(tmp_path / "other") as other, driving(language, cluster, wires.urls) as driver:
+        id = driver.new_id()
+        with gate(shop, 1) as wait:
+            sale = sell(driver, shop, name, wait, id=id, timeout_ms=8000)
+            await_locks(shop, 1)
+            wires.targets = other.urls
+            wires.mend()
+        assert finish(sale) | {"detail": ""} == {"outcome": "unknown", "id": id, "detail": ""}
+        with resolver(shop.dsn, other.env), Client(other.urls) as stranger:
+            time.sleep(1)
+            assert totals(stranger, shop, name) == (0, 0, 1)
+    with resolver(shop.dsn, cluster.env), Client(cluster.urls) as client:
+        eventually("the rollback", lambda: totals(client, shop, name) == (0, 0, 0))
+        with pytest.raises(Aborted):
+            client.lookup(id)

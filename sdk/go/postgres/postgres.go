@@ -1,0 +1,127 @@
+// Package postgres makes one transaction of Ledgerline's operations and your own SQL.
+//
+// It is all-or-nothing, but not isolated across the two, and far slower than Ledgerline alone.
+// A resolver must run beside it. docs/postgres.md has the steps and the promises.
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/jackc/pgx/v5"
+
+	"ledgerline"
+)
+
+// A known outcome is carried out even if the caller's context has ended, for at most this long.
+const finishWithin = 5 * time.Second
+
+// A Client is safe for concurrent use. It keeps to the cluster that it first reached.
+type Client struct {
+	bound  *ledgerline.Client
+	prefix string
+}
+
+// A Body runs your SQL in the open transaction, which it must not end, and returns the operations.
+type Body func(*pgx.Conn) ([]ledgerline.Op, error)
+
+// Options are for one call of [Client.Transact].
+type Options struct {
+	// With an ID, saved beforehand, the call takes effect at most once however often it is made.
+	ID uuid.UUID
+	// Behind a pooler, Finisher must be a connection from another pool.
+	Finisher *pgx.Conn
+}
+
+var (
+	// ErrPending says that it has committed, but that PostgreSQL shows it only once the resolver has acted.
+	ErrPending = errors.New("ledgerline: committed, but not yet in PostgreSQL")
+	// ErrLost says that it has committed, and that PostgreSQL lacks its part, as after an asynchronous failover.
+	ErrLost = errors.New("ledgerline: committed, and PostgreSQL has lost its part")
+)
+
+// New has connections of its own. app is the token's application, by default LEDGERLINE_APP.
+func New(ctx context.Context, client *ledgerline.Client, app string) (*Client, error) {
+	app = cmp.Or(app, os.Getenv("LEDGERLINE_APP"))
+	cluster, bound, err := client.Bind(ctx, app)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{bound, fmt.Sprintf("ledgerline:%s:%s:", cluster, app)}, nil
+}
+
+// Close closes its connections to Ledgerline.
+func (c *Client) Close() error { return c.bound.Close() }
+
+// Transact commits both the body's SQL and its operations, or neither. It makes one try.
+//
+// With [ErrPending] or [ErrLost] it has committed, and returns the commit too. With a
+// [*ledgerline.UnknownError] it may have. After any other error, this call has changed nothing.
+func (c *Client) Transact(ctx context.Context, conn *pgx.Conn, options Options, body Body) (ledgerline.Committed, error) {
+	finisher, id := cmp.Or(options.Finisher, conn), options.ID
+	if !isIdle(conn) || !isIdle(finisher) {
+		return ledgerline.Committed{}, errors.New("ledgerline: the connection is closed, or in a transaction already")
+	}
+	if id == uuid.Nil {
+		id = c.bound.NewID()
+	} else {
+		committed, err := c.bound.Lookup(ctx, id)
+		if unknown, ok := errors.AsType[*ledgerline.UnknownError](err); !ok || unknown.Refusal != nil {
+			return c.conclude(ctx, finisher, id, committed, err)
+		}
+	}
+	ops, maySend, err := prepare(ctx, conn, id, c.prefix+id.String(), body)
+	if err != nil {
+		return ledgerline.Committed{}, err
+	}
+	committed, err := c.decide(ctx, id, ops, maySend)
+	return c.conclude(ctx, finisher, id, committed, err)
+}
+
+// Any error of decide but an UnknownError says for good that these operations will never commit.
+func (c *Client) decide(ctx context.Context, id uuid.UUID, ops []ledgerline.Op, maySend bool) (ledgerline.Committed, error) {
+	var rejection error
+	if maySend {
+		committed, err := c.bound.CommitWithID(ctx, id, ops...)
+		rejected, ok := errors.AsType[*ledgerline.RejectedError](err)
+		if !ok || rejected.Kind == ledgerline.KindIDReused {
+			return committed, err
+		}
+		// It says nothing of other copies of the request.
+		rejection = err
+	}
+	committed, err := c.bound.Resolve(ctx, id)
+	if _, ok := errors.AsType[*ledgerline.AbortedError](err); ok {
+		err = cmp.Or(rejection, err)
+	}
+	return committed, err
+}
+
+func (c *Client) conclude(
+	ctx context.Context, conn *pgx.Conn, id uuid.UUID, committed ledgerline.Committed, err error,
+) (ledgerline.Committed, error) {
+	if _, ok := errors.AsType[*ledgerline.UnknownError](err); ok {
+		return committed, err
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finishWithin)
+	defer cancel()
+	if err != nil {
+		_, _ = finish(ctx, conn, c.prefix+id.String(), "ROLLBACK")
+		return committed, err
+	}
+	isThere, err := finish(ctx, conn, c.prefix+id.String(), "COMMIT")
+	if err == nil && !isThere {
+		isThere, err = hasRow(ctx, conn, id)
+	}
+	if err != nil {
+		return committed, fmt.Errorf("%w: %v", ErrPending, err)
+	} else if !isThere {
+		return committed, ErrLost
+	}
+	return committed, nil
+}

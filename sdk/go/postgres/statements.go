@@ -1,0 +1,115 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/google/uuid"
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"ledgerline"
+)
+
+const (
+	// The row keeps the SQL from taking effect twice. It waits for another call under the same id.
+	begin = `BEGIN;
+SELECT set_config('ledgerline.lock_timeout', current_setting('lock_timeout'), true);
+SET LOCAL lock_timeout = '2s';
+INSERT INTO ledgerline_ids VALUES ('%s');
+SELECT set_config('lock_timeout', current_setting('ledgerline.lock_timeout'), true);
+DECLARE ledgerline CURSOR FOR SELECT`
+	// After an error that the body hid, PREPARE alone would roll back without a word. CLOSE fails
+	// then, and also if the body has ended the transaction.
+	prepareAs = "CLOSE ledgerline; SET LOCAL client_min_messages = warning; PREPARE TRANSACTION "
+	// For another session that is ending the same prepared transaction.
+	busyTries = 200
+
+	uniqueViolation, lockNotAvailable = "23505", "55P03"
+	undefinedTable, undefinedObject   = "42P01", "42704"
+	objectIsBusy                      = "55000"
+)
+
+func isIdle(conn *pgx.Conn) bool { return !conn.IsClosed() && conn.PgConn().TxStatus() == 'I' }
+
+func prepare(
+	ctx context.Context, conn *pgx.Conn, id uuid.UUID, gid string, body Body,
+) (ops []ledgerline.Op, maySend bool, err error) {
+	defer func() {
+		if !isIdle(conn) {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finishWithin)
+			defer cancel()
+			_, _ = conn.Exec(ctx, "ROLLBACK")
+		}
+	}()
+	switch _, err = conn.Exec(ctx, fmt.Sprintf(begin, id)); code(err) {
+	case uniqueViolation, lockNotAvailable:
+		return nil, false, nil
+	case undefinedTable:
+		err = fmt.Errorf("ledgerline: start the resolver, which makes the table of ids: %w", err)
+	}
+	if err == nil {
+		ops, err = body(conn)
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	// A wait for a synchronous standby that was cancelled ends with only a warning.
+	hasWarned, err := execHearingWarnings(ctx, conn.PgConn(), prepareAs+literal(gid))
+	return ops, !hasWarned, err
+}
+
+// pgx would pass a warning only to a handler that the connection was opened with.
+func execHearingWarnings(ctx context.Context, conn *pgconn.PgConn, query string) (hasWarned bool, failure error) {
+	if conn.IsBusy() || conn.IsClosed() {
+		return false, errors.Join(errors.New("ledgerline: the body has left its connection busy or closed"), conn.Close(ctx))
+	}
+	conn.Frontend().SendQuery(&pgproto3.Query{String: query})
+	for err := conn.Frontend().Flush(); ; {
+		if err != nil {
+			return false, errors.Join(err, conn.Close(ctx))
+		}
+		var message pgproto3.BackendMessage
+		switch message, err = conn.ReceiveMessage(ctx); it := message.(type) {
+		case *pgproto3.NoticeResponse:
+			hasWarned = hasWarned || it.SeverityUnlocalized == "WARNING"
+		case *pgproto3.ErrorResponse:
+			failure = pgconn.ErrorResponseToPgError(it)
+		case *pgproto3.ReadyForQuery:
+			return hasWarned, failure
+		}
+	}
+}
+
+// finish reports whether it found the prepared transaction. If not, another may have ended it.
+func finish(ctx context.Context, conn *pgx.Conn, gid, verb string) (bool, error) {
+	for tries := 1; ; tries++ {
+		_, err := conn.Exec(ctx, verb+" PREPARED "+literal(gid))
+		if code(err) == undefinedObject {
+			return false, nil
+		} else if code(err) != objectIsBusy || tries == busyTries {
+			return err == nil, err
+		}
+		_, _ = conn.Exec(ctx, "SELECT pg_sleep(0.005)")
+	}
+}
+
+func hasRow(ctx context.Context, conn *pgx.Conn, id uuid.UUID) (bool, error) {
+	tag, err := conn.Exec(ctx, fmt.Sprintf("SELECT FROM ledgerline_ids WHERE id = '%s'", id))
+	return tag.RowsAffected() > 0, err
+}
+
+// These statements take no parameters.
+func literal(text string) string {
+	return "E'" + strings.NewReplacer(`\`, `\\`, `'`, `''`).Replace(text) + "'"
+}
+
+func code(err error) string {
+	if failure, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return failure.Code
+	}
+	return ""
+}

@@ -1,0 +1,103 @@
+package dev.ledgerline;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+
+/** PostgreSQL's half of one transaction. {@code gid} is its name there. */
+record PreparedTransaction(UUID id, String gid) {
+  /**
+   * The row keeps the SQL from taking effect twice. It waits for another call under the same id.
+   */
+  private static final String BEGIN =
+      """
+      SELECT set_config('ledgerline.lock_timeout', current_setting('lock_timeout'), true);
+      SET LOCAL lock_timeout = '2s';
+      INSERT INTO ledgerline_ids VALUES ('ID');
+      SELECT set_config('lock_timeout', current_setting('ledgerline.lock_timeout'), true);
+      DECLARE ledgerline CURSOR FOR SELECT\
+      """;
+
+  /**
+   * After an error that the body hid, PREPARE alone would roll back without a word. CLOSE fails
+   * then, and also if the body has ended the transaction.
+   */
+  private static final String PREPARE =
+      "CLOSE ledgerline; SET LOCAL client_min_messages = warning; PREPARE TRANSACTION ";
+
+  /** For another session that is ending the same prepared transaction. */
+  private static final int BUSY_TRIES = 200;
+
+  private static final String UNIQUE_VIOLATION = "23505";
+  private static final String LOCK_NOT_AVAILABLE = "55P03";
+  private static final String UNDEFINED_TABLE = "42P01";
+  private static final String UNDEFINED_OBJECT = "42704";
+  private static final String OBJECT_IS_BUSY = "55000";
+
+  /** Returns the operations, or nothing if this call must not send them. */
+  Optional<List<Op>> prepare(Connection connection, Postgres.Body body) throws SQLException {
+    connection.setAutoCommit(false);
+    try (Statement statement = connection.createStatement()) {
+      if (!begin(statement)) {
+        return Optional.empty();
+      }
+      List<Op> ops = List.copyOf(body.run(connection));
+      statement.execute(PREPARE + name());
+      // A wait for a synchronous standby that was cancelled ends with only a warning.
+      return statement.getWarnings() == null ? Optional.of(ops) : Optional.empty();
+    } finally {
+      if (!connection.isClosed()) {
+        connection.rollback();
+        connection.setAutoCommit(true);
+      }
+    }
+  }
+
+  /** Returns whether it found the prepared transaction. If not, another may have ended it. */
+  boolean finish(Connection connection, String verb) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      for (int tries = 1; ; tries++) {
+        try {
+          statement.execute(verb + " PREPARED " + name());
+          return true;
+        } catch (SQLException failure) {
+          if (UNDEFINED_OBJECT.equals(failure.getSQLState())) {
+            return false;
+          } else if (!OBJECT_IS_BUSY.equals(failure.getSQLState()) || tries == BUSY_TRIES) {
+            throw failure;
+          }
+          statement.execute("SELECT pg_sleep(0.005)");
+        }
+      }
+    }
+  }
+
+  boolean hasCommitted(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      return statement.executeQuery("SELECT FROM ledgerline_ids WHERE id = '" + id + "'").next();
+    }
+  }
+
+  private boolean begin(Statement statement) throws SQLException {
+    try {
+      statement.execute(BEGIN.replace("'ID'", "'" + id + "'"));
+      return true;
+    } catch (SQLException failure) {
+      String state = failure.getSQLState();
+      if (UNIQUE_VIOLATION.equals(state) || LOCK_NOT_AVAILABLE.equals(state)) {
+        return false;
+      } else if (UNDEFINED_TABLE.equals(state)) {
+        throw new SQLException("start the resolver, which makes the table of ids", state, failure);
+      }
+      throw failure;
+    }
+  }
+
+  /** These statements take no parameters. */
+  private String name() {
+    return "E'" + gid.replace("\\", "\\\\").replace("'", "''") + "'";
+  }
+}

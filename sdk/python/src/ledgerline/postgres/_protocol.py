@@ -1,0 +1,203 @@
+"""PostgreSQL votes first, with PREPARE TRANSACTION. The id's outcome in Ledgerline decides both.
+
+Each function yields what its calls return, and is given that back. For asyncio it is awaited in
+between, so the rules are written once. sdk/go/postgres and Postgres.java have the same steps.
+"""
+
+import os
+import uuid
+from collections.abc import Callable, Generator, Sequence
+from contextlib import suppress
+from typing import Any, TypeAlias, TypeVar, cast
+
+import psycopg
+from psycopg import errors, sql
+from psycopg.pq import TransactionStatus
+
+from .._async import AsyncClient
+from .._calls import ID_REUSED
+from .._outcomes import Aborted, Committed, OutcomeUnknown, Rejected, Unresolvable
+from .._stores import Op
+from .._sync import Client
+
+T = TypeVar("T")
+Steps: TypeAlias = Generator[Any, Any, T]
+AnyClient: TypeAlias = Client | AsyncClient
+AnyConnection: TypeAlias = psycopg.Connection[Any] | psycopg.AsyncConnection[Any]
+
+# The row keeps the SQL from taking effect twice. It waits for another call under the same id.
+BEGIN = """BEGIN {mode};
+SELECT set_config('ledgerline.lock_timeout', current_setting('lock_timeout'), true);
+SET LOCAL lock_timeout = '2s';
+INSERT INTO ledgerline_ids VALUES ({id});
+SELECT set_config('lock_timeout', current_setting('ledgerline.lock_timeout'), true);
+DECLARE ledgerline CURSOR FOR SELECT"""
+# After an error that the body hid, PREPARE alone would roll back without a word. CLOSE fails then,
+# and also if the body has ended the transaction.
+PREPARE = "CLOSE ledgerline; SET LOCAL client_min_messages = warning; PREPARE TRANSACTION {}"
+# For another session that is ending the same prepared transaction.
+BUSY_TRIES = 200
+
+
+class Pending(Exception):
+    """It has committed, but PostgreSQL does not show it yet. The resolver will see to that.
+
+    Like `Lost`, this is not an `Error`, so that no handler of failures can take it for one.
+    """
+
+    def __init__(self, committed: Committed) -> None:
+        super().__init__(committed)
+        self.committed = committed
+
+    def __str__(self) -> str:
+        return f"transaction {self.committed.id} has committed, but not yet in PostgreSQL"
+
+
+class Lost(Exception):
+    """It has committed, and PostgreSQL lacks its part, as after an asynchronous failover."""
+
+    def __init__(self, committed: Committed) -> None:
+        super().__init__(committed)
+        self.committed = committed
+
+    def __str__(self) -> str:
+        return f"transaction {self.committed.id} has committed, and PostgreSQL has lost its part"
+
+
+def complete(steps: Steps[T]) -> T:
+    """For blocking clients and connections, whose calls have their results already."""
+    try:
+        result = next(steps)
+        while True:
+            result = steps.send(result)
+    except StopIteration as end:
+        return cast(T, end.value)
+
+
+def transaction(
+    client: AnyClient,
+    connections: tuple[AnyConnection, AnyConnection],
+    body: Callable[[Any], Any],
+    id: str | None,
+    app: str | None,
+) -> Steps[Committed]:
+    app = app or os.environ.get("LEDGERLINE_APP", "")
+    if any(it.info.transaction_status != TransactionStatus.IDLE for it in connections):
+        raise psycopg.ProgrammingError("the connection is closed, or in a transaction already")
+    cluster = yield client._run(client._cluster.first_name())
+    # Another cluster, or another application's token, would call any id cancelled.
+    client = client._bound_to(cluster, app)
+    # No resolver could end what was prepared under a wrong name.
+    yield client._run(client._cluster.first_name())
+    is_saved = id is not None
+    id = str(uuid.UUID(id)) if id is not None else client.new_id()
+    gid = f"ledgerline:{cluster}:{app}:{id}"
+    modes = [(it, it.autocommit) for it in connections]
+    try:
+        for connection in connections:
+            yield connection.set_autocommit(True)
+        earlier = (yield from _look_up(client, id)) if is_saved else None
+        outcome = earlier or (yield from _decide(client, connections[0], body, id, gid))
+        return (yield from _conclude(connections[1], gid, outcome))
+    finally:
+        for connection, autocommit in modes:
+            with suppress(psycopg.Error):
+                yield connection.set_autocommit(autocommit)
+
+
+def _look_up(client: AnyClient, id: str) -> Steps[Committed | Aborted | None]:
+    try:
+        return cast(Committed, (yield client.lookup(id)))
+    except Aborted as abort:
+        return abort
+    except Unresolvable:
+        raise
+    except OutcomeUnknown:
+        return None
+
+
+def _decide(
+    client: AnyClient, connection: AnyConnection, body: Callable[[Any], Any], id: str, gid: str
+) -> Steps[Committed | Aborted | Rejected]:
+    """Anything but `Committed` says for good that this call's operations will never commit."""
+    ops, rejection = (yield from _prepare(connection, body, id, gid)), None
+    try:
+        if ops is not None:
+            try:
+                return cast(Committed, (yield client.commit(*ops, id=id)))
+            except Rejected as refusal:
+                if refusal.status == ID_REUSED:
+                    return refusal
+                # It says nothing of other copies of the request.
+                rejection = refusal
+        return cast(Committed, (yield client.resolve(id)))
+    except Aborted as abort:
+        return rejection or abort
+
+
+def _prepare(
+    connection: AnyConnection, body: Callable[[Any], Any], id: str, gid: str
+) -> Steps[Sequence[Op] | None]:
+    """Returns the operations, or None if this call must not send them."""
+    level = connection.isolation_level
+    mode = sql.SQL(f"ISOLATION LEVEL {level.name.replace('_', ' ')}" if level else "")
+    severities: list[str | None] = []
+
+    def hear(notice: errors.Diagnostic) -> None:
+        severities.append(notice.severity_nonlocalized)
+
+    try:
+        try:
+            yield connection.execute(sql.SQL(BEGIN).format(mode=mode, id=id), prepare=False)
+        except (errors.UniqueViolation, errors.LockNotAvailable):
+            return None
+        except errors.UndefinedTable as missing:
+            raise errors.UndefinedTable(
+                "there is no table ledgerline_ids, which the resolver makes. Start that: "
+                "python -m ledgerline.postgres resolve DSN"
+            ) from missing
+        ops = yield body(connection)
+        if not isinstance(ops, Sequence) or not all(isinstance(it, Op) for it in ops):
+            raise TypeError("the body must return a list of operations")
+        connection.add_notice_handler(hear)
+        try:
+            yield connection.execute(sql.SQL(PREPARE).format(gid), prepare=False)
+        finally:
+            connection.remove_notice_handler(hear)
+        # A wait for a synchronous standby that was cancelled ends with only a warning.
+        return None if "WARNING" in severities else ops
+    finally:
+        if connection.info.transaction_status != TransactionStatus.IDLE:
+            with suppress(psycopg.Error):
+                yield connection.execute("ROLLBACK", prepare=False)
+
+
+def _conclude(
+    connection: AnyConnection, gid: str, outcome: Committed | Aborted | Rejected
+) -> Steps[Committed]:
+    if not isinstance(outcome, Committed):
+        with suppress(psycopg.Error):
+            yield from finish(connection, gid, "ROLLBACK")
+        raise outcome
+    try:
+        if not (yield from finish(connection, gid, "COMMIT")):
+            row = sql.SQL("SELECT FROM ledgerline_ids WHERE id = {}").format(outcome.id)
+            if not (yield connection.execute(row, prepare=False)).rowcount:
+                raise Lost(outcome)
+    except psycopg.Error as failure:
+        raise Pending(outcome) from failure
+    return outcome
+
+
+def finish(connection: AnyConnection, gid: str, verb: str) -> Steps[bool]:
+    """Returns whether it found the prepared transaction. If not, another may have ended it."""
+    statement = sql.SQL("{} PREPARED {}").format(sql.SQL(verb), gid)
+    for _ in range(BUSY_TRIES):
+        try:
+            yield connection.execute(statement, prepare=False)
+            return True
+        except errors.UndefinedObject:
+            return False
+        except errors.ObjectNotInPrerequisiteState:
+            yield connection.execute("SELECT pg_sleep(0.005)", prepare=False)
+    raise psycopg.OperationalError(f"another session is still ending {gid}")

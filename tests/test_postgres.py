@@ -1,0 +1,121 @@
+"""The resolver, and Python's blocking call. The conformance suite has the other rules."""
+
+import re
+import subprocess
+import time
+
+import psycopg
+import pytest
+
+from databases import database, resolver, resolver_command
+from harness import BINARY, PATIENCE, ROOT, eventually, seats
+from ledgerline import ABSENT, Aborted, Client, Rejected, postgres
+from ledgerline._ids import _new_id_at
+
+DAY_MS = 86_400_000
+
+
+@pytest.fixture
+def shop():
+    with database() as it:
+        it.run("CREATE TABLE orders (id text); CREATE TABLE ledgerline_ids (id uuid PRIMARY KEY)")
+        yield it
+
+
+def id_of_age(days):
+    return _new_id_at(int(1000 * time.time() - days * DAY_MS))
+
+
+def test_the_manuals_sale_runs_once_a_resolver_has(cluster):
+    manual = (ROOT / "docs/postgres.md").read_text()
+    [code] = re.findall(r"```python\n(.*?)```", manual, re.S)
+    with database() as shop:
+        shop.run("CREATE TABLE orders (id uuid, buyer text)")
+        command = [resolver_command("")[0], "-c", code]
+        options = {"env": cluster.env | {"DSN": shop.dsn}, "capture_output": True, "text": True}
+        assert "which the resolver makes" in subprocess.run(command, **options).stderr
+        with resolver(shop.dsn, cluster.env):
+            subprocess.run(command, check=True, **options)
+            assert "condition_failed" in subprocess.run(command, **options).stderr
+        assert (shop.run("SELECT buyer FROM orders"), shop.prepared()) == (["ada"], [])
+
+
+def test_the_connection_keeps_its_modes_and_its_own_transaction(client, shop):
+    def body(connection):
+        show = "SELECT current_setting('transaction_isolation'), current_setting('lock_timeout')"
+        assert connection.execute(show).fetchall() == [("serializable", "7s")]
+        return [seats.put("gala", "1", "ann", if_=ABSENT)]
+
+    with psycopg.connect(shop.dsn) as connection:
+        connection.execute("SET lock_timeout = '7s'")
+        with pytest.raises(psycopg.ProgrammingError, match="in a transaction"):
+            postgres.transact(client, connection, body)
+        connection.commit()
+        connection.isolation_level = psycopg.IsolationLevel.SERIALIZABLE
+        postgres.transact(client, connection, body)
+        with pytest.raises(Aborted):
+            postgres.transact(client, connection, body)
+        with pytest.raises(TypeError, match="list of operations"):
+            postgres.transact(client, connection, lambda _: None)
+        assert not connection.autocommit
+    assert (shop.run("SELECT count(*) FROM ledgerline_ids"), shop.prepared()) == ([1], [])
+
+
+def test_an_id_that_another_commit_takes_meanwhile_leaves_no_row(client, shop):
+    def body(connection):
+        connection.execute("INSERT INTO orders VALUES ('ann')")
+        client.commit(seats.put("gala", "2", "bob"), id=id)
+        return [seats.put("gala", "1", "ann")]
+
+    id = client.new_id()
+    with psycopg.connect(shop.dsn) as connection, pytest.raises(Rejected):
+        postgres.transact(client, connection, body, id)
+    assert (shop.run("SELECT * FROM orders"), shop.prepared()) == ([], [])
+
+
+def test_each_outcome_is_carried_out_and_an_expired_one_is_never_guessed(cluster, client, shop):
+    sold, unsent, expired = client.new_id(), client.new_id(), id_of_age(1.5)
+    for id in (sold, unsent, expired):
+        shop.abandon(cluster, "", id)
+    shop.run("BEGIN; PREPARE TRANSACTION 'somebody else'")
+    client.commit(seats.put("gala", "1", "ann"), id=sold)
+    with resolver(shop.dsn, cluster.env) as log, resolver(shop.dsn, cluster.env):
+        eventually("a report", lambda: re.search(f"{expired}.* has waited .* no longer", log()))
+        assert shop.run("SELECT * FROM orders") == [sold]
+        assert [it[-36:] for it in shop.prepared()] == [expired, "somebody else"]
+    with pytest.raises(Aborted, match="cancelled"):
+        client.commit(seats.put("gala", "2", "bob"), id=unsent)
+
+
+def test_only_a_token_that_may_ask_for_the_application_ends_its_sale(secure_cluster, shop):
+    def token_of(app):
+        words = [BINARY, "token", "create", "--app", app, "write:seats"]
+        return subprocess.check_output(words, env=secure_cluster.env, text=True).strip()
+
+    env, (own, other) = secure_cluster.env, map(token_of, ("shop", "other"))
+    with Client(secure_cluster.urls, token=own, ca_file=env["LEDGERLINE_CA"]) as client:
+        id = client.commit(seats.put("gala", "1", "ann")).id
+    shop.abandon(secure_cluster, "shop", id)
+    with resolver(shop.dsn, env | {"LEDGERLINE_TOKEN": other}) as log:
+        eventually("a report", lambda: re.search(f"{id}.* has waited .*admin", log()))
+    with resolver(shop.dsn, env):
+        eventually("the row", lambda: shop.run("SELECT * FROM orders") == [id])
+
+
+def test_ids_are_deleted_once_nobody_can_ask_about_them(cluster, shop):
+    old, young = [id_of_age(5) for _ in range(12_000)], [id_of_age(1.9), id_of_age(0)]
+    shop.run("INSERT INTO ledgerline_ids SELECT unnest(%s::uuid[])", old + young)
+    with resolver(shop.dsn, cluster.env):
+        left = "SELECT id::text FROM ledgerline_ids ORDER BY id LIMIT 3"
+        eventually("the old ids to go", lambda: shop.run(left) == young)
+
+
+def test_a_start_refuses_or_warns_of_an_unfit_database(cluster, shop):
+    with database(max_prepared_transactions=0) as unfit:
+        options = {"env": cluster.env, "capture_output": True, "text": True, "timeout": PATIENCE}
+        result = subprocess.run(resolver_command(unfit.dsn), **options)
+    assert result.returncode == 1 and "max_prepared_transactions is 0" in result.stderr
+    with database(shop):
+        eventually("the standby", lambda: shop.run("SELECT pid FROM pg_stat_replication"))
+        with resolver(shop.dsn, cluster.env) as log:
+            assert "no standby is synchronous" in log()
