@@ -6,11 +6,13 @@ import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 
 import httpx
+import pytest
 
 from harness import BINARY, ROOT, dev, eventually, orders, running, seats, tool
-from ledgerline import ABSENT, PRESENT
+from ledgerline import ABSENT, PRESENT, Aborted
 
 RULES = ROOT / "docs/alerts.yml"
 
@@ -26,7 +28,9 @@ def test_every_metric_in_the_rules_and_the_guide_is_served(cluster):
         assert all(f'{label}="{value}"' in pages for value in values.split("|"))
 
 
-def test_prometheus_scrapes_every_node_and_notices_a_lost_shard(cluster, client, tmp_path):
+@pytest.fixture
+def ask(cluster, tmp_path):
+    """Asks a Prometheus that scrapes every node."""
     targets = [node["http"].removeprefix("http://") for node in cluster.nodes.values()]
     config = {
         "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
@@ -38,33 +42,52 @@ def test_prometheus_scrapes_every_node_and_notices_a_lost_shard(cluster, client,
         address = f"127.0.0.1:{probe.getsockname()[1]}"
     command = [tool("prometheus"), "--config.file=prometheus.yml", "--storage.tsdb.path=series"]
 
-    def ask(path):
+    def ask(path, **parameters):
         with suppress(httpx.RequestError, ValueError):
-            return httpx.get(f"http://{address}/api/v1/{path}").json()["data"]
+            return httpx.get(f"http://{address}/api/v1/{path}", params=parameters).json()["data"]
 
     def all_are_scraped():
-        found = ask("query?query=ledgerline_ready")
+        found = ask("query", query="ledgerline_ready")
         return found and len(found["result"]) == len(targets)
 
+    with running([*command, f"--web.listen-address={address}"], cwd=tmp_path):
+        eventually("every node to be scraped", all_are_scraped)
+        yield ask
+
+
+def test_every_query_of_the_dashboard_has_figures(client, ask):
+    panels = json.loads((ROOT / "docs/dashboard.json").read_text())["panels"]
+    queries = [it["expr"] for panel in panels for it in panel["targets"]]
+
+    def has_figures(query):
+        client.commit(seats.put("A", "1", "ada"))
+        client.read(seats.get("A", "1"))
+        with suppress(Aborted):
+            client.commit(seats.put("A", "1", "bob", if_=ABSENT))
+        found = ask("query", query=query.replace("$__rate_interval", "10s"))["result"]
+        return any(it["value"][1] != "NaN" for it in found)
+
+    assert len(queries) >= len(panels) > 0
+    for query in queries:
+        eventually(query, partial(has_figures, query))
+
+
+def test_prometheus_notices_a_lost_shard(cluster, client, ask):
     def raised():
         labels = (alert["labels"] for alert in ask("alerts")["alerts"])
         return {(it["alertname"].removeprefix("Ledgerline"), it.get("group")) for it in labels}
 
     expected = {("NodeDown", None), ("GroupHasNoLeader", "orders-0")}
     expected.add(("TransactionsInDoubt", "seats-0"))
-    with running([*command, f"--web.listen-address={address}"], cwd=tmp_path):
-        eventually("every node to be scraped", all_are_scraped)
-        eventually("calm", lambda: not raised() & expected)
-        with ThreadPoolExecutor() as pool, cluster.paused(*cluster.group("orders-0")["members"]):
-            pool.submit(
-                client.commit, seats.put("A", "1", "x", if_=ABSENT), orders.put("A", "1", 1)
-            )
-            eventually("the alerts", lambda: raised() >= expected)
-        eventually("calm again", lambda: not raised() & expected)
-        client.commit(seats.set_timer("A", "t", seats.check("A", "none", if_=PRESENT), seconds=0))
-        eventually("the timer's alert", lambda: ("TimersFailed", None) in raised())
-        [group] = ask("rules")["groups"]
-        assert {rule["health"] for rule in group["rules"]} == {"ok"}
+    eventually("calm", lambda: not raised() & expected)
+    with ThreadPoolExecutor() as pool, cluster.paused(*cluster.group("orders-0")["members"]):
+        pool.submit(client.commit, seats.put("A", "1", "x", if_=ABSENT), orders.put("A", "1", 1))
+        eventually("the alerts", lambda: raised() >= expected)
+    eventually("calm again", lambda: not raised() & expected)
+    client.commit(seats.set_timer("A", "t", seats.check("A", "none", if_=PRESENT), seconds=0))
+    eventually("the timer's alert", lambda: ("TimersFailed", None) in raised())
+    [group] = ask("rules")["groups"]
+    assert {rule["health"] for rule in group["rules"]} == {"ok"}
 
 
 def test_a_retired_shard_pages_nobody_and_crowded_zones_and_old_versions_are_noticed(tmp_path):

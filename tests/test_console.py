@@ -100,6 +100,34 @@ def test_it_says_why_a_checkout_is_stuck(cluster, client, page):
     expect(page.locator("#health")).to_have_text("This coordinator does not answer")
 
 
+def test_an_incident_that_nobody_watched_is_shown_and_outlasts_a_reload(cluster, client, page):
+    history, stopped = (
+        f"{cluster.urls[0]}/v1/overview/history",
+        cluster.group("orders-0")["members"],
+    )
+    eventually("a first survey", lambda: httpx.get(history).json())
+    client.commit(seats.put("A", "1", "ada"))
+    with cluster.paused(*stopped):
+        eventually("the incident to be noted", lambda: stopped[0] in httpx.get(history).text)
+    for show in (lambda: page.goto(cluster.urls[0]), page.reload):
+        show()
+        expect(page.locator("#health")).to_have_text("12 of 12 nodes up, 6 of 6 groups led")
+        expect(page.locator("#incidents")).to_contain_text(f"Not answering: {', '.join(stopped)}")
+        expect(page.locator("#latency path.second")).to_have_attribute("d", re.compile("M"))
+
+
+def test_a_timers_registrar_is_not_shown_as_an_account(cluster, client):
+    hold = seats.set_timer("carts", "1", seats.delete("A", "1"), seconds=600)
+    client.commit(hold)
+
+    def hottest_accounts():
+        client.commit(seats.cancel_timer("carts", "1"), hold)
+        hottest = httpx.get(f"{cluster.urls[0]}/v1/overview").json()["hottest"]
+        return [it["partition"] for it in hottest if it["shard"].startswith("payments")]
+
+    assert eventually("the ledger's work", hottest_accounts) == ["(timers' registrar)"]
+
+
 def test_many_consoles_share_one_survey_a_second(cluster):
     with httpx.Client(base_url=cluster.urls[0]) as http, ThreadPoolExecutor(20) as pool:
         began = time.monotonic()

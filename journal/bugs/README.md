@@ -5,7 +5,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 [healthy majorities that did not serve](majorities-that-did-not-serve.md). See also [the rule for old disks](../old-disks.md), [the clients under faults](../clients-under-faults.md), [when the simulator calls an operator](../operators-in-the-simulator.md), and
 [where the documents promised less than was required](weaker-promises.md).
 
-**Open** bugs are listed once, in [the known issues](../../README.md#known-issues). [Those that have no test yet](twelve-without-a-test.md) share a page, as do [ten fixed faults against outside tools](ordinary-surroundings-again.md). The fixes are also listed [by release](../fixes-by-release.md).
+**Open** bugs are listed once, in [the known issues](../../README.md#known-issues). [Those that have no test yet](twelve-without-a-test.md) share a page, as do [fixed faults against outside tools](ordinary-surroundings-again.md). The fixes are also listed [by release](../fixes-by-release.md).
 
 **Fixed: lost commits**
 

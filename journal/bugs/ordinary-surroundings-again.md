@@ -1,4 +1,4 @@
-# Ten faults against outside libraries, services and tools
+# Faults against outside libraries, services and tools
 
 **Fixed.** Each was reproduced on real processes of c05bddb9, beside a control that passed. Only the first could cost commits.
 
@@ -37,5 +37,7 @@ To learn that *no* member has some log still takes each silent one's timeout.
 | A bucket with Object Lock took no backup | Writes have a SHA-256. Variables of AWS's tools that would be ignored, such as `AWS_PROFILE`, are refused by name. | The same, and in `s3.rs` |
 | A byte-order mark spoilt `AWS_CA_BUNDLE` | It is read as `--ca` is. | The same |
 | TypeScript ignored `NODE_EXTRA_CA_CERTS` | It adds to the process's authorities, and no longer makes its own list. | `test_without_an_authority_a_client_trusts_what_its_process_does` |
+| A slow scan's error said to leave out a `snapshot` that its caller never gave | The nodes' message names pins and `after`, so every client's does. A client cannot pin by itself, which needs the permission to read a whole store. | |
+| The console listed timers' registrars as accounts | They share one row, which says what it is. | `tests/test_console.py` |
 
 Kubernetes, a boot under systemd and Amazon's own S3 were not run.

@@ -3,9 +3,7 @@
 
 const PERIOD_MS = 1000;
 const PATIENCE_MS = 5000;
-const CHART_SECONDS = 60;
-/** A group's disks are called slow from this p99 of a forced write. */
-const SLOW_SYNC_MS = 100;
+const CHART_MINUTES = 15;
 /** The application of the root token. */
 const ROOT_APP = "root";
 
@@ -27,8 +25,8 @@ const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);
 const words = (name) => name.replaceAll("_", " ");
 const count = (n) => (n == null ? "–" : Math.round(n).toLocaleString("en"));
 const ms = (n) => (n == null ? "–" : n < 100 ? n.toFixed(1) : count(n));
-const some = (names) =>
-  names.slice(0, 5).join(", ") + (names.length > 5 ? ` and ${names.length - 5} more` : "");
+const some = (names, all = names.length) =>
+  names.slice(0, 5).join(", ") + (all > 5 ? ` and ${all - 5} more` : "");
 
 function element(tag, properties, ...children) {
   const node = Object.assign(document.createElement(tag), properties);
@@ -60,7 +58,7 @@ async function get(path, app) {
 async function poll() {
   if (!document.hidden && $("#sign-in").hidden) {
     const began = performance.now();
-    await get("v1/overview").then(draw).catch(drawFailure);
+    await get("v1/overview").then(remember).then(draw).catch(drawFailure);
     setTimeout(poll, began + PERIOD_MS - performance.now());
   } else {
     setTimeout(poll, PERIOD_MS / 10);
@@ -125,19 +123,21 @@ function describeOutcome({ outcome, timestamp, reason, op }) {
 
 // Drawing
 
-const samples = [];
-let drawnSurvey;
+/** The coordinator's history, oldest first. Times are by its clock. */
+let samples = [];
+let lastSurvey;
+
+async function remember(overview) {
+  if (overview.survey === lastSurvey + 1) samples.push(overview.sample);
+  else if (overview.survey !== lastSurvey) samples = await get("v1/overview/history");
+  lastSurvey = overview.survey;
+  samples = samples.filter((it) => overview.sample.unix_ms - it.unix_ms <= CHART_MINUTES * 60_000);
+  return overview;
+}
 
 function draw(overview) {
-  const { seconds, timings, groups } = overview;
+  const { seconds, timings, groups, sample: { committed, aborted } } = overview;
   const rate = (n) => (seconds ? n / seconds : null);
-  const committed = rate(overview.committed);
-  const aborted = rate(sum(Object.values(overview.aborted)));
-  if (seconds && overview.survey !== drawnSurvey) {
-    samples.push({ at: Date.now(), committed, aborted, ...timings.total });
-    if (samples.length > 2 * CHART_SECONDS) samples.shift();
-  }
-  drawnSurvey = overview.survey;
   $("main").hidden = false;
   $("main").classList.remove("stale");
 
@@ -156,6 +156,7 @@ function draw(overview) {
   );
   drawChart($("#throughput"), "committed", "aborted");
   drawChart($("#latency"), "p50_ms", "p99_ms");
+  drawIncidents();
 
   drawTable($("#phases"), PHASES.map(([key, name, title]) => ({ name, title, ...timings[key] })), [
     { name: "", show: ({ name, title }) => element("span", { title }, name) },
@@ -196,31 +197,38 @@ function drawHealth(className, text) {
   Object.assign($("#health"), { className: `pill ${className}`, textContent: text });
 }
 
-/** Says in words what an operator would otherwise have to find in the tables. */
-function drawFindings({ nodes, silent, groups, shed, layout }) {
-  const those = (test) => groups.filter(test).map((group) => group.name);
-  const leaderless = those((group) => !group.leader);
-  const losses = groups.flatMap(({ name, losses }) => losses.map((it) => `${name} ${it.detail}`));
-  const findings = [
-    [losses, "Transactions may be partial (“ledgerline losses” lists every loss)"],
-    [leaderless, "No leader (“ledgerline status” says why), so work is held up in"],
-    [silent, "Not answering"],
-    [layout.forming, "Stores being added"],
-    [layout.moves.map(({ group, to }) => `${group} to ${to}`), "Replicas being moved"],
-    [layout.leaving, "Nodes being removed"],
-    [layout.successions.map((it) => it.detail), "Changing shards"],
-    [those((group) => group.in_doubt), "Holding keys for transactions with no known decision"],
-    [those((group) => group.sync.p99_ms >= SLOW_SYNC_MS), `Disk syncs over ${SLOW_SYNC_MS} ms`],
-    [shed ? [`${count(shed)} requests turned away`] : [], "Overloaded"],
-  ].filter(([names]) => names.length);
+const describeFinding = ({ what, names, count }) => [`${what}: `, element("b", {}, some(names, count))];
+
+function drawFindings({ nodes, silent, groups, sample: { findings } }) {
+  const leaderless = groups.filter((group) => !group.leader);
+  const losses = groups.flatMap((group) => group.losses);
   $("#findings").hidden = !findings.length;
-  $("#findings").replaceChildren(...findings.map(([names, what]) =>
-    element("li", {}, `${what}: `, element("b", {}, some(names)))));
+  $("#findings").replaceChildren(...findings.map((it) => element("li", {}, ...describeFinding(it))));
   const led = groups.length - leaderless.length;
   drawHealth(
     leaderless.length || losses.length ? "bad" : findings.length ? "warn" : "good",
     `${nodes - silent.length} of ${nodes} nodes up, ${led} of ${groups.length} groups led`,
   );
+}
+
+/** A finding that goes on from one sample to the next is one row. */
+function drawIncidents() {
+  const incidents = [];
+  let open = new Map();
+  for (const { unix_ms, findings } of samples) {
+    open = new Map(findings.map((finding) => {
+      const key = JSON.stringify(finding);
+      const incident = open.get(key) ?? { finding, from: unix_ms };
+      if (!open.has(key)) incidents.push(incident);
+      return [key, Object.assign(incident, { until: unix_ms })];
+    }));
+  }
+  const time = (unixMs) => new Date(unixMs).toLocaleTimeString();
+  drawTable($("#incidents"), incidents.reverse(), [
+    { name: "First seen", show: ({ from }) => time(from) },
+    { name: "Last seen", show: ({ until }) => time(until) },
+    { name: "", show: ({ finding }) => span("", ...describeFinding(finding)) },
+  ], "Nothing has been wrong.");
 }
 
 function drawLocks(locks, allHeard) {
@@ -291,27 +299,26 @@ function drawChart(holder, first, second) {
     return node;
   };
   const [left, right, top, bottom] = [52, holder.clientWidth - 2, 8, 130];
-  const now = Date.now();
-  const shown = samples.filter(({ at }) => now - at <= CHART_SECONDS * 1000);
-  const highest = Math.max(2, ...shown.flatMap((it) => [it[first] ?? 0, it[second] ?? 0]));
+  const now = samples.at(-1)?.unix_ms;
+  const minutes = now - samples[0]?.unix_ms < 3 * 60_000 ? 3 : CHART_MINUTES;
+  const highest = Math.max(2, ...samples.flatMap((it) => [it[first] ?? 0, it[second] ?? 0]));
   const power = 10 ** Math.floor(Math.log10(highest));
   const ceiling = power * [1, 1.2, 1.6, 2, 4, 6, 8, 10].find((step) => step * power >= highest);
-  const x = (ago) => right - ((right - left) * ago) / CHART_SECONDS;
+  const x = (ago) => right - ((right - left) * ago) / minutes;
   const y = (value) => bottom - ((bottom - top) * value) / ceiling;
 
   const grid = [0, ceiling / 2, ceiling].flatMap((value) => [
     shape("line", { x1: left, x2: right, y1: y(value), y2: y(value) }),
     shape("text", { x: left - 8, y: y(value) + 4, "text-anchor": "end" }, count(value)),
   ]);
-  const times = [[CHART_SECONDS, "start"], [CHART_SECONDS / 2, "middle"], [0, "end"]].map(
+  const times = [[minutes, "start"], [(2 * minutes) / 3, "middle"], [minutes / 3, "middle"], [0, "end"]].map(
     ([ago, anchor]) =>
-      shape("text", { x: x(ago), y: 147, "text-anchor": anchor }, ago ? `${ago} s ago` : "now"));
+      shape("text", { x: x(ago), y: 147, "text-anchor": anchor }, ago ? `${ago} min ago` : "now"));
   // A line is broken where nothing was measured.
   const curve = (name, series) => {
-    const points = shown.filter((it) => it[name] != null);
-    const steps = points.map(({ at, [name]: value }, index) => {
-      const joined = index > 0 && at - points[index - 1].at < 2.5 * PERIOD_MS;
-      return `${joined ? "L" : "M"}${x((now - at) / 1000)} ${y(value)}h0`;
+    const steps = samples.map(({ unix_ms, [name]: value }, index) => {
+      const pen = samples[index - 1]?.[name] == null ? "M" : "L";
+      return value == null ? "" : `${pen}${x((now - unix_ms) / 60_000)} ${y(value)}h0`;
     });
     return shape("path", { class: series, d: steps.join("") });
   };

@@ -84,6 +84,9 @@ pub async fn serve(
     tokio::spawn(async move { ids.follow(me, &node).await });
     let (keyring, node) = (api.keyring.clone(), api.node.clone());
     tokio::spawn(async move { keyring.follow(&node).await });
+    if api.topology().is_coordinator(me) {
+        tokio::spawn(http::keep_history(api.clone()));
+    }
     limits::accept::for_ever(port, tls.map(TlsAcceptor::from), api).await;
     Ok(())
 }

@@ -108,7 +108,10 @@ pub enum Rejection {
         outcome is no longer known"
     )]
     IdExpired,
-    #[error("snapshot: is older than the versions that are kept; read again without it")]
+    #[error(
+        "snapshot: is older than the versions that are kept; read again without it, or pin it first. \
+         A long scan can go on with `after` from its last key, at a new snapshot"
+    )]
     SnapshotExpired,
     #[error("token: is missing, was revoked, or is not one that this node takes")]
     Unauthenticated,

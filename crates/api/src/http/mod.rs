@@ -33,7 +33,7 @@ use crate::Api;
 use crate::auth::{caller::Need, guard};
 use crate::problem::Problem;
 use crate::route::Route;
-pub use console::Console;
+pub use console::{Console, keep_history};
 
 pub fn routes(api: &Api) -> Vec<Route> {
     use Need::{Admin, Data, Member, Metrics, Monitor, Resolve};
@@ -99,6 +99,7 @@ pub fn routes(api: &Api) -> Vec<Route> {
                 .with_body(),
             Route::new(Need::Root, "/v1/layout/upgrade", post(upgrade::finish_upgrade)),
             Route::new(Monitor, "/v1/overview", get(console::overview)),
+            Route::new(Monitor, "/v1/overview/history", get(console::history)),
             Route::new(Admin, "/v1/tokens", get(tokens::list).post(tokens::create)).with_body(),
             Route::new(Admin, "/v1/tokens/{id}", delete(tokens::revoke)),
             Route::new(Admin, "/v1/tokens/{id}/timers", delete(tokens::stop_timers))

@@ -29,7 +29,7 @@ const KINDS: &str = "rwsSmaR0?";
 const ANYONE: &str = KINDS;
 
 /// Who may call what. It is written out, and not derived from the code, so that it can disagree.
-const RULES: [(&str, &str); 56] = [
+const RULES: [(&str, &str); 57] = [
     ("GET /", ANYONE),
     ("GET /console.css", ANYONE),
     ("GET /console.js", ANYONE),
@@ -64,6 +64,7 @@ const RULES: [(&str, &str); 56] = [
     ("GET /v1/status", "maR"),
     ("GET /v1/locks", "maR"),
     ("GET /v1/overview", "maR"),
+    ("GET /v1/overview/history", "maR"),
     ("POST /v1/node/drain", "aR"),
     ("POST /v1/node/groups/{group}/bootstrap", "aR"),
     ("POST /v1/node/groups/{group}/vouch", "aR"),

@@ -3,10 +3,10 @@
 use std::{cmp::Reverse, collections::BTreeMap, mem, time::Duration};
 
 use itertools::Itertools;
-use ledgerline_model::Text;
 use ledgerline_model::status::{LockHolder, LockState, ShardStats};
-use ledgerline_protocol::Moment;
+use ledgerline_model::{Action, Text, timer::Change};
 use ledgerline_protocol::timing::IN_DOUBT_AFTER;
+use ledgerline_protocol::{BranchBody, Moment, Step};
 
 use super::{Leader, Phase};
 use crate::branch::effect::Kind;
@@ -63,6 +63,15 @@ const WINDOW: Duration = Duration::from_secs(1);
 /// shard is counted exactly and a busy one cheaply.
 const SAMPLES_PER_GAP: u64 = 16;
 
+/// A registrar's partition is none that an application has named.
+fn name_of(body: &BranchBody) -> &str {
+    let registers = |step: &Step| matches!(&step.action, Action::Timer(op) if matches!(op.change, Change::Register(..)));
+    match body.steps.iter().find(|it| !registers(it)) {
+        Some(step) => step.action.partitions().nth(step.leg.into()).unwrap_or_default(),
+        None => body.reads.first().map_or("(timers' registrar)", |query| query.partition()),
+    }
+}
+
 /// Which partitions the branches of the last second went to.
 #[derive(Default)]
 pub struct Heat {
@@ -74,7 +83,7 @@ pub struct Heat {
 }
 
 impl Heat {
-    pub fn sample(&mut self, partition: &str, now: Moment) {
+    pub fn sample(&mut self, body: &BranchBody, now: Moment) {
         if now - self.window_began >= WINDOW {
             let recent = now - self.window_began < 2 * WINDOW;
             let last_window = if recent { mem::take(&mut self.counts) } else { Vec::new() };
@@ -82,7 +91,7 @@ impl Heat {
         }
         self.passed_over += 1;
         if self.passed_over > self.counts.len() as u64 / SAMPLES_PER_GAP {
-            self.counts.push((partition.into(), mem::take(&mut self.passed_over)));
+            self.counts.push((name_of(body).into(), mem::take(&mut self.passed_over)));
         }
     }
 

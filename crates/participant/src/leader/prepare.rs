@@ -27,7 +27,7 @@ impl Leader {
         work::charge(BYTE_WORK * prepare.body.len() as Work);
         let Ok(body) = self.forecast.decode(&prepare.body) else { return Ok(()) };
         let partition = branches::first_partition(&body);
-        self.heat.sample(partition, cx.now);
+        self.heat.sample(&body, cx.now);
         let flow = Flow::of_branches(partition);
         let branch = Branch::new(self.take_ticket(), from, &prepare, body, flow, cx.now);
         if self.can_run_at_once(flow, cx) {

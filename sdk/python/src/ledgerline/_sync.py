@@ -117,7 +117,9 @@ class Client:
         return self._run(self._cluster.read_with_others(reads, snapshot))
 
     def scan(self, read: Read[Page[T]], *, snapshot: str | None = None) -> Iterator[T]:
-        """The items of every page, as of one instant."""
+        """The items of every page, as of one instant. That lasts for about a minute, so for a slow
+        loop give the snapshot of a `pin`, or scan again with `after`.
+        """
         pages = Pages(self._cluster, read, snapshot)
         while pages.more:
             yield from self._run(pages.next())
