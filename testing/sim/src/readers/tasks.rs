@@ -36,6 +36,8 @@ struct State {
     wakers: Vec<Waker>,
     dice: Dice,
     coordinators: Vec<NodeId>,
+    /// A script may choose the one that every task calls.
+    only_coordinator: Option<NodeId>,
     /// Each coordinator's. One may be removed while a task is talking to it.
     topologies: BTreeMap<NodeId, Arc<Topology>>,
     requests: u64,
@@ -52,6 +54,7 @@ impl Tasks {
             wakers,
             dice,
             coordinators,
+            only_coordinator: None,
             topologies,
             requests: 0,
             outbox,
@@ -111,7 +114,12 @@ impl World {
 
     pub fn any_coordinator(&self) -> NodeId {
         let coordinators = self.0.borrow().coordinators.clone();
-        self.roll(|dice| dice.pick(&coordinators))
+        let drawn = self.roll(|dice| dice.pick(&coordinators));
+        self.0.borrow().only_coordinator.unwrap_or(drawn)
+    }
+
+    pub fn call_only(&self, coordinator: Option<NodeId>) {
+        self.0.borrow_mut().only_coordinator = coordinator;
     }
 
     pub fn topology_of(&self, coordinator: NodeId) -> Arc<Topology> {

@@ -282,9 +282,12 @@ fn a_feed_that_is_first_read_under_load_has_every_commit_after_its_hold() -> Res
     script.keep_selling(0..50);
     let (consumer, world) = (Consumer::default(), script.tasks().world.clone());
     script.hold(|_, it| it.contains("Follow("));
-    script.tasks().spawn(consumer.clone().follow(world));
+    // The leader would send no message that could be held.
+    world.call_only(Some(C0));
+    script.tasks().spawn(consumer.clone().follow(world.clone()));
     script.keep_selling(50..80);
     script.release();
+    world.call_only(None);
     script.keep_selling(80..1_000);
     let is_told_to_retry = probes::demand("a feed's first hold comes too late for its timestamp");
     script.lose_the_leader_and_four_more();
