@@ -57,6 +57,9 @@ In the surge 29,748 gave up before, and 29,715 after.
 **A version that lost: the same for every crowd.** The model's coordinator is as quick with a short queue as with a long one. Real nodes sold about a fifth less, since their batches were smaller.
 With 3,500 buyers a second, every node was killed, lost its witness, and was started 4 s later. In four pairs, 566, 3,262, 4 and 1,125 gave up with that version, against 13, 0, 113 and 23. The surge's pair above was run with it too.
 
+With the rule that was kept, three more pairs had 54,216, 1 and 44,517 give up, against 10, 0 and 28,048. In the three bad runs the generator too ran up to 140 ms late or more, on its own cores, so we infer that the whole machine was slow.
+In four further runs of the new build, while the host withheld under 3% of the CPU time, nobody gave up.
+
 **The price.** A hopeless crowd is served somewhat more slowly. One that can be saved still makes newcomers wait as before, for up to ten seconds after its surge.
 
 **Left as it was.** In both builds the [rescue](clearing-a-crowd.md#rescuing-a-crowd) had the newcomers of the first three seconds wait for up to ten, and 4,061 and 2,540 of them gave up. Without it more would be lost from the crowd, so that is a choice between sales and waits.
