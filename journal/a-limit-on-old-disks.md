@@ -56,7 +56,8 @@ The cluster file's number is part of its fingerprint, so an edit is refused, whe
 | Ten others | 0.1 to 1.7 s | no operator |
 | Power cut, one machine dead, syncs of 80 ms | over 8 s, and 6.0 s in a second run | 6.2 s |
 
-The last row is [a bug of its own](bugs/dead-machine-slows-a-recovery.md). `limit-on-old-disks.py` lowers and raises the number, and puts back two disks from the time of the lower one.
+The last row is [a bug of its own](bugs/dead-machine-slows-a-recovery.md). On 418e54dc, at a load of about 50, it took 5.0 s, and the first three took 2.0 to 2.2 s. With a limit of 2, the two failures of zones took 2.0 and 2.2 s.
+`limit-on-old-disks.py` lowers and raises the number, and puts back two disks from the time of the lower one.
 
 ## What remains
 
