@@ -8,6 +8,8 @@ One machine cannot say where a user's cluster spends its time, since there 162 p
 2. What fills first above the peak?
 3. Groups of twelve have never lost a zone, or all power, on real machines. What do buyers then wait, and is the audit clean?
 4. After the commit path has changed: the same, with coordinators of 8 cores, up to 500,000 a second.
+5. Leaders are now spread, a follower of many groups has longer ticks, and a hot partition's excess is turned away. Only the simulator has shown those gains. Do they lift the ceiling of 210,000, and what fills next?
+   Is the peak's p99 a third of c05bddb9's on the same machines, and do a zone's loss and a power cut go better?
 
 ## Before the commit path changed: `49f7b9cc`
 
