@@ -58,3 +58,5 @@ The longest wait was 443 ms in the ten seconds of the change, and 203 to 431 ms 
 - A growth cannot be cancelled. If a member dies while the groups form, splits and new stores wait until it is back or replaced.
 - Groups cannot be removed, and a new one has the size of the old ones.
 - A running Rust client of c05bddb9 takes up no layout with more groups. It still gets every answer, but most of its commits take one more hop until it is restarted, and it learns of no later coordinators.
+- One planted mistake was not caught, and was dropped: the catalog goes on bootstrapping a group that has joined. The group still did not form again on empty disks. Which other guard stopped it was not traced.
+- A new group keeps its log for readers only while that is young, until it has their holds. If it fills that much first, an archive begins a new chain and a cursor expires.

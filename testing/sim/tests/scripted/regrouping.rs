@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use ledgerline_archive::restore::Instant;
 use ledgerline_history::Ask;
 use ledgerline_model::layout::{Growth, GrowthStage};
+use ledgerline_model::status::Standing;
 use ledgerline_model::{GroupId, NodeId, Outcome, Term, Topology, Transaction, limits};
 use ledgerline_node::Message;
 use ledgerline_protocol::growth::AboutGrowth;
@@ -317,16 +318,20 @@ fn an_old_group_on_disks_from_before_the_proposal_logs_it_again() -> Result<()> 
 
 #[test]
 fn a_new_group_that_loses_every_disk_does_not_form_again() -> Result<()> {
-    let mut script = Script::new();
+    let mut script = Script::with(Setup::steady(Shape { coordinators: 6, ..Shape::default() }));
     let last = script.grow(2)?;
+    let members = script.cluster.topology.group(last).members.three();
     script.cluster.has_lost_data = true;
-    for node in [C0, C1, C2] {
+    for node in members {
         script.cluster.crash(node);
         script.cluster.swap_files(node, last, Directory::default());
     }
     script.start_all_for(10_000);
-    let terms = [C0, C1, C2].map(|node| script.cluster.replica(node, last).map(|it| it.term));
-    ensure!(terms == [Some(Term(0)); 3], "it has had an election: {terms:?}");
+    ensure!(script.cluster.leader(Topology::CATALOG).is_some(), LOST_TRACK);
+    let replicas = members.map(|node| script.cluster.replica(node, last));
+    let states = replicas.map(|it| it.map(|it| (it.term, it.standing)));
+    let is_lost = |it| matches!(it, &Some((Term(0), Standing::Suspect { lost: true, .. })));
+    ensure!(states.iter().all(is_lost), "it is taken for new: {states:?}");
     Ok(())
 }
 
@@ -383,7 +388,12 @@ fn shards_that_were_split_before_or_after_a_growth_take_over_and_are_restored() 
 fn a_consumer_and_an_archiver_that_are_away_during_a_growth_keep_their_places() -> Result<()> {
     let shape = Shape { coordinators: 12, replicas: 12, decision_groups: 2, ..Shape::default() };
     let setup = Setup::steady(shape);
-    let tuning = Tuning { checkpoint_log_bytes: 32 << 10, parcel_bytes: 1, ..setup.tuning };
+    let tuning = Tuning {
+        checkpoint_log_bytes: 32 << 10,
+        catch_up_bytes: 1 << 10,
+        parcel_bytes: 1,
+        ..setup.tuning
+    };
     let mut script = Script::with(Setup { tuning, ..setup });
     let (consumer, world) = (Consumer::default(), script.tasks().world.clone());
     let shelf = Shelf::new(world.clone());
@@ -393,7 +403,7 @@ fn a_consumer_and_an_archiver_that_are_away_during_a_growth_keep_their_places() 
     script.sell_tickets(5)?;
     script.tasks().kill_all();
     script.grow(4)?;
-    script.sell_tickets(40)?;
+    script.sell_tickets(120)?;
     script.tasks().spawn(consumer.clone().follow(world));
     script.keep_archiving(&shelf);
     ensure!(script.finish_archive(&shelf)? == 1, "the archive has a gap");
