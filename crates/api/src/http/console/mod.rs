@@ -1,7 +1,7 @@
 //! The console: one page, built into the binary, and the overview that it polls.
 //!
 //! However many consoles ask, a coordinator surveys the cluster at most once in [`FRESH_FOR`]. While none is open it
-//! does so seldom, for its [`history`]. Rates and quantiles are the difference between two surveys.
+//! does so seldom, for its history. Rates and quantiles are the difference between two surveys.
 
 mod history;
 mod overview;
