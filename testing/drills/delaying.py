@@ -37,6 +37,9 @@ class End(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
+        # `asyncio` does this only for the sockets that it makes. Without it, Nagle's algorithm
+        # would hold each message until the last one was acknowledged.
+        transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if self.other is None:
             self.transport.pause_reading()
             self.dialling = self.loop.create_task(self.dial())
