@@ -120,12 +120,12 @@ def test_a_timers_registrar_is_not_shown_as_an_account(cluster, client):
     hold = seats.set_timer("carts", "1", seats.delete("A", "1"), seconds=600)
     client.commit(hold)
 
-    def hottest_accounts():
+    def hottest_partitions():
         client.commit(seats.cancel_timer("carts", "1"), hold)
         hottest = httpx.get(f"{cluster.urls[0]}/v1/overview").json()["hottest"]
-        return [it["partition"] for it in hottest if it["shard"].startswith("payments")]
+        return [it["partition"] for it in hottest if it["shard"].startswith("orders")]
 
-    assert eventually("the ledger's work", hottest_accounts) == ["(timers' registrar)"]
+    assert eventually("the registrar's work", hottest_partitions) == ["(timers' registrar)"]
 
 
 def test_many_consoles_share_one_survey_a_second(cluster):

@@ -41,7 +41,7 @@ def trial(store, loses):
     with Local("--shape", "groups=1") as cluster:
         state = lambda buyer: cluster.must_read(timer("get", buyer))["state"]
         cluster.commit_for_sure(cart("zoe", 600_000) + cart("ann", 600_000))
-        if store == "payments":
+        if store == "orders":
             cluster.commit_for_sure([timer("cancel", "ann")])
         time.sleep(2)
         nodes = cluster.replicas(store)
@@ -62,22 +62,22 @@ def trial(store, loses):
         cluster.restart(nodes)
         require(follow_status(cluster) == (4 if loses else 0), "`status` has another exit code than expected")
         cluster.commit_for_sure([timer("cancel", "zoe")])
-        if store == "payments" and until(lambda: state("ann") is None, 20):
+        if store == "orders" and until(lambda: state("ann") is None, 20):
             return True, "her cart lapsed"
         if (before := state("ann")) is None:
             return True, "her timer is gone"
         cancel, again = cluster.commit([timer("cancel", "ann")]), cluster.commit(cart("ann", 600_000))
         require({cancel.reason, again.reason} <= {None, "condition_failed"}, f"{cancel}, {again}")
-        overdue = ", over 15 s overdue" * (store == "payments")
+        overdue = ", over 15 s overdue" * (store == "orders")
         return cancel.ok, f"her timer is {before}{overdue}. A cancel gets {cancel}, and a new cart {again}"
 
 
 def check():
-    controls = [in_background(lambda it=it: trial(it, False)) for it in ("seats", "payments")]
+    controls = [in_background(lambda it=it: trial(it, False)) for it in ("seats", "orders")]
     for right, seen in [it.result() for it in controls]:
         require(right, f"control: {seen}")
         print(f"control, a reboot alone: {seen}")
-    names = {"seats": "the timer's shard lost her payment", "payments": "the registrar lost her second cart"}
+    names = {"seats": "the timer's shard lost her payment", "orders": "the registrar lost her second cart"}
     trials = {name: in_background(lambda it=it: trial(it, True)) for it, name in names.items()}
     return tally("timers that nothing can end", [(name, *it.result()) for name, it in trials.items()])
 

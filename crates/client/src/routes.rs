@@ -338,6 +338,7 @@ pub mod tests {
             restore: None,
             homes: Vec::new(),
             old_disks: None,
+            registrars: Vec::new(),
             shared_hosts: None,
             security: None,
             id: "test".into(),

@@ -112,9 +112,11 @@ impl Layout {
             restore: None,
             homes: Vec::new(),
             old_disks: None,
+            registrars: Vec::new(),
             shared_hosts: None,
             security: None,
         };
+        let file = file.with_usual_registrars();
         Topology::new(file.clone())?;
         Ok(file)
     }

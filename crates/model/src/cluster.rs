@@ -29,6 +29,10 @@ pub struct ClusterFile {
     /// The first layout's [homes](crate::layout::Ranks). `ledgerline home` changes only the layout's.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub homes: Vec<String>,
+    /// A timer's [registrar](Self::registrar_of) is in the first of these stores that is not its own. Failing that,
+    /// it is in the first other store by name, ledgers before the rest. It cannot be edited.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub registrars: Vec<String>,
     /// The coordinator nodes that issue timestamps.
     pub catalog: Members,
     pub decision_groups: Vec<Members>,
@@ -159,6 +163,7 @@ impl ClusterFile {
             restore: None,
             homes: Vec::new(),
             old_disks: None,
+            registrars: Vec::new(),
             shared_hosts: None,
             retention: Retention::default(),
             spare_coordinators: Vec::new(),
@@ -203,6 +208,7 @@ impl ClusterFile {
             restore: None,
             homes: Vec::new(),
             old_disks: None,
+            registrars: Vec::new(),
             shared_hosts: None,
             ..self.clone()
         }

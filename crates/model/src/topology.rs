@@ -101,7 +101,8 @@ impl Topology {
         let is_one_machine = BTreeSet::from_iter(catalog.map(NodeEntry::host)).len() == 1;
         let (file, limits) = (file.into(), Limits::DEFAULT);
         let name = format!("{fingerprint:016x}");
-        Self::of(Origin { file, fingerprint, name, groups, unused, is_one_machine, limits }, layout)
+        let origin = Origin { file, fingerprint, name, groups, unused, is_one_machine, limits };
+        Self::of(origin, layout).and_then(|it| it.file().check_registrars().map(|()| it))
     }
 
     /// The same cluster, with another of its layouts. The cluster file has the say on where its own nodes are,
@@ -418,6 +419,7 @@ fn fingerprint(file: &ClusterFile) -> u64 {
     }
     // An edit would have no effect on a layout that has been logged, and its author would rely on it.
     agreed.extend(file.old_disks);
+    agreed.extend(file.registrars.iter().flat_map(|it| it.bytes().chain([0xff])));
     agreed.extend(file.restore.iter().flat_map(|it| it.bytes()));
     xxh3_64(&agreed)
 }

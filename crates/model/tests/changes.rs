@@ -30,6 +30,7 @@ fn cluster(homes: &str) -> Topology {
         restore: None,
         homes: Vec::new(),
         old_disks: None,
+        registrars: Vec::new(),
         shared_hosts: None,
         id,
         retention,

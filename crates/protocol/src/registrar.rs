@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use ledgerline_model::layout::{ClusterVersion, SLOTS};
 use ledgerline_model::timer::{self, Change, Event, Seal};
-use ledgerline_model::{Action, Op, Store, StoreKind, Text, Topology, partition_hash};
+use ledgerline_model::{Action, Op, Store, Text, Topology, partition_hash};
 
 use crate::{codec, plan::Omitted};
 
@@ -89,16 +89,12 @@ fn registration(topology: &Topology, op: &Op) -> Option<Op> {
     Some(Op { store, action: Action::Timer(timer::Op { partition, key: Text::new(), change }) })
 }
 
-/// Only the stores that the cluster began with count, so that adding one moves no registrar. A cart whose timer
-/// is in its buyer's partition finds it beside her account, in a shard that it needs anyway.
+/// A cart whose timer is in its buyer's partition finds it beside her orders, or her account, in a shard that it needs anyway.
 fn place(topology: &Topology, store: &str, partition: &str) -> (Text, Text) {
-    let stores = topology.file().stores.iter();
-    let other = stores
-        .filter(|it| it.name != store)
-        .min_by_key(|it| (it.kind != StoreKind::Ledger, &it.name));
+    let other = topology.file().registrar_of(store);
     // A shard's slots are consecutive, so the farthest ones are the likeliest to be another's.
     let range = range_of(partition) + if other.is_none() { RANGES / 2 } else { 0 };
-    (other.map_or(store, |it| &it.name).into(), PARTITIONS[range % RANGES].clone())
+    (other.unwrap_or(store).into(), PARTITIONS[range % RANGES].clone())
 }
 
 fn range_of(partition: &str) -> usize {

@@ -50,6 +50,7 @@ impl Setup {
         for name in file.stores.split_off(1).into_iter().flat_map(|store| store.shards).flatten() {
             file.nodes.retain(|node| node.name != name);
         }
+        file.registrars.clear();
         let nodes = file.nodes.into_iter().map(with_addresses).collect();
         let file = ClusterFile { nodes, spares: (0..spares).map(spare).collect(), ..file };
         Self { topology: Arc::new(Topology::new(file).expect("it is still valid")), ..self }

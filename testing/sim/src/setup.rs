@@ -76,7 +76,10 @@ impl Setup {
             skew: dice.pick(&[ms(0), ms(200)]),
             slowdown: 0,
         };
-        Self { topology: shape.topology(), tuning: random_tuning(dice), pace }
+        let setup = Self { topology: shape.topology(), tuning: random_tuning(dice), pace };
+        // Only with orders do the two placements differ. A draw would give every old seed other faults.
+        let is_new = shape.shards[2] > 0 && setup.tuning.merge_runs > 2;
+        if is_new { setup.with_usual_registrars() } else { setup }
     }
 
     pub fn with_limits(self, limits: Limits) -> Self {
@@ -194,6 +197,7 @@ impl Shape {
             restore: None,
             homes: Vec::new(),
             old_disks: None,
+            registrars: Vec::new(),
             shared_hosts: None,
             security: None,
             retention: self.retention,

@@ -41,8 +41,20 @@ struct Operator {
 
 impl Setup {
     pub fn with_first_version(self, first_version: ClusterVersion) -> Self {
-        let file = ClusterFile { first_version, ..self.topology.file().clone() };
+        let mut file = ClusterFile { first_version, ..self.topology.file().clone() };
+        file.registrars.retain(|_| first_version > ClusterVersion::OLDEST);
         Self { topology: Topology::new(file).expect("it is still valid").into(), ..self }
+    }
+
+    /// As `init` places them. Otherwise they are in the ledger, as in a cluster that has been upgraded.
+    pub fn with_usual_registrars(self) -> Self {
+        self.with_file(ClusterFile::with_usual_registrars)
+    }
+
+    pub(crate) fn with_file(self, change: impl FnOnce(ClusterFile) -> ClusterFile) -> Self {
+        let topology =
+            Topology::new(change(self.topology.file().clone())).expect("it is still valid");
+        Self { topology: topology.with_limits(*self.topology.limits()).into(), ..self }
     }
 
     /// The layout keeps this version until a script raises it. Meanwhile the cluster stores timers, splits and

@@ -106,6 +106,10 @@ impl<P: Place> Restore<'_, P> {
         for store in point.layout.stores.iter().chain(&layout.stores) {
             self.shards_of(store)?;
         }
+        ensure!(
+            topology.file().registrars == point.layout.registrars,
+            "the new cluster needs the archived one's `registrars`, whose rows say which timers have ended"
+        );
         let (mut builders, mut rng) = (Builders::new(), fastrand::Rng::with_seed(seed));
         let is_for_replay = destination.is_for_replay();
         let floor = floor_above(point.newest, &mut rng);

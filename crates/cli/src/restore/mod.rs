@@ -132,8 +132,8 @@ async fn find(origin: &Origin, dir: &Path) -> Result<(Archive<Objects>, Point)> 
     Ok((archive, point.with_context(|| origin.from.to_string())?))
 }
 
-/// The cluster in `file`, with a new [mark](ClusterFile::restore).
-fn marked(file: &Path, dir: &Path) -> Result<Arc<Topology>> {
+/// The cluster in `file`, with a new [mark](ClusterFile::restore), and the archived one's registrars.
+fn marked(file: &Path, dir: &Path, point: &Point) -> Result<Arc<Topology>> {
     let given = cluster::load(file)?.file().clone();
     // Its mark is never replaced, since that cluster may be serving, and its disks need this file.
     ensure!(
@@ -143,7 +143,7 @@ fn marked(file: &Path, dir: &Path) -> Result<Arc<Topology>> {
         file.display()
     );
     let restore = Some(format!("{:016x}", fastrand::u64(..)));
-    Ok(Arc::new(Topology::new(ClusterFile { restore, ..given })?))
+    Ok(Arc::new(Topology::new(ClusterFile { restore, ..given }.with_registrars_of(&point.layout))?))
 }
 
 /// Only the log shows where a base's history ends. So the last instant that can be restored may take a second try.
@@ -181,7 +181,7 @@ async fn build_at(
     dir: &Path,
     for_replay: bool,
 ) -> Result<()> {
-    let (topology, began) = (marked(file, dir)?, SystemTime::now());
+    let (topology, began) = (marked(file, dir, point)?, SystemTime::now());
     note!("Restoring cluster {} --at {}", archive.identity.cluster, point.through);
     let (mut directories, narrator) =
         (Directories::begin(dir, topology.clone(), point.through, for_replay)?, Narrator::new());

@@ -14,6 +14,7 @@ mod lineage;
 mod old_disks;
 mod owners;
 mod ranks;
+mod registrars;
 mod spares;
 mod succession;
 mod tenure;
@@ -75,6 +76,9 @@ pub struct Layout {
     /// Oldest first. They stay for good, because an id may have any date.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub growths: Vec<Growth>,
+    /// A copy of [the cluster file's](ClusterFile::registrars), which an archive keeps for a restore.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub registrars: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -254,6 +258,7 @@ impl Layout {
             layout.push_store(record, &shards.collect::<Result<Vec<_>, _>>()?)?;
         }
         OldDisks { old_disks: file.old_disks }.set_in(&mut layout)?;
+        layout.registrars.clone_from(&file.registrars);
         Ok(layout)
     }
 

@@ -111,7 +111,7 @@ impl Hello {
         }
         if self.fingerprint != ours.fingerprint {
             return Err(format!(
-                "{from:?} has a cluster file with other nodes, groups, stores, first_version or restore"
+                "{from:?} has a cluster file with other nodes, groups, stores, registrars, first_version or restore"
             ));
         }
         for (wanted, found) in [(&self.to, &ours.from), (&ours.to, from)] {

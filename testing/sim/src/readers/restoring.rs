@@ -77,6 +77,9 @@ pub fn restore(
     dice: &mut Dice,
 ) -> Result<(Sim, Timestamp)> {
     let setup = Setup::steady(shape).with_limits(*old.setup.topology.limits());
+    let setup = setup
+        .with_usual_registrars()
+        .with_file(|it| it.with_registrars_of(old.setup.topology.layout()));
     let (mut disks, seed) = (Disks::default(), dice.u64(..));
     let restore = async {
         let archive = &shelf.archive().await?;

@@ -23,7 +23,7 @@ impl Script {
         Self::give_a_buyer(Self::new())
     }
 
-    fn give_a_buyer(mut script: Self) -> Result<Self> {
+    pub fn give_a_buyer(mut script: Self) -> Result<Self> {
         let mut opening = Vec::from(
             [("bank", true), ("ann", false), ("held", false)].map(|it| ops::open(it.0, it.1)),
         );
@@ -32,7 +32,7 @@ impl Script {
     }
 
     /// Ann's balance goes to 70. Returns the timer as its shard has it.
-    fn fill_cart(&mut self, after_ms: u64) -> Result<Timer> {
+    pub fn fill_cart(&mut self, after_ms: u64) -> Result<Timer> {
         let (ask, timer) = self.cart(30, after_ms);
         self.decide(C2, ask).map(|()| timer)
     }
@@ -59,7 +59,7 @@ impl Script {
         }
     }
 
-    fn ann_has_after(&mut self, wait_ms: u64, balance: i64) -> Result<()> {
+    pub fn ann_has_after(&mut self, wait_ms: u64, balance: i64) -> Result<()> {
         self.run_for(ms(wait_ms));
         let found = self
             .read_one(ops::read(Query::Ledger(ledger::Query::Balance { account: "ann".into() })))?;
@@ -81,7 +81,7 @@ impl Script {
         }
     }
 
-    fn finish_with_timers(&mut self) -> Result<()> {
+    pub fn finish_with_timers(&mut self) -> Result<()> {
         self.finish()?;
         firings::check_none_is_early(&self.terms(), &self.history)
     }
@@ -391,7 +391,7 @@ fn nor_can_it_if_the_timer_checks_a_key_in_another_store_that_the_payment_writes
 
 impl Script {
     /// The timer's shard says nothing of the cancellation, so the pledges stay.
-    fn pay_unnoticed(&mut self) -> Result<()> {
+    pub fn pay_unnoticed(&mut self) -> Result<()> {
         self.hold(|_, sent| sent.contains("is_cancelled: true"));
         self.commit(C2, vec![ops::cancel_timer("ann", "cart")])
     }

@@ -41,6 +41,7 @@ fn cluster() -> (ClusterFile, [TcpListener; 3]) {
         restore: None,
         homes: Vec::new(),
         old_disks: None,
+        registrars: Vec::new(),
         shared_hosts: None,
         security: None,
         retention: Retention::default(),
