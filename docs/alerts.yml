@@ -207,7 +207,7 @@ groups:
         expr: increase(ledgerline_timers_failed_total[1h]) > 0
         labels: {severity: ticket}
         annotations:
-          summary: "Timers have failed, so their carts keep their seats and money. The log of {{ $labels.instance }} names up to one a second."
+          summary: "Timers have failed, so their carts keep their seats and money. The log of {{ $labels.instance }} names up to one a second, and `ledgerline timers STORE --state failed` lists them all."
 
       - alert: LedgerlineArchiveStalled
         expr: max(ledgerline_archive_age_seconds) >= 180

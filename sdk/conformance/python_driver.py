@@ -98,12 +98,14 @@ def read(step: Message) -> Read[Any]:
     match step["op"]:
         case "timer.get":
             return seats.timer(step["partition"], step["key"])
+        case "timer.scan":
+            return seats.timers(step.get("partition"), state=step.get("state"), **page)
         case "kv.get":
             return seats.get(step["partition"], step["key"])
         case "doc.get":
             return orders.get(step["partition"], step["key"])
         case "ledger.balance":
-            return payments.balance(step["account"])
+            return payments.balance(step["account"], before=step.get("before"))
         case "kv.scan":
             return seats.scan(step["partition"], **page)
         case "doc.scan":
@@ -114,6 +116,8 @@ def read(step: Message) -> Read[Any]:
 
 
 def shown(step: Message, it: Any) -> Any:
+    if isinstance(it, ledgerline.TimerItem):
+        return [it.partition, it.key, shown(step, it.timer)]
     if isinstance(it, ledgerline.Timer):
         due_ms, blamed = round(1000 * it.due.timestamp()), -1 if it.op is None else it.op
         return {"due_ms": due_ms, "version": it.version, "reason": it.failure or "", "op": blamed}
@@ -170,7 +174,9 @@ async def perform(request: Message) -> Message:
             }
         case "changes":
             heard: list[Any] = []
-            async for page in client.changes(request["snapshot"]):
+            async for page in client.changes(
+                request["snapshot"], partition_prefix=request.get("partition")
+            ):
                 heard += [[it.id, len(it.ops)] for it in page.transactions]
                 if any(it.id == id for it in page.transactions):
                     break

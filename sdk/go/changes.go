@@ -38,11 +38,21 @@ type Changes struct {
 // cluster's beginning. Without stores it has all that the token may read. It goes on through another
 // coordinator if one fails, and ends only with an error, as when the client is closed.
 func (c *Client) Changes(ctx context.Context, after Timestamp, stores ...string) iter.Seq2[Changes, error] {
+	return c.changes(ctx, after, nil, stores)
+}
+
+// ChangesWithin is like [Client.Changes], with only the operations on partitions that begin with the
+// prefix, and the transfers from or to such accounts.
+func (c *Client) ChangesWithin(ctx context.Context, after Timestamp, partitionPrefix string, stores ...string) iter.Seq2[Changes, error] {
+	return c.changes(ctx, after, &partitionPrefix, stores)
+}
+
+func (c *Client) changes(ctx context.Context, after Timestamp, prefix *string, stores []string) iter.Seq2[Changes, error] {
 	return func(yield func(Changes, error) bool) {
 		ctx, end := context.WithCancelCause(ctx)
 		defer end(nil)
 		defer context.AfterFunc(c.dispatcher.lifetime, func() { end(ErrClosed) })()
-		request, heard, failed := &pb.ChangesRequest{After: uint64(after), Stores: stores}, time.Now(), ""
+		request, heard, failed := &pb.ChangesRequest{After: uint64(after), Stores: stores, PartitionPrefix: prefix}, time.Now(), ""
 		take := func(page *pb.ChangePage) bool {
 			isWanted := yield(changesIn(page), nil)
 			request.After, heard, failed = page.GetThrough(), time.Now(), ""

@@ -179,10 +179,41 @@ func (c *Client) read(ctx context.Context, snapshot *uint64, reads []Read) (*pb.
 		request.Reads[index] = read.message
 	}
 	response, err := c.sendRead(ctx, request)
-	for index, answer := range response.GetResults() {
+	if err == nil {
+		err = c.resume(ctx, request.Reads, response.Results)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for index, answer := range response.Results {
 		reads[index].deliver(answer)
 	}
-	return response, err
+	return response, nil
+}
+
+// resume goes on with past balances until each has its answer.
+func (c *Client) resume(ctx context.Context, reads []*pb.Read, answers []*pb.Answer) error {
+	for {
+		var open []int
+		var again []*pb.Read
+		for index, answer := range answers {
+			if progress := answer.GetResume(); progress != "" && reads[index].GetBalanceBefore() != nil {
+				read := proto.CloneOf(reads[index])
+				read.GetBalanceBefore().Resume = &progress
+				open, again = append(open, index), append(again, read)
+			}
+		}
+		if open == nil {
+			return nil
+		}
+		later, err := c.sendRead(ctx, &pb.ReadRequest{Reads: again})
+		if err != nil {
+			return err
+		}
+		for place, index := range open {
+			answers[index] = later.Results[place]
+		}
+	}
 }
 
 func (c *Client) sendRead(ctx context.Context, request *pb.ReadRequest) (*pb.ReadResponse, error) {

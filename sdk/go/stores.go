@@ -142,15 +142,22 @@ func (s Ledger) TransferWithMemo(from, to string, amount int64, memo string) Op 
 
 // Balance asks for an account's balance. The answer is nil if it was never opened.
 func (s Ledger) Balance(account string) Query[*int64] {
-	return Query[*int64]{
-		message: &pb.Read{Store: string(s), Query: &pb.Read_Balance{Balance: account}},
-		decode: func(answer *pb.Answer) *int64 {
-			if balance := answer.GetBalance(); balance != nil {
-				return balance.Balance
-			}
-			return nil
-		},
+	query := &pb.Read_Balance{Balance: account}
+	return Query[*int64]{message: &pb.Read{Store: string(s), Query: query}, decode: balanceOf}
+}
+
+// BalanceBefore asks for the sum of an account's entries below a timestamp of any age. The answer is
+// nil if the account was never opened.
+func (s Ledger) BalanceBefore(account string, before Timestamp) Query[*int64] {
+	query := &pb.Read_BalanceBefore{BalanceBefore: &pb.BalanceBefore{Account: account, Before: uint64(before)}}
+	return Query[*int64]{message: &pb.Read{Store: string(s), Query: query}, decode: balanceOf}
+}
+
+func balanceOf(answer *pb.Answer) *int64 {
+	if balance := answer.GetBalance(); balance != nil {
+		return balance.Balance
 	}
+	return nil
 }
 
 // Entries asks for an account's history, oldest first.

@@ -39,11 +39,60 @@ func (s KV) CancelTimer(partition, key string) Op {
 // Timer asks for a timer. The answer is nil if it has fired, was cancelled, or was never set.
 func (s KV) Timer(partition, key string) Query[*Timer] {
 	get := &pb.Read_TimerGet{TimerGet: &pb.Get{Partition: partition, Key: key}}
-	return Query[*Timer]{message: &pb.Read{Store: string(s), Query: get}, decode: timerOf}
+	decode := func(answer *pb.Answer) *Timer { return timerOf(answer.GetTimer()) }
+	return Query[*Timer]{message: &pb.Read{Store: string(s), Query: get}, decode: decode}
 }
 
-func timerOf(answer *pb.Answer) *Timer {
-	message := answer.GetTimer()
+// A TimerItem is a timer, and where it is.
+type TimerItem struct {
+	Partition, Key string
+	Timer
+}
+
+// A TimerState says which timers a scan lists.
+type TimerState int
+
+// A timer has failed if its transaction was refused.
+const (
+	AnyTimers TimerState = iota
+	PendingTimers
+	FailedTimers
+)
+
+// Timers asks for a partition's timers, in order of key.
+func (s KV) Timers(partition string, state TimerState) Scan[TimerItem] {
+	return s.timers(&partition, state)
+}
+
+// AllTimers asks for the whole store's timers, in no order.
+func (s KV) AllTimers(state TimerState) Scan[TimerItem] { return s.timers(nil, state) }
+
+func (s KV) timers(partition *string, state TimerState) Scan[TimerItem] {
+	return Scan[TimerItem]{page: func(at position) Query[Page[TimerItem]] {
+		scan := &pb.TimerScan{Partition: partition, After: at.after, Limit: at.limit}
+		if state != AnyTimers {
+			scan.Failed = new(state == FailedTimers)
+		}
+		query := Query[Page[TimerItem]]{
+			message: &pb.Read{Store: string(s), Query: &pb.Read_TimerScan{TimerScan: scan}},
+			decode:  func(answer *pb.Answer) Page[TimerItem] { return pageOf(answer.GetTimerScan(), timerItemOf) },
+		}
+		if at.before != nil || at.reverse {
+			query.err = errors.New("neither Before nor Reverse applies to timers")
+		}
+		return query
+	}}
+}
+
+func timerItemOf(message *pb.TimerItem) TimerItem {
+	item := TimerItem{Partition: message.GetPartition(), Key: message.GetKey()}
+	if timer := timerOf(message.GetTimer()); timer != nil {
+		item.Timer = *timer
+	}
+	return item
+}
+
+func timerOf(message *pb.Timer) *Timer {
 	if message == nil || message.DueMs == nil {
 		return nil
 	}

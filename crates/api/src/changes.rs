@@ -44,6 +44,8 @@ pub struct Subscription {
     pub caller: Caller,
     /// If there are none, all that the caller may read.
     pub stores: Vec<String>,
+    /// Of the partitions and accounts that it wants.
+    pub prefix: Option<String>,
     pub limit: Option<u32>,
 }
 
@@ -83,8 +85,12 @@ impl Feed {
 
 impl Subscription {
     pub async fn check(&self, api: &Api) -> Result<(), Response> {
-        self.caller.may_follow(&self.stores)?;
         let invalid = |field, problem| Err(Response::Rejected(Invalid::new(field, problem).into()));
+        if self.prefix.as_ref().is_some_and(|it| !(1..=limits::NAME_BYTES).contains(&it.len())) {
+            let problem = format!("must have 1 to {} bytes", limits::NAME_BYTES);
+            return invalid("partition_prefix", problem);
+        }
+        self.caller.may_follow(&self.stores, self.prefix())?;
         if self.limit.is_some_and(|it| !(1..=MOST_TRANSACTIONS).contains(&it)) {
             return invalid("limit", format!("must be from 1 to {MOST_TRANSACTIONS}"));
         }
@@ -99,9 +105,13 @@ impl Subscription {
         Ok(())
     }
 
+    fn prefix(&self) -> &str {
+        self.prefix.as_deref().unwrap_or("")
+    }
+
     fn wants(&self, store: &str) -> bool {
         match self.stores.is_empty() {
-            true => self.caller.reads(store),
+            true => self.caller.reads(store, self.prefix()),
             false => self.stores.iter().any(|it| it == store),
         }
     }
@@ -214,16 +224,21 @@ impl Api {
         }
         let most = (wanted.limit.unwrap_or(MOST_TRANSACTIONS) as usize, PAGE_BYTES);
         let topology = self.topology();
+        // A prefix may pass one commit in thousands, so a small `limit` says nothing of how many to fetch.
+        let ahead =
+            if wanted.prefix.is_some() { (MOST_TRANSACTIONS as usize, most.1) } else { most };
         let filled =
-            self.feed.reader(&topology, self.me).fill(self, &topology, &mut backlog, most).await;
+            self.feed.reader(&topology, self.me).fill(self, &topology, &mut backlog, ahead).await;
         filled
             .map_err(|_| LATE)?
             .map_err(|NotKept| Response::Rejected(Rejection::CursorExpired))?;
         let (topology, wanted) = (self.topology(), wanted.clone());
         wanted.check(self).await?;
         let bytes = backlog.bytes();
-        let take =
-            move || backlog.take_page(topology.layout(), most, |it| wanted.wants(it), encode);
+        let take = move || {
+            let filter = (|store: &str| wanted.wants(store), wanted.prefix());
+            backlog.take_page(topology.layout(), most, filter, encode)
+        };
         let (transactions, backlog) = self.costly.encode(bytes, take).await.ok_or(LATE)?;
         let through = backlog.after();
         self.feed.clone().keep_backlog(backlog, end);

@@ -24,6 +24,9 @@ pub struct Args {
     /// Only the operations on these [default: all that the token may read]
     #[arg(long, value_delimiter = ',', value_name = "STORE,...")]
     stores: Vec<String>,
+    /// Only the operations on partitions that begin so, and the transfers from or to such accounts
+    #[arg(long, value_name = "PREFIX")]
+    partition_prefix: Option<String>,
 }
 
 #[derive(Clone, Copy)]
@@ -37,7 +40,7 @@ fn start(text: &str) -> Result<Start, &'static str> {
     start.ok_or("it must be `now` or a timestamp. `ledgerline timestamp DATE` gives a date's")
 }
 
-pub fn run(Args { cluster, after, follow, stores }: Args) -> Result<()> {
+pub fn run(Args { cluster, after, follow, stores, partition_prefix }: Args) -> Result<()> {
     crate::block_on(async {
         let client = cluster.client()?;
         let after = match after {
@@ -46,6 +49,9 @@ pub fn run(Args { cluster, after, follow, stores }: Args) -> Result<()> {
             Some(Start::Now) => client.read(Vec::new()).await?.snapshot,
         };
         let (mut feed, mut end) = (client.changes(after).of_stores(&stores), None);
+        if let Some(prefix) = &partition_prefix {
+            feed = feed.within(prefix);
+        }
         let mut out = BufWriter::with_capacity(1 << 20, io::stdout().lock());
         loop {
             let page = match feed.next().await {

@@ -27,6 +27,7 @@ mod shard;
 mod status;
 mod store;
 mod table;
+mod timers;
 mod token;
 mod upgrade;
 mod upkeep;
@@ -53,6 +54,7 @@ enum Command {
     Id(send::NewIdArgs),
     Send(send::Args),
     Read(read::Args),
+    Timers(timers::Args),
     Timestamp(read::DateArgs),
     /// Show an id's outcome, changing nothing
     Lookup(send::IdArgs),
@@ -108,6 +110,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Node(args) => return node::run(args),
         Command::Id(args) => send::print_new_id(args),
         Command::Read(args) => read::run(args),
+        Command::Timers(args) => timers::run(args),
         Command::Timestamp(args) => read::timestamp(args),
         Command::Locks(args) => locks::run(args),
         Command::Demo(args) => demo::run(args),

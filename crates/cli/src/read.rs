@@ -6,19 +6,21 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail};
 use ledgerline_api::json;
 use ledgerline_local::note;
+use ledgerline_model::past_balance::PastBalance;
 use ledgerline_model::{
     Answer, Date, Page, Query, Read, ReadRequest, Scan, StoreKind, Text, Timestamp, Topology,
     Versioned, doc, kv, ledger, limits, timer,
 };
 
 use crate::table::{printable, table};
-use crate::{cluster::ClusterArg, send::read_file};
+use crate::{cluster::ClusterArg, send::read_file, timers};
 
 const EXAMPLES: &str = "Examples:
   ledgerline read seats gala/A 12           one key
   ledgerline read orders buyer-7            a page of a partition
   ledgerline read payments buyer-7          a balance, and a page of its entries
   ledgerline read payments gala --reverse   the newest entries first
+  ledgerline read payments gala --before T  the balance and the entries before a timestamp
   ledgerline read seats ann cart-1 --timer  how a timer stands
   ledgerline read --file reads.json --json  anything, as of one instant";
 
@@ -55,7 +57,7 @@ struct Target {
     /// Begin after this key, or where an earlier page ended. For entries, also a timestamp
     #[arg(long, value_name = "CURSOR")]
     after: Option<Text>,
-    /// End before this key. For entries, a timestamp: see `ledgerline timestamp`
+    /// End before this key. For a balance and its entries, a timestamp: see `ledgerline timestamp`
     #[arg(long, value_name = "CURSOR")]
     before: Option<Text>,
     /// Read from the last to the first
@@ -135,7 +137,15 @@ impl Target {
             (StoreKind::Kv | StoreKind::Documents, None) => vec![page.into()],
             (StoreKind::Ledger, Some(_)) => bail!("{store} is a ledger: name an account alone"),
             (StoreKind::Ledger, None) => {
-                vec![Query::Ledger(ledger::Query::Balance { account: partition }), page.into()]
+                // Unlike a timestamp, a page's cursor leaves the balance as it is now.
+                let (account, resume) = (partition, None);
+                let balance = match page.before.as_ref().and_then(|it| it.parse().ok()) {
+                    Some(before) => {
+                        Query::PastBalance(PastBalance { account, before, resume }.into())
+                    }
+                    None => Query::Ledger(ledger::Query::Balance { account }),
+                };
+                vec![balance, page.into()]
             }
         };
         let reads = queries.into_iter().map(|query| Read { store: store.clone(), query });
@@ -156,18 +166,12 @@ fn show((answer, flag): (Answer, &str)) -> String {
         Answer::Value(None) | Answer::Document(None) | Answer::Timer(None) => "absent".into(),
         Answer::Value(Some(Versioned { value, version })) => one("VALUE", plain(value), version),
         Answer::Document(Some(Versioned { value, version })) => one("BODY", value.0, version),
-        Answer::Timer(Some(Versioned { value: timer::State { due, failure }, version })) => {
-            let state = failure.map_or("pending".into(), |timer::Failure { reason, op }| {
-                format!(
-                    "failed: {reason}{}",
-                    op.map(|it| format!(" in operation {it}")).unwrap_or_default()
-                )
-            });
-            table(
-                ["VERSION", "DUE", "STATE"],
-                [[version.to_string(), due.to_string(), state]].into_iter(),
-            )
-        }
+        Answer::Timer(Some(Versioned { value, version })) => table(
+            ["VERSION", "DUE", "STATE"],
+            [[version.to_string(), value.due.to_string(), timers::standing(value)]].into_iter(),
+        ),
+        Answer::Timers(found) => page(timers::HEAD, found, flag, timers::row),
+        Answer::Resume(_) => unreachable!("the client resumes a past balance"),
         Answer::Rows(rows) => page(["ROW"], rows, flag, |row| {
             [serde_json::to_string(&json::Item::from(row)).expect("plain data")]
         }),

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use ledgerline_model::past_balance::PastBalance;
 use ledgerline_model::{
     self as model, Action, Condition, Json, Op, Query, Read, StoreKind, Text, Timestamp, claim,
     doc, kv, ledger, limits, timer,
@@ -86,6 +87,13 @@ impl Kv {
     pub fn timer(&self, partition: impl Into<Text>, key: impl Into<Text>) -> Read {
         let get = timer::Get { partition: partition.into(), key: key.into() };
         Read { store: self.0.clone(), query: Query::Timer(get) }
+    }
+
+    /// The store's timers that have neither fired nor been cancelled, in no order.
+    pub fn timers(&self) -> Timers {
+        let limit = ledgerline_model::limits::PAGE_ITEMS_DEFAULT;
+        let scan = timer::Scan { partition: None, failed: None, after: None, limit };
+        Timers { store: self.0.clone(), scan }
     }
 
     fn timer_op(&self, partition: Text, key: Text, change: timer::Change) -> Op {
@@ -171,6 +179,12 @@ impl Ledger {
     pub fn balance(&self, account: impl Into<Text>) -> Read {
         let query = ledger::Query::Balance { account: account.into() };
         Read { store: self.0.clone(), query: Query::Ledger(query) }
+    }
+
+    /// The sum of the account's entries below a timestamp, however old that is.
+    pub fn balance_before(&self, account: impl Into<Text>, before: Timestamp) -> Read {
+        let past = PastBalance { account: account.into(), before, resume: None };
+        Read { store: self.0.clone(), query: Query::PastBalance(past.into()) }
     }
 
     /// The account's history, oldest first.
@@ -391,6 +405,45 @@ macro_rules! scans {
 }
 
 scans!(Kv, Documents, Ledger);
+
+/// A page of timers. Make a [`Read`] of it with `into()`.
+#[derive(Clone, Debug)]
+#[must_use]
+pub struct Timers {
+    store: Text,
+    scan: timer::Scan,
+}
+
+impl Timers {
+    /// Only this partition's, in order of key.
+    pub fn of_partition(mut self, partition: impl Into<Text>) -> Self {
+        self.scan.partition = Some(partition.into());
+        self
+    }
+
+    /// Only those that have failed, or with `false` only those that are pending.
+    pub fn failed(mut self, failed: bool) -> Self {
+        self.scan.failed = Some(failed);
+        self
+    }
+
+    /// Goes on from an earlier page's `next`.
+    pub fn after(mut self, next: impl Into<Text>) -> Self {
+        self.scan.after = Some(next.into());
+        self
+    }
+
+    pub fn limit(mut self, items: u32) -> Self {
+        self.scan.limit = items;
+        self
+    }
+}
+
+impl From<Timers> for Read {
+    fn from(Timers { store, scan }: Timers) -> Self {
+        Self { store, query: Query::Timers(scan.into()) }
+    }
+}
 
 #[cfg(test)]
 mod tests {

@@ -56,6 +56,12 @@ impl Feed {
         Self { stream: None, ..self }
     }
 
+    /// Only the operations on partitions that begin so, and the transfers from or to such accounts.
+    pub fn within(mut self, partition_prefix: &str) -> Self {
+        self.request.partition_prefix = Some(partition_prefix.into());
+        Self { stream: None, ..self }
+    }
+
     /// The next page, which may be empty. After [`Error::Unavailable`] it may be called again.
     pub async fn next(&mut self) -> Result<Changes, Error> {
         let (deadline, mut is_first) = (Instant::now() + self.client.timeout, true);

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use ledgerline_model::{Committed, Timestamp, Topology, TxnId, layout::Layout};
 use ledgerline_protocol::{changes::LoggedCommit, codec, lending::ChangePage};
 
+#[derive(Clone)]
 pub struct Backlog {
     after: Timestamp,
     pub(crate) until: Timestamp,
@@ -60,7 +61,7 @@ impl Backlog {
         mut self,
         layout: &Layout,
         (most, most_bytes): (usize, usize),
-        wanted: impl Fn(&str) -> bool,
+        (wanted, prefix): (impl Fn(&str) -> bool, &str),
         encode: impl Fn(Committed) -> T,
     ) -> Option<(Vec<T>, Self)> {
         self.after = self.groups.iter().map(|it| it.through).min()?;
@@ -73,7 +74,7 @@ impl Backlog {
             let commits = &group.pages[0].commits;
             let (commit, rest) =
                 codec::decode_first::<LoggedCommit>(commits).expect("a coordinator sent it");
-            let committed = commit.assemble(layout, &wanted)?;
+            let committed = commit.assemble_within(layout, &wanted, prefix)?;
             page.extend(Some(committed).filter(|it| !it.ops.is_empty()).map(&encode));
             let length = commits.len() - rest.len();
             bytes += length;

@@ -29,6 +29,7 @@ mod membership;
 mod operation;
 mod outcome;
 pub mod overview;
+pub mod past_balance;
 mod quorums;
 mod read;
 mod scan;

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::content::{Content, Field};
 use crate::export::{Row, StoreScan};
 use crate::form::Checked;
+use crate::past_balance::{PastBalance, Progress};
 use crate::{Json, Limits, Question, Scan, StoreKind, Text, Timestamp, doc, kv, ledger, timer};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,15 +30,17 @@ pub enum Query {
     /// A scan with `before` or `reverse`.
     Range(Box<Scan>),
     Store(Box<StoreScan>),
+    PastBalance(Box<PastBalance>),
+    Timers(Box<timer::Scan>),
 }
 
 impl Query {
     /// A scan of a whole store suits every type, whatever this says.
     pub fn kind(&self) -> StoreKind {
         match self {
-            Self::Kv(_) | Self::Timer(_) | Self::Store(_) => StoreKind::Kv,
+            Self::Kv(_) | Self::Timer(_) | Self::Timers(_) | Self::Store(_) => StoreKind::Kv,
             Self::Range(scan) => scan.kind,
-            Self::Ledger(_) => StoreKind::Ledger,
+            Self::Ledger(_) | Self::PastBalance(_) => StoreKind::Ledger,
             Self::Doc(_) => StoreKind::Documents,
         }
     }
@@ -55,16 +58,29 @@ impl Query {
             Self::Timer(get) => &get.partition,
             Self::Range(scan) => &scan.partition,
             Self::Store(_) => "",
+            Self::PastBalance(it) => &it.account,
+            Self::Timers(scan) => scan.partition.as_deref().unwrap_or(""),
         }
     }
 
-    /// `None` if it is not answered with a page of one partition.
+    /// `None` if it is about one partition.
+    pub fn as_store_scan(&self) -> Option<StoreScan> {
+        match self {
+            Self::Store(scan) => Some(StoreScan::clone(scan)),
+            Self::Timers(scan) => scan.of_store(),
+            _ => None,
+        }
+    }
+
+    /// `None` if it is not answered with a page of one partition's keys, documents or entries.
     pub fn as_scan(&self) -> Option<Scan<&Text, &Json>> {
         let (partition, after, limit, filter) = match self {
             Self::Kv(kv::Query::Get { .. })
             | Self::Doc(doc::Query::Get { .. })
             | Self::Ledger(ledger::Query::Balance { .. })
             | Self::Timer(_)
+            | Self::Timers(_)
+            | Self::PastBalance(_)
             | Self::Store(_) => return None,
             Self::Kv(kv::Query::Scan { partition, after, limit })
             | Self::Ledger(ledger::Query::Entries { account: partition, after, limit }) => {
@@ -104,6 +120,8 @@ macro_rules! with_question {
             Query::Timer($it) => $result,
             Query::Range($it) => $result,
             Query::Store($it) => $result,
+            Query::PastBalance($it) => $result,
+            Query::Timers($it) => $result,
         }
     };
 }
@@ -121,6 +139,7 @@ impl Question for Query {
             Self::Timer(it) => it.respelled(limits)?.map(Self::Timer),
             Self::Range(it) => it.respelled(limits)?.map(Self::from),
             Self::Store(it) => it.respelled(limits)?.map(|scan| Self::Store(scan.into())),
+            Self::PastBalance(_) | Self::Timers(_) => None,
         })
     }
 
@@ -159,6 +178,9 @@ pub enum Answer {
     Entries(Page<ledger::Entry>),
     Timer(Option<Versioned<timer::State>>),
     Rows(Page<Row>),
+    /// A past balance has more entries to go through. Ask again with this as its `resume`.
+    Resume(Progress),
+    Timers(Page<timer::Item>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

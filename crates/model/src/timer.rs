@@ -13,14 +13,53 @@ use serde::{Deserialize, Serialize};
 use crate::access::{Right, TokenId};
 pub use crate::action::{TimerChange as Change, TimerOp as Op};
 use crate::content::Content;
+use crate::export::StoreScan;
 use crate::form::{self, Checked};
 pub use crate::seal::{Event, Failure, Seal};
-use crate::{Action, AppId, Date, Invalid, Limits, Operation, Question, Risk, Text, limits};
+use crate::{
+    Action, AppId, Date, Invalid, Limits, Operation, Question, Risk, Text, Timestamp, limits,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Get {
     pub partition: Text,
     pub key: Text,
+}
+
+/// A page of the timers that have neither fired nor been cancelled.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scan {
+    /// Without one it is of the whole store, in no order.
+    pub partition: Option<Text>,
+    /// Only those that have failed, or only those that have not.
+    pub failed: Option<bool>,
+    pub after: Option<Text>,
+    pub limit: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Item {
+    pub partition: Text,
+    pub key: Text,
+    pub state: State,
+    /// The commit that set it, or that recorded its failure.
+    pub version: Timestamp,
+}
+
+impl Scan {
+    /// If it has no partition, the walk through the store that it makes.
+    pub fn of_store(&self) -> Option<StoreScan> {
+        let whole =
+            || StoreScan { part: 0, parts: 1, after: self.after.clone(), limit: self.limit };
+        self.partition.is_none().then(whole)
+    }
+}
+
+impl State {
+    /// Whether a scan with this filter lists it.
+    pub fn passes(&self, failed: Option<bool>) -> bool {
+        failed.is_none_or(|it| it == self.failure.is_some())
+    }
 }
 
 /// A timer that has neither fired nor been cancelled.
@@ -172,5 +211,27 @@ impl Question for Get {
     fn describe<'c>(&self, content: &'c mut Content) -> &'c mut Content {
         let Self { partition, key } = self;
         content.add("timer.get").add(partition).add(key)
+    }
+}
+
+impl Question for Scan {
+    fn check(&self, limits: &Limits) -> Checked {
+        if let Some(partition) = &self.partition {
+            form::name(limits, "partition", partition)?;
+            return form::page(limits, &self.after, self.limit);
+        }
+        form::page(limits, &None, self.limit)?;
+        let is_own = self.of_store().is_some_and(|it| it.check(limits).is_ok());
+        form::require(is_own, "after", "must be the `next` of a page of the whole store")
+    }
+
+    fn respelled(&self, _: &Limits) -> Checked<Option<Self>> {
+        Ok(None)
+    }
+
+    fn describe<'c>(&self, content: &'c mut Content) -> &'c mut Content {
+        let Self { partition, failed, after, limit } = self;
+        content.add("timer.scan").add(partition).add(&failed.map(i64::from));
+        content.add(after).add(&i64::from(*limit))
     }
 }

@@ -75,9 +75,9 @@ impl Store {
     }
 
     pub fn shard_for(&self, query: &crate::Query) -> GroupId {
-        match query {
-            crate::Query::Store(scan) => self.shard_at(scan.cursor().slot()),
-            query => self.shard_of(query.partition()),
+        match query.as_store_scan() {
+            Some(scan) => self.shard_at(scan.cursor().slot()),
+            None => self.shard_of(query.partition()),
         }
     }
 

@@ -84,6 +84,8 @@ impl ClusterVersion {
     pub const FIRST_COPIES: Self = Self(18);
     /// Decision groups can be [added](crate::layout::Growth).
     pub const GROWTHS: Self = Self(18);
+    /// Shards answer [past balances](crate::past_balance) and [scans of timers](crate::timer::Scan).
+    pub const PAST_BALANCES_AND_TIMER_SCANS: Self = Self(18);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
     pub const NEWEST: Self = Self(18);

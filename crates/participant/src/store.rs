@@ -1,6 +1,6 @@
 //! What a type of store must say about itself.
 
-use ledgerline_model::{Answer, Query, TxnId, export::Row};
+use ledgerline_model::{Answer, Query, TxnId, export::Row, timer};
 use ledgerline_protocol::Step;
 
 use crate::{Draft, Found, Key, Span, Stop, Value};
@@ -39,6 +39,11 @@ pub trait Store: Sync {
 
     /// Puts a row into a page of the whole store.
     fn export(&self, items: &mut Vec<Row>, partition: &str, name: &[u8], found: Found);
+
+    /// How the timer stands that has this row at a [timer's key](Key::timer).
+    fn timer_in(&self, _row: &Value) -> timer::State {
+        unreachable!("only a store with timers is asked for them")
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -1,5 +1,6 @@
 //! Reads and their answers.
 
+use ledgerline_model::past_balance::PastBalance;
 use ledgerline_model::{
     Answer, Date, Invalid, Page, Query, Read, ReadRequest, ReadResponse, Scan, StoreKind, Text,
     Timestamp, TxnId, Versioned, doc, kv, ledger, limits, timer,
@@ -36,6 +37,20 @@ impl From<Read> for pb::Read {
             }
             Query::Ledger(ledger::Query::Balance { account }) => read::Query::Balance(account),
             Query::Store(scan) => read::Query::StoreScan((*scan).into()),
+            Query::PastBalance(past) => read::Query::BalanceBefore(pb::BalanceBefore {
+                account: past.account,
+                before: past.before.0,
+                resume: past.resume.map(|it| it.to_string().into()),
+            }),
+            Query::Timers(scan) => {
+                let timer::Scan { partition, failed, after, limit } = *scan;
+                read::Query::TimerScan(pb::TimerScan {
+                    partition,
+                    failed,
+                    after,
+                    limit: Some(limit),
+                })
+            }
             Query::Kv(kv::Query::Scan { .. })
             | Query::Doc(doc::Query::Scan { .. })
             | Query::Ledger(ledger::Query::Entries { .. })
@@ -78,6 +93,16 @@ impl TryFrom<pb::Read> for Read {
                 Query::Timer(timer::Get { partition, key })
             }
             read::Query::StoreScan(scan) => Query::Store(Box::new(scan.into())),
+            read::Query::BalanceBefore(pb::BalanceBefore { account, before, resume }) => {
+                let resume = resume.map(|it| it.parse()).transpose()?;
+                Query::PastBalance(
+                    PastBalance { account, before: Timestamp(before), resume }.into(),
+                )
+            }
+            read::Query::TimerScan(pb::TimerScan { partition, failed, after, limit }) => {
+                let limit = limit.unwrap_or(limits::PAGE_ITEMS_DEFAULT);
+                Query::Timers(timer::Scan { partition, failed, after, limit }.into())
+            }
             read::Query::Balance(account) => Query::Ledger(ledger::Query::Balance { account }),
             read::Query::KvScan(pb::Scan { partition, after, limit, before, reverse }) => {
                 Scan { before, reverse, ..scan(StoreKind::Kv, partition, after, limit) }.into()
@@ -137,6 +162,10 @@ impl From<Answer> for pb::Answer {
             Answer::Rows(Page { items, next }) => {
                 answer::Kind::StoreScan(pb::RowPage { items: convert_all(items), next })
             }
+            Answer::Resume(progress) => answer::Kind::Resume(progress.to_string().into()),
+            Answer::Timers(Page { items, next }) => {
+                answer::Kind::TimerScan(pb::TimerPage { items: convert_all(items), next })
+            }
             Answer::Balance(balance) => answer::Kind::Balance(pb::Balance { balance }),
             Answer::Entries(Page { items, next }) => {
                 answer::Kind::Entries(pb::EntryPage { items: convert_all(items), next })
@@ -159,11 +188,11 @@ impl TryFrom<pb::Answer> for Answer {
                 let items = items.into_iter().map(as_document).collect::<Result<_, _>>()?;
                 Self::Documents(Page { items, next })
             }
-            answer::Kind::Timer(pb::Timer { due_ms, version, failure }) => {
-                let failure = failure.map(TryInto::try_into).transpose()?;
-                let state = due_ms.map(|due_ms| timer::State { due: Date(due_ms), failure });
-                Self::Timer(state.map(|value| Versioned { value, version: Timestamp(version) }))
+            answer::Kind::Timer(timer) => Self::Timer(timer_in(timer)?),
+            answer::Kind::TimerScan(pb::TimerPage { items, next }) => {
+                Self::Timers(Page { items: try_all("items", items)?, next })
             }
+            answer::Kind::Resume(progress) => Self::Resume(progress.parse()?),
             answer::Kind::StoreScan(pb::RowPage { items, next }) => {
                 Self::Rows(Page { items: try_all("items", items)?, next })
             }
@@ -197,6 +226,27 @@ impl From<Versioned<timer::State>> for pb::Timer {
             version: version.0,
             failure: value.failure.map(Into::into),
         }
+    }
+}
+
+fn timer_in(timer: pb::Timer) -> Result<Option<Versioned<timer::State>>, Invalid> {
+    let failure = timer.failure.map(TryInto::try_into).transpose()?;
+    let state = timer.due_ms.map(|due_ms| timer::State { due: Date(due_ms), failure });
+    Ok(state.map(|value| Versioned { value, version: Timestamp(timer.version) }))
+}
+
+impl From<timer::Item> for pb::TimerItem {
+    fn from(timer::Item { partition, key, state, version }: timer::Item) -> Self {
+        Self { partition, key, timer: Some(Versioned { value: state, version }.into()) }
+    }
+}
+
+impl TryFrom<pb::TimerItem> for timer::Item {
+    type Error = Invalid;
+
+    fn try_from(pb::TimerItem { partition, key, timer }: pb::TimerItem) -> Result<Self, Invalid> {
+        let found = required("due_ms", timer_in(required("timer", timer)?)?)?;
+        Ok(Self { partition, key, state: found.value, version: found.version })
     }
 }
 

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use ledgerline_model::form::{Checked, length, require};
+use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::{
     Invalid, Limits, Op, Operation, Query, Question, Read, Store, StoreKind, Topology,
 };
@@ -16,15 +17,27 @@ pub fn op<'a>(topology: &'a Topology, op: &Op) -> Checked<&'a Store> {
 pub fn read<'a>(topology: &'a Topology, read: &Read) -> Checked<&'a Store> {
     let kind = (!matches!(read.query, Query::Store(_))).then(|| read.query.kind());
     let store = store(topology, &read.store, kind)?;
-    read.query.check(topology.limits()).map(|()| store)
+    read.query.check(topology.limits())?;
+    let is_known =
+        || topology.layout().versions.active >= ClusterVersion::PAST_BALANCES_AND_TIMER_SCANS;
+    let not_yet =
+        "needs cluster version 18: upgrade every node, and run `ledgerline upgrade finish`";
+    match &read.query {
+        Query::PastBalance(it) => {
+            require(is_known(), "before", not_yet)?;
+            it.check_mark(&topology.cluster_name())?;
+        }
+        Query::Timers(_) => require(is_known(), "op", not_yet)?,
+        _ => {}
+    }
+    Ok(store)
 }
 
 pub fn basis(read: &Read) -> Checked {
-    require(
-        !matches!(read.query, Query::Store(_)),
-        "op",
-        "a transaction cannot depend on a whole store",
-    )
+    let problem = "a past balance never changes, so read it outside the transaction";
+    require(!matches!(read.query, Query::PastBalance(_)), "before", problem)?;
+    let is_whole = read.query.as_store_scan().is_some();
+    require(!is_whole, "op", "a transaction cannot depend on a whole store")
 }
 
 /// Shards merge and compare documents without parsing them, so every JSON text must be canonical.

@@ -250,6 +250,9 @@ pub struct ReadPlan {
     /// The latest among those of a ledger's entries. Only the gateway looks at it.
     #[serde(skip)]
     pub cursor: Option<Timestamp>,
+    /// The latest that a past balance names, with its field and its read's index. That too is for the gateway alone.
+    #[serde(skip)]
+    pub past: Option<((Timestamp, &'static str), usize)>,
     pub parts: Vec<ReadPart>,
 }
 
@@ -286,7 +289,11 @@ impl ReadPlan {
         let parts = Vec::from_iter(parts.0.into_iter().map(ReadPart::encode));
         check::size(topology.limits(), "reads", parts.iter().map(|part| part.queries.len()).sum())?;
         let cursor = reads.iter().filter_map(|read| read.query.entries_cursor()).max();
-        Ok(Self { snapshot: request.snapshot, cursor, parts })
+        let past = reads.iter().enumerate().filter_map(|(index, read)| match &read.query {
+            Query::PastBalance(it) => Some((it.latest(), index)),
+            _ => None,
+        });
+        Ok(Self { snapshot: request.snapshot, cursor, past: past.max(), parts })
     }
 }
 

@@ -5,6 +5,7 @@
 //! everyone, whatever order the commits reached the shard in.
 
 use ledgerline_model::ledger::{Entry, Op, Opening};
+use ledgerline_model::past_balance::{PastBalance, Progress};
 use ledgerline_model::{Action, Answer, AppId, Query, Reason, Text, Timestamp, TxnId, export::Row};
 use ledgerline_participant::{
     Bounds, Draft, Exported, Found, Key, PageSelection, Selection, Span, Stop, Store, Value,
@@ -76,6 +77,9 @@ impl Store for Ledger {
     }
 
     fn select(&self, query: &Query) -> (Selection, Answer) {
+        if let Query::PastBalance(past) = query {
+            return select_past(past);
+        }
         let Some(scan) = query.as_scan() else {
             return (Selection::Key(Key::new(query.partition(), BALANCE)), Answer::Balance(None));
         };
@@ -99,6 +103,16 @@ impl Store for Ledger {
     fn collect(&self, answer: &mut Answer, _: &[u8], Found { value, version }: Found) {
         match (answer, value) {
             (Answer::Balance(balance), Value::Counter { total, .. }) => *balance = Some(total),
+            (Answer::Resume(progress), Value::Counter { total, .. }) => {
+                // The balance's version is that of the last entry, so an idle account is done here.
+                let from = progress.from.filter(|(before, _)| *before <= version);
+                *progress = Progress { balance: total, from, through: version, mark: 0 };
+            }
+            (Answer::Resume(progress), Value::Blob(record)) => {
+                let (_, amount): (TxnId, i64) =
+                    codec::decode_first(&record).expect("rows are checksummed").0;
+                progress.balance = progress.balance.wrapping_sub(amount);
+            }
             (Answer::Entries(page), Value::Blob(record)) => {
                 page.items.push(entry(&record, version))
             }
@@ -132,9 +146,35 @@ impl Store for Ledger {
     }
 
     fn continue_after(&self, answer: &mut Answer, name: &[u8]) {
-        let Answer::Entries(page) = answer else { unreachable!("{OWN_ANSWER}") };
-        page.next = Some(cursor(name));
+        match answer {
+            Answer::Entries(page) => page.next = Some(cursor(name)),
+            Answer::Resume(progress) => {
+                let (at, op) = parse_cursor(&cursor(name), 0).expect("it is an entry's name");
+                progress.from = Some((at, u32::from(op) + 1));
+            }
+            _ => unreachable!("{OWN_ANSWER}"),
+        }
     }
+}
+
+/// The next step towards a past balance: the present one, or else a page of the entries since.
+fn select_past(PastBalance { account, before, resume }: &PastBalance) -> (Selection, Answer) {
+    let Some(progress @ Progress { from: Some((at, passed)), through, .. }) = *resume else {
+        let from = Some((*before, 0));
+        let unopened = Progress { balance: 0, from, through: Timestamp::default(), mark: 0 };
+        return (Selection::Key(Key::new(account, BALANCE)), Answer::Resume(unopened));
+    };
+    let prefix = Key::new(account, ENTRIES);
+    let commit = |at: Timestamp| prefix.clone().then(&at.0.to_be_bytes());
+    let page = PageSelection {
+        start: commit(at).then(&u16::try_from(passed).unwrap_or(u16::MAX).to_be_bytes()),
+        end: commit(through).then(&[0xff; 3]),
+        is_reversed: false,
+        limit: u32::MAX,
+        filter: None,
+        appended_at: Some(prefix.len()),
+    };
+    (Selection::Page(page), Answer::Resume(Progress { from: None, ..progress }))
 }
 
 fn open(opening: &Opening, draft: &mut Draft) -> Result<(), Stop> {

@@ -9,14 +9,15 @@
 
 use ledgerline_model::timer::{self, Change, Event, Seal, State};
 use ledgerline_model::{Action, Answer, Query, Reason, TxnId, Versioned, export};
-use ledgerline_participant::{Draft, Exported, Found, Key, Selection, Span, Stop, Store, Value};
+use ledgerline_participant::{
+    Draft, Exported, Found, Key, PageSelection, RowFilter, Selection, Span, Stop, Store, Value,
+};
 use ledgerline_protocol::{Step, Timer, codec};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 pub struct WithTimers<S>(pub S);
 
-/// What the names of a partition's hidden rows begin with.
-const TIMER: &[u8] = b"t";
+/// What the names of a partition's hidden rows begin with, besides [the timers' own](Key::timer).
 const PLEDGE: &[u8] = b"p";
 const REGISTRATION: &[u8] = b"r";
 const FIRED: &[u8] = b"f";
@@ -43,13 +44,25 @@ impl<S: Store> Store for WithTimers<S> {
     }
 
     fn span(&self, query: &Query) -> Span {
+        if let Query::Timers(scan) = query {
+            let (start, end) = bounds(query.partition(), scan);
+            return Span::From(start, Some(end));
+        }
         let Query::Timer(get) = query else { return self.0.span(query) };
-        Span::Only(key_of(&get.partition, &get.key))
+        Span::Only(Key::timer(&get.partition, &get.key))
     }
 
     fn select(&self, query: &Query) -> (Selection, Answer) {
+        if let Query::Timers(scan) = query {
+            let (start, end) = bounds(query.partition(), scan);
+            let timer::Scan { failed, limit, .. } = **scan;
+            let passes: RowFilter = Box::new(move |row| decode::<Row>(row).state.passes(failed));
+            let (is_reversed, filter, appended_at) = (false, Some(passes), None);
+            let page = PageSelection { start, end, is_reversed, limit, filter, appended_at };
+            return (Selection::Page(page), Answer::Timers(crate::empty_page()));
+        }
         let Query::Timer(get) = query else { return self.0.select(query) };
-        (Selection::Key(key_of(&get.partition, &get.key)), Answer::Timer(None))
+        (Selection::Key(Key::timer(&get.partition, &get.key)), Answer::Timer(None))
     }
 
     fn collect(&self, answer: &mut Answer, name: &[u8], found: Found) {
@@ -71,7 +84,13 @@ impl<S: Store> Store for WithTimers<S> {
     }
 
     fn continue_after(&self, answer: &mut Answer, name: &[u8]) {
-        self.0.continue_after(answer, name);
+        let Answer::Timers(page) = answer else { return self.0.continue_after(answer, name) };
+        // One byte marks the name as a timer's.
+        page.next = Some(crate::text(&name[1..]));
+    }
+
+    fn timer_in(&self, row: &Value) -> State {
+        decode::<Row>(row).state
     }
 }
 
@@ -89,7 +108,7 @@ fn prepare(op: &timer::Op, set_by: (TxnId, u16), draft: &mut Draft) -> Result<()
     };
     match *change {
         Change::Set { after_ms, ref ops, seal } => {
-            let own = key_of(partition, key);
+            let own = Key::timer(partition, key);
             // To replace a timer would drop the undoing of whatever it was set for.
             require(draft.get(&own)?.is_none())?;
             let timer = Timer { set_by, partition, key, after_ms, ops };
@@ -98,15 +117,15 @@ fn prepare(op: &timer::Op, set_by: (TxnId, u16), draft: &mut Draft) -> Result<()
             draft.write(&scheduled(&row), encode(&timer))
         }
         Change::Cancel => {
-            let row = take(&key_of(partition, key), draft, |_| true)?;
+            let row = take(&Key::timer(partition, key), draft, |_| true)?;
             have_cleared(&row, draft)
         }
         Change::Fire(seal) => {
-            let row = take(&key_of(partition, key), draft, |row| row.is_pending(seal))?;
+            let row = take(&Key::timer(partition, key), draft, |row| row.is_pending(seal))?;
             draft.write(&scheduled(&row), None)
         }
         Change::Fail(seal, failure) => {
-            let own = key_of(partition, key);
+            let own = Key::timer(partition, key);
             let mut row = take(&own, draft, |row| row.is_pending(seal))?;
             row.state.failure = Some(failure);
             draft.write(&own, encode(&row))?;
@@ -137,7 +156,7 @@ fn extend(
     draft: &mut Draft,
     add: impl FnOnce(Vec<u8>) -> Vec<u8>,
 ) -> Result<(), Stop> {
-    let row = draft.get(&key_of(partition, key))?.map(|it| decode::<Row>(&it.value));
+    let row = draft.get(&Key::timer(partition, key))?.map(|it| decode::<Row>(&it.value));
     // The same transaction may have cancelled it.
     let due = row.filter(|it| it.seal == seal).map(|it| it.state.due);
     let place = Key::scheduled(due, seal, partition);
@@ -204,8 +223,11 @@ fn require(holds: bool) -> Result<(), Stop> {
     if holds { Ok(()) } else { Err(Reason::ConditionFailed.into()) }
 }
 
-fn key_of(partition: &str, key: &str) -> Key {
-    Key::hidden(partition, TIMER).then(key.as_bytes())
+/// The first key that a scan of a partition could list, and one that is above all of its timers.
+fn bounds(partition: &str, scan: &timer::Scan) -> (Key, Key) {
+    let all = Key::timer(partition, "");
+    let after = scan.after.as_ref().map(|it| Key::timer(partition, it).then(&[0]));
+    (after.unwrap_or_else(|| all.clone()), all.then(&[0xff]))
 }
 
 fn encode(row: &impl Serialize) -> Option<Value<'static>> {

@@ -220,7 +220,7 @@ func (x Leaders_Place) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Leaders_Place.Descriptor instead.
 func (Leaders_Place) EnumDescriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{41, 0}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{45, 0}
 }
 
 type Rejection_Kind int32
@@ -282,7 +282,7 @@ func (x Rejection_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Rejection_Kind.Descriptor instead.
 func (Rejection_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{43, 0}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{47, 0}
 }
 
 type ChangesRequest struct {
@@ -292,9 +292,11 @@ type ChangesRequest struct {
 	// Without any, all that the token may read.
 	Stores []string `protobuf:"bytes,2,rep,name=stores,proto3" json:"stores,omitempty"`
 	// The most transactions in a page. 0 means 10,000.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Only the operations on partitions that begin so, and the transfers from or to such accounts.
+	PartitionPrefix *string `protobuf:"bytes,4,opt,name=partition_prefix,json=partitionPrefix,proto3,oneof" json:"partition_prefix,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ChangesRequest) Reset() {
@@ -346,6 +348,13 @@ func (x *ChangesRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ChangesRequest) GetPartitionPrefix() string {
+	if x != nil && x.PartitionPrefix != nil {
+		return *x.PartitionPrefix
+	}
+	return ""
 }
 
 type ChangePage struct {
@@ -2034,6 +2043,8 @@ type Read struct {
 	//	*Read_Entries
 	//	*Read_TimerGet
 	//	*Read_StoreScan
+	//	*Read_BalanceBefore
+	//	*Read_TimerScan
 	Query         isRead_Query `protobuf_oneof:"query"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2155,6 +2166,24 @@ func (x *Read) GetStoreScan() *StoreScan {
 	return nil
 }
 
+func (x *Read) GetBalanceBefore() *BalanceBefore {
+	if x != nil {
+		if x, ok := x.Query.(*Read_BalanceBefore); ok {
+			return x.BalanceBefore
+		}
+	}
+	return nil
+}
+
+func (x *Read) GetTimerScan() *TimerScan {
+	if x != nil {
+		if x, ok := x.Query.(*Read_TimerScan); ok {
+			return x.TimerScan
+		}
+	}
+	return nil
+}
+
 type isRead_Query interface {
 	isRead_Query()
 }
@@ -2192,6 +2221,14 @@ type Read_StoreScan struct {
 	StoreScan *StoreScan `protobuf:"bytes,9,opt,name=store_scan,json=storeScan,proto3,oneof"`
 }
 
+type Read_BalanceBefore struct {
+	BalanceBefore *BalanceBefore `protobuf:"bytes,10,opt,name=balance_before,json=balanceBefore,proto3,oneof"`
+}
+
+type Read_TimerScan struct {
+	TimerScan *TimerScan `protobuf:"bytes,11,opt,name=timer_scan,json=timerScan,proto3,oneof"`
+}
+
 func (*Read_KvGet) isRead_Query() {}
 
 func (*Read_KvScan) isRead_Query() {}
@@ -2208,6 +2245,143 @@ func (*Read_TimerGet) isRead_Query() {}
 
 func (*Read_StoreScan) isRead_Query() {}
 
+func (*Read_BalanceBefore) isRead_Query() {}
+
+func (*Read_TimerScan) isRead_Query() {}
+
+// The sum of an account's entries below a timestamp. The answer is a `balance`, or else `resume`.
+type BalanceBefore struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Before  uint64                 `protobuf:"fixed64,2,opt,name=before,proto3" json:"before,omitempty"`
+	// The last answer to this read.
+	Resume        *string `protobuf:"bytes,3,opt,name=resume,proto3,oneof" json:"resume,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BalanceBefore) Reset() {
+	*x = BalanceBefore{}
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BalanceBefore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BalanceBefore) ProtoMessage() {}
+
+func (x *BalanceBefore) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BalanceBefore.ProtoReflect.Descriptor instead.
+func (*BalanceBefore) Descriptor() ([]byte, []int) {
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *BalanceBefore) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *BalanceBefore) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
+func (x *BalanceBefore) GetResume() string {
+	if x != nil && x.Resume != nil {
+		return *x.Resume
+	}
+	return ""
+}
+
+// A page of the timers that have neither fired nor been cancelled.
+type TimerScan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without one it is of the whole store, in no order.
+	Partition *string `protobuf:"bytes,1,opt,name=partition,proto3,oneof" json:"partition,omitempty"`
+	// Only those that have failed, or if it is false, only those that are pending.
+	Failed        *bool   `protobuf:"varint,2,opt,name=failed,proto3,oneof" json:"failed,omitempty"`
+	After         *string `protobuf:"bytes,3,opt,name=after,proto3,oneof" json:"after,omitempty"`
+	Limit         *uint32 `protobuf:"varint,4,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimerScan) Reset() {
+	*x = TimerScan{}
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimerScan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimerScan) ProtoMessage() {}
+
+func (x *TimerScan) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimerScan.ProtoReflect.Descriptor instead.
+func (*TimerScan) Descriptor() ([]byte, []int) {
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *TimerScan) GetPartition() string {
+	if x != nil && x.Partition != nil {
+		return *x.Partition
+	}
+	return ""
+}
+
+func (x *TimerScan) GetFailed() bool {
+	if x != nil && x.Failed != nil {
+		return *x.Failed
+	}
+	return false
+}
+
+func (x *TimerScan) GetAfter() string {
+	if x != nil && x.After != nil {
+		return *x.After
+	}
+	return ""
+}
+
+func (x *TimerScan) GetLimit() uint32 {
+	if x != nil && x.Limit != nil {
+		return *x.Limit
+	}
+	return 0
+}
+
 // A page of one of a store's `parts`, which can be read side by side.
 type StoreScan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2222,7 +2396,7 @@ type StoreScan struct {
 
 func (x *StoreScan) Reset() {
 	*x = StoreScan{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[22]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2408,7 @@ func (x *StoreScan) String() string {
 func (*StoreScan) ProtoMessage() {}
 
 func (x *StoreScan) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[22]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2421,7 @@ func (x *StoreScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreScan.ProtoReflect.Descriptor instead.
 func (*StoreScan) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{22}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StoreScan) GetPart() uint32 {
@@ -2288,7 +2462,7 @@ type Get struct {
 
 func (x *Get) Reset() {
 	*x = Get{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[23]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2300,7 +2474,7 @@ func (x *Get) String() string {
 func (*Get) ProtoMessage() {}
 
 func (x *Get) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[23]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2313,7 +2487,7 @@ func (x *Get) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Get.ProtoReflect.Descriptor instead.
 func (*Get) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{23}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Get) GetPartition() string {
@@ -2346,7 +2520,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[24]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2532,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[24]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2545,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{24}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Scan) GetPartition() string {
@@ -2424,7 +2598,7 @@ type DocScan struct {
 
 func (x *DocScan) Reset() {
 	*x = DocScan{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[25]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2436,7 +2610,7 @@ func (x *DocScan) String() string {
 func (*DocScan) ProtoMessage() {}
 
 func (x *DocScan) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[25]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2449,7 +2623,7 @@ func (x *DocScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocScan.ProtoReflect.Descriptor instead.
 func (*DocScan) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{25}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DocScan) GetPartition() string {
@@ -2507,7 +2681,7 @@ type Entries struct {
 
 func (x *Entries) Reset() {
 	*x = Entries{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[26]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2693,7 @@ func (x *Entries) String() string {
 func (*Entries) ProtoMessage() {}
 
 func (x *Entries) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[26]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2706,7 @@ func (x *Entries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entries.ProtoReflect.Descriptor instead.
 func (*Entries) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{26}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Entries) GetAccount() string {
@@ -2585,7 +2759,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[27]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2597,7 +2771,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[27]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2610,7 +2784,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{27}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReadResponse) GetSnapshot() uint64 {
@@ -2653,6 +2827,8 @@ type Answer struct {
 	//	*Answer_Entries
 	//	*Answer_Timer
 	//	*Answer_StoreScan
+	//	*Answer_Resume
+	//	*Answer_TimerScan
 	Kind          isAnswer_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2660,7 +2836,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[28]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2672,7 +2848,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[28]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2685,7 +2861,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{28}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Answer) GetKind() isAnswer_Kind {
@@ -2767,6 +2943,24 @@ func (x *Answer) GetStoreScan() *RowPage {
 	return nil
 }
 
+func (x *Answer) GetResume() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Answer_Resume); ok {
+			return x.Resume
+		}
+	}
+	return ""
+}
+
+func (x *Answer) GetTimerScan() *TimerPage {
+	if x != nil {
+		if x, ok := x.Kind.(*Answer_TimerScan); ok {
+			return x.TimerScan
+		}
+	}
+	return nil
+}
+
 type isAnswer_Kind interface {
 	isAnswer_Kind()
 }
@@ -2803,6 +2997,15 @@ type Answer_StoreScan struct {
 	StoreScan *RowPage `protobuf:"bytes,8,opt,name=store_scan,json=storeScan,proto3,oneof"`
 }
 
+type Answer_Resume struct {
+	// A `balance_before` has more entries to go through. Send it again with this, at any snapshot.
+	Resume string `protobuf:"bytes,9,opt,name=resume,proto3,oneof"`
+}
+
+type Answer_TimerScan struct {
+	TimerScan *TimerPage `protobuf:"bytes,10,opt,name=timer_scan,json=timerScan,proto3,oneof"`
+}
+
 func (*Answer_KvGet) isAnswer_Kind() {}
 
 func (*Answer_KvScan) isAnswer_Kind() {}
@@ -2819,6 +3022,122 @@ func (*Answer_Timer) isAnswer_Kind() {}
 
 func (*Answer_StoreScan) isAnswer_Kind() {}
 
+func (*Answer_Resume) isAnswer_Kind() {}
+
+func (*Answer_TimerScan) isAnswer_Kind() {}
+
+type TimerPage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Items         []*TimerItem           `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	Next          *string                `protobuf:"bytes,2,opt,name=next,proto3,oneof" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimerPage) Reset() {
+	*x = TimerPage{}
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimerPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimerPage) ProtoMessage() {}
+
+func (x *TimerPage) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimerPage.ProtoReflect.Descriptor instead.
+func (*TimerPage) Descriptor() ([]byte, []int) {
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *TimerPage) GetItems() []*TimerItem {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+func (x *TimerPage) GetNext() string {
+	if x != nil && x.Next != nil {
+		return *x.Next
+	}
+	return ""
+}
+
+type TimerItem struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partition     string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Timer         *Timer                 `protobuf:"bytes,3,opt,name=timer,proto3" json:"timer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimerItem) Reset() {
+	*x = TimerItem{}
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimerItem) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimerItem) ProtoMessage() {}
+
+func (x *TimerItem) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimerItem.ProtoReflect.Descriptor instead.
+func (*TimerItem) Descriptor() ([]byte, []int) {
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *TimerItem) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
+func (x *TimerItem) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *TimerItem) GetTimer() *Timer {
+	if x != nil {
+		return x.Timer
+	}
+	return nil
+}
+
 type RowPage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Items         []*Row                 `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
@@ -2829,7 +3148,7 @@ type RowPage struct {
 
 func (x *RowPage) Reset() {
 	*x = RowPage{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[29]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2841,7 +3160,7 @@ func (x *RowPage) String() string {
 func (*RowPage) ProtoMessage() {}
 
 func (x *RowPage) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[29]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2854,7 +3173,7 @@ func (x *RowPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowPage.ProtoReflect.Descriptor instead.
 func (*RowPage) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{29}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RowPage) GetItems() []*Row {
@@ -2891,7 +3210,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[30]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2903,7 +3222,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[30]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2916,7 +3235,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{30}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Row) GetPartition() string {
@@ -3024,7 +3343,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[31]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3036,7 +3355,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[31]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3049,7 +3368,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{31}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Item) GetKey() string {
@@ -3084,7 +3403,7 @@ type ItemPage struct {
 
 func (x *ItemPage) Reset() {
 	*x = ItemPage{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[32]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3096,7 +3415,7 @@ func (x *ItemPage) String() string {
 func (*ItemPage) ProtoMessage() {}
 
 func (x *ItemPage) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[32]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3109,7 +3428,7 @@ func (x *ItemPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemPage.ProtoReflect.Descriptor instead.
 func (*ItemPage) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{32}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ItemPage) GetItems() []*Item {
@@ -3136,7 +3455,7 @@ type Balance struct {
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[33]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3148,7 +3467,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[33]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3161,7 +3480,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{33}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Balance) GetBalance() int64 {
@@ -3189,7 +3508,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[34]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3201,7 +3520,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[34]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3214,7 +3533,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{34}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Entry) GetTransaction() []byte {
@@ -3276,7 +3595,7 @@ type EntryPage struct {
 
 func (x *EntryPage) Reset() {
 	*x = EntryPage{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[35]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3288,7 +3607,7 @@ func (x *EntryPage) String() string {
 func (*EntryPage) ProtoMessage() {}
 
 func (x *EntryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[35]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3301,7 +3620,7 @@ func (x *EntryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryPage.ProtoReflect.Descriptor instead.
 func (*EntryPage) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{35}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *EntryPage) GetItems() []*Entry {
@@ -3331,7 +3650,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[36]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3343,7 +3662,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[36]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3356,7 +3675,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{36}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Timer) GetDueMs() uint64 {
@@ -3390,7 +3709,7 @@ type Calls struct {
 
 func (x *Calls) Reset() {
 	*x = Calls{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[37]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3402,7 +3721,7 @@ func (x *Calls) String() string {
 func (*Calls) ProtoMessage() {}
 
 func (x *Calls) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[37]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3415,7 +3734,7 @@ func (x *Calls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Calls.ProtoReflect.Descriptor instead.
 func (*Calls) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{37}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Calls) GetCalls() []*Call {
@@ -3446,7 +3765,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[38]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3458,7 +3777,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[38]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3471,7 +3790,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{38}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Call) GetTag() uint64 {
@@ -3588,7 +3907,7 @@ type Replies struct {
 
 func (x *Replies) Reset() {
 	*x = Replies{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[39]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3600,7 +3919,7 @@ func (x *Replies) String() string {
 func (*Replies) ProtoMessage() {}
 
 func (x *Replies) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[39]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3613,7 +3932,7 @@ func (x *Replies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replies.ProtoReflect.Descriptor instead.
 func (*Replies) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{39}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Replies) GetReplies() []*Reply {
@@ -3647,7 +3966,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[40]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3659,7 +3978,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[40]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3672,7 +3991,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{40}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Reply) GetTag() uint64 {
@@ -3797,7 +4116,7 @@ type Leaders struct {
 
 func (x *Leaders) Reset() {
 	*x = Leaders{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[41]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3809,7 +4128,7 @@ func (x *Leaders) String() string {
 func (*Leaders) ProtoMessage() {}
 
 func (x *Leaders) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[41]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3822,7 +4141,7 @@ func (x *Leaders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leaders.ProtoReflect.Descriptor instead.
 func (*Leaders) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{41}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Leaders) GetNodes() []int32 {
@@ -3885,7 +4204,7 @@ type Coordinators struct {
 
 func (x *Coordinators) Reset() {
 	*x = Coordinators{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[42]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3897,7 +4216,7 @@ func (x *Coordinators) String() string {
 func (*Coordinators) ProtoMessage() {}
 
 func (x *Coordinators) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[42]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3910,7 +4229,7 @@ func (x *Coordinators) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coordinators.ProtoReflect.Descriptor instead.
 func (*Coordinators) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{42}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Coordinators) GetCluster() string {
@@ -3953,7 +4272,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[43]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3965,7 +4284,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[43]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3978,7 +4297,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{43}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Rejection) GetKind() Rejection_Kind {
@@ -4018,7 +4337,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[44]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4030,7 +4349,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[44]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4043,7 +4362,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{44}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Cluster) GetFile() string {
@@ -4071,11 +4390,13 @@ var File_ledgerline_v1_ledgerline_proto protoreflect.FileDescriptor
 
 const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\n" +
-	"\x1eledgerline/v1/ledgerline.proto\x12\rledgerline.v1\"T\n" +
+	"\x1eledgerline/v1/ledgerline.proto\x12\rledgerline.v1\"\x99\x01\n" +
 	"\x0eChangesRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x06R\x05after\x12\x16\n" +
 	"\x06stores\x18\x02 \x03(\tR\x06stores\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"y\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12.\n" +
+	"\x10partition_prefix\x18\x04 \x01(\tH\x00R\x0fpartitionPrefix\x88\x01\x01B\x13\n" +
+	"\x11_partition_prefix\"y\n" +
 	"\n" +
 	"ChangePage\x129\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x15.ledgerline.v1.ChangeR\ftransactions\x12\x18\n" +
@@ -4197,7 +4518,7 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x13\n" +
 	"\x05ttl_s\x18\x02 \x01(\rR\x04ttlS\x12\x19\n" +
 	"\x05began\x18\x03 \x01(\x06H\x00R\x05began\x88\x01\x01B\b\n" +
-	"\x06_began\"\xa4\x03\n" +
+	"\x06_began\"\xa6\x04\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12+\n" +
 	"\x06kv_get\x18\x02 \x01(\v2\x12.ledgerline.v1.GetH\x00R\x05kvGet\x12.\n" +
@@ -4208,8 +4529,27 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\aentries\x18\a \x01(\v2\x16.ledgerline.v1.EntriesH\x00R\aentries\x121\n" +
 	"\ttimer_get\x18\b \x01(\v2\x12.ledgerline.v1.GetH\x00R\btimerGet\x129\n" +
 	"\n" +
-	"store_scan\x18\t \x01(\v2\x18.ledgerline.v1.StoreScanH\x00R\tstoreScanB\a\n" +
-	"\x05query\"\x7f\n" +
+	"store_scan\x18\t \x01(\v2\x18.ledgerline.v1.StoreScanH\x00R\tstoreScan\x12E\n" +
+	"\x0ebalance_before\x18\n" +
+	" \x01(\v2\x1c.ledgerline.v1.BalanceBeforeH\x00R\rbalanceBefore\x129\n" +
+	"\n" +
+	"timer_scan\x18\v \x01(\v2\x18.ledgerline.v1.TimerScanH\x00R\ttimerScanB\a\n" +
+	"\x05query\"i\n" +
+	"\rBalanceBefore\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
+	"\x06before\x18\x02 \x01(\x06R\x06before\x12\x1b\n" +
+	"\x06resume\x18\x03 \x01(\tH\x00R\x06resume\x88\x01\x01B\t\n" +
+	"\a_resume\"\xae\x01\n" +
+	"\tTimerScan\x12!\n" +
+	"\tpartition\x18\x01 \x01(\tH\x00R\tpartition\x88\x01\x01\x12\x1b\n" +
+	"\x06failed\x18\x02 \x01(\bH\x01R\x06failed\x88\x01\x01\x12\x19\n" +
+	"\x05after\x18\x03 \x01(\tH\x02R\x05after\x88\x01\x01\x12\x19\n" +
+	"\x05limit\x18\x04 \x01(\rH\x03R\x05limit\x88\x01\x01B\f\n" +
+	"\n" +
+	"_partitionB\t\n" +
+	"\a_failedB\b\n" +
+	"\x06_afterB\b\n" +
+	"\x06_limit\"\x7f\n" +
 	"\tStoreScan\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x14\n" +
 	"\x05parts\x18\x02 \x01(\rR\x05parts\x12\x19\n" +
@@ -4253,7 +4593,7 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\bsnapshot\x18\x01 \x01(\x06R\bsnapshot\x12/\n" +
 	"\aresults\x18\x02 \x03(\v2\x15.ledgerline.v1.AnswerR\aresults\x12\x14\n" +
 	"\x05stale\x18\x03 \x01(\bR\x05stale\x12\x1a\n" +
-	"\bwarnings\x18\x04 \x03(\tR\bwarnings\"\xa9\x03\n" +
+	"\bwarnings\x18\x04 \x03(\tR\bwarnings\"\xfe\x03\n" +
 	"\x06Answer\x12,\n" +
 	"\x06kv_get\x18\x01 \x01(\v2\x13.ledgerline.v1.ItemH\x00R\x05kvGet\x122\n" +
 	"\akv_scan\x18\x02 \x01(\v2\x17.ledgerline.v1.ItemPageH\x00R\x06kvScan\x12.\n" +
@@ -4263,8 +4603,20 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\aentries\x18\x06 \x01(\v2\x18.ledgerline.v1.EntryPageH\x00R\aentries\x12,\n" +
 	"\x05timer\x18\a \x01(\v2\x14.ledgerline.v1.TimerH\x00R\x05timer\x127\n" +
 	"\n" +
-	"store_scan\x18\b \x01(\v2\x16.ledgerline.v1.RowPageH\x00R\tstoreScanB\x06\n" +
-	"\x04kind\"U\n" +
+	"store_scan\x18\b \x01(\v2\x16.ledgerline.v1.RowPageH\x00R\tstoreScan\x12\x18\n" +
+	"\x06resume\x18\t \x01(\tH\x00R\x06resume\x129\n" +
+	"\n" +
+	"timer_scan\x18\n" +
+	" \x01(\v2\x18.ledgerline.v1.TimerPageH\x00R\ttimerScanB\x06\n" +
+	"\x04kind\"]\n" +
+	"\tTimerPage\x12.\n" +
+	"\x05items\x18\x01 \x03(\v2\x18.ledgerline.v1.TimerItemR\x05items\x12\x17\n" +
+	"\x04next\x18\x02 \x01(\tH\x00R\x04next\x88\x01\x01B\a\n" +
+	"\x05_next\"g\n" +
+	"\tTimerItem\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12*\n" +
+	"\x05timer\x18\x03 \x01(\v2\x14.ledgerline.v1.TimerR\x05timer\"U\n" +
 	"\aRowPage\x12(\n" +
 	"\x05items\x18\x01 \x03(\v2\x12.ledgerline.v1.RowR\x05items\x12\x17\n" +
 	"\x04next\x18\x02 \x01(\tH\x00R\x04next\x88\x01\x01B\a\n" +
@@ -4418,7 +4770,7 @@ func file_ledgerline_v1_ledgerline_proto_rawDescGZIP() []byte {
 }
 
 var file_ledgerline_v1_ledgerline_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ledgerline_v1_ledgerline_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_ledgerline_v1_ledgerline_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_ledgerline_v1_ledgerline_proto_goTypes = []any{
 	(Reason)(0),            // 0: ledgerline.v1.Reason
 	(Unavailable)(0),       // 1: ledgerline.v1.Unavailable
@@ -4446,29 +4798,33 @@ var file_ledgerline_v1_ledgerline_proto_goTypes = []any{
 	(*ReadRequest)(nil),    // 23: ledgerline.v1.ReadRequest
 	(*Pin)(nil),            // 24: ledgerline.v1.Pin
 	(*Read)(nil),           // 25: ledgerline.v1.Read
-	(*StoreScan)(nil),      // 26: ledgerline.v1.StoreScan
-	(*Get)(nil),            // 27: ledgerline.v1.Get
-	(*Scan)(nil),           // 28: ledgerline.v1.Scan
-	(*DocScan)(nil),        // 29: ledgerline.v1.DocScan
-	(*Entries)(nil),        // 30: ledgerline.v1.Entries
-	(*ReadResponse)(nil),   // 31: ledgerline.v1.ReadResponse
-	(*Answer)(nil),         // 32: ledgerline.v1.Answer
-	(*RowPage)(nil),        // 33: ledgerline.v1.RowPage
-	(*Row)(nil),            // 34: ledgerline.v1.Row
-	(*Item)(nil),           // 35: ledgerline.v1.Item
-	(*ItemPage)(nil),       // 36: ledgerline.v1.ItemPage
-	(*Balance)(nil),        // 37: ledgerline.v1.Balance
-	(*Entry)(nil),          // 38: ledgerline.v1.Entry
-	(*EntryPage)(nil),      // 39: ledgerline.v1.EntryPage
-	(*Timer)(nil),          // 40: ledgerline.v1.Timer
-	(*Calls)(nil),          // 41: ledgerline.v1.Calls
-	(*Call)(nil),           // 42: ledgerline.v1.Call
-	(*Replies)(nil),        // 43: ledgerline.v1.Replies
-	(*Reply)(nil),          // 44: ledgerline.v1.Reply
-	(*Leaders)(nil),        // 45: ledgerline.v1.Leaders
-	(*Coordinators)(nil),   // 46: ledgerline.v1.Coordinators
-	(*Rejection)(nil),      // 47: ledgerline.v1.Rejection
-	(*Cluster)(nil),        // 48: ledgerline.v1.Cluster
+	(*BalanceBefore)(nil),  // 26: ledgerline.v1.BalanceBefore
+	(*TimerScan)(nil),      // 27: ledgerline.v1.TimerScan
+	(*StoreScan)(nil),      // 28: ledgerline.v1.StoreScan
+	(*Get)(nil),            // 29: ledgerline.v1.Get
+	(*Scan)(nil),           // 30: ledgerline.v1.Scan
+	(*DocScan)(nil),        // 31: ledgerline.v1.DocScan
+	(*Entries)(nil),        // 32: ledgerline.v1.Entries
+	(*ReadResponse)(nil),   // 33: ledgerline.v1.ReadResponse
+	(*Answer)(nil),         // 34: ledgerline.v1.Answer
+	(*TimerPage)(nil),      // 35: ledgerline.v1.TimerPage
+	(*TimerItem)(nil),      // 36: ledgerline.v1.TimerItem
+	(*RowPage)(nil),        // 37: ledgerline.v1.RowPage
+	(*Row)(nil),            // 38: ledgerline.v1.Row
+	(*Item)(nil),           // 39: ledgerline.v1.Item
+	(*ItemPage)(nil),       // 40: ledgerline.v1.ItemPage
+	(*Balance)(nil),        // 41: ledgerline.v1.Balance
+	(*Entry)(nil),          // 42: ledgerline.v1.Entry
+	(*EntryPage)(nil),      // 43: ledgerline.v1.EntryPage
+	(*Timer)(nil),          // 44: ledgerline.v1.Timer
+	(*Calls)(nil),          // 45: ledgerline.v1.Calls
+	(*Call)(nil),           // 46: ledgerline.v1.Call
+	(*Replies)(nil),        // 47: ledgerline.v1.Replies
+	(*Reply)(nil),          // 48: ledgerline.v1.Reply
+	(*Leaders)(nil),        // 49: ledgerline.v1.Leaders
+	(*Coordinators)(nil),   // 50: ledgerline.v1.Coordinators
+	(*Rejection)(nil),      // 51: ledgerline.v1.Rejection
+	(*Cluster)(nil),        // 52: ledgerline.v1.Cluster
 }
 var file_ledgerline_v1_ledgerline_proto_depIdxs = []int32{
 	6,  // 0: ledgerline.v1.ChangePage.transactions:type_name -> ledgerline.v1.Change
@@ -4480,7 +4836,7 @@ var file_ledgerline_v1_ledgerline_proto_depIdxs = []int32{
 	15, // 6: ledgerline.v1.Op.transfer:type_name -> ledgerline.v1.LedgerTransfer
 	16, // 7: ledgerline.v1.Op.doc:type_name -> ledgerline.v1.DocOp
 	17, // 8: ledgerline.v1.Op.timer_set:type_name -> ledgerline.v1.TimerSet
-	27, // 9: ledgerline.v1.Op.timer_cancel:type_name -> ledgerline.v1.Get
+	29, // 9: ledgerline.v1.Op.timer_cancel:type_name -> ledgerline.v1.Get
 	12, // 10: ledgerline.v1.Op.claim:type_name -> ledgerline.v1.KvClaim
 	18, // 11: ledgerline.v1.KvOp.condition:type_name -> ledgerline.v1.Condition
 	7,  // 12: ledgerline.v1.KvOp.delete:type_name -> ledgerline.v1.Empty
@@ -4498,62 +4854,67 @@ var file_ledgerline_v1_ledgerline_proto_depIdxs = []int32{
 	0,  // 24: ledgerline.v1.Aborted.reason:type_name -> ledgerline.v1.Reason
 	25, // 25: ledgerline.v1.ReadRequest.reads:type_name -> ledgerline.v1.Read
 	24, // 26: ledgerline.v1.ReadRequest.pin:type_name -> ledgerline.v1.Pin
-	27, // 27: ledgerline.v1.Read.kv_get:type_name -> ledgerline.v1.Get
-	28, // 28: ledgerline.v1.Read.kv_scan:type_name -> ledgerline.v1.Scan
-	27, // 29: ledgerline.v1.Read.doc_get:type_name -> ledgerline.v1.Get
-	29, // 30: ledgerline.v1.Read.doc_scan:type_name -> ledgerline.v1.DocScan
-	30, // 31: ledgerline.v1.Read.entries:type_name -> ledgerline.v1.Entries
-	27, // 32: ledgerline.v1.Read.timer_get:type_name -> ledgerline.v1.Get
-	26, // 33: ledgerline.v1.Read.store_scan:type_name -> ledgerline.v1.StoreScan
-	32, // 34: ledgerline.v1.ReadResponse.results:type_name -> ledgerline.v1.Answer
-	35, // 35: ledgerline.v1.Answer.kv_get:type_name -> ledgerline.v1.Item
-	36, // 36: ledgerline.v1.Answer.kv_scan:type_name -> ledgerline.v1.ItemPage
-	35, // 37: ledgerline.v1.Answer.doc_get:type_name -> ledgerline.v1.Item
-	36, // 38: ledgerline.v1.Answer.doc_scan:type_name -> ledgerline.v1.ItemPage
-	37, // 39: ledgerline.v1.Answer.balance:type_name -> ledgerline.v1.Balance
-	39, // 40: ledgerline.v1.Answer.entries:type_name -> ledgerline.v1.EntryPage
-	40, // 41: ledgerline.v1.Answer.timer:type_name -> ledgerline.v1.Timer
-	33, // 42: ledgerline.v1.Answer.store_scan:type_name -> ledgerline.v1.RowPage
-	34, // 43: ledgerline.v1.RowPage.items:type_name -> ledgerline.v1.Row
-	19, // 44: ledgerline.v1.Row.value:type_name -> ledgerline.v1.Value
-	19, // 45: ledgerline.v1.Item.value:type_name -> ledgerline.v1.Value
-	35, // 46: ledgerline.v1.ItemPage.items:type_name -> ledgerline.v1.Item
-	38, // 47: ledgerline.v1.EntryPage.items:type_name -> ledgerline.v1.Entry
-	22, // 48: ledgerline.v1.Timer.failure:type_name -> ledgerline.v1.Aborted
-	42, // 49: ledgerline.v1.Calls.calls:type_name -> ledgerline.v1.Call
-	8,  // 50: ledgerline.v1.Call.commit:type_name -> ledgerline.v1.CommitRequest
-	23, // 51: ledgerline.v1.Call.read:type_name -> ledgerline.v1.ReadRequest
-	20, // 52: ledgerline.v1.Call.lookup:type_name -> ledgerline.v1.IdRequest
-	20, // 53: ledgerline.v1.Call.resolve:type_name -> ledgerline.v1.IdRequest
-	7,  // 54: ledgerline.v1.Call.leaders:type_name -> ledgerline.v1.Empty
-	44, // 55: ledgerline.v1.Replies.replies:type_name -> ledgerline.v1.Reply
-	21, // 56: ledgerline.v1.Reply.outcome:type_name -> ledgerline.v1.Outcome
-	31, // 57: ledgerline.v1.Reply.read:type_name -> ledgerline.v1.ReadResponse
-	45, // 58: ledgerline.v1.Reply.leaders:type_name -> ledgerline.v1.Leaders
-	47, // 59: ledgerline.v1.Reply.rejected:type_name -> ledgerline.v1.Rejection
-	1,  // 60: ledgerline.v1.Reply.unavailable:type_name -> ledgerline.v1.Unavailable
-	2,  // 61: ledgerline.v1.Leaders.decision_groups:type_name -> ledgerline.v1.Leaders.Place
-	46, // 62: ledgerline.v1.Leaders.coordinators:type_name -> ledgerline.v1.Coordinators
-	3,  // 63: ledgerline.v1.Rejection.kind:type_name -> ledgerline.v1.Rejection.Kind
-	8,  // 64: ledgerline.v1.Ledgerline.Commit:input_type -> ledgerline.v1.CommitRequest
-	23, // 65: ledgerline.v1.Ledgerline.Read:input_type -> ledgerline.v1.ReadRequest
-	20, // 66: ledgerline.v1.Ledgerline.Lookup:input_type -> ledgerline.v1.IdRequest
-	20, // 67: ledgerline.v1.Ledgerline.Resolve:input_type -> ledgerline.v1.IdRequest
-	41, // 68: ledgerline.v1.Ledgerline.Stream:input_type -> ledgerline.v1.Calls
-	7,  // 69: ledgerline.v1.Ledgerline.Describe:input_type -> ledgerline.v1.Empty
-	4,  // 70: ledgerline.v1.Ledgerline.Changes:input_type -> ledgerline.v1.ChangesRequest
-	21, // 71: ledgerline.v1.Ledgerline.Commit:output_type -> ledgerline.v1.Outcome
-	31, // 72: ledgerline.v1.Ledgerline.Read:output_type -> ledgerline.v1.ReadResponse
-	21, // 73: ledgerline.v1.Ledgerline.Lookup:output_type -> ledgerline.v1.Outcome
-	21, // 74: ledgerline.v1.Ledgerline.Resolve:output_type -> ledgerline.v1.Outcome
-	43, // 75: ledgerline.v1.Ledgerline.Stream:output_type -> ledgerline.v1.Replies
-	48, // 76: ledgerline.v1.Ledgerline.Describe:output_type -> ledgerline.v1.Cluster
-	5,  // 77: ledgerline.v1.Ledgerline.Changes:output_type -> ledgerline.v1.ChangePage
-	71, // [71:78] is the sub-list for method output_type
-	64, // [64:71] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	29, // 27: ledgerline.v1.Read.kv_get:type_name -> ledgerline.v1.Get
+	30, // 28: ledgerline.v1.Read.kv_scan:type_name -> ledgerline.v1.Scan
+	29, // 29: ledgerline.v1.Read.doc_get:type_name -> ledgerline.v1.Get
+	31, // 30: ledgerline.v1.Read.doc_scan:type_name -> ledgerline.v1.DocScan
+	32, // 31: ledgerline.v1.Read.entries:type_name -> ledgerline.v1.Entries
+	29, // 32: ledgerline.v1.Read.timer_get:type_name -> ledgerline.v1.Get
+	28, // 33: ledgerline.v1.Read.store_scan:type_name -> ledgerline.v1.StoreScan
+	26, // 34: ledgerline.v1.Read.balance_before:type_name -> ledgerline.v1.BalanceBefore
+	27, // 35: ledgerline.v1.Read.timer_scan:type_name -> ledgerline.v1.TimerScan
+	34, // 36: ledgerline.v1.ReadResponse.results:type_name -> ledgerline.v1.Answer
+	39, // 37: ledgerline.v1.Answer.kv_get:type_name -> ledgerline.v1.Item
+	40, // 38: ledgerline.v1.Answer.kv_scan:type_name -> ledgerline.v1.ItemPage
+	39, // 39: ledgerline.v1.Answer.doc_get:type_name -> ledgerline.v1.Item
+	40, // 40: ledgerline.v1.Answer.doc_scan:type_name -> ledgerline.v1.ItemPage
+	41, // 41: ledgerline.v1.Answer.balance:type_name -> ledgerline.v1.Balance
+	43, // 42: ledgerline.v1.Answer.entries:type_name -> ledgerline.v1.EntryPage
+	44, // 43: ledgerline.v1.Answer.timer:type_name -> ledgerline.v1.Timer
+	37, // 44: ledgerline.v1.Answer.store_scan:type_name -> ledgerline.v1.RowPage
+	35, // 45: ledgerline.v1.Answer.timer_scan:type_name -> ledgerline.v1.TimerPage
+	36, // 46: ledgerline.v1.TimerPage.items:type_name -> ledgerline.v1.TimerItem
+	44, // 47: ledgerline.v1.TimerItem.timer:type_name -> ledgerline.v1.Timer
+	38, // 48: ledgerline.v1.RowPage.items:type_name -> ledgerline.v1.Row
+	19, // 49: ledgerline.v1.Row.value:type_name -> ledgerline.v1.Value
+	19, // 50: ledgerline.v1.Item.value:type_name -> ledgerline.v1.Value
+	39, // 51: ledgerline.v1.ItemPage.items:type_name -> ledgerline.v1.Item
+	42, // 52: ledgerline.v1.EntryPage.items:type_name -> ledgerline.v1.Entry
+	22, // 53: ledgerline.v1.Timer.failure:type_name -> ledgerline.v1.Aborted
+	46, // 54: ledgerline.v1.Calls.calls:type_name -> ledgerline.v1.Call
+	8,  // 55: ledgerline.v1.Call.commit:type_name -> ledgerline.v1.CommitRequest
+	23, // 56: ledgerline.v1.Call.read:type_name -> ledgerline.v1.ReadRequest
+	20, // 57: ledgerline.v1.Call.lookup:type_name -> ledgerline.v1.IdRequest
+	20, // 58: ledgerline.v1.Call.resolve:type_name -> ledgerline.v1.IdRequest
+	7,  // 59: ledgerline.v1.Call.leaders:type_name -> ledgerline.v1.Empty
+	48, // 60: ledgerline.v1.Replies.replies:type_name -> ledgerline.v1.Reply
+	21, // 61: ledgerline.v1.Reply.outcome:type_name -> ledgerline.v1.Outcome
+	33, // 62: ledgerline.v1.Reply.read:type_name -> ledgerline.v1.ReadResponse
+	49, // 63: ledgerline.v1.Reply.leaders:type_name -> ledgerline.v1.Leaders
+	51, // 64: ledgerline.v1.Reply.rejected:type_name -> ledgerline.v1.Rejection
+	1,  // 65: ledgerline.v1.Reply.unavailable:type_name -> ledgerline.v1.Unavailable
+	2,  // 66: ledgerline.v1.Leaders.decision_groups:type_name -> ledgerline.v1.Leaders.Place
+	50, // 67: ledgerline.v1.Leaders.coordinators:type_name -> ledgerline.v1.Coordinators
+	3,  // 68: ledgerline.v1.Rejection.kind:type_name -> ledgerline.v1.Rejection.Kind
+	8,  // 69: ledgerline.v1.Ledgerline.Commit:input_type -> ledgerline.v1.CommitRequest
+	23, // 70: ledgerline.v1.Ledgerline.Read:input_type -> ledgerline.v1.ReadRequest
+	20, // 71: ledgerline.v1.Ledgerline.Lookup:input_type -> ledgerline.v1.IdRequest
+	20, // 72: ledgerline.v1.Ledgerline.Resolve:input_type -> ledgerline.v1.IdRequest
+	45, // 73: ledgerline.v1.Ledgerline.Stream:input_type -> ledgerline.v1.Calls
+	7,  // 74: ledgerline.v1.Ledgerline.Describe:input_type -> ledgerline.v1.Empty
+	4,  // 75: ledgerline.v1.Ledgerline.Changes:input_type -> ledgerline.v1.ChangesRequest
+	21, // 76: ledgerline.v1.Ledgerline.Commit:output_type -> ledgerline.v1.Outcome
+	33, // 77: ledgerline.v1.Ledgerline.Read:output_type -> ledgerline.v1.ReadResponse
+	21, // 78: ledgerline.v1.Ledgerline.Lookup:output_type -> ledgerline.v1.Outcome
+	21, // 79: ledgerline.v1.Ledgerline.Resolve:output_type -> ledgerline.v1.Outcome
+	47, // 80: ledgerline.v1.Ledgerline.Stream:output_type -> ledgerline.v1.Replies
+	52, // 81: ledgerline.v1.Ledgerline.Describe:output_type -> ledgerline.v1.Cluster
+	5,  // 82: ledgerline.v1.Ledgerline.Changes:output_type -> ledgerline.v1.ChangePage
+	76, // [76:83] is the sub-list for method output_type
+	69, // [69:76] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_ledgerline_v1_ledgerline_proto_init() }
@@ -4561,6 +4922,7 @@ func file_ledgerline_v1_ledgerline_proto_init() {
 	if File_ledgerline_v1_ledgerline_proto != nil {
 		return
 	}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[0].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[4].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[5].OneofWrappers = []any{
 		(*Op_Kv)(nil),
@@ -4614,12 +4976,16 @@ func file_ledgerline_v1_ledgerline_proto_init() {
 		(*Read_Entries)(nil),
 		(*Read_TimerGet)(nil),
 		(*Read_StoreScan)(nil),
+		(*Read_BalanceBefore)(nil),
+		(*Read_TimerScan)(nil),
 	}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[22].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[23].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[24].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[25].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[26].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[28].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[27].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[28].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[30].OneofWrappers = []any{
 		(*Answer_KvGet)(nil),
 		(*Answer_KvScan)(nil),
 		(*Answer_DocGet)(nil),
@@ -4628,26 +4994,29 @@ func file_ledgerline_v1_ledgerline_proto_init() {
 		(*Answer_Entries)(nil),
 		(*Answer_Timer)(nil),
 		(*Answer_StoreScan)(nil),
+		(*Answer_Resume)(nil),
+		(*Answer_TimerScan)(nil),
 	}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[29].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[30].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[31].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[33].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[34].OneofWrappers = []any{
 		(*Row_Value)(nil),
 		(*Row_Body)(nil),
 		(*Row_Balance)(nil),
 	}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[32].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[33].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[34].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[35].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[36].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[38].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[37].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[38].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[39].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[40].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[42].OneofWrappers = []any{
 		(*Call_Commit)(nil),
 		(*Call_Read)(nil),
 		(*Call_Lookup)(nil),
 		(*Call_Resolve)(nil),
 		(*Call_Leaders)(nil),
 	}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[40].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[44].OneofWrappers = []any{
 		(*Reply_Outcome)(nil),
 		(*Reply_Read)(nil),
 		(*Reply_Leaders)(nil),
@@ -4660,7 +5029,7 @@ func file_ledgerline_v1_ledgerline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerline_v1_ledgerline_proto_rawDesc), len(file_ledgerline_v1_ledgerline_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   45,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

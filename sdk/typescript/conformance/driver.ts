@@ -33,6 +33,7 @@ interface Step extends Record<Text, string> {
   before?: string;
   reverse?: boolean;
   dated?: boolean;
+  state?: "pending" | "failed";
   after_ms: number;
   ops: Step[];
   count: number;
@@ -111,11 +112,17 @@ function op(step: Step): ledgerline.Op {
   }
 }
 
-type Found = ledgerline.Item<unknown> | ledgerline.Entry | ledgerline.Timer | bigint | undefined;
+type Found =
+  | ledgerline.Item<unknown>
+  | ledgerline.Entry
+  | ledgerline.Timer
+  | ledgerline.TimerItem
+  | bigint
+  | undefined;
 
-function get({ op, partition, key, account }: Step): ledgerline.Read<Found> {
+function get({ op, partition, key, account, before }: Step): ledgerline.Read<Found> {
   if (op === "timer.get") return seats.timer(partition, key);
-  if (op === "ledger.balance") return payments.balance(account);
+  if (op === "ledger.balance") return payments.balance(account, { before });
   return (op === "kv.get" ? seats : orders).get(partition, key);
 }
 
@@ -123,6 +130,7 @@ function scan(step: Step): ledgerline.Scan<Found> {
   const { op, partition, account, where, limit, after, before, reverse } = step;
   const page = { limit, after, before, reverse };
   if (op === "ledger.entries") return payments.entries(account, page);
+  if (op === "timer.scan") return seats.timers({ partition, state: step.state, limit });
   if (op === "kv.scan") return seats.scan(partition, page);
   return orders.scan(partition, { ...page, where: JSON.parse(where) });
 }
@@ -131,7 +139,8 @@ function shown(step: Step, it: Found): unknown {
   if (typeof it !== "object") return it?.toString() ?? null;
   if ("due" in it) {
     const { reason = "", op = -1 } = it.failure ?? {};
-    return { due_ms: it.due.getTime(), version: it.version, reason, op };
+    const timer = { due_ms: it.due.getTime(), version: it.version, reason, op };
+    return "partition" in it ? [it.partition, it.key, timer] : timer;
   }
   if ("amount" in it && step.dated) return [it.memo, it.time?.getTime(), it.app ?? ""];
   if ("amount" in it)
@@ -183,6 +192,7 @@ async function perform(request: Request): Promise<object> {
       for await (const { transactions } of client.changes({
         ...options,
         after: request.snapshot,
+        partitionPrefix: request.partition,
       })) {
         results.push(...transactions.map((it) => [it.id, it.ops.length]));
         if (transactions.some((it) => it.id === id)) break;

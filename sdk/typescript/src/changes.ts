@@ -34,6 +34,8 @@ export interface ChangesOptions extends CallOptions {
   after?: Timestamp;
   /** The default is all that the token may read. */
   stores?: readonly string[];
+  /** Only the operations on partitions that begin so, and the transfers from or to such accounts. */
+  partitionPrefix?: string;
 }
 
 /** A committed transaction, with its operations on the stores that were asked for. */
@@ -51,7 +53,13 @@ export interface Changes {
 export async function* follow(
   dispatcher: Dispatcher,
   closed: AbortSignal,
-  { after, stores = [], signal, timeoutMs }: ChangesOptions & { timeoutMs: number },
+  {
+    after,
+    stores = [],
+    partitionPrefix,
+    signal,
+    timeoutMs,
+  }: ChangesOptions & { timeoutMs: number },
 ): AsyncGenerator<Changes, never> {
   const request = { after: after === undefined ? 0n : parseTimestamp(after), stores: [...stores] };
   const signals = signal ? [signal, closed] : [closed];
@@ -61,7 +69,11 @@ export async function* follow(
     throwIfEnded();
     const source = dispatcher.feedSource(failed);
     try {
-      for await (const page of pagesOf(source, { ...request, limit: 0 }, signals)) {
+      for await (const page of pagesOf(
+        source,
+        { ...request, partitionPrefix, limit: 0 },
+        signals,
+      )) {
         throwIfEnded();
         if (dispatcher.hasLeft(source)) break;
         yield { transactions: page.transactions.map(changeOf), through: timestampOf(page.through) };

@@ -154,7 +154,14 @@ export class Client implements Disposable {
    * coordinator if one fails, and skips and repeats nothing.
    */
   changes(options: ChangesOptions = {}): AsyncGenerator<Changes, never> {
-    const { timeoutMs = this.#timeoutMs } = only(options, "timeoutMs", "signal", "after", "stores");
+    const { timeoutMs = this.#timeoutMs } = only(
+      options,
+      "timeoutMs",
+      "signal",
+      "after",
+      "stores",
+      "partitionPrefix",
+    );
     return follow(this.#dispatcher, this.#life.signal, { ...options, timeoutMs });
   }
 

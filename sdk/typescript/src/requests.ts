@@ -86,8 +86,22 @@ export class Requests {
     return outcomeOf(id.toString(), await this.dispatcher.send(call, this.signal));
   }
 
-  read(reads: pb.Read[], snapshot: bigint | undefined): Promise<pb.ReadResponse> {
-    return this.sendRead({ reads, snapshot });
+  /** Resumes past balances until each has its answer. Every request has the whole timeout. */
+  async read(reads: pb.Read[], snapshot: bigint | undefined): Promise<pb.ReadResponse> {
+    const response = await this.sendRead({ reads, snapshot });
+    for (;;) {
+      const open = new Map<number, pb.Read>();
+      reads.forEach(({ store, query }, index) => {
+        const kind = response.results[index]?.kind;
+        if (kind?.$case !== "resume" || query?.$case !== "balanceBefore") return;
+        const value = { ...query.value, resume: kind.value };
+        open.set(index, { store, query: { ...query, value } });
+      });
+      if (open.size === 0) return response;
+      const { results } = await this.sendRead({ reads: [...open.values()] });
+      for (const index of open.keys())
+        response.results[index] = results.shift() ?? pb.Answer.create();
+    }
   }
 
   async sendRead(

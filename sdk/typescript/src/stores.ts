@@ -69,6 +69,12 @@ export interface Timer {
   failure: { reason: Reason; op?: number } | undefined;
 }
 
+/** A timer, and where it is. */
+export interface TimerItem extends Timer {
+  partition: string;
+  key: string;
+}
+
 /** A `number` must be a safe integer. Answers are always a `bigint`. */
 export type Int64 = bigint | number;
 
@@ -104,6 +110,12 @@ export interface RowsOptions extends Pick<ScanOptions, "after" | "limit"> {
   /** Counted from 0. Read the `parts` side by side, at a snapshot from `Client.pin`. */
   part?: number;
   parts?: number;
+}
+
+export interface TimersOptions extends Pick<ScanOptions, "after" | "limit"> {
+  /** Without one, the whole store is searched, in no order. */
+  partition?: string;
+  state?: "pending" | "failed";
 }
 
 const PAGING = ["after", "before", "reverse", "limit"] as const;
@@ -206,7 +218,29 @@ export class Kv {
   timer(partition: string, key: string): Read<Timer | undefined> {
     return {
       message: { store: this.name, query: { $case: "timerGet", value: { partition, key } } },
-      decode: (answer) => timerOf(expect(answer, "timer")),
+      decode: (answer) => {
+        const timer = expect(answer, "timer");
+        return timer.dueMs === undefined ? undefined : timerOf(timer);
+      },
+    };
+  }
+
+  /** The timers that have neither fired nor been cancelled. */
+  timers(options: TimersOptions = {}): Scan<TimerItem> {
+    const { state, ...rest } = only(options, "partition", "state", "after", "limit");
+    if (![undefined, "pending", "failed"].includes(state)) {
+      throw new TypeError('state must be "pending" or "failed"');
+    }
+    const value = pb.TimerScan.create({ ...rest, failed: state && state === "failed" });
+    const itemOf = ({ partition, key, timer = pb.Timer.create() }: pb.TimerItem) => ({
+      partition,
+      key,
+      ...timerOf(timer),
+    });
+    return {
+      message: { store: this.name, query: { $case: "timerScan", value } },
+      decode: (answer) => pageOf(expect(answer, "timerScan"), itemOf),
+      from: (after) => this.timers({ ...options, after }),
     };
   }
 
@@ -252,10 +286,18 @@ export class Ledger {
     return { store: this.name, action: { $case: "transfer", value } };
   }
 
-  /** The answer is `undefined` for an account that was never opened. */
-  balance(account: string): Read<bigint | undefined> {
+  /**
+   * The answer is `undefined` for an account that was never opened. With a timestamp of any age as
+   * `before`, it is the sum of the entries below that.
+   */
+  balance(account: string, options: { before?: Timestamp } = {}): Read<bigint | undefined> {
+    const { before } = only(options, "before");
+    const query: pb.Read["query"] =
+      before === undefined
+        ? { $case: "balance", value: account }
+        : { $case: "balanceBefore", value: { account, before: parseTimestamp(before) } };
     return {
-      message: { store: this.name, query: { $case: "balance", value: account } },
+      message: { store: this.name, query },
       decode: (answer) => expect(answer, "balance").balance,
     };
   }
@@ -414,8 +456,7 @@ function onwards<T extends ScanOptions>(options: T, next: string): T {
   return { ...options, [options.reverse ? "before" : "after"]: next };
 }
 
-function timerOf({ dueMs, version, failure }: pb.Timer): Timer | undefined {
-  if (dueMs === undefined) return undefined;
+function timerOf({ dueMs, version, failure }: pb.Timer): Timer {
   const refusal = failure && abortedError("", failure);
   return {
     due: new Date(Number(dueMs)),

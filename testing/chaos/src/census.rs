@@ -87,6 +87,8 @@ fn next_page(mut read: Read, answer: &Answer) -> Option<Read> {
         | Answer::Document(_)
         | Answer::Balance(_)
         | Answer::Timer(_)
+        | Answer::Timers(_)
+        | Answer::Resume(_)
         | Answer::Rows(_) => None,
     }?;
     let (Query::Kv(kv::Query::Scan { after, .. })

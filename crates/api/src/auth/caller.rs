@@ -121,16 +121,29 @@ impl Caller {
         Ok(request(txn, self.credential))
     }
 
-    /// For the change feed of these stores, or of all that it [`reads`](Self::reads).
-    pub fn may_follow(&self, stores: &[String]) -> Result<(), Denial> {
-        self.may(Need::Read)?;
-        let allowed = stores.iter().try_for_each(|store| self.on(Right::Read, store, ""));
+    /// For the change feed of these stores, or of all that it [`reads`](Self::reads), within a prefix that may be empty.
+    pub fn may_follow(&self, stores: &[String], prefix: &str) -> Result<(), Denial> {
+        let reads = |name: Option<&str>| {
+            self.has(|it| match it {
+                Permission::Within { right: Right::Read, prefix, .. } => {
+                    name.is_none_or(|it| it.starts_with(prefix))
+                }
+                other => Need::Read.is_met_by(other),
+            })
+        };
+        self.may(if reads(None) { Need::Data } else { Need::Read })?;
+        if !reads(Some(prefix)) {
+            let problem = "must begin with a prefix that the token may read";
+            return Err(Rejection::Forbidden(Invalid::new("partition_prefix", problem)).into());
+        }
+        let allowed = stores.iter().try_for_each(|store| self.on(Right::Read, store, prefix));
         allowed.map_err(|lack| Rejection::Forbidden(Invalid { field: "stores".into(), ..lack }))?;
         self.is_verified()
     }
 
-    pub fn reads(&self, store: &str) -> bool {
-        self.has(|it| it.allows(Right::Read, store, ""))
+    /// Whether it may read every partition or account of the store that begins so.
+    pub fn reads(&self, store: &str, prefix: &str) -> bool {
+        self.has(|it| it.allows(Right::Read, store, prefix))
     }
 
     /// Only orders need a verified token here. Status is most wanted when the catalog is down.

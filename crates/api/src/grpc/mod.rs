@@ -126,9 +126,11 @@ impl Ledgerline for Api {
         &self,
         request: tonic::Request<pb::ChangesRequest>,
     ) -> Served<Self::ChangesStream> {
-        let (api, caller, pb::ChangesRequest { after, stores, limit }) = self.admit(request)?;
+        let (api, caller, pb::ChangesRequest { after, stores, limit, partition_prefix }) =
+            self.admit(request)?;
         let stores = stores.into_iter().map(String::from).collect();
-        let wanted = Subscription { caller, stores, limit: (limit > 0).then_some(limit) };
+        let prefix = partition_prefix.map(String::from);
+        let wanted = Subscription { caller, stores, prefix, limit: (limit > 0).then_some(limit) };
         wanted.check(&api).await.map_err(failure)?;
         let mut response = tonic::Response::new(empty());
         response.extensions_mut().insert(changes::Pages::new(api, wanted, Timestamp(after)));

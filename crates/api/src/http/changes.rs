@@ -60,6 +60,8 @@ impl From<model::Committed> for Change {
             description = "How long to wait for a transaction, if there is none yet."),
         ("stores" = Option<String>, Query, nullable = false, example = "seats,orders",
             description = "Without it, all that the token may read."),
+        ("partition_prefix" = Option<String>, Query, nullable = false, min_length = 1, example = "gala/",
+            description = "Only the operations on partitions that begin so, and the transfers from or to such accounts."),
         ("limit" = Option<u32>, Query, minimum = 1, maximum = 10000, nullable = false),
     ),
     responses((status = 200, description = "A page, which may be empty.", body = Changes)),
@@ -79,7 +81,9 @@ pub async fn changes(
     }
     let stores = in_query::<String>(&uri, "stores", "")?;
     let stores = stores.iter().flat_map(|it| it.split(',')).map(String::from).collect();
-    let wanted = Arc::new(Subscription { caller, stores, limit: number_in_query(&uri, "limit")? });
+    let (prefix, limit) =
+        (in_query(&uri, "partition_prefix", "")?, number_in_query(&uri, "limit")?);
+    let wanted = Arc::new(Subscription { caller, stores, prefix, limit });
     let encode = |it| to_raw_value(&Change::from(it)).expect("a committed document is JSON");
     let model::Changes { transactions, through, latest } =
         api.next_changes(&wanted, after, Duration::from_millis(wait_ms.into()), encode).await?;

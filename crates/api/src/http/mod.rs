@@ -72,8 +72,13 @@ pub fn routes(api: &Api) -> Vec<Route> {
             Route::new(Data, "/v1/reads", post(data::read)).with_body(),
             Route::new(Member, "/v1/timestamps", get(dates::timestamp_at))
                 .with_query(&["at", "timeout_ms"]),
-            Route::new(Need::Read, "/v1/changes", get(changes::changes))
-                .with_query(&["after", "wait_ms", "stores", "limit"]),
+            Route::new(Need::Read, "/v1/changes", get(changes::changes)).with_query(&[
+                "after",
+                "wait_ms",
+                "stores",
+                "partition_prefix",
+                "limit",
+            ]),
             Route::new(Need::Read, "/v1/pins/{name}", put(pins::pin))
                 .with_query(&["timeout_ms"])
                 .with_body(),

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ledgerline_model as model;
+use ledgerline_model::past_balance::PastBalance;
 use ledgerline_model::{
     Action, Basis, Invalid, Json, Query, ReadRequest, Scan, StoreKind, Text, Timestamp,
     Transaction, TxnId, claim, doc, kv, ledger, limits, timer,
@@ -215,8 +216,26 @@ pub enum Read {
     },
     #[serde(rename = "timer.get")]
     TimerGet { store: String, partition: Name, key: Name },
+    /// A page of the timers that have neither fired nor been cancelled.
+    #[serde(rename = "timer.scan")]
+    TimerScan {
+        store: String,
+        /// Without one it is of the whole store, in no order.
+        partition: Option<Name>,
+        state: Option<TimerState>,
+        after: Option<String>,
+        limit: Option<Limit>,
+    },
     #[serde(rename = "ledger.balance")]
-    LedgerBalance { store: String, account: Name },
+    LedgerBalance {
+        store: String,
+        account: Name,
+        /// The balance is then the sum of the entries below this timestamp.
+        #[schema(value_type = Option<schemas::Timestamp>)]
+        before: Option<Timestamp>,
+        /// The last answer to this read, if that was no balance yet.
+        resume: Option<String>,
+    },
     /// A page of an account's history, oldest first.
     #[serde(rename = "ledger.entries")]
     LedgerEntries {
@@ -261,6 +280,13 @@ pub struct Name(Text);
 /// The page begins at `before` and descends. Its `next` is the next page's `before`.
 #[derive(Deserialize, ToSchema)]
 pub struct Reverse(bool);
+
+#[derive(Deserialize, ToSchema, PartialEq)]
+#[serde(rename_all = "snake_case")]
+pub enum TimerState {
+    Pending,
+    Failed,
+}
 
 /// The most items in a page. 100 if it is not given.
 #[derive(Deserialize, ToSchema)]
@@ -412,8 +438,22 @@ impl Read {
                 let limit = limit.map_or(limits::PAGE_ITEMS_DEFAULT, |limit| limit.0);
                 (store, Query::Store(model::export::StoreScan { part, parts, after, limit }.into()))
             }
-            Self::LedgerBalance { store, account: Name(account) } => {
+            Self::TimerScan { store, partition, state, after, limit } => {
+                let scan = timer::Scan {
+                    partition: partition.map(|it| it.0),
+                    failed: state.map(|it| it == TimerState::Failed),
+                    after: after.map(Text::from),
+                    limit: limit.map_or(limits::PAGE_ITEMS_DEFAULT, |limit| limit.0),
+                };
+                (store, Query::Timers(scan.into()))
+            }
+            Self::LedgerBalance { store, account: Name(account), before: None, resume } => {
+                model::form::require(resume.is_none(), "resume", "goes only with `before`")?;
                 (store, Query::Ledger(ledger::Query::Balance { account }))
+            }
+            Self::LedgerBalance { store, account: Name(account), before: Some(before), resume } => {
+                let resume = resume.map(|it| it.parse()).transpose()?;
+                (store, Query::PastBalance(PastBalance { account, before, resume }.into()))
             }
             Self::LedgerEntries { store, account, after, before, reverse, limit } => {
                 (store, scan(StoreKind::Ledger, account, [after, before], reverse, limit).into())

@@ -3,6 +3,7 @@
 use ledgerline_model::claim::Run;
 use ledgerline_model::{
     Answer, Json, Page, ReadResponse, Reason, Text, Timestamp, TxnId, doc, export, kv, ledger,
+    timer,
 };
 use serde::Serialize;
 use serde_json::value::RawValue;
@@ -102,7 +103,9 @@ enum ReadResult {
         /// The index of the operation to blame, among the timer's own.
         op: Option<u16>,
     },
-    /// Of `kv.scan`, `doc.scan`, `ledger.entries` and `store.scan`.
+    /// Of a `ledger.balance` that has more entries to go through. Send it again with this, at any snapshot.
+    Unfinished { resume: String },
+    /// Of `kv.scan`, `doc.scan`, `ledger.entries`, `timer.scan` and `store.scan`.
     Page {
         items: Vec<Item>,
         /// Pass it as `after` to go on, or in reverse as `before`. A short page may still have one; the last page has none.
@@ -157,6 +160,18 @@ pub enum Item {
         /// The application that sent the transfer, if the cluster has tokens.
         app: Option<String>,
     },
+    /// Its fields are those of `timer.get`.
+    Timer {
+        partition: String,
+        key: String,
+        state: &'static str,
+        due: String,
+        #[schema(value_type = schemas::Timestamp)]
+        version: Timestamp,
+        #[schema(value_type = Option<String>)]
+        reason: Option<Reason>,
+        op: Option<u16>,
+    },
 }
 
 #[derive(Serialize, ToSchema)]
@@ -191,7 +206,7 @@ impl From<Answer> for ReadResult {
                 let (timer, version) = found.map(|it| (it.value, it.version)).unzip();
                 let failure = timer.and_then(|it| it.failure);
                 Self::Timer {
-                    state: timer.map(|_| if failure.is_some() { "failed" } else { "pending" }),
+                    state: timer.map(name_of),
                     due: timer.map(|it| it.due.to_string()),
                     version,
                     reason: failure.map(|it| it.reason),
@@ -202,6 +217,8 @@ impl From<Answer> for ReadResult {
             Answer::Documents(page) => page.into(),
             Answer::Entries(page) => page.into(),
             Answer::Rows(page) => page.into(),
+            Answer::Timers(page) => page.into(),
+            Answer::Resume(progress) => Self::Unfinished { resume: progress.to_string() },
         }
     }
 }
@@ -269,6 +286,24 @@ impl From<ledger::Entry> for Item {
             app: app.map(Into::into),
         }
     }
+}
+
+impl From<timer::Item> for Item {
+    fn from(timer::Item { partition, key, state, version }: timer::Item) -> Self {
+        Self::Timer {
+            partition: partition.into(),
+            key: key.into(),
+            state: name_of(state),
+            due: state.due.to_string(),
+            version,
+            reason: state.failure.map(|it| it.reason),
+            op: state.failure.and_then(|it| it.op),
+        }
+    }
+}
+
+fn name_of(state: timer::State) -> &'static str {
+    if state.failure.is_some() { "failed" } else { "pending" }
 }
 
 fn digits(value: &kv::Value) -> Option<Digits> {

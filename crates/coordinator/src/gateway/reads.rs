@@ -41,6 +41,14 @@ impl Gateway {
             probe!("a snapshot has not been issued");
             let invalid = Invalid::new("snapshot", "has not been issued yet");
             self.end(number, Response::Rejected(invalid.into()), shared);
+        } else if let Some(((_, field), index)) = plan.past.filter(|it| it.0.0 > snapshot) {
+            probe!("a past balance is asked for a later instant");
+            let problem = match plan.snapshot {
+                Some(_) => "is later than the snapshot",
+                None => "is in the future. For a date, ask /v1/timestamps",
+            };
+            let invalid = Invalid::new(field, problem).within("reads", index);
+            self.end(number, Response::Rejected(invalid.into()), shared);
         } else if plan.parts.is_empty() {
             self.end(number, Response::Gathered(Gathered::new(snapshot)), shared);
         } else {

@@ -46,6 +46,11 @@ impl Key {
             .then(name)
     }
 
+    /// Where it says how a timer stands.
+    pub fn timer(partition: &str, key: &str) -> Self {
+        Self::hidden(partition, TIMERS).then(key.as_bytes())
+    }
+
     /// The leader offers the row at this key to a coordinator from that date on, until it is deleted.
     /// Without a date it does so at once, as a cancelled timer.
     pub fn scheduled(due: Option<Date>, seal: Seal, partition: &str) -> Self {
@@ -148,6 +153,16 @@ pub fn split(key: &[u8]) -> (&[u8], &[u8]) {
 
 pub fn is_hidden(key: &[u8]) -> bool {
     split(key).0.ends_with(&[0xff])
+}
+
+/// What the hidden names of a partition's timers begin with.
+pub const TIMERS: &[u8] = b"t";
+
+/// The partition and the name of the timer, if this is [one's key](Key::timer).
+pub fn timer_at(key: &[u8]) -> Option<(&str, &str)> {
+    let (partition, name) = split(key);
+    let partition = partition.strip_suffix(&[0xff]).filter(|_| !key.starts_with(&SCHEDULE))?;
+    Some((str::from_utf8(partition).ok()?, str::from_utf8(name.strip_prefix(TIMERS)?).ok()?))
 }
 
 /// What the rows of a shard's schedule of timers begin with. They must lie together in order of deadline,

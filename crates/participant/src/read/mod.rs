@@ -12,7 +12,7 @@ mod store_scan;
 
 use std::{collections::BTreeMap, ops::Range};
 
-use ledgerline_model::{Limits, Query, StoreKind, Timestamp};
+use ledgerline_model::{Answer, Limits, Query, StoreKind, Timestamp};
 use ledgerline_protocol::work::{self, Work};
 use ledgerline_protocol::{ReadFailure, Readings, codec, probe};
 use ledgerline_storage::{Fault, Miss};
@@ -56,6 +56,8 @@ pub struct SnapshotRead {
     /// A page that is read again counts only once.
     tally_before_page: Tally,
     returned_bytes: usize,
+    /// The entries that past balances have examined. They have a limit of their own, at which they do not fail.
+    past_entries: Tally,
 }
 
 pub enum Progress {
@@ -93,6 +95,7 @@ impl SnapshotRead {
             tally: Tally::up_to(limits.examined_bytes),
             tally_before_page: Tally::UNLIMITED,
             returned_bytes: 0,
+            past_entries: Tally::UNLIMITED,
         }
     }
 
@@ -148,7 +151,7 @@ impl SnapshotRead {
         self.looked_ahead = self.looked_ahead.max(self.answered + 1);
         let end = self.queries.len().min(self.answered + 1 + QUERIES_AHEAD);
         for next in self.looked_ahead..end {
-            if matches!(self.queries[next], Query::Store(_)) {
+            if self.queries[next].as_store_scan().is_some() {
                 break;
             }
             let found = miss.absorb(match view.setup.store.select(&self.queries[next]).0 {
@@ -166,7 +169,9 @@ impl SnapshotRead {
             work::charge(SPAN_WORK);
             let from = self.settled_until.as_ref();
             let (blocker, rest) = match query {
-                Query::Store(_) => (locks.last_of_all_owners_before(self.snapshot), None),
+                query if query.as_store_scan().is_some() => {
+                    (locks.last_of_all_owners_before(self.snapshot), None)
+                }
                 query => match view.setup.store.span(query) {
                     Span::From(start, end) if self.is_impatient => {
                         (None, self.find_barrier(&start, end.as_deref(), locks))
@@ -207,10 +212,10 @@ impl SnapshotRead {
         pages: &mut RecentPages,
     ) -> Result<Progress, Stop> {
         while let Some(query) = self.queries.get(self.answered) {
-            if let Query::Store(scan) = query {
+            if query.as_store_scan().is_some() {
                 let begin = || {
                     Box::new(
-                        StorePage::new(scan, self.snapshot, &self.slots).watching(self.now, locks),
+                        StorePage::new(query, self.snapshot, &self.slots).watching(self.now, locks),
                     )
                 };
                 if self.exporting.is_none() {
@@ -232,7 +237,10 @@ impl SnapshotRead {
                 (self.exporting, self.answered) = (None, self.answered + 1);
                 continue;
             }
-            self.returned_bytes += self.answer_next(view, pages)?;
+            match query {
+                Query::PastBalance(_) => self.answer_past_balance(view)?,
+                _ => self.returned_bytes += self.answer_next(view, pages)?,
+            }
             if self.returned_bytes > view.setup.topology.limits().answer_bytes {
                 return Ok(Progress::Done(Err(ReadFailure::AnswerTooLarge)));
             }
@@ -253,6 +261,44 @@ impl SnapshotRead {
         (self.settled, self.settled_until, self.is_impatient) = (self.answered, None, false);
         self.barriers.clear();
         Stop::Paused
+    }
+
+    /// Reads the balance and then page after page of entries, by having the query resume itself.
+    fn answer_past_balance(&mut self, view: &mut View) -> Result<(), Stop> {
+        let answer = loop {
+            let query = &self.queries[self.answered];
+            let Query::PastBalance(past) = query else { unreachable!("it is a past balance") };
+            let topology = &view.setup.topology;
+            if let Some(mut progress) = past.resume
+                && self.answering.is_none()
+                && self.past_entries.examined_bytes() >= topology.limits().examined_bytes
+            {
+                probe!("a past balance must be resumed");
+                progress.mark = past.mark(&topology.cluster_name(), &progress);
+                break Answer::Resume(progress);
+            }
+            let begin = || Comparison::new(view.setup.store, query, self.snapshot);
+            let comparison = self.answering.get_or_insert_with(begin);
+            let &Answer::Resume(progress) = comparison.answer(view, &mut self.past_entries)? else {
+                unreachable!("a ledger tells how far it has come")
+            };
+            // Only the opening of the account can change the answer.
+            if past.resume.is_none() && comparison.total().is_none() {
+                self.is_stale |= comparison.has_changed(query, self.now, view)?;
+                break Answer::Balance(None);
+            }
+            if progress.from.is_none() {
+                break Answer::Balance(Some(progress.balance));
+            }
+            self.answering = None;
+            if let Query::PastBalance(past) = &mut self.queries[self.answered] {
+                past.resume = Some(progress);
+            }
+            view.pause_if_due()?;
+        };
+        self.answering = None;
+        codec::encode_into(&answer, &mut self.answers);
+        Ok(())
     }
 
     /// Encodes the answer to a query of one partition, and returns what its rows count as.

@@ -6,7 +6,7 @@
 
 use std::ops::ControlFlow;
 
-use ledgerline_model::{Answer, Query, Timestamp};
+use ledgerline_model::{Answer, Query, Timestamp, timer};
 use ledgerline_protocol::probe;
 use ledgerline_protocol::work::{self, Allowance, Work};
 use ledgerline_storage::Fault;
@@ -199,7 +199,10 @@ impl Reading {
         if found.version > self.new_after && self.new_row.is_none() {
             self.new_row = Some(key.clone());
         }
-        view.setup.store.collect(&mut self.answer, key::split(key).1, found);
+        match &mut self.answer {
+            Answer::Timers(page) => page.items.push(timer_item(view.setup.store, key, &found)),
+            answer => view.setup.store.collect(answer, key::split(key).1, found),
+        }
     }
 
     fn scan(&mut self, start: &Key, view: &mut View, tally: &mut Tally) -> Result<(), Stop> {
@@ -381,6 +384,12 @@ impl Reading {
         let Selection::Page(page) = &mut self.selection else { unreachable!("it is scanning") };
         page
     }
+}
+
+pub fn timer_item(store: &dyn Store, key: &Key, found: &Found) -> timer::Item {
+    let (partition, name) = key::timer_at(key).expect("only timers' rows are selected");
+    let (state, version) = (store.timer_in(&found.value), found.version);
+    timer::Item { partition: partition.into(), key: name.into(), state, version }
 }
 
 /// Returns whether the key has no others. A pin may have millions of such keys, and this spares a search for each.

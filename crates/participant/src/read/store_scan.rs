@@ -1,15 +1,16 @@
-//! One page of a whole store, a slice at a time. Every commit up to its snapshot must be in the table before it begins.
+//! One page of a whole store, or of its timers, a slice at a time. Every commit up to its snapshot must be in the table before it begins.
 
 use std::{mem, ops::Range};
 
-use ledgerline_model::export::{Cursor, Row, StoreScan};
-use ledgerline_model::{Answer, Page, Timestamp};
+use ledgerline_model::export::{Cursor, Row};
+use ledgerline_model::{Answer, Page, Query, Timestamp, timer};
 use ledgerline_protocol::work::{self, Work};
 use ledgerline_storage::table::family_of;
 
 use crate::locks::Locks;
 use crate::mvcc::view::{self, Tally, View};
 use crate::mvcc::{key, version::AsOf};
+use crate::read::query::timer_item;
 use crate::{Exported, Found, Key, Stop};
 
 const ROW_WORK: Work = 150;
@@ -35,12 +36,20 @@ pub struct StorePage {
     /// The search among the versions of `next`, if it was paused.
     search: Option<AsOf>,
     rows: usize,
-    items: Vec<Row>,
+    items: Items,
+    /// What the rows that it has examined count as, listed or not.
+    page_bytes: usize,
     pub returned_bytes: usize,
     /// A row that it has passed has changed since the snapshot.
     pub is_stale: bool,
     /// The first key that an undecided branch held when it began.
     unsettled: Option<Key>,
+}
+
+enum Items {
+    Rows(Vec<Row>),
+    /// With the scan's filter.
+    Timers(Vec<timer::Item>, Option<bool>),
 }
 
 enum Walk {
@@ -51,7 +60,8 @@ enum Walk {
 
 impl StorePage {
     /// `owned` are the shard's slots.
-    pub fn new(scan: &StoreScan, snapshot: Timestamp, owned: &Range<u16>) -> Self {
+    pub fn new(query: &Query, snapshot: Timestamp, owned: &Range<u16>) -> Self {
+        let scan = query.as_store_scan().expect("it is of a whole store");
         let (mut cursor, hashes) = (scan.cursor(), scan.hashes());
         let (slots, mut from) = cursor.enter(owned);
         from.resize(from.len().max(size_of::<u64>()), 0);
@@ -67,7 +77,11 @@ impl StorePage {
             left_out: None,
             search: None,
             rows: 0,
-            items: Vec::new(),
+            items: match query {
+                Query::Timers(scan) => Items::Timers(Vec::new(), scan.failed),
+                _ => Items::Rows(Vec::new()),
+            },
+            page_bytes: 0,
             returned_bytes: 0,
             is_stale: false,
             unsettled: None,
@@ -87,7 +101,11 @@ impl StorePage {
 
     /// About how much memory it holds.
     pub fn bytes(&self) -> usize {
-        self.returned_bytes + size_of_val(&self.items[..]) + size_of_val(&self.families[..])
+        let items = match &self.items {
+            Items::Rows(rows) => size_of_val(&rows[..]),
+            Items::Timers(timers, _) => size_of_val(&timers[..]),
+        };
+        self.returned_bytes + items + size_of_val(&self.families[..])
     }
 
     pub fn answer(&mut self, view: &mut View, tally: &mut Tally) -> Result<Answer, Stop> {
@@ -104,7 +122,10 @@ impl StorePage {
         };
         self.unsettled.take_if(|it| next_key.as_ref().is_some_and(|next| next <= it));
         let next = self.cursor.clone().leave(next_key.as_deref());
-        Ok(Answer::Rows(Page { items: mem::take(&mut self.items), next }))
+        Ok(match &mut self.items {
+            Items::Rows(rows) => Answer::Rows(Page { items: mem::take(rows), next }),
+            Items::Timers(timers, _) => Answer::Timers(Page { items: mem::take(timers), next }),
+        })
     }
 
     /// A family that comes into memory later has nothing there that the snapshot sees.
@@ -126,7 +147,7 @@ impl StorePage {
     }
 
     fn walk(&mut self, families: &[u64], view: &mut View, tally: &mut Tally) -> Result<Walk, Stop> {
-        let (before, store) = (work::spent(), view.setup.store);
+        let before = work::spent();
         let (mut rows, mut passed) = (view.table.seek_across(&self.next, families)?, 0);
         view.extend_slice(work::spent() - before);
         while let Some((key, row)) = rows.row().filter(|it| family_of(it.0) <= self.last_family) {
@@ -134,22 +155,19 @@ impl StorePage {
             let key = Key::from_bytes(key);
             self.search.take_if(|_| key != self.next);
             self.next = key.clone();
-            let (partition, name) = key::split(&key);
-            let partition = str::from_utf8(partition);
-            let role = if partition.is_ok() { store.role_in_export(name) } else { Exported::Not };
-            if role == Exported::AsItem && self.is_full(view) {
+            let role = self.role_of(&key, view);
+            // A store may have millions of rows between two timers.
+            let may_end = role == Exported::AsItem || matches!(self.items, Items::Timers(..));
+            if may_end && self.is_full(view) {
                 return Ok(Walk::Full);
             }
-            if let (Ok(partition), Exported::AsItem | Exported::AsDetail) = (partition, role)
-                && self.slots.contains(&key::slot_of(&key))
-            {
+            if role != Exported::Not && self.slots.contains(&key::slot_of(&key)) {
                 if let Some(found) = self.visible(&key, row, view)? {
-                    self.returned_bytes += partition.len() + tally.examine(&key, &found.value)?;
-                    store.export(&mut self.items, partition, name, found);
+                    self.take(&key, found, view, tally)?;
                 }
                 passed = 0;
             } else if passed == ROWS_PASSED {
-                self.next = Key::from_bytes(key::partition_prefix(&key)).then(&[0xff]);
+                self.next = self.next_wanted(&key);
                 return Ok(Walk::Skipping);
             } else {
                 passed += 1;
@@ -161,9 +179,60 @@ impl StorePage {
         Ok(Walk::Ended)
     }
 
+    fn role_of(&self, key: &Key, view: &View) -> Exported {
+        let (partition, name) = key::split(key);
+        match self.items {
+            Items::Rows(_) if str::from_utf8(partition).is_ok() => {
+                view.setup.store.role_in_export(name)
+            }
+            Items::Timers(..) if key::timer_at(key).is_some() => Exported::AsItem,
+            _ => Exported::Not,
+        }
+    }
+
+    /// Where to go on from a row that is not wanted. Pledges and registrations lie before their partition's timers.
+    fn next_wanted(&self, key: &Key) -> Key {
+        let start = |name| Key::from_bytes(key::partition_prefix(key)).then(name);
+        let timers = start(key::TIMERS);
+        let has_more = matches!(self.items, Items::Timers(..)) && key::is_hidden(key);
+        if has_more && *key < timers { timers } else { start(&[0xff]) }
+    }
+
+    fn take(
+        &mut self,
+        key: &Key,
+        found: Found,
+        view: &View,
+        tally: &mut Tally,
+    ) -> Result<(), Stop> {
+        let ((partition, name), store) = (key::split(key), view.setup.store);
+        let bytes = partition.len() + tally.examine(key, &found.value)?;
+        self.page_bytes += bytes;
+        if self.lists(&found, view) {
+            self.returned_bytes += bytes;
+            match &mut self.items {
+                Items::Rows(rows) => {
+                    let partition = str::from_utf8(partition).expect("it has a role");
+                    store.export(rows, partition, name, found);
+                }
+                Items::Timers(timers, _) => timers.push(timer_item(store, key, &found)),
+            }
+        }
+        Ok(())
+    }
+
+    fn lists(&self, found: &Found, view: &View) -> bool {
+        let Items::Timers(_, failed) = self.items else { return true };
+        view.setup.store.timer_in(&found.value).passes(failed)
+    }
+
     fn is_full(&self, view: &View) -> bool {
-        self.items.len() >= self.limit
-            || self.returned_bytes > view.setup.topology.limits().page_bytes
+        let items = match &self.items {
+            Items::Rows(rows) => rows.len(),
+            Items::Timers(timers, _) => timers.len(),
+        };
+        items >= self.limit
+            || self.page_bytes > view.setup.topology.limits().page_bytes
             || self.rows >= MOST_ROWS
     }
 
@@ -179,7 +248,8 @@ impl StorePage {
         }
         let mut as_of = search.unwrap_or(AsOf::new(self.snapshot));
         let found = view.as_of(key, &mut as_of).inspect_err(|_| self.search = Some(as_of))?;
-        self.is_stale |= match (&found, newest.found()) {
+        let now = newest.found().filter(|it| self.lists(it, view));
+        self.is_stale |= match (found.as_ref().filter(|it| self.lists(it, view)), now) {
             (Some(then), Some(now)) => view.setup.store.shows_versions() || then.value != now.value,
             (then, now) => then.is_some() != now.is_some(),
         };

@@ -61,6 +61,9 @@ async fn perform(client: &Client, request: &Value) -> Result<Value> {
         "changes" => {
             let (mut feed, mut heard) =
                 (client.changes(text(request, "snapshot").parse()?), Vec::new());
+            if let Some(prefix) = request["partition"].as_str() {
+                feed = feed.within(prefix);
+            }
             while heard.iter().all(|(it, _)| *it != id) {
                 heard
                     .extend(feed.next().await?.transactions.iter().map(|it| (it.id, it.ops.len())));

@@ -2,8 +2,10 @@
 
 use std::{collections::BTreeMap, fmt::Debug, str::FromStr};
 
-use ledgerline_client::model::{Answer, Json, Op, Read, Text, Timestamp, json::Canonical, kv};
-use ledgerline_client::{Claim, Documents, Kv, Ledger, Open};
+use ledgerline_client::model::{
+    Answer, Json, Op, Read, Text, Timestamp, json::Canonical, kv, timer,
+};
+use ledgerline_client::{Claim, Documents, Kv, Ledger, Open, Timers};
 use serde_json::{Value, json, value::RawValue};
 
 /// A document's members, each with its numbers as they were written.
@@ -116,6 +118,19 @@ pub fn read(step: &Value, next: Option<Text>) -> Read {
         "kv.get" => seats().get(field("partition"), field("key")),
         "doc.get" => orders().get(field("partition"), field("key")),
         "timer.get" => seats().timer(field("partition"), field("key")),
+        "timer.scan" => {
+            let mut scan = seats().timers().limit(step["limit"].as_u64().unwrap_or(0) as u32);
+            scan = step["partition"].as_str().into_iter().fold(scan, Timers::of_partition);
+            scan = step["state"]
+                .as_str()
+                .map(|it| it == "failed")
+                .into_iter()
+                .fold(scan, Timers::failed);
+            next.into_iter().fold(scan, Timers::after).into()
+        }
+        "ledger.balance" if step["before"].is_string() => {
+            payments().balance_before(field("account"), parsed(step, "before"))
+        }
         "ledger.balance" => payments().balance(field("account")),
         "kv.scan" => page!(seats().scan(field("partition"))),
         "doc.scan" => page!(orders().scan(field("partition")).matching(document(field("where")))),
@@ -132,6 +147,11 @@ pub fn shown(step: &Value, answer: Answer) -> (Value, Option<Text>) {
     let body = |key: &str, body: &Json, version: Timestamp| -> Value {
         json!({"key": key, "body": body.as_str(), "version": version})
     };
+    let timer = |state: timer::State, version: Timestamp| {
+        let reason = state.failure.map_or("", |it| it.reason.as_str());
+        let op = state.failure.and_then(|it| it.op).map_or(-1, i32::from);
+        json!({"due_ms": state.due, "version": version, "reason": reason, "op": op})
+    };
     let key = text(step, "key");
     #[allow(unreachable_patterns, reason = "the suite need not make every kind of read")]
     match answer {
@@ -144,13 +164,11 @@ pub fn shown(step: &Value, answer: Answer) -> (Value, Option<Text>) {
         Answer::Documents(page) => {
             (page.items.iter().map(|it| body(&it.key, &it.body, it.version)).collect(), page.next)
         }
-        Answer::Timer(found) => {
-            let timer = found.map(|it| {
-                let reason = it.value.failure.map_or("", |it| it.reason.as_str());
-                let op = it.value.failure.and_then(|it| it.op).map_or(-1, i32::from);
-                json!({"due_ms": it.value.due, "version": it.version, "reason": reason, "op": op})
-            });
-            (json!(timer), None)
+        Answer::Timer(found) => (json!(found.map(|it| timer(it.value, it.version))), None),
+        Answer::Timers(page) => {
+            let shown =
+                |it: &timer::Item| json!([it.partition, it.key, timer(it.state, it.version)]);
+            (page.items.iter().map(shown).collect(), page.next)
         }
         Answer::Entries(page) if step["dated"] == true => (
             page.items

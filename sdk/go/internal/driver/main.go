@@ -45,7 +45,7 @@ type request struct {
 
 // A step is an operation or a read.
 type step struct {
-	Op, Partition, Key, Value, Body, Account, From, To, Memo, Where, If, Operand string
+	Op, Partition, Key, Value, Body, Account, From, To, Memo, Where, If, Operand, State string
 
 	Amount, Delta             int64  `json:",string"`
 	Min, Max                  *int64 `json:",string"`
@@ -97,7 +97,11 @@ func main() {
 
 func changes(ctx context.Context, client *ledgerline.Client, r request) (answer, error) {
 	var heard [][]any
-	for page, err := range client.Changes(ctx, *r.Snapshot) {
+	feed := client.Changes(ctx, *r.Snapshot)
+	if r.Partition != "" {
+		feed = client.ChangesWithin(ctx, *r.Snapshot, r.Partition)
+	}
+	for page, err := range feed {
 		if err != nil {
 			return nil, err
 		}
@@ -165,6 +169,12 @@ func perform(ctx context.Context, client *ledgerline.Client, r request) (answer,
 		return answer{"timestamp": timestamp}, err
 	case "scan":
 		switch s := r.Reads[0]; s.Op {
+		case "timer.scan":
+			state := map[string]ledgerline.TimerState{"pending": ledgerline.PendingTimers, "failed": ledgerline.FailedTimers}[s.State]
+			if s.Partition == "" {
+				return scan(ctx, client, r, seats.AllTimers(state))
+			}
+			return scan(ctx, client, r, seats.Timers(s.Partition, state))
 		case "kv.scan":
 			return scan(ctx, client, r, seats.Scan(s.Partition))
 		case "doc.scan":
@@ -272,7 +282,13 @@ func read(ctx context.Context, client *ledgerline.Client, r request) (answer, er
 	var shows []func() any
 	for _, s := range r.Reads {
 		read, show := asking(payments.Balance(s.Account))
-		if s.Op == "kv.get" {
+		if s.Before != "" {
+			var before ledgerline.Timestamp
+			if err := before.UnmarshalText([]byte(s.Before)); err != nil {
+				return nil, err
+			}
+			read, show = asking(payments.BalanceBefore(s.Account, before))
+		} else if s.Op == "kv.get" {
 			read, show = asking(seats.Get(s.Partition, s.Key))
 		} else if s.Op == "timer.get" {
 			read, show = asking(seats.Timer(s.Partition, s.Key))
@@ -312,6 +328,8 @@ func shown(found any) any {
 		return answer{"key": it.Key, "text": it.Text, "version": it.Version}
 	case ledgerline.Document:
 		return answer{"key": it.Key, "body": string(it.Body), "version": it.Version}
+	case ledgerline.TimerItem:
+		return []any{it.Partition, it.Key, shown(it.Timer)}
 	case ledgerline.Timer:
 		said := answer{"due_ms": it.Due.UnixMilli(), "version": it.Version, "reason": "", "op": -1}
 		if it.Failure != nil {

@@ -36,6 +36,7 @@ from ._stores import (
     Page,
     Read,
     Timer,
+    TimerItem,
     Version,
 )
 from ._sync import Client, Transaction
@@ -68,6 +69,7 @@ __all__ = [
     "Rejected",
     "Results",
     "Timer",
+    "TimerItem",
     "Transaction",
     "Unavailable",
     "Unresolvable",

@@ -115,10 +115,14 @@ class AsyncClient:
                 yield item
 
     async def changes(
-        self, after: str | None = None, *, stores: Sequence[str] = ()
+        self,
+        after: str | None = None,
+        *,
+        stores: Sequence[str] = (),
+        partition_prefix: str | None = None,
     ) -> AsyncIterator[Changes]:
         while True:
-            page = await self._run(self._cluster.changes(after, stores))
+            page = await self._run(self._cluster.changes(after, stores, partition_prefix))
             after = page.through
             yield page
 

@@ -338,7 +338,7 @@ class Cluster:
         try:
             if snapshot is None and is_small and has_time and len(self._readers) > CROWD:
                 if (exchange := (yield from self._share(reads, wait))).status == 200:
-                    return self._results(reads, exchange)
+                    return (yield from self._results(reads, exchange))
             return (yield from self.read(reads, snapshot, time.monotonic() - began))
         finally:
             self._readers.discard(reader)
@@ -365,16 +365,25 @@ class Cluster:
     ) -> Call[Results]:
         body = encode({"snapshot": snapshot, "reads": [read.json for read in reads]})
         exchange = yield from self._exchange("POST", READS_PATH, body, None, len(reads), spent)
-        return self._results(reads, exchange)
+        return (yield from self._results(reads, exchange))
 
-    def _results(self, reads: Sequence[Read[Any]], exchange: Exchange) -> Results:
+    def _results(self, reads: Sequence[Read[Any]], exchange: Exchange) -> Call[Results]:
+        """Resumes past balances until each has its answer. Every request has the whole timeout."""
+        answers = self._answers(exchange)
+        while open_ := [index for index, it in enumerate(answers) if "resume" in it]:
+            body = encode({"reads": [{**reads[it].json, **answers[it]} for it in open_]})
+            later = yield from self._exchange("POST", READS_PATH, body, None, len(open_))
+            for index, answer in zip(open_, self._answers(later), strict=True):
+                answers[index] = answer
+        results = Results(read.decode(it) for read, it in zip(reads, answers, strict=True))
+        results.snapshot, results.stale = exchange.body["snapshot"], exchange.body["stale"]
+        return results
+
+    def _answers(self, exchange: Exchange) -> list[Json]:
         if exchange.status != 200:
             raise exchange.rejection() or Unavailable(exchange.failure)
         self._warnings.log(exchange.body.get("warnings", ()))
-        answers = zip(reads, exchange.body["results"], strict=True)
-        results = Results(read.decode(answer) for read, answer in answers)
-        results.snapshot, results.stale = exchange.body["snapshot"], exchange.body["stale"]
-        return results
+        return list(exchange.body["results"])
 
     def pin(self, name: str, order: Json) -> Call[str]:
         """Without an order, it releases the pin."""
@@ -392,15 +401,18 @@ class Cluster:
             raise exchange.rejection() or Unavailable(exchange.failure)
         return str(exchange.body.get("snapshot"))
 
-    def changes(self, after: str | None, stores: Sequence[str]) -> Call[Changes]:
+    def changes(
+        self, after: str | None, stores: Sequence[str], prefix: str | None
+    ) -> Call[Changes]:
         query = {"wait_ms": str(int(min(PATIENCE, self.timeout) * 500))}
         query |= {"stores": ",".join(stores)} if stores else {}
         query |= {} if after is None else {"after": after}
+        query |= {} if prefix is None else {"partition_prefix": prefix}
         cluster = self.coordinators.cluster
         exchange = yield from self._exchange("GET", CHANGES_PATH + urlencode(query), None, None)
         if cluster not in ("", self.coordinators.cluster):
             # The page may be from the cluster that this client has just left.
-            return (yield from self.changes(after, stores))
+            return (yield from self.changes(after, stores, prefix))
         if exchange.status != 200:
             raise exchange.rejection() or Unavailable(exchange.failure)
         page = exchange.body

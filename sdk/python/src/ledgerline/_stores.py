@@ -70,6 +70,15 @@ class Timer:
 
 
 @dataclass(frozen=True)
+class TimerItem:
+    """A timer, and where it is."""
+
+    partition: str
+    key: str
+    timer: Timer
+
+
+@dataclass(frozen=True)
 class Page(Generic[T]):
     """Pass `next` as `after` to go on, or in reverse as `before`. Only the last page has none."""
 
@@ -138,8 +147,8 @@ def _date(text: str) -> datetime:
     return datetime.fromisoformat(f"{whole}.{fraction:0<6.6}+00:00")
 
 
-def _timer(it: Json) -> Timer | None:
-    return Timer(_date(it["due"]), it["version"], it["reason"], it["op"]) if it["state"] else None
+def _timer(it: Json) -> Timer:
+    return Timer(_date(it["due"]), it["version"], it["reason"], it["op"])
 
 
 def _entry(it: Json) -> Entry:
@@ -238,7 +247,20 @@ class Kv(_Store):
 
     def timer(self, partition: str, key: str) -> Read[Timer | None]:
         """None if it has fired, was cancelled, or was never set."""
-        return Read(self._json("timer.get", partition=partition, key=key), _timer)
+        json = self._json("timer.get", partition=partition, key=key)
+        return Read(json, lambda it: _timer(it) if it["state"] else None)
+
+    def timers(
+        self,
+        partition: str | None = None,
+        *,
+        state: Literal["pending", "failed"] | None = None,
+        after: str | None = None,
+        limit: int | None = None,
+    ) -> Read[Page[TimerItem]]:
+        """A partition's timers in order of key, or else the whole store's in no order."""
+        json = self._json("timer.scan", partition=partition, state=state, after=after, limit=limit)
+        return Read(json, _page(lambda it: TimerItem(it["partition"], it["key"], _timer(it))))
 
 
 class Ledger(_Store):
@@ -262,9 +284,13 @@ class Ledger(_Store):
     def transfer(self, from_: str, to: str, amount: int, *, memo: str | None = None) -> Op:
         return Op(self._json("ledger.transfer", to=to, amount=amount, memo=memo) | {"from": from_})
 
-    def balance(self, account: str) -> Read[int | None]:
-        """None for an account that was never opened."""
-        return Read(self._json("ledger.balance", account=account), lambda it: it["balance"])
+    def balance(self, account: str, *, before: str | None = None) -> Read[int | None]:
+        """None for an account that was never opened.
+
+        With a timestamp of any age as `before`, it is the sum of the entries below that.
+        """
+        json = self._json("ledger.balance", account=account, before=before)
+        return Read(json, lambda it: it["balance"])
 
     def entries(
         self,

@@ -124,13 +124,20 @@ class Client:
         while pages.more:
             yield from self._run(pages.next())
 
-    def changes(self, after: str | None = None, *, stores: Sequence[str] = ()) -> Iterator[Changes]:
+    def changes(
+        self,
+        after: str | None = None,
+        *,
+        stores: Sequence[str] = (),
+        partition_prefix: str | None = None,
+    ) -> Iterator[Changes]:
         """Pages of the transactions that commit after a timestamp, without end. Some are empty.
 
         The defaults are the cluster's beginning, and all the stores that the token may read.
+        A `partition_prefix` keeps only the operations on partitions or accounts that begin so.
         """
         while True:
-            page = self._run(self._cluster.changes(after, stores))
+            page = self._run(self._cluster.changes(after, stores, partition_prefix))
             after = page.through
             yield page
 

@@ -47,7 +47,11 @@ pub fn observed<'a>(read: &'a Read, answer: &Answer) -> Option<(&'a str, Vec<i64
         Answer::Document(found) => found.as_ref().map(|it| parse(it.value.as_str())),
         Answer::Documents(page) => page.items.first().map(|it| parse(it.body.as_str())),
         Answer::Entries(page) => Some(page.items.iter().map(|entry| entry.amount).collect()),
-        Answer::Balance(_) | Answer::Timer(_) | Answer::Rows(_) => return None,
+        Answer::Balance(_)
+        | Answer::Timer(_)
+        | Answer::Timers(_)
+        | Answer::Resume(_)
+        | Answer::Rows(_) => return None,
     };
     Some((name, elements.unwrap_or_default()))
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
-use ledgerline_model::{Action, Answer, Query, Timestamp, timer};
+use ledgerline_model::{Action, Answer, Timestamp, timer};
 
 use super::order::{Commit, Order};
 use crate::{History, Terms, Time};
@@ -18,26 +18,20 @@ pub fn check(terms: &Terms, history: &History, order: &Order) -> Result<()> {
     let commits = BTreeMap::from_iter(order.commits.iter().map(|it| (it.timestamp, it)));
     for (request, _, response) in history.calls.iter().filter_map(|call| call.as_read()) {
         for (read, answer) in request.reads.iter().zip(&response.results) {
-            match (&read.query, answer) {
-                (_, Answer::Entries(page)) => {
-                    for (at, time) in
-                        page.items.iter().filter_map(|it| Some((it.timestamp, it.time?)))
-                    {
-                        let first = *dates.entry(at).or_insert(time);
-                        ensure!(first == time, "{at} was dated {first} and {time}");
-                    }
+            if let Answer::Entries(page) = answer {
+                for (at, time) in page.items.iter().filter_map(|it| Some((it.timestamp, it.time?)))
+                {
+                    let first = *dates.entry(at).or_insert(time);
+                    ensure!(first == time, "{at} was dated {first} and {time}");
                 }
-                (Query::Timer(get), Answer::Timer(Some(it))) if it.value.failure.is_none() => {
-                    let (setter, due) = (commits[&it.version], it.value.due);
-                    let start_ms = due.0 - delay_ms(setter, get);
-                    let is_right = is_a_start(start_ms, setter, terms, history, order);
-                    ensure!(
-                        is_right,
-                        "{get:?}, set at {:?}, is due at {due}",
-                        setter.first_sent.at
-                    );
-                }
-                _ => {}
+            }
+            let timers = super::firings::timers_in(&read.query, answer).into_iter();
+            for it in timers.filter(|it| it.state.failure.is_none()) {
+                let (setter, due) = (commits[&it.version], it.state.due);
+                let get = &timer::Get { partition: it.partition, key: it.key };
+                let start_ms = due.0 - delay_ms(setter, get);
+                let is_right = is_a_start(start_ms, setter, terms, history, order);
+                ensure!(is_right, "{get:?}, set at {:?}, is due at {due}", setter.first_sent.at);
             }
         }
     }

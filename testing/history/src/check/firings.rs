@@ -39,6 +39,17 @@ fn receipt_in(ops: &[Op]) -> Option<&Op> {
     ops.iter().rfind(|op| op.action.partitions().any(|it| it.starts_with(FIRINGS)))
 }
 
+/// The timers that an answer shows.
+pub(super) fn timers_in(query: &Query, answer: &Answer) -> Vec<timer::Item> {
+    match (query.clone(), answer) {
+        (Query::Timer(timer::Get { partition, key }), Answer::Timer(Some(it))) => {
+            vec![timer::Item { partition, key, state: it.value, version: it.version }]
+        }
+        (_, Answer::Timers(page)) => page.items.clone(),
+        _ => Vec::new(),
+    }
+}
+
 pub fn find(history: &History, fates: &Fates) -> Result<Vec<Firing>> {
     let (mut receipts, mut ids, mut firings) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
     // Only a ledger's entries tell a firing's id.
@@ -63,24 +74,20 @@ pub fn find(history: &History, fates: &Fates) -> Result<Vec<Firing>> {
             (_, Answer::Entries(page)) => {
                 ids.extend(page.items.iter().map(|it| (it.timestamp, it.transaction)))
             }
-            (Query::Timer(timer::Get { partition, key }), Answer::Timer(Some(found))) => {
-                let Some(failure) = found.value.failure else { continue };
-                let change = Change::Fail(Seal::default(), failure);
-                let action = Action::Timer(timer::Op {
-                    partition: partition.clone(),
-                    key: key.clone(),
-                    change,
-                });
-                let transaction = Transaction {
-                    id: untold,
-                    ops: vec![Op { store: read.store.clone(), action }],
-                    basis: None,
-                };
-                let (timestamp, set, deadline) =
-                    (found.version, history.calls[0].sent, Deadline::At(found.value.due.0));
-                firings.insert(timestamp, Firing { timestamp, transaction, set, deadline });
-            }
             _ => {}
+        }
+        for timer::Item { partition, key, state, version } in timers_in(&read.query, answer) {
+            let Some(failure) = state.failure else { continue };
+            let change = Change::Fail(Seal::default(), failure);
+            let action = Action::Timer(timer::Op { partition, key, change });
+            let transaction = Transaction {
+                id: untold,
+                ops: vec![Op { store: read.store.clone(), action }],
+                basis: None,
+            };
+            let (timestamp, set, deadline) =
+                (version, history.calls[0].sent, Deadline::At(state.due.0));
+            firings.insert(timestamp, Firing { timestamp, transaction, set, deadline });
         }
     }
     let mut firings = Vec::from_iter(firings.into_values());

@@ -131,6 +131,10 @@ fn of_query(limits: &Limits, query: &Query) -> Form {
     {
         of_name(limits, key)?;
     }
+    if let Query::Timers(scan) = query {
+        require(scan.after.iter().all(|it| it.len() <= limits.name_bytes), Flaw::LongName)?;
+        require((1..=limits.page_items).contains(&scan.limit), Flaw::PageItems)?;
+    }
     let Some(scan) = scan_of(query) else { return Ok(()) };
     if let Some(filter) = &scan.filter {
         of_document(limits, filter)?;

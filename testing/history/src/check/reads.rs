@@ -5,7 +5,7 @@
 //! left a trace, and that every counter is the sum of its committed additions.
 
 use anyhow::{Result, ensure};
-use ledgerline_model::{Read, Timestamp};
+use ledgerline_model::{Query, Read, Timestamp};
 use ledgerline_protocol::probe;
 
 use super::model::{Ending, Model, Reading};
@@ -22,6 +22,9 @@ pub fn check(history: &History, order: &Order, model: &Model, known: Timestamp) 
         ensure!(reads.len() == response.results.len(), "answers are missing: {call:?}");
         let form = form::of_reads(&model.limits, reads);
         ensure!(form.is_ok(), "answered in spite of {form:?}: {call:?}");
+        let is_ahead =
+            |it: &Read| matches!(&it.query, Query::PastBalance(it) if it.before > snapshot);
+        ensure!(!reads.iter().any(is_ahead), "told a balance that is yet to come: {call:?}");
         if snapshot > known {
             continue;
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use ledgerline_model::{Invalid, Outcome, ReadRequest, Rejection, Timestamp};
+use ledgerline_model::{Invalid, Outcome, Query, ReadRequest, Rejection, Timestamp};
 use ledgerline_protocol::{Response, probe};
 
 use super::form::{self, Flaw};
@@ -96,6 +96,7 @@ pub fn check(
                     let states = order.states_between(call.sent, *heard);
                     form.is_ok() && invalid.too_large && asks_too_much(model, request, states)
                         || is_malformed(terms, invalid, form, &request.reads)
+                        || is_too_early(history, snapshots, (request, call.sent), invalid)
                 }
                 Ask::Lookup(_) | Ask::Resolve(_) => false,
             },
@@ -103,6 +104,25 @@ pub fn check(
         ensure!(has_cause, "rejected without cause: {call:?}");
     }
     Ok(())
+}
+
+/// Whether the read that is blamed needs a later cluster version, or a later snapshot.
+fn is_too_early(
+    history: &History,
+    snapshots: &Snapshots,
+    (request, sent): (&ReadRequest, Stamp),
+    told: &Invalid,
+) -> bool {
+    // These reads came with the same version as claims.
+    let is_unknown = history.refuses_claims_until.is_some_and(|until| sent.at <= until);
+    request.reads.iter().enumerate().any(|(index, read)| match &read.query {
+        Query::PastBalance(it) if told.field == format!("reads[{index}].before") => {
+            let is_unissued = || !snapshots.was_issued(it.before, sent);
+            is_unknown || request.snapshot.map_or_else(is_unissued, |at| at < it.before)
+        }
+        Query::Timers(_) => is_unknown && told.field == format!("reads[{index}].op"),
+        _ => false,
+    })
 }
 
 fn is_malformed(

@@ -1,6 +1,6 @@
 //! Everyday transactions, of which many also set or cancel one of a few timers.
 
-use ledgerline_model::{Op, Read, Timestamp, Topology};
+use ledgerline_model::{Op, Query, Read, Timestamp, Topology, layout::ClusterVersion, timer};
 
 use super::{Everyday, Workload, everyday, ops};
 use crate::Dice;
@@ -12,11 +12,14 @@ pub struct Carts {
     everyday: Everyday,
     dice: Dice,
     serial: u32,
+    may_scan: bool,
 }
 
 impl Carts {
     pub fn new(topology: &Topology, mut dice: Dice) -> Self {
-        Self { everyday: Everyday::new(topology, dice.fork()), dice, serial: 0 }
+        let active = topology.layout().versions.active;
+        let may_scan = active >= ClusterVersion::PAST_BALANCES_AND_TIMER_SCANS;
+        Self { everyday: Everyday::new(topology, dice.fork()), dice, serial: 0, may_scan }
     }
 
     /// A read of every timer that it may set.
@@ -54,7 +57,22 @@ impl Workload for Carts {
     }
 
     fn reads(&mut self) -> Vec<Read> {
-        self.everyday.reads()
+        let mut reads = self.everyday.reads();
+        if self.may_scan && self.dice.percent(30) {
+            let (buyer, cart) = place(self.dice.u32(..BUYERS * CARTS));
+            let scan = timer::Scan {
+                partition: Some(buyer.into()),
+                failed: self.dice.pick(&[None, Some(false), Some(true)]),
+                after: self.dice.percent(25).then(|| cart.into()),
+                limit: self.dice.pick(&[1, 3, 100]),
+            };
+            reads.push(ops::read(Query::Timers(scan.into())));
+        }
+        reads
+    }
+
+    fn past_balance(&mut self) -> Option<Read> {
+        self.everyday.past_balance()
     }
 
     fn note_commit(&mut self, timestamp: Timestamp, committed: &[Op]) {

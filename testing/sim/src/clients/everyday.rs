@@ -1,5 +1,6 @@
 //! A shop's everyday transactions and reads, over so few keys that they collide all the time.
 
+use ledgerline_model::past_balance::PastBalance;
 use ledgerline_model::{
     Action, Condition, Json, Op, Query, Read, Timestamp, Topology, doc, kv, ledger,
 };
@@ -114,6 +115,14 @@ impl Workload for Everyday {
 
     fn reads(&mut self) -> Vec<Read> {
         (0..self.dice.scale(1, 5)).map(|_| ops::read(self.query())).collect()
+    }
+
+    fn past_balance(&mut self) -> Option<Read> {
+        (self.has_payments && self.dice.percent(30)).then(|| {
+            let before = if self.dice.percent(5) { Timestamp::MAX } else { self.version() };
+            let past = PastBalance { account: self.account().into(), before, resume: None };
+            ops::read(Query::PastBalance(past.into()))
+        })
     }
 
     fn note_commit(&mut self, timestamp: Timestamp, committed: &[Op]) {

@@ -34,6 +34,11 @@ pub trait Workload {
     fn opening(&mut self) -> Vec<Vec<Op>>;
     fn transaction(&mut self) -> Vec<Op>;
     fn reads(&mut self) -> Vec<Read>;
+
+    /// Now and then one, for a read that no transaction is based on.
+    fn past_balance(&mut self) -> Option<Read> {
+        None
+    }
     fn note_commit(&mut self, timestamp: Timestamp, committed: &[Op]);
     /// It may use the stores that have been opened since it began.
     fn follow(&mut self, _: &Topology) {}
@@ -200,7 +205,8 @@ impl Clients {
     }
 
     fn read(&mut self, sim: &mut Sim, snapshot: Option<Timestamp>) {
-        let reads = self.reads(sim);
+        let mut reads = self.reads(sim);
+        reads.extend(self.workload.past_balance());
         self.send(sim, Ask::Read(ReadRequest { snapshot, reads }));
     }
 

@@ -2,6 +2,7 @@
 
 use ledgerline_history::FIRINGS;
 use ledgerline_model::claim::Claim;
+use ledgerline_model::past_balance::PastBalance;
 use ledgerline_model::{
     Action, Answer, Condition, Json, Op, Query, Read, Store, StoreKind, doc, kv, ledger, timer,
 };
@@ -86,6 +87,19 @@ pub fn get(partition: &str, key: &str) -> Read {
 /// For each answer that has a cursor, the read that goes on from there.
 pub fn next_pages(reads: &[Read], answers: &[Answer]) -> Vec<Read> {
     let next_page = |(read, answer): (&Read, &Answer)| {
+        let resumed = match (&read.query, answer) {
+            (Query::PastBalance(past), Answer::Resume(progress)) => {
+                let resume = Some(*progress);
+                Some(Query::PastBalance(PastBalance { resume, ..PastBalance::clone(past) }.into()))
+            }
+            (Query::Timers(scan), Answer::Timers(page)) => page.next.clone().map(|next| {
+                Query::Timers(timer::Scan { after: Some(next), ..timer::Scan::clone(scan) }.into())
+            }),
+            _ => None,
+        };
+        if let Some(query) = resumed {
+            return Some(Read { store: read.store.clone(), query });
+        }
         let next = match answer {
             Answer::Values(page) => page.next.clone(),
             Answer::Documents(page) => page.next.clone(),
@@ -94,6 +108,8 @@ pub fn next_pages(reads: &[Read], answers: &[Answer]) -> Vec<Read> {
             | Answer::Document(_)
             | Answer::Balance(_)
             | Answer::Timer(_)
+            | Answer::Timers(_)
+            | Answer::Resume(_)
             | Answer::Rows(_) => None,
         };
         let mut scan = read.query.as_scan()?.cloned();

@@ -6,12 +6,17 @@ use anyhow::{Context, Result, ensure};
 use ledgerline_archive::Source;
 use ledgerline_follow::{Backlog, FeedReader, NotKept, Replicas};
 use ledgerline_history::check::{order, outcomes};
-use ledgerline_model::{AppId, Changes, GroupId, NodeId, Op, Timestamp, Transaction, TxnId};
+use ledgerline_model::{
+    Action, AppId, Changes, GroupId, NodeId, Op, Timestamp, Transaction, TxnId, timer,
+};
 use ledgerline_protocol::CommitPlan;
 use ledgerline_protocol::lending::{Borrow, Hold, Lent};
 
 use super::tasks::World;
 use crate::{Dice, Sim, ms, recovery};
+
+/// Some accounts have it, and so do their orders' partitions.
+const PREFIX: &str = "account-1";
 
 #[derive(Clone, Default)]
 pub struct Consumer(Rc<RefCell<Consumed>>);
@@ -20,6 +25,8 @@ pub struct Consumer(Rc<RefCell<Consumed>>);
 struct Consumed {
     /// Each with its cursor.
     pages: Vec<(Timestamp, Changes)>,
+    /// The same stretches as a consumer of [`PREFIX`] gets them.
+    narrow_pages: Vec<(Timestamp, Changes)>,
     cursor: Timestamp,
     /// How often it has been told that its cursor is too old, and has gone on from the present.
     expiries: u32,
@@ -92,20 +99,23 @@ impl Consumer {
             let transaction = Transaction { id, ops: ops.to_vec(), basis: None };
             CommitPlan::new(&sim.setup.topology, AppId::default(), &transaction).map(|it| it.digest)
         };
-        for (after, Changes { transactions, through, .. }) in &self.0.borrow().pages {
+        let Consumed { pages, narrow_pages, .. } = &*self.0.borrow();
+        let all = pages.iter().map(|it| ("", it)).chain(narrow_pages.iter().map(|it| (PREFIX, it)));
+        for (prefix, (after, Changes { transactions, through, .. })) in all {
             let within =
                 commits.iter().filter(|it| *after < it.timestamp && it.timestamp <= *through);
-            let expected =
-                within.map(|it| (it.timestamp, it.transaction)).filter(|it| !it.1.ops.is_empty());
-            let expected = Vec::from_iter(expected);
-            let sent = expected.iter().map(|(at, it)| (*at, it.id, digest(it.id, &it.ops)));
+            let expected = within.map(|it| {
+                (it.timestamp, it.transaction.id, ops_within(&it.transaction.ops, prefix))
+            });
+            let expected = Vec::from_iter(expected.filter(|it| !it.2.is_empty()));
+            let sent = expected.iter().map(|(at, id, ops)| (*at, *id, digest(*id, ops)));
             ensure!(
                 sent.eq(transactions.iter().map(|it| (
                     it.timestamp,
                     it.id,
                     digest(it.id, &it.ops)
                 ))),
-                "the feed from {after} through {through} has {transactions:?}, not {expected:?}"
+                "the feed of {prefix:?} from {after} through {through} has {transactions:?}, not {expected:?}"
             );
         }
         Ok(())
@@ -133,7 +143,12 @@ impl Consumer {
                 (consumed.cursor, consumed.expiries) = (latest, consumed.expiries + 1);
                 break;
             }
-            let page = backlog.take_page(topology.layout(), most, |_| true, |it| it);
+            let filter = (|_: &str| true, PREFIX);
+            let narrow = backlog.clone().take_page(topology.layout(), most, filter, |it| it);
+            consumed.narrow_pages.extend(narrow.map(|(transactions, rest)| {
+                (after, Changes { transactions, through: rest.after(), latest })
+            }));
+            let page = backlog.take_page(topology.layout(), most, (|_: &str| true, ""), |it| it);
             let (transactions, rest) = page.context("the layout is too old")?;
             (consumed.cursor, backlog) = (rest.after(), rest);
             consumed
@@ -145,4 +160,17 @@ impl Consumer {
         }
         Ok(self.0.borrow().cursor < latest)
     }
+}
+
+fn ops_within(ops: &[Op], prefix: &str) -> Vec<Op> {
+    let within = ops.iter().filter(|op| op.action.partitions().any(|it| it.starts_with(prefix)));
+    let mut within = Vec::from_iter(within.cloned());
+    for op in &mut within {
+        if let Action::Timer(timer::Op { change: timer::Change::Set { ops, .. }, .. }) =
+            &mut op.action
+        {
+            *ops = ops_within(ops, prefix);
+        }
+    }
+    within
 }

@@ -169,7 +169,8 @@ impl Model {
             | Query::Timer(timer::Get { key, .. }) => written == key,
             Query::Kv(kv::Query::Scan { after, .. })
             | Query::Doc(doc::Query::Scan { after, .. }) => Some(written) > after.as_ref(),
-            Query::Ledger(_) | Query::Store(_) => true,
+            Query::Timers(scan) => Some(written) > scan.after.as_ref(),
+            Query::Ledger(_) | Query::PastBalance(_) | Query::Store(_) => true,
             Query::Range(scan) => {
                 scan.kind == StoreKind::Ledger
                     || Some(written) > scan.after.as_ref()
@@ -177,7 +178,7 @@ impl Model {
             }
         };
         match query.kind() {
-            _ if matches!(query, Query::Timer(_)) => {
+            _ if matches!(query, Query::Timer(_) | Query::Timers(_)) => {
                 self.timers.written(partition, start, end).any(covers)
             }
             StoreKind::Kv => self.values.written(partition, start, end).any(covers),

@@ -19,6 +19,8 @@ pub struct Reading {
     /// What it counts towards the limits of those names.
     pub examined: usize,
     pub returned: usize,
+    /// It may be put off, and is then checked when the client has resumed it.
+    may_resume: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,7 +40,13 @@ struct Row<T> {
 impl Reading {
     fn of_one(answer: Answer, bytes: Option<usize>) -> Self {
         let bytes = bytes.unwrap_or(0);
-        Self { answer, ending: Ending::Complete, examined: bytes, returned: bytes }
+        Self {
+            answer,
+            ending: Ending::Complete,
+            examined: bytes,
+            returned: bytes,
+            may_resume: false,
+        }
     }
 
     /// Whether the cluster's answer is this one, however its documents are spelt.
@@ -56,10 +64,22 @@ impl Reading {
                     found.value.due = found.value.due.min(own.value.due);
                 }
             }
+            Answer::Timers(page) => {
+                if let Answer::Timers(own) = &self.answer {
+                    for (found, own) in page.items.iter_mut().zip(&own.items) {
+                        found.state.due = found.state.due.min(own.state.due);
+                    }
+                }
+            }
+            Answer::Resume(_) => return self.may_resume && self.answer != Answer::Balance(None),
             _ => {}
         }
         answer == self.answer
     }
+}
+
+fn timer_bytes(key: &str, state: timer::State) -> usize {
+    row_bytes(1 + key.len(), codec::encoded_len(&(state, timer::Seal::default())))
 }
 
 impl Model {
@@ -81,13 +101,28 @@ impl Model {
                 let found = self.timers.get(partition, key, at);
                 let found =
                     found.map(|it| Versioned { value: it.value.state, version: it.version });
-                let bytes = found.as_ref().map(|it| {
-                    row_bytes(
-                        1 + key.len(),
-                        codec::encoded_len(&(it.value, timer::Seal::default())),
-                    )
-                });
+                let bytes = found.as_ref().map(|it| timer_bytes(key, it.value));
                 Reading::of_one(Answer::Timer(found), bytes)
+            }
+            Query::Timers(scan) => {
+                let partition = scan.partition.as_ref().expect("a store is not checked by pages");
+                let rows = self.timers.scan(partition, &scan.after, at).map(|(key, it)| {
+                    let (state, version, partition) =
+                        (it.value.state, it.version, partition.clone());
+                    let is_listed = scan.failed != Some(state.failure.is_none());
+                    let (cursor, bytes) = (key.clone(), timer_bytes(&key, state));
+                    let item = is_listed.then_some(timer::Item { partition, key, state, version });
+                    Row { cursor, bytes, item }
+                });
+                self.page(rows, scan.limit, Answer::Timers)
+            }
+            // The shard goes back from the present balance. This adds up from the opening.
+            Query::PastBalance(past) => {
+                let earlier = self.entries(&past.account, &None, at).filter_map(|it| it.item);
+                let earlier = earlier.take_while(|it| it.timestamp < past.before);
+                let sum = earlier.fold(0, |sum: i64, it| sum.wrapping_add(it.amount));
+                let balance = self.accounts.get(&past.account, "", at).map(|_| sum);
+                Reading { may_resume: true, ..Reading::of_one(Answer::Balance(balance), None) }
             }
             Query::Kv(kv::Query::Scan { .. })
             | Query::Doc(doc::Query::Scan { .. })
@@ -188,7 +223,13 @@ impl Model {
             }
         }
         let next = last.filter(|_| ending != Ending::Complete);
-        Reading { answer: wrap(Page { items, next }), ending, examined, returned }
+        Reading {
+            answer: wrap(Page { items, next }),
+            ending,
+            examined,
+            returned,
+            may_resume: false,
+        }
     }
 }
 

@@ -27,6 +27,7 @@ import dev.ledgerline.Results;
 import dev.ledgerline.Row;
 import dev.ledgerline.Scan;
 import dev.ledgerline.Timer;
+import dev.ledgerline.TimerItem;
 import dev.ledgerline.Timestamp;
 import dev.ledgerline.Transaction;
 import dev.ledgerline.UnavailableException;
@@ -83,6 +84,7 @@ public final class Driver {
       String before,
       boolean reverse,
       boolean dated,
+      String state,
       long afterMs,
       List<Step> ops,
       int limit,
@@ -221,7 +223,9 @@ public final class Driver {
 
   private static Map<String, ?> changes(LedgerlineClient client, Request request) {
     List<List<?>> heard = new ArrayList<>();
-    try (var feed = client.changes(Timestamp.parse(request.snapshot()))) {
+    Timestamp after = Timestamp.parse(request.snapshot());
+    String prefix = request.partition();
+    try (var feed = prefix == null ? client.changes(after) : client.changesWithin(after, prefix)) {
       while (heard.stream().noneMatch(it -> it.contains(request.id()))) {
         feed.next().transactions().forEach(it -> heard.add(List.of(it.id(), it.ops().size())));
       }
@@ -323,7 +327,10 @@ public final class Driver {
             case "kv.get" -> SEATS.get(step.partition(), step.key());
             case "timer.get" -> SEATS.timer(step.partition(), step.key());
             case "doc.get" -> ORDERS.get(step.partition(), step.key());
-            default -> PAYMENTS.balance(step.account());
+            default ->
+                step.before() == null
+                    ? PAYMENTS.balance(step.account())
+                    : PAYMENTS.balanceBefore(step.account(), Timestamp.parse(step.before()));
           });
     }
     Reader reader =
@@ -341,6 +348,8 @@ public final class Driver {
       return optional.map(Driver::shown).orElse(null);
     } else if (found instanceof OptionalLong balance) {
       return balance.isPresent() ? Long.toString(balance.getAsLong()) : null;
+    } else if (found instanceof TimerItem item) {
+      return List.of(item.partition(), item.key(), shown(item.timer()));
     } else if (found instanceof Timer timer) {
       String reason = timer.failure().map(it -> named(it.getReason())).orElse("");
       int op = timer.failure().map(it -> it.getOp()).orElse(-1);
@@ -374,6 +383,7 @@ public final class Driver {
       throws OutcomeUnknownException {
     Scan<?> scan =
         switch (step.op()) {
+          case "timer.scan" -> timers(step);
           case "kv.scan" -> SEATS.scan(step.partition());
           case "doc.scan" -> ORDERS.scan(step.partition(), step.where());
           default -> PAYMENTS.entries(step.account());
@@ -385,6 +395,14 @@ public final class Driver {
     commitOnce(client, meanwhile);
     return Map.of(
         "results", items.map(it -> step.dated() ? dated((Entry) it) : shown(it)).toList());
+  }
+
+  private static Scan<TimerItem> timers(Step step) {
+    String name = step.state() == null ? "ANY" : step.state().toUpperCase(Locale.ROOT);
+    TimerItem.State state = TimerItem.State.valueOf(name);
+    return step.partition() == null
+        ? SEATS.allTimers(state)
+        : SEATS.timers(step.partition(), state);
   }
 
   private static Object dated(Entry entry) {

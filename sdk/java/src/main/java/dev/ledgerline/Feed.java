@@ -43,10 +43,14 @@ public final class Feed implements AutoCloseable {
   private final Inflow inflow = new Inflow();
   private Optional<Endpoint> lastSource = Optional.empty();
 
-  Feed(Dispatcher dispatcher, Duration timeout, Timestamp after, List<String> stores) {
+  Feed(Dispatcher dispatcher, Duration timeout, ChangesRequest.Builder request) {
     this.dispatcher = dispatcher;
     this.timeout = timeout;
-    request = ChangesRequest.newBuilder().setAfter(after.bits()).addAllStores(stores);
+    this.request = request;
+  }
+
+  static ChangesRequest.Builder request(Timestamp after, String... stores) {
+    return ChangesRequest.newBuilder().setAfter(after.bits()).addAllStores(List.of(stores));
   }
 
   /**

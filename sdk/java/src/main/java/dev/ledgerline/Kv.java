@@ -101,6 +101,16 @@ public record Kv(String name) {
         answer -> Timer.of(answer.getTimer()));
   }
 
+  /** Asks for a partition's timers, in order of key. */
+  public Scan<TimerItem> timers(String partition, TimerItem.State state) {
+    return TimerItem.scan(name, Optional.of(whole(partition)), state);
+  }
+
+  /** Asks for the whole store's timers, in no order. */
+  public Scan<TimerItem> allTimers(TimerItem.State state) {
+    return TimerItem.scan(name, Optional.empty(), state);
+  }
+
   /**
    * Asks for one of so many parts of the whole store, counted from 0, in no order. Read the parts
    * side by side, at a snapshot from {@link LedgerlineClient#pin}.

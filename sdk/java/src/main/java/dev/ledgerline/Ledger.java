@@ -2,6 +2,8 @@ package dev.ledgerline;
 
 import static dev.ledgerline.Texts.whole;
 
+import dev.ledgerline.v1.Answer;
+import dev.ledgerline.v1.BalanceBefore;
 import dev.ledgerline.v1.Entries;
 import dev.ledgerline.v1.LedgerOpen;
 import dev.ledgerline.v1.LedgerTransfer;
@@ -41,12 +43,13 @@ public record Ledger(String name) {
 
   /** Asks for an account's balance. The answer is empty if it was never opened. */
   public Read<OptionalLong> balance(String account) {
-    return new Read<>(
-        Read.in(name).setBalance(whole(account)).build(),
-        answer ->
-            answer.getBalance().hasBalance()
-                ? OptionalLong.of(answer.getBalance().getBalance())
-                : OptionalLong.empty());
+    return new Read<>(Read.in(name).setBalance(whole(account)).build(), Ledger::balanceIn);
+  }
+
+  /** Asks for the sum of an account's entries below a timestamp of any age. */
+  public Read<OptionalLong> balanceBefore(String account, Timestamp before) {
+    var query = BalanceBefore.newBuilder().setAccount(whole(account)).setBefore(before.bits());
+    return new Read<>(Read.in(name).setBalanceBefore(query).build(), Ledger::balanceIn);
   }
 
   /** Asks for an account's history, oldest first. */
@@ -70,6 +73,12 @@ public record Ledger(String name) {
   /** Asks for a part of the accounts, without their entries, as {@link Kv#rows} does. */
   public Scan<Account> rows(int part, int parts) {
     return Scan.ofStore(name, part, parts, Account::of);
+  }
+
+  private static OptionalLong balanceIn(Answer answer) {
+    return answer.getBalance().hasBalance()
+        ? OptionalLong.of(answer.getBalance().getBalance())
+        : OptionalLong.empty();
   }
 
   private Op moving(String from, String to, LedgerTransfer.Builder transfer) {

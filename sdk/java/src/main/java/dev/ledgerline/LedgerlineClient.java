@@ -53,7 +53,16 @@ public final class LedgerlineClient extends Reader implements AutoCloseable {
    * cluster's beginning. Without stores it has all that the token may read.
    */
   public Feed changes(Timestamp after, String... stores) {
-    return new Feed(dispatcher, timeout, after, List.of(stores));
+    return new Feed(dispatcher, timeout, Feed.request(after, stores));
+  }
+
+  /**
+   * Does {@link #changes} with only the operations on partitions that begin with the prefix, and
+   * the transfers from or to such accounts.
+   */
+  public Feed changesWithin(Timestamp after, String partitionPrefix, String... stores) {
+    String prefix = Texts.whole(partitionPrefix);
+    return new Feed(dispatcher, timeout, Feed.request(after, stores).setPartitionPrefix(prefix));
   }
 
   /**

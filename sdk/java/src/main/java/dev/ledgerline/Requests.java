@@ -7,9 +7,11 @@ import dev.ledgerline.v1.Empty;
 import dev.ledgerline.v1.IdRequest;
 import dev.ledgerline.v1.Outcome;
 import dev.ledgerline.v1.ReadRequest;
+import dev.ledgerline.v1.ReadResponse;
 import dev.ledgerline.v1.Rejection;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -120,12 +122,40 @@ final class Requests {
     ReadRequest.Builder request = ReadRequest.newBuilder();
     snapshot.ifPresent(at -> request.setSnapshot(at.bits()));
     reads.forEach(read -> request.addReads(read.message()));
-    return sendRead(request, reads);
+    return sendRead(request)
+        .thenCompose(response -> resume(reads, response))
+        .thenApply(response -> new Results(reads, response));
+  }
+
+  /** Goes on with past balances until each has its answer. */
+  private CompletableFuture<ReadResponse> resume(List<Read<?>> reads, ReadResponse response) {
+    List<Integer> open = new ArrayList<>();
+    ReadRequest.Builder again = ReadRequest.newBuilder();
+    for (int index = 0; index < reads.size(); index++) {
+      if (response.getResults(index).hasResume()) {
+        var read = reads.get(index).message().toBuilder();
+        read.getBalanceBeforeBuilder().setResume(response.getResults(index).getResume());
+        again.addReads(read);
+        open.add(index);
+      }
+    }
+    if (open.isEmpty()) {
+      return CompletableFuture.completedFuture(response);
+    }
+    return sendRead(again)
+        .thenCompose(
+            later -> {
+              ReadResponse.Builder merged = response.toBuilder();
+              for (int place = 0; place < open.size(); place++) {
+                merged.setResults(open.get(place), later.getResults(place));
+              }
+              return resume(reads, merged.build());
+            });
   }
 
   CompletableFuture<Results> timestampAt(Instant date) {
-    return sendRead(
-        ReadRequest.newBuilder().setTimestampAtMs(Math.max(date.toEpochMilli(), 0)), List.of());
+    return withoutReads(
+        ReadRequest.newBuilder().setTimestampAtMs(Math.max(date.toEpochMilli(), 0)));
   }
 
   /** No time at all releases it. */
@@ -142,18 +172,22 @@ final class Requests {
               if (seconds == 0) {
                 request.setSnapshot(now.snapshot().bits());
               }
-              return sendRead(request, List.of());
+              return withoutReads(request);
             });
   }
 
-  private CompletableFuture<Results> sendRead(ReadRequest.Builder request, List<Read<?>> reads) {
+  private CompletableFuture<Results> withoutReads(ReadRequest.Builder request) {
+    return sendRead(request).thenApply(response -> new Results(List.of(), response));
+  }
+
+  private CompletableFuture<ReadResponse> sendRead(ReadRequest.Builder request) {
     return send(
         Call.newBuilder().setRead(request),
         ByteString.EMPTY,
         0,
         ending ->
             switch (ending.reply().getResponseCase()) {
-              case READ -> new Results(reads, ending.reply().getRead());
+              case READ -> ending.reply().getRead();
               case REJECTED -> throw new RejectedException(ending.reply().getRejected());
               default -> throw new UnavailableException(ending.cause());
             });
