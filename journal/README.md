@@ -84,6 +84,7 @@ The code of a design that lost is often a patch beside its page.
 - [Whose history a directory or an archive has](whose-history-an-archive-has.md)
 - [Ids after a restore](ids-after-a-restore.md)
 - [The dates of commits](dates.md)
+- [Reads for the back office](reads-for-the-back-office.md)
 
 **Replicas and their disks**
 
