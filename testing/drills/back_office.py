@@ -18,7 +18,7 @@ from typing import Any
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "tests"))
 
-from harness import dev, payments, seats
+from harness import dev, eventually, payments, seats
 from ledgerline import Client, Op
 
 
@@ -33,7 +33,7 @@ def timed(what: str, wanted: object, job: Callable[[], object]) -> None:
 
 def load(client: Client, ops: Iterable[Op], each: int = 500) -> None:
     rest = iter(ops)
-    with ThreadPoolExecutor(4) as pool:
+    with ThreadPoolExecutor(16) as pool:
         batches = iter(lambda: list(islice(rest, each)), [])
         list(pool.map(lambda batch: client.commit(*batch), batches))
 
@@ -76,7 +76,7 @@ def measure(client: Client, url: str, size: int) -> None:
     timed("1,000 idle accounts, Python", [0] * 1_000, lambda: list(client.read_all(*reads)))
 
     start, timers = next(client.changes("now")).through, size // 20
-    load(client, (seats.put(f"e{it % (size // 10)}/A", str(it), "free") for it in range(size)), 20)
+    load(client, (seats.put(f"e{it % (size // 10)}/A", str(it), "free") for it in range(size)), 200)
     end = client.commit(seats.put("e7/A", "last", "")).timestamp
 
     def feed_over_http(query: str) -> int:
@@ -104,14 +104,16 @@ def measure(client: Client, url: str, size: int) -> None:
 
     client.commit(seats.set_timer("e1/A", "bad", payments.transfer("a", "b", 1), seconds=0))
     load(client, map(cart, range(timers)), 100)
+    bad = seats.timer("e1/A", "bad")
+    eventually("the timer to fail", lambda: (it := client.read(bad)) and it.failure)
 
     def failed_over_http() -> int:
-        page, count = {"next": None}, 0
-        while page := read(op="timer.scan", store="seats", state="failed", after=page["next"]):
-            count += len(page["items"] or ())
-            if page["next"] is None:
-                break
-        return count
+        after, count = None, 0
+        while True:
+            page = read(op="timer.scan", store="seats", state="failed", after=after)
+            after, count = page["next"], count + len(page["items"])
+            if after is None:
+                return count
 
     def listed(**options: Any) -> Callable[[], int]:
         return lambda: sum(1 for _ in client.scan(seats.timers(**options)))

@@ -45,6 +45,8 @@ pub enum Need {
     Data,
     /// The permission to read some store.
     Read,
+    /// The permission to read some store, or a prefix in it.
+    Follow,
     /// To give an id an outcome, which is a write to the decision log: that, or `admin`.
     Resolve,
     /// `monitor` or `admin`.
@@ -123,16 +125,10 @@ impl Caller {
 
     /// For the change feed of these stores, or of all that it [`reads`](Self::reads), within a prefix that may be empty.
     pub fn may_follow(&self, stores: &[String], prefix: &str) -> Result<(), Denial> {
-        let reads = |name: Option<&str>| {
-            self.has(|it| match it {
-                Permission::Within { right: Right::Read, prefix, .. } => {
-                    name.is_none_or(|it| it.starts_with(prefix))
-                }
-                other => Need::Read.is_met_by(other),
-            })
-        };
-        self.may(if reads(None) { Need::Data } else { Need::Read })?;
-        if !reads(Some(prefix)) {
+        self.may(Need::Follow)?;
+        let covers =
+            |it: &Permission| it.store().is_some_and(|own| it.allows(Right::Read, own, prefix));
+        if !self.has(covers) {
             let problem = "must begin with a prefix that the token may read";
             return Err(Rejection::Forbidden(Invalid::new("partition_prefix", problem)).into());
         }
@@ -199,6 +195,10 @@ impl Need {
             Self::Member => *permission != Metrics,
             Self::Data => permission.store().is_some(),
             Self::Read => matches!(permission, Permission::Read(_)),
+            Self::Follow => matches!(
+                permission,
+                Permission::Read(_) | Permission::Within { right: Right::Read, .. }
+            ),
             Self::Resolve => permission.store().is_some() || *permission == Admin,
             Self::Monitor => matches!(permission, Monitor | Admin),
             Self::Admin => *permission == Admin,
@@ -211,7 +211,7 @@ impl Need {
             Self::Metrics => "needs the permission `metrics`",
             Self::Member => "needs a permission on a store, or `monitor`",
             Self::Data => "needs a permission on a store",
-            Self::Read => "needs the permission to read a store",
+            Self::Read | Self::Follow => "needs the permission to read a store",
             Self::Resolve => "needs a permission on a store, or `admin`",
             Self::Monitor => "needs the permission `monitor`",
             Self::Admin => "needs the permission `admin`",

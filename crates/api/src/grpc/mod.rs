@@ -61,8 +61,12 @@ pub fn routes(api: &Api) -> Vec<Route> {
         Route::new(Member, path("Stream"), post(stream::open))
             .framed(Framing::Stream(MESSAGE_BYTES)),
         rpc(Member, "Describe"),
-        Route::new(Need::Read, path("Changes"), library().layer(map_response(changes::add_pages)))
-            .framed(Framing::Call),
+        Route::new(
+            Need::Follow,
+            path("Changes"),
+            library().layer(map_response(changes::add_pages)),
+        )
+        .framed(Framing::Call),
         Route::new(Member, reflect("v1"), reflection::serve(Library::new(current)))
             .framed(questions),
         Route::new(Member, reflect("v1alpha"), reflection::serve(Library::new(older)))

@@ -72,7 +72,7 @@ pub fn routes(api: &Api) -> Vec<Route> {
             Route::new(Data, "/v1/reads", post(data::read)).with_body(),
             Route::new(Member, "/v1/timestamps", get(dates::timestamp_at))
                 .with_query(&["at", "timeout_ms"]),
-            Route::new(Need::Read, "/v1/changes", get(changes::changes)).with_query(&[
+            Route::new(Need::Follow, "/v1/changes", get(changes::changes)).with_query(&[
                 "after",
                 "wait_ms",
                 "stores",
