@@ -46,7 +46,7 @@ def test_a_past_balance_has_exactly_the_entries_below_its_timestamp(driver, audi
     assert driver.call("read", reads=reads, snapshot=instants[1]) == refusal
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture(scope="session")
 def midnight(auditor):
     """Before it, `hot-bank` has paid 7 to `hot-payee`."""
     opening = payments.open("hot-bank", overdraft=True), payments.open("hot-payee")
@@ -123,6 +123,30 @@ def test_timers_are_listed_by_partition_and_by_store(driver, auditor, name):
     assert answer == {"outcome": "rejected", "field": "reads[0].limit"}
 
 
+def test_a_scan_of_timers_is_outdated_only_by_a_timer_that_it_would_list(auditor, name):
+    def cart(key):
+        return seats.set_timer(name, key, seats.delete(name, key), seconds=HOUR)
+
+    snapshot = auditor.commit(cart("a")).timestamp
+    auditor.commit(cart("b"))
+    for state, is_stale in [("pending", True), ("failed", False)]:
+        page = auditor.read_all(seats.timers(name, state=state), snapshot=snapshot)
+        assert page.stale == is_stale
+
+    counts = []
+
+    def body(transaction):
+        counts.append(len(transaction.read(seats.timers(name)).items))
+        if len(counts) == 1:
+            auditor.commit(cart("c"))
+        transaction.write(seats.put(name, "carts", str(counts[-1])))
+
+    auditor.transact(body)
+    assert counts == [2, 3]
+    with pytest.raises(Rejected, match="whole store"):
+        auditor.transact(lambda it: (it.read(seats.timers()), it.write(cart("d"))))
+
+
 def test_the_feed_of_a_prefix_has_only_the_operations_within_it(driver, auditor, name):
     inside, outside = f"{name}/in", f"{name}-out"
     start = auditor.commit(payments.open(outside, overdraft=True), payments.open(f"{outside}2"))
@@ -140,7 +164,7 @@ def test_the_feed_of_a_prefix_has_only_the_operations_within_it(driver, auditor,
     assert answer["results"] == [it for it in heard if it[1]]
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture(scope="session")
 def seat_map(secure_cluster):
     return ledgerline(secure_cluster, "token", "create", "--app", "map", "read:seats:gala/")
 

@@ -46,7 +46,9 @@ pub fn check(history: &History, order: &Order, model: &Model, known: Timestamp) 
         let is_too_large = sizes::must_examine_too_much(model, reads, &expected)
             || sizes::must_return_too_much(model, reads, &expected);
         ensure!(!is_too_large, "answered, though it is over a limit: {call:?}");
-        if known < Timestamp::MAX {
+        // A timer may fail after the snapshot and be cancelled, with no read to show that failure.
+        let lists_timers = reads.iter().any(|it| matches!(it.query, Query::Timers(_)));
+        if known < Timestamp::MAX || lists_timers {
             continue;
         }
 

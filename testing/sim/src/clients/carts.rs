@@ -57,18 +57,24 @@ impl Workload for Carts {
     }
 
     fn reads(&mut self) -> Vec<Read> {
-        let mut reads = self.everyday.reads();
-        if self.may_scan && self.dice.percent(30) {
-            let (buyer, cart) = place(self.dice.u32(..BUYERS * CARTS));
-            let scan = timer::Scan {
-                partition: Some(buyer.into()),
-                failed: self.dice.pick(&[None, Some(false), Some(true)]),
-                after: self.dice.percent(25).then(|| cart.into()),
-                limit: self.dice.pick(&[1, 3, 100]),
-            };
-            reads.push(ops::read(Query::Timers(scan.into())));
+        self.everyday.reads()
+    }
+
+    /// The history learns of a failure only from a read that shows it, so the whole partition is listed too.
+    fn timer_scans(&mut self) -> Vec<Read> {
+        if !self.may_scan {
+            return Vec::new();
         }
-        reads
+        let (buyer, cart) = place(self.dice.u32(..BUYERS * CARTS));
+        let whole =
+            timer::Scan { partition: Some(buyer.into()), failed: None, after: None, limit: CARTS };
+        let some = timer::Scan {
+            failed: self.dice.pick(&[None, Some(false), Some(true)]),
+            after: self.dice.percent(25).then(|| cart.into()),
+            limit: self.dice.pick(&[1, 3, CARTS]),
+            ..whole.clone()
+        };
+        [whole, some].map(|it| ops::read(Query::Timers(it.into()))).into()
     }
 
     fn past_balance(&mut self) -> Option<Read> {

@@ -35,6 +35,11 @@ pub trait Workload {
     fn transaction(&mut self) -> Vec<Op>;
     fn reads(&mut self) -> Vec<Read>;
 
+    /// For a request of their own, if it has timers.
+    fn timer_scans(&mut self) -> Vec<Read> {
+        Vec::new()
+    }
+
     /// Now and then one, for a read that no transaction is based on.
     fn past_balance(&mut self) -> Option<Read> {
         None
@@ -208,6 +213,10 @@ impl Clients {
         let mut reads = self.reads(sim);
         reads.extend(self.workload.past_balance());
         self.send(sim, Ask::Read(ReadRequest { snapshot, reads }));
+        let reads = self.workload.timer_scans();
+        if !reads.is_empty() {
+            self.send(sim, Ask::Read(ReadRequest { snapshot, reads }));
+        }
     }
 
     fn read_in_session(&mut self, sim: &mut Sim, snapshot: Option<Timestamp>, all: Vec<Read>) {
