@@ -36,3 +36,27 @@ The filter is at the coordinator, beside that for stores, so it needs no cluster
 
 ## Measured
 
+`testing/drills/back_office.py 20000 1000000`, with a release build without LTO. The cluster and the client shared four cores of a machine
+whose load average was over 200, so trust only large ratios. Each cell has the best and the worst of three runs, in milliseconds.
+
+| job | 20,000 entries and seats | 1,000,000 |
+|---|--:|--:|
+| Past balance, HTTP | 6–11 | 509–618 |
+| Past balance, Python | 9–11 | 565–613 |
+| The same by paging through the entries, Python | 239–271 | 3,001–3,579 at 200,000 |
+| 1,000 idle accounts, Python | 9–14 | 20–43 |
+| Feed of a prefix, HTTP | 42–84 | 331–871 |
+| Feed of a prefix, Python | 44–79 | 493–739 |
+| Feed of the whole store, HTTP | 76–133 | 5,827–9,574 |
+| The one failed timer of a store, HTTP | 8–15 | 1,546–3,191 |
+| The same, Python | 10–16 | 695–815 |
+| All 1,001 or 50,001 timers, Python | 13–18 | 1,637–4,149 |
+| One partition's timers, Python | 2–6 | 7–9 |
+
+## What went wrong
+
+The feed's routes asked for the permission to read a whole store before the handler saw the prefix. The conformance suite caught that.
+
+The simulator's clients first mixed filtered scans of timers into their other reads, and 6 or more seeds of the story `carts` failed.
+The history learns of a timer's failure only from a read that shows it. So it took a timer that had failed unseen, and was cancelled later, for pending.
+Each such request now lists the whole partition too. The checker still cannot judge its `stale`, so the conformance suite tests that, and the scan within a transaction.

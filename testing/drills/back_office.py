@@ -18,8 +18,10 @@ from typing import Any
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "tests"))
 
-from harness import dev, eventually, payments, seats
-from ledgerline import Client, Op
+from harness import dev, eventually
+from ledgerline import Client, Kv, Ledger, Op
+
+seats, payments = Kv("seats"), Ledger("payments")
 
 
 def timed(what: str, wanted: object, job: Callable[[], object]) -> None:
