@@ -199,6 +199,7 @@ The code of a design that lost is often a patch beside its page.
 
 - [A sale that includes the application's PostgreSQL](the-applications-postgresql.md)
 - [A console that remembers](a-console-that-remembers.md)
+- [Explaining one transaction](explaining-one-transaction.md)
 - [Timers that a store node cannot forge](timers.md)
 - [Where registrars live](where-registrars-live.md)
 - [Best available seats](best-available-seats.md), and [under load, beside PostgreSQL](best-available-beside-postgres.md)

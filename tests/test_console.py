@@ -1,5 +1,6 @@
 """The console, in a real browser."""
 
+import json
 import re
 import subprocess
 import time
@@ -72,6 +73,11 @@ def test_it_looks_up_an_id(cluster, client, page):
     page.goto(cluster.urls[1])
     expect(look_up(page, sale.id)).to_contain_text(f"committed at {sale.timestamp}")
     expect(look_up(page, refusal.value.id)).to_contain_text("aborted: condition failed, in ops[0]")
+    retry = {"ops": [json.loads(seats.put("A", "2", "bob").text)], "retry_of": refusal.value.id}
+    retried = httpx.post(f"{cluster.urls[0]}/v1/transactions", json=retry).json()
+    expect(look_up(page, retried["id"]).locator("tr").first).to_contain_text("forward")
+    page.get_by_role("button", name=refusal.value.id).click()
+    expect(page.locator("#outcome")).to_contain_text("aborted: condition failed")
     expect(look_up(page, new_id())).to_contain_text("may still commit")
     expect(look_up(page, MARKUP)).to_contain_text("must be a UUIDv7")
 

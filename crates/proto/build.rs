@@ -15,6 +15,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let server = end("crate::codec::ServerCodec").build_client(false).service_generator();
     prost_build::Config::new()
         .prost_path("crate::inline")
+        .boxed(".ledgerline.v1.Outcome.at")
         .extern_path(".ledgerline.v1.Call", "crate::Call")
         .extern_path(".ledgerline.v1.ChangePage", "crate::change::ChangePage")
         .extern_path(".ledgerline.v1.ItemPage", "crate::page::ItemPage")

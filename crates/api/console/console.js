@@ -80,7 +80,7 @@ function drawFailure(error) {
 
 async function lookUp(id) {
   $("#lookup").txn.value = id;
-  const path = `v1/transactions/${encodeURIComponent(id)}?timeout_ms=${PATIENCE_MS / 2}`;
+  const path = `v1/transactions/${encodeURIComponent(id)}?explain=true&timeout_ms=${PATIENCE_MS / 2}`;
   const failed = (error) => [span("bad", "could not be looked up"), `: ${error.message}`];
   const story = await (sessionStorage.getItem("token") ? askEachApp : askTheOnlyApp)(path).catch(failed);
   $("#outcome").replaceChildren(code(id), " ", ...story);
@@ -93,8 +93,8 @@ const unknown = (why) => [span("warn", "unknown"), `: ${why}`];
 
 async function askTheOnlyApp(path) {
   const found = await get(path);
-  if (isDecided(found)) return describeOutcome(found);
-  return unknown("it is in flight, or was never seen. It may still commit.");
+  if (isDecided(found)) return [...describeOutcome(found), ...describeCourse(found)];
+  return [...unknown("it is in flight, or was never seen. It may still commit."), ...describeCourse(found)];
 }
 
 /** With tokens, each application has its own ids, and an operator seldom knows whose one is. */
@@ -105,20 +105,39 @@ async function askEachApp(path) {
   if (!tokens) {
     const found = await get(path);
     const blind = "Other applications' transactions, committed or not, show only to a token with `admin`.";
-    if (isDecided(found)) return [...describeOutcome(found), `, for this token's application. ${blind}`];
-    return unknown(`this token's own application has no outcome for it. ${blind}`);
+    if (isDecided(found)) return [...describeOutcome(found), `, for this token's application. ${blind}`, ...describeCourse(found)];
+    return [...unknown(`this token's own application has no outcome for it. ${blind}`), ...describeCourse(found)];
   }
   const apps = [...new Set([ROOT_APP, ...tokens.map(({ app }) => app)])];
   const answers = await Promise.all(apps.map(async (app) => ({ app, ...(await get(path, app)) })));
   const told = answers.filter(isDecided).flatMap((it) => [...describeOutcome(it), `, for ${it.app}. `]);
-  if (told.length) return told;
-  return unknown(`it is in flight, or was never seen from ${some(apps)}. ` +
+  const untold = unknown(`it is in flight, or was never seen from ${some(apps)}. ` +
     "For an application that no longer has a token, use `ledgerline lookup --as-app`.");
+  return [...(told.length ? told : untold), ...answers.flatMap(describeCourse)];
 }
 
-function describeOutcome({ outcome, timestamp, reason, op }) {
+function describeOutcome({ outcome, timestamp, reason, op, at }) {
   if (outcome === "committed") return [span("good", "committed"), " at ", code(timestamp)];
-  return [span("bad", "aborted"), `: ${words(reason)}`, op == null ? "" : `, in ops[${op}]`];
+  const place = at ? `, at ${[at.shard ?? at.store, at.partition, at.key].filter(Boolean).join(" › ")}` : "";
+  return [span("bad", "aborted"), `: ${words(reason)}`, op == null ? "" : `, in ops[${op}]`, place];
+}
+
+/** Where its time went, if that is kept. Each id leads to its own explanation. */
+function describeCourse({ explain }) {
+  if (!explain) return [];
+  const line = (...children) => element("p", {}, ...children);
+  const link = (id) => element("button", { className: "id", onclick: () => lookUp(id) }, id);
+  const row = (step) => element("tr", {},
+    ...[step.step, `${ms(step.ms)} ms`, step.detail].map((it) => element("td", {}, it)));
+  const holders = explain.steps.map((it) => it.waited_for.held_by).filter(Boolean);
+  return [
+    line(element("strong", {}, explain.summary)),
+    element("table", {}, ...explain.steps.map(row)),
+    line(`It began at ${explain.began}.`),
+    ...holders.map((id) => line("The key was held by ", link(id))),
+    explain.retry_of ? line("It is a retry of ", link(explain.retry_of)) : "",
+    explain.traceparent ? line("Its trace: ", code(explain.traceparent)) : "",
+  ];
 }
 
 // Drawing

@@ -10,7 +10,7 @@
 use axum::extract::{Query, Request};
 use axum::http::{self, HeaderMap, HeaderName, HeaderValue, Method, Uri};
 use axum::response::{IntoResponse, Response};
-use ledgerline_model::{Invalid, TxnId};
+use ledgerline_model::{Invalid, TxnId, explain::TraceParent};
 use ledgerline_proto::EXPECTED_CLUSTER;
 use ledgerline_security::APP_HEADER;
 
@@ -19,8 +19,9 @@ use crate::ids::CLOCK_HEADER;
 use crate::problem::Problem;
 
 const ID_HEADER: &str = "idempotency-key";
+const TRACE_HEADER: &str = "traceparent";
 /// All that the guards and the routes look at, each with whether a second value would make it ambiguous.
-const KEPT_HEADERS: [(&str, bool); 11] = [
+const KEPT_HEADERS: [(&str, bool); 12] = [
     ("accept", false),
     ("authorization", true),
     ("content-type", false),
@@ -28,6 +29,7 @@ const KEPT_HEADERS: [(&str, bool); 11] = [
     ("origin", false),
     ("sec-fetch-dest", false),
     ("sec-fetch-site", false),
+    (TRACE_HEADER, false),
     (APP_HEADER, true),
     (CLOCK_HEADER, false),
     (EXPECTED_CLUSTER, true),
@@ -60,6 +62,10 @@ impl HeaderId {
         }
     }
 }
+
+/// The request's `traceparent`. Proxies add it too, so as its standard says, one that is malformed is ignored.
+#[derive(Clone, Copy, Default)]
+pub struct HeaderTrace(pub Option<TraceParent>);
 
 #[derive(Clone)]
 enum Objection {
@@ -151,6 +157,9 @@ impl Takes {
         self.check_query(request.uri())?;
         let id = self.id_in(request.headers())?;
         request.extensions_mut().insert(id);
+        let trace =
+            request.headers().get(TRACE_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+        request.extensions_mut().insert(HeaderTrace(trace));
         if !self.body || request.method().is_safe() || request.method() == Method::DELETE {
             let body = guard::read_small(std::mem::take(request.body_mut())).await;
             // Some libraries cannot send a `POST` without any JSON.

@@ -6,6 +6,7 @@
 //! `grpc`) decodes a request into the model. The `Caller` checks it and splits it by shard, still on
 //! the API's threads, and the `channel` carries the plan to the node's own thread and the response
 //! back. Nothing here decides anything about a transaction.
+//! `blame`, `explaining` and `spans` say afterwards what became of one.
 //!
 //! Budgets bound what callers can make a node hold: `unread` and `uploads` for requests that are still
 //! arriving, `costly` for large ones that are being decoded, and `answers` for what is on its way out.
@@ -13,10 +14,12 @@
 //! At every step a request asks its token's `lease` whether it may go on.
 
 mod auth;
+mod blame;
 mod changes;
 mod channel;
 mod coordinators;
 mod doubts;
+mod explaining;
 mod grpc;
 mod http;
 mod ids;
@@ -28,6 +31,7 @@ mod process;
 mod reads;
 mod route;
 mod routes;
+mod spans;
 #[cfg(test)]
 mod tests;
 
@@ -35,6 +39,7 @@ use std::{io, ops::Deref, sync::Arc, time::Duration};
 
 use axum::http::Extensions;
 use bytes::Bytes;
+use ledgerline_model::explain::At;
 use ledgerline_model::{NodeId, Topology, status::NodeStatus};
 use ledgerline_protocol::{Admin, Request, Response};
 use tokio::time::Instant;
@@ -43,6 +48,7 @@ use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
 use self::auth::caller::Caller;
 use self::auth::denial::Denial;
 use self::auth::keyring::Keyring;
+use self::channel::Delivery;
 use self::ids::Ids;
 use self::latest::Latest;
 use self::limits::costly::Costly;
@@ -51,6 +57,7 @@ use self::routes::router;
 pub use channel::{Inbox, NodeHandle, channel};
 pub use limits::accept::Port;
 pub use process::{Count, Process};
+pub use spans::export_spans;
 
 /// The HTTP API's JSON, for tools that take it and print it.
 pub mod json {
@@ -87,6 +94,7 @@ pub async fn serve(
     if api.topology().is_coordinator(me) {
         tokio::spawn(http::keep_history(api.clone()));
     }
+    tokio::spawn(spans::add_steps(api.clone()));
     limits::accept::for_ever(port, tls.map(TlsAcceptor::from), api).await;
     Ok(())
 }
@@ -173,6 +181,21 @@ impl Api {
             Ok(request) => self.node.call(request, timeout).await,
             Err(denial) => denial.into(),
         }
+    }
+
+    /// The same for a request about an id, with the place of an abort.
+    async fn ask(
+        &self,
+        caller: &Caller,
+        planned: Result<Request, Denial>,
+        timeout: Duration,
+    ) -> (Response, Option<At>) {
+        let Delivery { response, sent, .. } = match planned {
+            Ok(request) => self.node.exchange(request, timeout).await,
+            Err(denial) => return (denial.into(), None),
+        };
+        let at = sent.end(&response, caller, &self.topology());
+        (response, at)
     }
 
     fn is_coordinator(&self) -> bool {

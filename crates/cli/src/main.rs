@@ -10,6 +10,7 @@ mod changes;
 mod cluster;
 mod demo;
 mod dev;
+mod explain;
 mod export;
 mod groups;
 mod home;
@@ -60,6 +61,7 @@ enum Command {
     Lookup(send::IdArgs),
     /// Give an id's final outcome, cancelling it if it has none
     Resolve(send::IdArgs),
+    Explain(explain::Args),
     Changes(changes::Args),
     Export(export::Args),
     Locks(locks::Args),
@@ -112,6 +114,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Read(args) => read::run(args),
         Command::Timers(args) => timers::run(args),
         Command::Timestamp(args) => read::timestamp(args),
+        Command::Explain(args) => explain::run(args).or_else(unless_the_reader_has_left),
         Command::Locks(args) => locks::run(args),
         Command::Demo(args) => demo::run(args),
         Command::Bench(args) => bench::run(args),

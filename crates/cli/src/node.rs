@@ -2,6 +2,7 @@
 
 mod generation_id;
 mod logging;
+mod traces;
 
 use std::io;
 use std::os::unix::process::CommandExt;
@@ -91,6 +92,7 @@ fn serve(args: Args) -> Result<ExitCode> {
     ensure!(has_a_place, "the cluster file puts {name} in no group");
     let memory_bytes = args.memory_mib.map(|mib| (mib.get() as usize) << 20);
     abort_on_panic();
+    let _traces = topology.is_coordinator(me).then(|| traces::start(&name));
     if args.exit_with_stdin {
         thread::spawn(|| {
             let _ = io::copy(&mut io::stdin(), &mut io::sink());

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_api::json::{Draft, Outcome};
-use ledgerline_client::{Error, Verdict, WithSeats};
+use ledgerline_client::{Encoded, Error, Verdict, WithSeats};
 use ledgerline_local::note;
 use ledgerline_model::{Action, Op, Rejection, TxnId, limits, timer};
 use ledgerline_text_file as text_file;
@@ -87,11 +87,15 @@ pub fn run(Args { file, id, common }: Args) -> Result<ExitCode> {
             client.check_clock().await;
         }
         let id = given.unwrap_or_else(|| client.new_id());
-        let transaction = draft.under(id);
+        let (origin, transaction) = (draft.origin, draft.under(id));
         warn_of_postponed_timers(&transaction.ops);
         // Whoever interrupts the wait needs the id to learn what happened.
         note!("sending {id}");
-        Ok((id, client.claim(transaction).await, client.connection_error()))
+        Ok((
+            id,
+            client.claim(Encoded::with_origin(transaction, origin)).await,
+            client.connection_error(),
+        ))
     })?;
     let cause = cause.map(|cause| format!(" ({cause})")).unwrap_or_default();
     Ok(common.tell(match verdict {
@@ -162,9 +166,10 @@ impl Common {
                     ),
                 )
             }
-            Outcome::Aborted { id, reason, op } => {
+            Outcome::Aborted { id, reason, op, at } => {
+                let at = at.as_ref().map(|at| printable(&format!(", at {at}"))).unwrap_or_default();
                 let blame = op.map(|op| format!(", in ops[{op}]")).unwrap_or_default();
-                (3, format!("{id} aborted: {reason}{blame}"))
+                (3, format!("{id} aborted: {reason}{blame}{at}"))
             }
             Outcome::Unknown { id, detail } => (4, format!("{id} unknown: {detail}")),
         };
@@ -176,10 +181,10 @@ impl Common {
 }
 
 fn outcome(id: TxnId, verdict: WithSeats<Verdict>, if_unknown: &str) -> Outcome {
-    let claimed = verdict.claimed;
+    let (claimed, at) = (verdict.claimed, verdict.at.map(|it| *it));
     match verdict.outcome {
         Verdict::Committed(timestamp) => Outcome::Committed { id, timestamp, claimed },
-        Verdict::Aborted { reason, op } => Outcome::Aborted { id, reason, op },
+        Verdict::Aborted { reason, op } => Outcome::Aborted { id, reason, op, at },
         Verdict::Unknown(_) => unknown(id, if_unknown),
     }
 }

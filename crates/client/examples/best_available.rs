@@ -72,7 +72,7 @@ fn checkout(way: Way, block: usize, buyer: usize) -> (Vec<Op>, Vec<Text>) {
 async fn buy(client: Client, way: Way, block: usize, buyer: usize, due: Instant) -> Result<Sale> {
     loop {
         let (ops, named) = checkout(way, block, buyer);
-        let WithSeats { outcome, claimed } = client.claim(ops).await?;
+        let WithSeats { outcome, claimed, .. } = client.claim(ops).await?;
         match outcome {
             Verdict::Committed(_) | Verdict::Aborted { reason: Reason::NoneLeft, .. } => {
                 return Ok((block, [named, claimed].concat(), due.elapsed()));

@@ -5,12 +5,14 @@ use futures_util::future::join_all;
 use http::{HeaderMap, Method, Request, StatusCode};
 use http_body_util::BodyExt;
 use ledgerline_model::access::{Grant, TokenEntry, UNVERIFIED};
+use ledgerline_model::explain::{At, Explanation};
 use ledgerline_model::layout::Layout;
 use ledgerline_model::overview::{ClusterStatus, Digest, Locks};
 use ledgerline_model::{
     GroupId, Invalid, NodeId, Rejection,
     status::{LockHolder, NodeStatus},
 };
+use ledgerline_model::{Reason, TxnId};
 use serde::{Deserialize, de::DeserializeOwned, de::IgnoredAny};
 use tokio::sync::OnceCell;
 use tonic::transport::Channel;
@@ -59,6 +61,11 @@ impl Client {
             answer => answer,
         };
         join_all(self.topology().nodes().map(ask)).await
+    }
+
+    /// Looks the id up, with why it was slow or refused.
+    pub async fn explain(&self, id: TxnId) -> Result<Explained, Error> {
+        self.ask_a_coordinator(&format!("/v1/transactions/{id}?explain=true")).await
     }
 
     /// The oldest holders of keys and waiters for them, in all shards.
@@ -160,6 +167,22 @@ impl Client {
             Err(_) => Error::unavailable(status),
         })
     }
+}
+
+/// A lookup's answer, as the HTTP API has it.
+#[derive(Clone, Debug, serde::Serialize, Deserialize)]
+pub struct Explained {
+    /// `committed`, `aborted` or `unknown`.
+    pub outcome: String,
+    pub id: TxnId,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reason: Option<Reason>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub at: Option<At>,
+    #[serde(flatten)]
+    pub rest: serde_json::Map<String, serde_json::Value>,
+    /// `None` if nothing is kept of the id.
+    pub explain: Option<Explanation>,
 }
 
 #[derive(Deserialize)]

@@ -5,10 +5,13 @@
 
 use std::time::Duration;
 
+use ledgerline_model::explain::Origin;
 use ledgerline_model::{Answer, Basis, Op, Read, Reason, Transaction, TxnId};
 use tokio::time::{Instant, sleep_until};
 
-use crate::{Client, Error, Rejection, Verdict};
+use crate::{Client, Encoded, Error, Rejection, Verdict, WithSeats};
+
+const CONFLICT: Verdict = Verdict::Aborted { reason: Reason::Conflict, op: None };
 
 pub struct Interactive {
     client: Client,
@@ -53,6 +56,7 @@ impl Client {
         mut body: impl AsyncFnMut(&mut Interactive) -> Result<T, E>,
     ) -> Result<(Verdict, T), E> {
         let (deadline, mut tries) = (Instant::now() + self.timeout, 0);
+        let mut origin = Origin::default();
         loop {
             let mut transaction = self.interactive();
             let value = body(&mut transaction).await;
@@ -60,12 +64,17 @@ impl Client {
                 continue;
             }
             let value = value?;
-            let mut verdict = match transaction.commit().await {
-                Err(Rejection::SnapshotExpired) => {
-                    Verdict::Aborted { reason: Reason::Conflict, op: None }
-                }
-                verdict => verdict.map_err(Error::from)?,
-            };
+            self.check_clock().await;
+            let (id, is_sent) = (self.new_id(), !transaction.doomed);
+            let WithSeats { outcome: mut verdict, at, .. } =
+                match transaction.send(id, origin).await {
+                    Err(Rejection::SnapshotExpired) => WithSeats::bare(CONFLICT),
+                    verdict => verdict.map_err(Error::from)?,
+                };
+            // A cluster that says where takes `retry_of` too.
+            if at.is_some() || is_sent && origin.retry_of.is_some() {
+                origin.retry_of = Some(id);
+            }
             // The body may run again only once this run is sure never to commit.
             if let Verdict::Unknown(id) = verdict {
                 verdict = self.resolve(id).await.map_or(verdict, Verdict::from);
@@ -170,11 +179,21 @@ impl Interactive {
     }
 
     async fn commit_as(self, id: TxnId) -> Result<Verdict, Rejection> {
+        self.send(id, Origin::default()).await.map(|it| it.outcome)
+    }
+
+    async fn send(self, id: TxnId, origin: Origin) -> Result<WithSeats<Verdict>, Rejection> {
         let conditions_first = self.conditions_first;
         match self.basis.map(|basis| Basis { conditions_first, ..basis }) {
-            Some(basis) if self.ops.is_empty() => Ok(Verdict::Committed(basis.snapshot)),
-            _ if self.doomed => Ok(Verdict::Aborted { reason: Reason::Conflict, op: None }),
-            basis => self.client.commit(Transaction { id, ops: self.ops, basis }).await,
+            Some(basis) if self.ops.is_empty() => {
+                Ok(WithSeats::bare(Verdict::Committed(basis.snapshot)))
+            }
+            _ if self.doomed => Ok(WithSeats::bare(CONFLICT)),
+            basis => {
+                self.client
+                    .claim(Encoded::with_origin(Transaction { id, ops: self.ops, basis }, origin))
+                    .await
+            }
         }
     }
 }

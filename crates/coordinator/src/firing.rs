@@ -99,8 +99,8 @@ impl Firing {
         responses.retain(|(id, response)| {
             let Some((bytes, purpose)) = self.under_way.remove(id) else { return true };
             self.under_way_bytes -= bytes;
-            let abort = match *response {
-                Response::Decided(Outcome::Aborted { reason, op }) => Some((reason, op)),
+            let abort = match response.outcome() {
+                Some(Outcome::Aborted { reason, op }) => Some((reason, op)),
                 _ => None,
             };
             match (purpose, abort) {
@@ -110,7 +110,7 @@ impl Firing {
                     self.failed.push_back((Try { may_be_gone, ..tried }, Failure { reason, op }));
                 }
                 (Purpose::Fail(Try { may_be_gone: true, .. }, _), _)
-                    if !matches!(response, Response::Decided(_)) => {}
+                    if response.outcome().is_none() => {}
                 // An unknown outcome may be a commit, after which the timer is not offered again.
                 (Purpose::Fail(tried, failure), None) => self.report(&tried, failure, now),
                 _ => {}

@@ -122,6 +122,7 @@ impl Coordinator {
                 directory: Directory::new(),
                 forgotten: LayoutMark::default(),
                 has_outgrown_its_beginning: false,
+                notebook: <_>::default(),
                 open_groups: OpenGroups::default(),
                 timestamp_client: TimestampClient::new(first_number),
                 tokens: Tokens::default(),
@@ -173,7 +174,7 @@ impl Coordinator {
     }
 
     pub fn withdraw(&mut self, ids: &BTreeSet<RequestId>) {
-        self.gateway.withdraw(ids, &self.shared);
+        self.gateway.withdraw(ids, &mut self.shared);
     }
 
     /// A request that a gateway has passed on. If this node does not serve the group that it is for,

@@ -2,6 +2,7 @@
 
 use ledgerline_model::status::{Histogram, ReplicaStatus};
 use ledgerline_model::{GroupId, Topology};
+use ledgerline_protocol::{TxnKey, notes::Notes};
 use ledgerline_storage::{Fault, Job, Lane};
 
 use crate::{Coordinator, catalog::Catalog, decision::clearance::Evidence};
@@ -20,6 +21,10 @@ impl Coordinator {
         let replicas =
             catalog.chain(self.decision_replicas.all().map(|it| it.status(self.shared.clock.now)));
         (replicas.collect(), self.gateway.read_times.clone())
+    }
+
+    pub fn notes_on(&self, txn: TxnKey) -> Notes {
+        self.shared.notebook.find(txn).cloned().unwrap_or_default()
     }
 
     pub fn timers_failed(&self) -> u64 {

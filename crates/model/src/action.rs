@@ -93,6 +93,16 @@ impl Action {
         std::iter::once(first).chain(second).map(Text::as_str)
     }
 
+    /// The one key that it names, if it names one.
+    pub fn key(&self) -> Option<&Text> {
+        match self {
+            Self::Kv(kv::Op { key, .. })
+            | Self::Doc(doc::Op { key, .. })
+            | Self::Timer(TimerOp { key, .. }) => Some(key),
+            Self::Ledger(_) | Self::Signed(..) | Self::Claim(_) => None,
+        }
+    }
+
     /// The operations of the timer that it sets, if it sets one.
     pub fn later(&self) -> &[Op] {
         let Self::Timer(TimerOp { change: TimerChange::Set { ops, .. }, .. }) = self else {

@@ -14,6 +14,7 @@ mod content;
 mod date;
 mod digest;
 pub mod doc;
+pub mod explain;
 pub mod export;
 pub mod form;
 mod homes_of_ids;

@@ -46,6 +46,16 @@ impl Query {
     }
 
     /// The empty one stands for the whole store.
+    /// Only if it asks for a single one.
+    pub fn key(&self) -> Option<&Text> {
+        match self {
+            Self::Kv(kv::Query::Get { key, .. })
+            | Self::Doc(doc::Query::Get { key, .. })
+            | Self::Timer(timer::Get { key, .. }) => Some(key),
+            _ => None,
+        }
+    }
+
     pub fn partition(&self) -> &str {
         match self {
             Self::Kv(kv::Query::Get { partition, .. } | kv::Query::Scan { partition, .. })

@@ -86,6 +86,8 @@ impl ClusterVersion {
     pub const GROWTHS: Self = Self(18);
     /// Shards answer [past balances](crate::past_balance) and [scans of timers](crate::timer::Scan).
     pub const PAST_BALANCES_AND_TIMER_SCANS: Self = Self(18);
+    /// Shards say what is in a branch's way, leaders say where an abort happened, and coordinators show their notes.
+    pub const EXPLANATIONS: Self = Self(18);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
     pub const NEWEST: Self = Self(18);

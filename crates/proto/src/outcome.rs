@@ -1,6 +1,7 @@
 //! How requests end, and who leads.
 
 use ledgerline_model::claim::Run;
+use ledgerline_model::explain::At;
 use ledgerline_model::timer::Failure;
 use ledgerline_model::{Invalid, NodeId, Outcome, Reason, Rejection, Text, Timestamp};
 
@@ -57,6 +58,18 @@ impl From<Outcome> for pb::Outcome {
     }
 }
 
+impl From<At> for pb::At {
+    fn from(At { store, shard, partition, key }: At) -> Self {
+        Self { store, shard, partition, key }
+    }
+}
+
+impl From<pb::At> for At {
+    fn from(pb::At { store, shard, partition, key }: pb::At) -> Self {
+        Self { store, shard, partition, key }
+    }
+}
+
 impl pb::Outcome {
     pub fn unknown(detail: impl ToString) -> Self {
         Self { kind: Some(outcome::Kind::Unknown(detail.to_string().into())), ..Self::default() }
@@ -64,6 +77,10 @@ impl pb::Outcome {
 
     pub fn claimed(at: Timestamp, run: &Run) -> Self {
         Self { claimed: run.keys().collect(), ..Outcome::Committed(at).into() }
+    }
+
+    pub fn placed(outcome: Outcome, at: Option<At>) -> Self {
+        Self { at: at.map(|it| Box::new(it.into())), ..outcome.into() }
     }
 
     /// `None` if the outcome is unknown.

@@ -1,6 +1,7 @@
 //! Transactions, operations and conditions.
 
 use ledgerline_model::claim::{Claim, ListIn};
+use ledgerline_model::explain::Origin;
 use ledgerline_model::{
     Action, Basis, Condition, Invalid, Json, Op, Timestamp, Transaction, TxnId, doc, kv, ledger,
     limits, timer,
@@ -18,7 +19,27 @@ impl From<Transaction> for pb::CommitRequest {
             snapshot: basis.as_ref().map(|basis| basis.snapshot.0),
             conditions_first: basis.as_ref().is_some_and(|basis| basis.conditions_first),
             reads: basis.map(|basis| convert_all(basis.reads)).unwrap_or_default(),
-            timeout_ms: 0,
+            ..Self::default()
+        }
+    }
+}
+
+impl pb::CommitRequest {
+    pub fn origin(&self) -> Result<Origin, Invalid> {
+        let (id, trace) = (&self.retry_of, &self.traceparent);
+        let named = |bad: Invalid| Invalid::new("retry_of", bad.problem);
+        Ok(Origin {
+            retry_of: (!id.is_empty()).then(|| TxnId::from_bytes(id)).transpose().map_err(named)?,
+            trace: (!trace.is_empty()).then(|| trace.parse()).transpose()?,
+        })
+    }
+
+    pub fn with_origin(self, Origin { retry_of, trace }: Origin) -> Self {
+        let retry_of = retry_of.map(|it| it.to_bytes().into()).unwrap_or_default();
+        Self {
+            retry_of,
+            traceparent: trace.map(|it| it.to_string().into()).unwrap_or_default(),
+            ..self
         }
     }
 }

@@ -22,6 +22,7 @@ pub mod lending;
 mod lengthening;
 mod message;
 mod names;
+pub mod notes;
 mod order;
 mod pin;
 mod plan;

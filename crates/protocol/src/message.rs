@@ -338,6 +338,8 @@ pub enum Reply {
     /// The answer to a repeated request: its branch still waits, for a key that has not changed hands for so long. It needs
     /// cluster version 18.
     Standstill(Duration),
+    /// It is only for explanations, and another reply will follow. It needs cluster version 18.
+    Hindered(Box<crate::notes::Hindrance>),
 }
 
 impl Reply {
@@ -347,7 +349,7 @@ impl Reply {
             Self::Voted(_) | Self::Failed { .. } => true,
             Self::Refused { reason, .. } => !reason.is_transient() || *reason == Reason::Conflict,
             Self::Expired | Self::Blocked | Self::Freed | Self::Queued | Self::Probed => false,
-            Self::Picked(_) | Self::Standstill(_) => false,
+            Self::Picked(_) | Self::Standstill(_) | Self::Hindered(_) => false,
         }
     }
 }

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use ledgerline_model::explain::Origin;
 use ledgerline_model::timer::Setter;
 use ledgerline_model::{
     Action, AppId, GroupId, Invalid, Operation, Query, Read, ReadRequest, Risk, Timestamp,
@@ -49,6 +50,9 @@ pub struct CommitPlan {
     /// Its gateway has yet to [start](Self::start_timers) them.
     #[serde(skip)]
     pub has_timers_to_start: bool,
+    /// Only its gateway has this, and only if the caller has said anything.
+    #[serde(skip)]
+    pub origin: Option<Arc<Origin>>,
 }
 
 /// A transaction's part for one shard.
@@ -174,6 +178,7 @@ impl CommitPlan {
             conditions_first,
             branches,
             has_timers_to_start,
+            origin: None,
         };
         check::size(topology.limits(), "ops", plan.bytes())?;
         Ok(plan)

@@ -13,6 +13,7 @@ use ledgerline_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::lending::{Borrow, Follow, Lent};
+use crate::notes::{Blamed, Notes};
 use crate::{CommitPlan, DateQuestion, EntryTag, Gathered, ReadPlan, TxnKey, binding, codec};
 
 /// Pairs a response with its request. The caller chooses it, unique among those unanswered.
@@ -126,6 +127,8 @@ pub enum Admin {
     ClearLoss(GroupId, u32),
     /// Answered with [`Response::Lent`].
     Borrow(GroupId, Borrow),
+    /// Answered with [`Response::Notes`]. Between nodes it needs cluster version 18.
+    Notes(TxnKey),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -160,19 +163,26 @@ pub enum Response {
     Unrestored,
     /// In place of [`Self::Decided`], for a commit that had a claim. It needs cluster version 18.
     Claimed(Timestamp, Run),
+    /// In place of [`Self::Decided`], for an abort whose place the request alone would not show. It needs cluster version 18.
+    Blamed(Box<Blamed>),
+    Notes(Box<Notes>),
 }
 
 impl Response {
     /// For those who take every outcome alike. The seats are left with the second.
     pub fn split_claimed(self) -> (Self, Option<Run>) {
-        let Self::Claimed(at, run) = self else { return (self, None) };
-        (Self::Decided(Outcome::Committed(at)), Some(run))
+        match self {
+            Self::Claimed(at, run) => (Self::Decided(Outcome::Committed(at)), Some(run)),
+            Self::Blamed(it) => (Self::Decided(it.outcome()), None),
+            other => (other, None),
+        }
     }
 
     pub fn outcome(&self) -> Option<Outcome> {
         match *self {
             Self::Decided(outcome) => Some(outcome),
             Self::Claimed(at, _) => Some(Outcome::Committed(at)),
+            Self::Blamed(ref it) => Some(it.outcome()),
             _ => None,
         }
     }

@@ -171,6 +171,7 @@ impl Sim {
             match response {
                 Response::Decided(_)
                 | Response::Claimed(..)
+                | Response::Blamed(_)
                 | Response::Rejected(Rejection::IdExpired) => {
                     self.unsettled.remove(&id);
                 }

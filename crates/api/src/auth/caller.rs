@@ -4,6 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use ledgerline_model::access::{Permission, Right};
+use ledgerline_model::explain::Origin;
 use ledgerline_model::timer::Setter;
 use ledgerline_model::{
     AppId, Date, Invalid, Op, Operation, Read, ReadRequest, Rejection, Timestamp, Topology,
@@ -57,7 +58,12 @@ pub enum Need {
 }
 
 impl Caller {
-    pub fn commit(&self, topology: &Topology, txn: &Transaction) -> Result<Request, Denial> {
+    pub fn commit(
+        &self,
+        topology: &Topology,
+        txn: &Transaction,
+        origin: Origin,
+    ) -> Result<Request, Denial> {
         self.may(Need::Data)?;
         let plan = match CommitPlan::with_setter(topology, self.app, self.setter, txn) {
             Ok(plan) => plan,
@@ -68,7 +74,8 @@ impl Caller {
         }
         self.may_read(txn.basis.as_ref().map_or(&[], |basis| &basis.reads))?;
         let token = self.credential.map(|it| it.tag);
-        self.is_verified().map(|()| Request::Commit(CommitPlan { token, ..plan }))
+        let origin = (origin != Origin::default()).then(|| Arc::new(origin));
+        self.is_verified().map(|()| Request::Commit(CommitPlan { token, origin, ..plan }))
     }
 
     pub fn read(&self, topology: &Topology, request: &ReadRequest) -> Result<Request, Denial> {
@@ -140,6 +147,11 @@ impl Caller {
     /// Whether it may read every partition or account of the store that begins so.
     pub fn reads(&self, store: &str, prefix: &str) -> bool {
         self.has(|it| it.allows(Right::Read, store, prefix))
+    }
+
+    /// Whether it may be shown the partition's name and keys. An operator sees them among the locks too.
+    pub fn may_see(&self, store: &str, partition: &str) -> bool {
+        self.has(|it| it.allows(Right::Read, store, partition) || Need::Monitor.is_met_by(it))
     }
 
     /// Only orders need a verified token here. Status is most wanted when the catalog is down.

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::{Delivery, Letter, Mailbox, Shared, Shed, lock};
 use super::{queue::Waiting, warrant::Warrant, window::Counted};
-use crate::{doubts::Doubts, limits::answers};
+use crate::{blame::Sent, doubts::Doubts, limits::answers};
 
 /// A review looks at every request, so callers that keep leaving cause one only this often.
 pub const DEPARTURES_EVERY: Duration = Duration::from_millis(250);
@@ -37,6 +37,7 @@ struct Begun {
     tag: u64,
     about: Option<TxnId>,
     doubts: Doubts,
+    sent: Sent,
     warrant: Warrant,
     counted: Counted,
 }
@@ -73,7 +74,7 @@ impl Inbox {
                 plan.prefetch_branches();
             }
             let about = letter.about();
-            let (Letter { tag, request, timeout, counted, doubts }, lease) =
+            let (Letter { tag, request, timeout, counted, doubts, sent }, lease) =
                 (letter, mailbox.lease());
             let (warrant, mut timeout) =
                 (Warrant::of(&request), timeout.saturating_sub(now - since));
@@ -96,7 +97,16 @@ impl Inbox {
             assert!(place < 1 << PLACE_BITS, "the node bounds the requests that it keeps");
             *serial += 1;
             let id = RequestId(*serial << PLACE_BITS | place);
-            unanswered.insert(Some(Begun { id, mailbox, tag, about, doubts, warrant, counted }));
+            unanswered.insert(Some(Begun {
+                id,
+                mailbox,
+                tag,
+                about,
+                doubts,
+                sent,
+                warrant,
+                counted,
+            }));
             Some((id, request, timeout))
         })
     }
@@ -152,12 +162,14 @@ impl Inbox {
     pub fn respond(&mut self, responses: impl IntoIterator<Item = (RequestId, Response)>) {
         for (id, response) in responses {
             let begun = self.unanswered.remove((id.0 % (1 << PLACE_BITS)) as usize);
-            let Some(Begun { mailbox, tag, about, doubts, counted, .. }) = begun else { continue };
+            let Some(Begun { mailbox, tag, about, doubts, sent, counted, .. }) = begun else {
+                continue;
+            };
             counted.end(&response);
             if let (Response::Unavailable(Unavailable::Congested), Some(id)) = (&response, about) {
                 self.shared.held_off.insert(id.to_bytes(), self.shared.now());
             }
-            let mut delivery = Delivery { about, doubts, ..Delivery::new(tag, response) };
+            let mut delivery = Delivery { about, doubts, sent, ..Delivery::new(tag, response) };
             if let bytes @ 1.. = delivery.bytes() {
                 delivery.charge = answers::admit(&self.shared.answers, mailbox.answers(), bytes);
                 if delivery.charge.is_none() {

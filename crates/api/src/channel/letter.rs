@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use ledgerline_model::TxnId;
+use ledgerline_model::{Topology, TxnId, explain::At};
 use ledgerline_protocol::{Request, Response};
 
 use super::window::Counted;
+use crate::auth::caller::Caller;
+use crate::blame::Sent;
 use crate::doubts::Doubts;
 use crate::limits::answers::Charge;
 
@@ -17,12 +19,14 @@ pub(crate) struct Letter {
     pub counted: Counted,
     /// They come back with the response.
     pub doubts: Doubts,
+    pub sent: Sent,
 }
 
 impl Letter {
     /// One that counts against no window.
     pub fn new(tag: u64, request: Request, timeout: Duration) -> Self {
-        Self { tag, request, timeout, counted: Counted::default(), doubts: Doubts::default() }
+        let (sent, (counted, doubts)) = (Sent::of(&request), Default::default());
+        Self { tag, request, timeout, counted, doubts, sent }
     }
 
     pub(super) fn about(&self) -> Option<TxnId> {
@@ -44,6 +48,7 @@ pub(crate) struct Delivery {
     /// The id that the node was asked to commit, look up or resolve.
     pub about: Option<TxnId>,
     pub doubts: Doubts,
+    pub sent: Sent,
     pub response: Response,
     /// A read's answer counts as uncollected until this is dropped.
     pub charge: Option<[Charge; 2]>,
@@ -51,7 +56,13 @@ pub(crate) struct Delivery {
 
 impl Delivery {
     pub fn new(tag: u64, response: Response) -> Self {
-        Self { tag, about: None, doubts: Doubts::default(), response, charge: None }
+        let (about, doubts, sent, charge) = Default::default();
+        Self { tag, about, doubts, sent, response, charge }
+    }
+
+    /// As [`Sent::end`].
+    pub fn end(&mut self, caller: &Caller, topology: &Topology) -> Option<At> {
+        std::mem::take(&mut self.sent).end(&self.response, caller, topology)
     }
 
     /// The size of the answer that has yet to be decoded, if this is one.

@@ -41,7 +41,8 @@ impl Warrant {
             | Request::Lookup(_)
             | Request::Resolve(..)
             | Request::ResolveAsAdmin(..) => (false, true),
-            Request::Leaders | Request::Admin(_, Admin::Status | Admin::Locks { .. }) => {
+            Request::Leaders
+            | Request::Admin(_, Admin::Status | Admin::Locks { .. } | Admin::Notes(_)) => {
                 (false, false)
             }
             Request::Registry | Request::Admin(..) | Request::Follow(_) => (true, false),

@@ -169,6 +169,7 @@ impl Drop for Counted {
 pub fn is_served(response: &Response) -> bool {
     match response {
         Response::Decided(Outcome::Aborted { reason: Reason::Unavailable, .. }) => false,
+        Response::Blamed(it) => it.reason != Reason::Unavailable,
         Response::Decided(_)
         | Response::Claimed(..)
         | Response::Undecided

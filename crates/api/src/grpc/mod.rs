@@ -13,6 +13,7 @@ use std::time::Duration;
 use axum::routing::{post, post_service};
 use axum::{middleware::map_response, response};
 use futures_util::stream::{Empty, empty};
+use ledgerline_model::explain::At;
 use ledgerline_model::{Date, Invalid, Rejection, Timestamp, Topology, TxnId};
 use ledgerline_proto::change::ChangePage;
 use ledgerline_proto::pb::ledgerline_server::{self, Ledgerline, LedgerlineServer};
@@ -27,7 +28,7 @@ use crate::auth::caller::{self, Caller, Need};
 use crate::auth::denial::Denial;
 use crate::changes::Subscription;
 use crate::doubts::Doubts;
-use crate::inputs::HeaderId;
+use crate::inputs::{HeaderId, HeaderTrace};
 use crate::limits::uploads::Framing;
 use crate::route::Route;
 use crate::{Api, UNDECIDED, ids};
@@ -86,6 +87,8 @@ impl Ledgerline for Api {
 
     async fn commit(&self, request: tonic::Request<pb::CommitRequest>) -> Served<pb::Outcome> {
         let id = id_of(&request, &request.get_ref().id).map_err(rejected)?;
+        let HeaderTrace(trace) = request.extensions().get().copied().unwrap_or_default();
+        let origin = request.get_ref().origin().map_err(rejected)?.within(trace);
         let (api, caller, mut request) = self.admit(request)?;
         request.id = id;
         let mut timeout = timeout(request.timeout_ms).map_err(rejected)?;
@@ -97,10 +100,10 @@ impl Ledgerline for Api {
         }
         let id = request.id.clone();
         let bytes = request.encoded_len() + bytes_of(&request.ops) + bytes_of(&request.reads);
-        let topology = self.topology();
-        let decode = move || caller.commit(&topology, &request.try_into()?);
+        let (topology, sender) = (self.topology(), caller.clone());
+        let decode = move || sender.commit(&topology, &request.try_into()?, origin);
         let plan = self.costly.decode(bytes, decode).await.unwrap_or_else(|it| Err(it.into()));
-        outcome(id, api.call(plan, timeout).await)
+        outcome(id, api.ask(&caller, plan, timeout).await)
     }
 
     async fn read(&self, request: tonic::Request<pb::ReadRequest>) -> Served<pb::ReadResponse> {
@@ -170,7 +173,7 @@ impl Api {
         let id = id_of(&request, &request.get_ref().id).map_err(rejected)?;
         let (api, caller, pb::IdRequest { timeout_ms, .. }) = self.admit(request)?;
         let question = question(&caller, TxnId::from_bytes(&id).map_err(rejected)?);
-        outcome(id, api.call(question, timeout(timeout_ms).map_err(rejected)?).await)
+        outcome(id, api.ask(&caller, question, timeout(timeout_ms).map_err(rejected)?).await)
     }
 }
 
@@ -233,9 +236,10 @@ fn timeout(ms: u32) -> Result<Duration, Invalid> {
 }
 
 /// "Unknown" is an answer rather than a failure, because the caller may need the id from it.
-fn outcome(id: Vec<u8>, response: Response) -> Served<pb::Outcome> {
+fn outcome(id: Vec<u8>, (response, at): (Response, Option<At>)) -> Served<pb::Outcome> {
     let outcome = match response {
-        Response::Decided(outcome) => outcome.into(),
+        Response::Decided(outcome) => pb::Outcome::placed(outcome, at),
+        Response::Blamed(it) => pb::Outcome::placed(it.outcome(), at),
         Response::Claimed(at, run) => pb::Outcome::claimed(at, &run),
         Response::Undecided => pb::Outcome::unknown(UNDECIDED),
         Response::Unavailable(cause) => pb::Outcome::unknown(cause),

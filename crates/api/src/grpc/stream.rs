@@ -19,6 +19,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::{Extension, response, response::IntoResponse};
 use bytes::Bytes;
 use hyper::body::Frame;
+use ledgerline_model::explain::At;
 use ledgerline_model::{Invalid, Topology, TxnId, limits};
 use ledgerline_proto::codec::{decode_calls, decode_request};
 use ledgerline_proto::pb::{self, reply};
@@ -36,6 +37,7 @@ use crate::channel::refusals::Id;
 use crate::channel::window::{Counted, Kind};
 use crate::channel::{Delivery, Intake, Letter, Mailbox};
 use crate::doubts::Doubts;
+use crate::inputs::HeaderTrace;
 use crate::limits::answers::Charge;
 use crate::limits::batched::Excess;
 use crate::limits::costly::is_costly;
@@ -50,6 +52,8 @@ const FEW_CALLS: usize = 256;
 struct Session {
     api: Api,
     caller: Caller,
+    /// For the commits that name none.
+    trace: HeaderTrace,
     /// Each of its frames is one batch. `None` once no more are read.
     calls: Option<Body>,
     /// What the stream ends with, after the replies to all the calls that were read.
@@ -73,6 +77,7 @@ pub async fn open(
     api: Api,
     Extension(caller): Extension<Caller>,
     excess: Option<Extension<Excess>>,
+    Extension(trace): Extension<HeaderTrace>,
     calls: Body,
 ) -> response::Response {
     if let Err(status) = api.takes_calls() {
@@ -81,7 +86,8 @@ pub async fn open(
     let Extension(excess) = excess.unwrap_or_default();
     let intake = Intake::new(api.node.clone(), api.topology(), excess);
     let (calls, aside) = (Some(calls), JoinSet::new());
-    let session = Session { api, caller, calls, ending: None, intake, aside, told_layout: None };
+    let session =
+        Session { api, caller, trace, calls, ending: None, intake, aside, told_layout: None };
     ([(CONTENT_TYPE, "application/grpc")], Body::new(session)).into_response()
 }
 
@@ -120,11 +126,17 @@ impl Session {
                     *work = Bytes::copy_from_slice(work);
                 }
                 let (api, caller, bytes) = (self.api.clone(), self.caller.clone(), work.len());
-                let task = submit_costly(api, mailbox.clone(), caller, (call, counted), bytes);
+                let task = submit_costly(
+                    api,
+                    mailbox.clone(),
+                    (caller, self.trace),
+                    (call, counted),
+                    bytes,
+                );
                 self.aside.spawn(task);
                 Ok(None)
             }
-            _ => Ok(Some(Letter { counted, ..plan(&topology, &self.caller, call)? })),
+            _ => Ok(Some(Letter { counted, ..plan(&topology, &self.caller, self.trace, call)? })),
         });
         Ok(true)
     }
@@ -133,6 +145,7 @@ impl Session {
     fn next_replies(&mut self, context: &mut Context) -> Vec<pb::Reply> {
         let ready = self.intake.ready(context);
         let (mut replies, mut bytes) = (Vec::with_capacity(ready.len().min(BATCH_CALLS)), 0);
+        let mut topology = None;
         while bytes < BATCH_BYTES {
             let reply = match self.aside.poll_join_next(context) {
                 Poll::Ready(Some(Ok(SetAside::Reply { reply, .. }))) => reply,
@@ -142,8 +155,14 @@ impl Session {
                         self.aside.spawn(encode_costly(self.api.clone(), delivery));
                         continue;
                     }
-                    Some(delivery) => {
-                        super::places::fill_in(&self.api, &mut self.told_layout, reply(delivery))
+                    Some(mut delivery) => {
+                        let topology = topology.get_or_insert_with(|| self.api.topology());
+                        let at = delivery.end(&self.caller, topology);
+                        super::places::fill_in(
+                            &self.api,
+                            &mut self.told_layout,
+                            reply(delivery, at),
+                        )
                     }
                     None => break,
                 },
@@ -166,19 +185,19 @@ fn id_of(call: &Call) -> Option<Id> {
 async fn submit_costly(
     api: Api,
     mailbox: Mailbox,
-    caller: Caller,
+    (caller, trace): (Caller, HeaderTrace),
     (call, counted): (Call, Counted),
     bytes: usize,
 ) -> SetAside {
     let (tag, topology) = (call.tag, api.topology());
-    let planned = api.costly.decode(bytes, move || plan(&topology, &caller, call)).await;
+    let planned = api.costly.decode(bytes, move || plan(&topology, &caller, trace, call)).await;
     match planned.unwrap_or_else(|no_room| Err(no_room.into())) {
         Ok(letter) => {
             api.node.submit(&mailbox, [Letter { counted, ..letter }]);
             SetAside::Submitted
         }
         Err(denial) => {
-            SetAside::Reply { reply: reply(Delivery::new(tag, denial.into())), _charge: None }
+            SetAside::Reply { reply: reply(Delivery::new(tag, denial.into()), None), _charge: None }
         }
     }
 }
@@ -193,7 +212,7 @@ async fn encode_costly(api: Api, mut delivery: Delivery) -> SetAside {
     let doubts = std::mem::take(&mut delivery.doubts);
     delivery.response = api.complete(delivery.response, doubts, deadline).await;
     api.costly
-        .encode(bytes, move || SetAside::Reply { reply: reply(delivery), _charge: charge })
+        .encode(bytes, move || SetAside::Reply { reply: reply(delivery, None), _charge: charge })
         .await
 }
 
@@ -229,7 +248,12 @@ impl HttpBody for Session {
     }
 }
 
-pub(crate) fn plan(topology: &Topology, caller: &Caller, call: Call) -> Result<Letter, Denial> {
+pub(crate) fn plan(
+    topology: &Topology,
+    caller: &Caller,
+    HeaderTrace(trace): HeaderTrace,
+    call: Call,
+) -> Result<Letter, Denial> {
     let ask = |bytes: Bytes, question: fn(&Caller, TxnId) -> Result<Request, Denial>| {
         let pb::IdRequest { id, timeout_ms } = decode_request(&bytes[..])?;
         Ok::<_, Denial>((timeout_ms, question(caller, TxnId::from_bytes(&id)?)?))
@@ -238,7 +262,8 @@ pub(crate) fn plan(topology: &Topology, caller: &Caller, call: Call) -> Result<L
     let (own_ms, request) = match call.request {
         Some(Encoded::Commit(bytes)) => {
             let commit: pb::CommitRequest = decode_request(&bytes[..])?;
-            (commit.timeout_ms, caller.commit(topology, &commit.try_into()?)?)
+            let origin = commit.origin()?.within(trace);
+            (commit.timeout_ms, caller.commit(topology, &commit.try_into()?, origin)?)
         }
         Some(Encoded::Read(bytes)) => {
             let read: pb::ReadRequest = decode_request(&bytes[..])?;
@@ -259,14 +284,15 @@ pub(crate) fn plan(topology: &Topology, caller: &Caller, call: Call) -> Result<L
     Ok(Letter { doubts, ..Letter::new(call.tag, request, timeout(timeout_ms)?) })
 }
 
-fn reply(Delivery { tag, about, response, .. }: Delivery) -> pb::Reply {
+fn reply(Delivery { tag, about, response, .. }: Delivery, at: Option<At>) -> pb::Reply {
     let with_id = |outcome| {
         let id = about.map(|id| id.to_bytes().into()).unwrap_or_default();
         reply::Response::Outcome(pb::Outcome { id, ..outcome })
     };
     let unavailable = |cause: pb::Unavailable| reply::Response::Unavailable(cause.into());
     let response = match response {
-        Response::Decided(outcome) => with_id(outcome.into()),
+        Response::Decided(outcome) => with_id(pb::Outcome::placed(outcome, at)),
+        Response::Blamed(it) => with_id(pb::Outcome::placed(it.outcome(), at)),
         Response::Claimed(at, run) => with_id(pb::Outcome::claimed(at, &run)),
         Response::Undecided => with_id(pb::Outcome::unknown(UNDECIDED)),
         Response::Gathered(gathered) => super::pages::read_response(gathered)

@@ -11,7 +11,8 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::{self, IntoResponse};
 use axum::{Extension, Json, body};
 use futures_util::stream;
-use ledgerline_model::{Invalid, Outcome, Reason, Text, Timestamp, TxnId};
+use ledgerline_model::explain::At;
+use ledgerline_model::{Invalid, Outcome, Reason, Text, Timestamp, Topology, TxnId};
 use ledgerline_proto::BATCH_CALLS;
 use ledgerline_protocol::{Response, Unavailable};
 use serde::{Deserialize, Serialize};
@@ -24,7 +25,8 @@ use super::requests::{Commit, Draft};
 use super::{responses, schemas};
 use crate::auth::caller::{self, Caller};
 use crate::auth::denial::Denial;
-use crate::channel::{GRACE, Intake, Letter, window::Kind};
+use crate::channel::{Delivery, GRACE, Intake, Letter, window::Kind};
+use crate::inputs::HeaderTrace;
 use crate::limits::batched::Excess;
 use crate::problem::Problem;
 use crate::{Api, ids};
@@ -74,6 +76,9 @@ struct BatchResult {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u16>)]
     op: Option<Option<u16>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schemas::At>)]
+    at: Option<At>,
     /// A path into the transaction, if it was rejected.
     #[serde(skip_serializing_if = "Option::is_none")]
     field: Option<String>,
@@ -101,6 +106,7 @@ pub async fn batch(
     api: Api,
     Extension(caller): Extension<Caller>,
     excess: Option<Extension<Excess>>,
+    Extension(trace): Extension<HeaderTrace>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<impl IntoResponse, Problem> {
@@ -113,7 +119,7 @@ pub async fn batch(
         }
     }
     let (ours, Extension(excess)) = (api.clone(), excess.unwrap_or_default());
-    let begin = move || Underway::begin(&ours, &caller, excess, &body, waited);
+    let begin = move || Underway::begin(&ours, &caller, (excess, trace), &body, waited);
     let batch = api.costly.decode(bytes, begin).await??;
     let accepted = headers.get(ACCEPT).and_then(|it| it.to_str().ok()).unwrap_or_default();
     let answer = if accepted.contains(LINES) { batch.in_lines() } else { batch.whole().await };
@@ -147,6 +153,8 @@ fn id_in(transaction: &RawValue) -> Option<TxnId> {
 /// A batch whose transactions have all been submitted or turned away.
 struct Underway {
     intake: Intake,
+    caller: Caller,
+    topology: Arc<Topology>,
     ids: Vec<Option<TxnId>>,
     is_told: Vec<bool>,
     /// The node answers before this, unless its thread is stuck.
@@ -157,7 +165,7 @@ impl Underway {
     fn begin(
         api: &Api,
         caller: &Caller,
-        excess: Excess,
+        (excess, HeaderTrace(trace)): (Excess, HeaderTrace),
         body: &Body,
         waited: Duration,
     ) -> Result<Self, Invalid> {
@@ -172,15 +180,16 @@ impl Underway {
             ids[index] = draft.id.or_else(|| date_ms.map(|it| api.ids.draw(it)));
             let timeout = draft.timeout.unwrap_or(usual).saturating_sub(waited);
             longest = longest.max(timeout);
+            let origin = draft.origin.within(trace);
             let transaction = draft.under(ids[index].ok_or(Denial::Overloaded)?);
-            let request = caller.commit(&topology, &transaction)?;
+            let request = caller.commit(&topology, &transaction, origin)?;
             Ok(Some(Letter { counted, ..Letter::new(index as u64, request, timeout) }))
         });
         for (id, text) in ids.iter_mut().zip(texts) {
             *id = id.or_else(|| id_in(text));
         }
         let (is_told, deadline) = (vec![false; ids.len()], Box::pin(sleep(longest + GRACE)));
-        Ok(Self { intake, ids, is_told, deadline })
+        Ok(Self { intake, caller: caller.clone(), topology, ids, is_told, deadline })
     }
 
     async fn whole(mut self) -> response::Response {
@@ -209,14 +218,18 @@ impl Underway {
 
     /// The results that have come since it was last asked. Only an empty batch gives none.
     fn poll_some(&mut self, context: &mut Context) -> Poll<BatchResults> {
-        let result = |index: usize, response| BatchResult::new(index, self.ids[index], response);
+        let result = |mut delivery: Delivery| {
+            let (index, at) = (delivery.tag as usize, delivery.end(&self.caller, &self.topology));
+            BatchResult { at, ..BatchResult::new(index, self.ids[index], delivery.response) }
+        };
         let deliveries = self.intake.ready(context).drain(..);
-        let mut results = Vec::from_iter(deliveries.map(|it| result(it.tag as usize, it.response)));
+        let mut results = Vec::from_iter(deliveries.map(result));
         if results.is_empty() && self.intake.unanswered() > 0 {
             ready!(self.deadline.as_mut().poll(context));
             let untold = (0..self.ids.len()).filter(|&index| !self.is_told[index]);
-            results
-                .extend(untold.map(|it| result(it, Response::Unavailable(Unavailable::TimedOut))));
+            let timed_out =
+                |it| Delivery::new(it as u64, Response::Unavailable(Unavailable::TimedOut));
+            results.extend(untold.map(timed_out).map(result));
         }
         results.iter().for_each(|result| self.is_told[result.index] = true);
         Poll::Ready(BatchResults { window: self.intake.answered(results.len()), results })
@@ -226,8 +239,8 @@ impl Underway {
 impl BatchResult {
     fn new(index: usize, id: Option<TxnId>, response: Response) -> Self {
         let bare = |status, outcome| {
-            let (timestamp, claimed, reason, op, field, detail) = Default::default();
-            Self { index, status, outcome, id, timestamp, claimed, reason, op, field, detail }
+            let (timestamp, claimed, reason, op, at, field, detail) = Default::default();
+            Self { index, status, outcome, id, timestamp, claimed, reason, op, at, field, detail }
         };
         let (response, run) = response.split_claimed();
         match response {

@@ -4,17 +4,20 @@ use std::{sync::Arc, time::Duration};
 
 use axum::body::HttpBody;
 use axum::extract::Extension;
-use axum::{Json, http::StatusCode, response::IntoResponse};
+use axum::http::{StatusCode, Uri};
+use axum::{Json, response, response::IntoResponse};
+use ledgerline_model::explain::{At, Explanation};
 use ledgerline_model::{Invalid, TxnId, limits};
-use ledgerline_protocol::Response;
+use ledgerline_protocol::{Response, TxnKey};
+use serde::Serialize;
 
-use super::decode::{Body, PathId, Timeout};
+use super::decode::{Body, PathId, Timeout, flag_in_query};
 use super::requests::{self, Draft};
 use super::responses::{Outcome, ReadResults, keys_of};
 use super::schemas;
 use crate::auth::caller::Caller;
 use crate::doubts::Doubts;
-use crate::inputs::HeaderId;
+use crate::inputs::{HeaderId, HeaderTrace};
 use crate::limits::answers;
 use crate::problem::{self, Problem};
 use crate::{Api, UNDECIDED, ids};
@@ -36,23 +39,25 @@ pub async fn commit(
     api: Api,
     Extension(caller): Extension<Caller>,
     Extension(header): Extension<HeaderId>,
+    Extension(HeaderTrace(trace)): Extension<HeaderTrace>,
     body: Body,
 ) -> Result<impl IntoResponse, Problem> {
     let (bytes, body, mut patience) = (body.0.len(), Arc::new(body), Duration::MAX);
     let (id, response) = loop {
         let (topology, ids, date_ms) = (api.topology(), api.ids.clone(), api.node.date_ms());
-        let (text, caller) = (body.clone(), caller.clone());
+        let (text, sender) = (body.clone(), caller.clone());
         let decode = move || {
             let draft = Draft::read(&text.0)?;
             let id = header.or(draft.id)?.or_else(|| date_ms.map(|it| ids.draw(it)));
             let timeout = draft.timeout.unwrap_or(limits::TIMEOUT_DEFAULT);
-            let planned = id.map(|id| (id, caller.commit(&topology, &draft.under(id))));
+            let origin = draft.origin.within(trace);
+            let planned = id.map(|id| (id, sender.commit(&topology, &draft.under(id), origin)));
             Ok::<_, Invalid>((planned, timeout))
         };
         match api.costly.decode(bytes, decode).await?? {
             (Some((id, plan)), timeout) => {
                 drop(body);
-                break (id, api.call(plan, timeout.min(patience)).await);
+                break (id, api.ask(&caller, plan, timeout.min(patience)).await);
             }
             (None, timeout) => match ids::await_date(&api.node, timeout).await {
                 Some((_, left)) => patience = left,
@@ -68,7 +73,7 @@ pub async fn commit(
 ///
 /// Changes nothing. The outcome is `unknown` if the id is in flight or was never seen.
 #[utoipa::path(get, path = "/v1/transactions/{id}",
-    params(("id" = schemas::Id, Path), schemas::Timeout), responses(
+    params(("id" = schemas::Id, Path), schemas::Timeout, schemas::Explain), responses(
     (status = 200, description = "Committed, aborted or unknown.", body = Outcome),
     (status = 503, description = "Too many requests are in flight.", body = Outcome),
     (status = 504, description = "No answer came before the timeout.", body = Outcome),
@@ -78,8 +83,24 @@ pub async fn lookup(
     caller: Extension<Caller>,
     PathId(id): PathId,
     timeout: Timeout,
-) -> Told {
-    tell(id, api.call(caller.lookup(id), timeout.0).await, StatusCode::OK)
+    uri: Uri,
+) -> Result<response::Response, Problem> {
+    let wants_explanation = flag_in_query(&uri, "explain")?;
+    let (response, mut at) = api.ask(&caller, caller.lookup(id), timeout.0).await;
+    if !wants_explanation || matches!(response, Response::Rejected(_)) {
+        return Ok(tell(id, (response, at), StatusCode::OK)?.into_response());
+    }
+    let found = api.explain(TxnKey { id, app: caller.app }, &caller).await;
+    at = at.or(found.at);
+    let (status, Json(outcome)) = tell(id, (response, at), StatusCode::OK)?;
+    Ok((status, Json(Explained { outcome, explain: found.explanation })).into_response())
+}
+
+#[derive(Serialize)]
+struct Explained {
+    #[serde(flatten)]
+    outcome: Outcome,
+    explain: Option<Explanation>,
 }
 
 /// Resolve an id
@@ -97,7 +118,7 @@ pub async fn resolve(
     PathId(id): PathId,
     wait: Timeout,
 ) -> Told {
-    tell(id, api.call(caller.resolve(id), wait.0).await, StatusCode::OK)
+    tell(id, api.ask(&caller, caller.resolve(id), wait.0).await, StatusCode::OK)
 }
 
 /// Read
@@ -126,7 +147,7 @@ pub async fn read(
     Ok((api.ids.header(), answer))
 }
 
-fn tell(id: TxnId, response: Response, if_aborted: StatusCode) -> Told {
+fn tell(id: TxnId, (response, at): (Response, Option<At>), if_aborted: StatusCode) -> Told {
     use ledgerline_model::Outcome::{Aborted, Committed};
     let (response, run) = response.split_claimed();
     let (status, outcome) = match response {
@@ -134,7 +155,7 @@ fn tell(id: TxnId, response: Response, if_aborted: StatusCode) -> Told {
             (StatusCode::OK, Outcome::Committed { id, timestamp, claimed: keys_of(run) })
         }
         Response::Decided(Aborted { reason, op }) => {
-            (if_aborted, Outcome::Aborted { id, reason, op })
+            (if_aborted, Outcome::Aborted { id, reason, op, at })
         }
         Response::Undecided => (StatusCode::OK, Outcome::Unknown { id, detail: UNDECIDED.into() }),
         // Only a replicated outcome may be called an abort.

@@ -63,7 +63,7 @@ pub fn routes(api: &Api) -> Vec<Route> {
             Route::open("/openapi.json", get(async || document)),
             Route::new(Data, "/v1/transactions", post(data::commit)).with_body().with_id(),
             Route::new(Member, "/v1/transactions/{id}", get(data::lookup))
-                .with_query(&["timeout_ms"])
+                .with_query(&["timeout_ms", "explain"])
                 .with_id(),
             Route::new(Resolve, "/v1/transactions/{id}/resolve", post(data::resolve))
                 .with_query(&["timeout_ms"])

@@ -55,7 +55,7 @@ use crate::problem;
         operate::readyz,
         metrics::metrics,
     ),
-    components(schemas(problem::Problem, schemas::Id, schemas::TimeoutMs))
+    components(schemas(problem::Problem, schemas::Id, schemas::TimeoutMs, schemas::Explanation))
 )]
 struct Generated;
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ledgerline_model as model;
+use ledgerline_model::explain::Origin;
 use ledgerline_model::past_balance::PastBalance;
 use ledgerline_model::{
     Action, Basis, Invalid, Json, Query, ReadRequest, Scan, StoreKind, Text, Timestamp,
@@ -29,20 +30,30 @@ pub fn commit(body: &[u8]) -> Result<(Transaction, Duration), Invalid> {
 pub struct Draft {
     pub id: Option<TxnId>,
     pub timeout: Option<Duration>,
+    pub origin: Origin,
     ops: Vec<model::Op>,
     basis: Option<Basis>,
 }
 
 impl Draft {
     pub fn read(body: &[u8]) -> Result<Self, Invalid> {
-        let Commit { id, timeout_ms, ops, snapshot, reads, conditions_first } =
-            decode::object(body)?;
+        let Commit {
+            id,
+            timeout_ms,
+            ops,
+            snapshot,
+            reads,
+            conditions_first,
+            retry_of,
+            traceparent,
+        } = decode::object(body)?;
         let mut room = limits::OPS.saturating_sub(ops.len());
         let ops = decode::list(OPS, &ops, |op: Op| op.into_model(Some(&mut room)))?;
         let reads = decode::list(READS, &reads.unwrap_or_default(), Read::into_model)?;
         let basis = Basis::of(snapshot, reads, conditions_first.unwrap_or(false))?;
         let timeout = timeout_ms.map(|ms| caller::timeout(Some(ms))).transpose()?;
-        Ok(Self { id, timeout, ops, basis })
+        let origin = Origin { retry_of, trace: traceparent.map(|it| it.parse()).transpose()? };
+        Ok(Self { id, timeout, origin, ops, basis })
     }
 
     pub fn under(self, id: TxnId) -> Transaction {
@@ -77,6 +88,12 @@ pub struct Commit<'a> {
     reads: Option<Vec<&'a RawValue>>,
     /// An operation that fails may be blamed even if a read is stale too, in place of `conflict`.
     conditions_first: Option<bool>,
+    /// The id of the aborted try that this one replaces. It is only for explanations.
+    #[schema(value_type = Option<schemas::Id>)]
+    retry_of: Option<TxnId>,
+    /// As in W3C Trace Context. It takes the place of the header of that name.
+    #[schema(pattern = "^00-[0-9a-f]{32}-[0-9a-f]{16}-[0-9a-f]{2}$")]
+    traceparent: Option<String>,
 }
 
 #[derive(Deserialize, ToSchema)]

@@ -1,6 +1,7 @@
 //! The JSON of responses. These types are the encoder, and also the source of `/openapi.json`.
 
 use ledgerline_model::claim::Run;
+use ledgerline_model::explain::At;
 use ledgerline_model::{
     Answer, Json, Page, ReadResponse, Reason, Text, Timestamp, TxnId, doc, export, kv, ledger,
     timer,
@@ -33,6 +34,9 @@ pub enum Outcome {
         reason: Reason,
         /// The index of the operation to blame, if one is.
         op: Option<u16>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        #[schema(value_type = Option<schemas::At>)]
+        at: Option<At>,
     },
     /// It may have committed, or may yet.
     Unknown {

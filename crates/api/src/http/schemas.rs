@@ -21,6 +21,59 @@ pub struct Timestamp(String);
 #[schema(minimum = 1, maximum = 60000)]
 pub struct TimeoutMs(u32);
 
+/// The place that an abort is blamed on. What is not known, or not for this caller to see, is left out.
+#[derive(ToSchema)]
+pub struct At {
+    store: String,
+    shard: Option<String>,
+    /// Or a ledger's account.
+    partition: Option<String>,
+    key: Option<String>,
+}
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Explain {
+    /// Adds `explain` to the answer: an `Explanation`, or null if nothing is kept of the id.
+    explain: Option<bool>,
+}
+
+/// Where the time of a slow or refused transaction went.
+#[derive(ToSchema)]
+pub struct Explanation {
+    /// What mattered most, for people to read.
+    summary: String,
+    /// An RFC 3339 date.
+    began: String,
+    total_ms: f64,
+    steps: Vec<Step>,
+    retry_of: Option<Id>,
+    traceparent: Option<String>,
+}
+
+#[derive(ToSchema)]
+struct Step {
+    /// `forward`, `queue`, `vote`, `timestamp`, `log`, `tally`, or `decide` for the last five together.
+    step: String,
+    ms: f64,
+    waited_for: WaitedFor,
+    /// For people to read.
+    detail: String,
+}
+
+#[derive(ToSchema)]
+struct WaitedFor {
+    /// Shards, decision groups or the catalog.
+    groups: Option<Vec<String>>,
+    nodes: Option<Vec<String>>,
+    partition: Option<String>,
+    key: Option<String>,
+    /// The transaction that held the key.
+    held_by: Option<Id>,
+    /// How long a write to the decision leader's own log took meanwhile.
+    sync_ms: Option<u16>,
+}
+
 pub fn reason() -> Object {
     let about = "`conflict`, `busy`, `unavailable`, `disk_full` and `cancelled` are worth a new try, \
             under a new id. The others are true of committed data.";

@@ -194,7 +194,7 @@ async fn a_call_on_a_stream_needs_what_the_method_of_its_name_needs() {
             let head = request("GET /", token).body(()).unwrap();
             let caller = api.keyring.identify(&Bearer::of(head.headers())).unwrap();
             let call = Call { tag: 1, timeout_ms: 0, request: Some(encoded.clone()) };
-            let planned = stream::plan(&TOPOLOGY, &caller, call);
+            let planned = stream::plan(&TOPOLOGY, &caller, <_>::default(), call);
             let is_forbidden = matches!(planned, Err(Denial::Rejected(Rejection::Forbidden(_))));
             assert_eq!(is_forbidden, !allowed.contains(*kind), "{encoded:?} by {kind}");
         }

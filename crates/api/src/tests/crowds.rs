@@ -265,7 +265,8 @@ async fn a_commit_whose_shard_is_congested_reaches_the_node_only_now_and_then_bu
     for _ in 0..5 * SECOND {
         stream.send(1, commit.clone(), 1_000);
         stream.send(1, question.clone(), 1_000);
-        let (handle, request) = (node.handle.clone(), Caller::default().commit(&TOPOLOGY, &lone));
+        let (handle, request) =
+            (node.handle.clone(), Caller::default().commit(&TOPOLOGY, &lone, <_>::default()));
         tokio::spawn(async move { handle.call(request.unwrap(), 100 * TICK).await });
         sleep(TICK).await;
         for (id, request, _) in Vec::from_iter(node.inbox.drain()) {
@@ -314,7 +315,8 @@ async fn commits_that_are_stuck_keep_out_no_others_of_the_same_shard_and_connect
             let mut ids = std::iter::repeat_with(TxnId::generate);
             let id = ids.find(|&id| topology.decision_group_of(id) == group).unwrap();
             let sale = Transaction { id, ..everything() };
-            let (handle, request) = (handle.clone(), Caller::default().commit(&topology, &sale));
+            let (handle, request) =
+                (handle.clone(), Caller::default().commit(&topology, &sale, <_>::default()));
             (id, tokio::spawn(async move { handle.call(request.unwrap(), 100 * TICK).await }))
         };
         for tick in 0..3 * SECOND {

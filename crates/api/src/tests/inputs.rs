@@ -180,7 +180,7 @@ async fn a_server_rejects_an_unknown_protobuf_field_and_a_client_skips_it() {
         assert_eq!(fate(to("POST", path), framed(&odd)).await, rejected(path, "request"));
         assert!(codec::decode::<pb::CommitRequest>(&odd[..]).is_ok());
         let call = Call { tag: 1, timeout_ms: 0, request: Some(Encoded::Commit(odd.into())) };
-        let planned = stream::plan(&TOPOLOGY, &Caller::default(), call);
+        let planned = stream::plan(&TOPOLOGY, &Caller::default(), <_>::default(), call);
         assert!(matches!(planned, Err(Denial::Rejected(Rejection::Invalid(_)))));
     }
     assert_eq!(fate(to("POST", path), framed(&whole).repeat(2)).await, rejected(path, "request"));
@@ -198,8 +198,12 @@ fn a_request_on_a_stream_keeps_its_own_timeout_unless_its_call_has_one() {
     let commit = pb::CommitRequest { timeout_ms: 70, ..everything().into() }.encode_to_vec();
     for (timeout_ms, expected) in [(0, 70), (30, 30)] {
         let request = Some(Encoded::Commit(commit.clone().into()));
-        let letter =
-            stream::plan(&TOPOLOGY, &Caller::default(), Call { tag: 1, timeout_ms, request });
+        let letter = stream::plan(
+            &TOPOLOGY,
+            &Caller::default(),
+            <_>::default(),
+            Call { tag: 1, timeout_ms, request },
+        );
         assert_eq!(letter.unwrap().timeout, Duration::from_millis(expected));
     }
 }

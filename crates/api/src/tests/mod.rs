@@ -280,10 +280,15 @@ fn a_transaction_means_the_same_in_json_and_in_protobuf() {
     // The typed call of the `.proto` file: tag 1, then the request as field 3.
     let mut wire = vec![1 << 3, 1];
     prost::encoding::bytes::encode(3, &encoded, &mut wire);
-    let letter = stream::plan(&TOPOLOGY, &Caller::default(), Call::decode(&wire[..]).unwrap());
+    let letter = stream::plan(
+        &TOPOLOGY,
+        &Caller::default(),
+        <_>::default(),
+        Call::decode(&wire[..]).unwrap(),
+    );
     let respelled = EVERYTHING.replace(r#"{"b": [1e400], "a": 1}"#, r#"{"\u0061":1,"b":[1e400]}"#);
     let respelled = requests::commit(respelled.as_bytes()).unwrap().0;
-    let by_json = Caller::default().commit(&TOPOLOGY, &respelled).unwrap();
+    let by_json = Caller::default().commit(&TOPOLOGY, &respelled, <_>::default()).unwrap();
     assert_eq!(digest(letter.unwrap().request), digest(by_json));
 }
 
@@ -313,7 +318,7 @@ proptest! {
 
     #[test]
     fn no_json_commit_causes_a_panic(body in mutations(EVERYTHING.into())) {
-        let _ = requests::commit(&body).map(|(txn, _)| Caller::default().commit(&TOPOLOGY, &txn));
+        let _ = requests::commit(&body).map(|(txn, _)| Caller::default().commit(&TOPOLOGY, &txn, <_>::default()));
     }
 
     #[test]
@@ -331,7 +336,7 @@ proptest! {
         for kind in [Encoded::Commit, Encoded::Read, Encoded::Lookup, Encoded::Resolve] {
             for bytes in [&commit, &read] {
                 let call = Call { tag: 1, timeout_ms, request: Some(kind(bytes.clone().into())) };
-                if let Err(Denial::Rejected(rejection)) = stream::plan(&TOPOLOGY, &Caller::default(), call) {
+                if let Err(Denial::Rejected(rejection)) = stream::plan(&TOPOLOGY, &Caller::default(), <_>::default(), call) {
                     let _ = pb::Rejection::from(rejection);
                 }
             }

@@ -101,10 +101,10 @@ impl Told {
     fn about(self, asked: TxnId) -> Option<WithSeats<Outcome>> {
         match self {
             Self::Committed { id, timestamp, claimed } if id == asked => {
-                Some(WithSeats { outcome: Outcome::Committed(timestamp), claimed })
+                Some(WithSeats { outcome: Outcome::Committed(timestamp), claimed, at: None })
             }
             Self::Aborted { id, reason, op } if id == asked => {
-                Some(WithSeats { outcome: Outcome::Aborted { reason, op }, claimed: Vec::new() })
+                Some(WithSeats::bare(Outcome::Aborted { reason, op }))
             }
             _ => None,
         }
@@ -186,8 +186,8 @@ impl Fleet {
             // The buyer thought for longer than versions are kept. Close the id, and start over.
             Err(Rejection::SnapshotExpired) => Ok(Box::pin(client.resolve_claim(id)).await.ok()),
             verdict => {
-                let WithSeats { outcome, claimed } = verdict?;
-                Ok(outcome.outcome().map(|outcome| WithSeats { outcome, claimed }))
+                let WithSeats { outcome, claimed, at } = verdict?;
+                Ok(outcome.outcome().map(|outcome| WithSeats { outcome, claimed, at }))
             }
         }
     }

@@ -137,7 +137,7 @@ async fn racers_get_every_seat_once_and_the_rest_hear_none_left() {
     let race = (0..2_000).map(async |buyer| {
         loop {
             let ops: Vec<Op> = vec![seats().claim("A", 4, "free", buyer.to_string()).into()];
-            let WithSeats { outcome, claimed } =
+            let WithSeats { outcome, claimed, .. } =
                 cluster.client.claim(Transaction::new(ops)).await.unwrap();
             match outcome.outcome() {
                 Some(Outcome::Aborted { reason, .. }) if reason.is_transient() => {}

@@ -139,6 +139,7 @@ impl DecisionReplica {
             self.decision_leader(shared).filter(|_| !is_held_up)
         {
             decision_leader.telling.turn(&mut cx);
+            decision_leader.note_told(&mut cx);
         }
         self.release_parcels(shared);
         self.pass_on_holds();

@@ -21,6 +21,7 @@ const DATE_PERIOD: Duration = Duration::from_millis(50);
 pub struct Call {
     pub client: RequestId,
     pub began: Moment,
+    pub last_sent: Moment,
     pub deadline: Moment,
     /// `None` while it is among the late, or is held.
     pub resend_at: Option<Moment>,
@@ -164,6 +165,7 @@ impl Call {
 
     pub fn send(&mut self, number: u64, elections: u64, shared: &mut Shared) {
         let now = shared.clock.now;
+        self.last_sent = now;
         // An earlier copy may be ahead of this one. To allow for more could outlast the five seconds.
         self.sends = (self.sends + 1).min(2);
         let wait = RESEND_AFTER + time_on_the_way(self.work.bytes_sent()) * self.sends;

@@ -10,6 +10,7 @@ mod call;
 pub mod forwarding;
 pub mod occupancy;
 mod reads;
+mod receipts;
 mod regrouping;
 mod retries;
 
@@ -119,6 +120,7 @@ impl Gateway {
             if cause == Unavailable::Stalled && work.needs_only_live_groups(shared) {
                 cause = Unavailable::Congested;
             }
+            receipts::note_refusal(&work, cause, shared);
             return self.responses.push((client, Response::Unavailable(cause)));
         }
         let (now, places) = (shared.clock.now, occupancy::places_for(work.bytes()));
@@ -126,6 +128,7 @@ impl Gateway {
         let call = Call {
             client,
             began: now,
+            last_sent: now,
             deadline: now + timeout.min(limits::TIMEOUT),
             resend_at: None,
             sent_after: self.elections,
@@ -158,7 +161,10 @@ impl Gateway {
             }
             (
                 Work::Vet(plan),
-                Response::Undecided | Response::Decided(_) | Response::Claimed(..),
+                Response::Undecided
+                | Response::Decided(_)
+                | Response::Claimed(..)
+                | Response::Blamed(_),
             ) => {
                 let work = Work::Forward(Request::Commit(plan.clone()));
                 return self.begin_again(id.0, work, shared);
@@ -269,7 +275,7 @@ impl Gateway {
         call
     }
 
-    fn end(&mut self, number: u64, response: Response, shared: &Shared) {
+    fn end(&mut self, number: u64, response: Response, shared: &mut Shared) {
         work::charge(cost::MESSAGE);
         let call = self.remove(number, &shared.topology);
         for group in call.work.groups(&shared.topology) {
@@ -280,6 +286,7 @@ impl Gateway {
         if matches!(response, Response::Gathered(_)) {
             self.read_times.record(shared.clock.now - call.began);
         }
+        receipts::note_end(&call, &response, shared);
         self.responses.push((call.client, response));
     }
 }

@@ -78,7 +78,7 @@ impl Gateway {
     }
 
     /// Ends these clients' calls, so that nothing more is sent for them.
-    pub fn withdraw(&mut self, clients: &BTreeSet<RequestId>, shared: &Shared) {
+    pub fn withdraw(&mut self, clients: &BTreeSet<RequestId>, shared: &mut Shared) {
         let calls = self.calls.iter_from(0).filter(|(_, call)| clients.contains(&call.client));
         for number in Vec::from_iter(calls.map(|(number, _)| number)) {
             self.time_out(number, shared);
@@ -86,7 +86,7 @@ impl Gateway {
     }
 
     /// This says nothing about a transaction's outcome.
-    pub(super) fn time_out(&mut self, number: u64, shared: &Shared) {
+    pub(super) fn time_out(&mut self, number: u64, shared: &mut Shared) {
         self.end(number, Response::Unavailable(Unavailable::TimedOut), shared);
     }
 }

@@ -13,6 +13,7 @@ pub mod distance;
 pub mod freshness;
 pub mod keyed;
 pub mod listening;
+pub mod notebook;
 pub mod numbered;
 pub mod open_groups;
 pub mod stamper;
@@ -51,6 +52,7 @@ pub struct Shared {
     pub forgotten: LayoutMark,
     /// Some decision group's log is too long to be kept for the change feed unasked. So no group need keep its beginning.
     pub has_outgrown_its_beginning: bool,
+    pub notebook: notebook::Notebook,
     pub open_groups: OpenGroups,
     pub timestamp_client: TimestampClient,
     pub tokens: Tokens,

@@ -41,6 +41,8 @@ pub struct Evaluation {
     /// on only to find the rest, so that it is all read at once.
     miss: Miss,
     reads_confirmed: usize,
+    /// The one that was looked at last.
+    last_read: usize,
     confirming: Option<Box<Confirmation>>,
     has_rewritten_reads: bool,
     reads_tally: Tally,
@@ -64,6 +66,7 @@ impl Evaluation {
             obstacle: None,
             miss: Miss::default(),
             reads_confirmed: 0,
+            last_read: 0,
             confirming: None,
             has_rewritten_reads: false,
             reads_tally: Tally::up_to(limits.examined_bytes),
@@ -144,6 +147,11 @@ impl Evaluation {
         self.changes.withdraw(locks);
     }
 
+    /// After a refusal, one of them is to blame.
+    pub fn last_read_and_step(&self) -> (usize, usize) {
+        (self.last_read, self.steps_done)
+    }
+
     /// About how much memory it holds while it is paused.
     pub fn bytes(&self) -> usize {
         let comparison = self.confirming.as_ref().map_or(0, |it| it.bytes());
@@ -159,6 +167,7 @@ impl Evaluation {
         locks: &mut Locks,
     ) -> Result<(), Stop> {
         while let Some(query) = reads.get(self.reads_confirmed) {
+            self.last_read = self.reads_confirmed;
             let (setup, changes) = (view.setup, &mut self.changes);
             let begin = || Box::new(Confirmation::new(setup, query, snapshot, changes, locks));
             let confirming = self.confirming.get_or_insert_with(begin);

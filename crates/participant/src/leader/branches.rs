@@ -166,6 +166,10 @@ impl Branches {
         self.by_ticket.iter().map(|(_, branch)| &**branch)
     }
 
+    pub fn iter_from(&self, first: Ticket) -> impl Iterator<Item = &Branch> {
+        self.by_ticket.iter_from(&first).map(|(_, branch)| &**branch)
+    }
+
     pub fn flows(&self) -> impl Iterator<Item = (Flow, Ticket)> {
         self.iter().map(|branch| (branch.share.flow(), branch.ticket))
     }

@@ -11,7 +11,7 @@
 //! - `turn`, `schedule`, `fairness`, `long_branches` and `replay_limit` share out the thread and memory under load.
 //! - `recovery`, `takeover`, `adoption`, `inquiry`, `orphans`, `parking` and `session` are for failures, and for late messages.
 //! - `picks` suggests seats for claims.
-//! - `reads` serves reads, `offers` timers, `tallies` the decision groups, and `observe` operators. `forecast` only prefetches.
+//! - `reads` serves reads, `offers` timers, `tallies` the decision groups, and `observe` and `hindrances` operators. `forecast` only prefetches.
 
 mod adoption;
 mod batch;
@@ -19,6 +19,7 @@ mod branches;
 mod fairness;
 mod finish;
 mod forecast;
+mod hindrances;
 mod holders;
 mod inquiry;
 mod lines;
@@ -96,6 +97,7 @@ pub struct Leader {
     inquirer: inquiry::Inquirer,
     orphans: orphans::Orphans,
     tallies: tallies::Tallies,
+    sweep: hindrances::Sweep,
     /// The highest timestamp of any read or commit that it has seen. Its votes are for commits above it.
     issued: Timestamp,
     /// The last turn ended with work still to do.
@@ -147,6 +149,7 @@ impl Leader {
             run_queue: Schedule::default(),
             long_branches: <_>::default(),
             right_of_way: None,
+            sweep: <_>::default(),
             fetches: <_>::default(),
             memory: Memory::new(PENDING_BACKLOGS * setup.tuning.backlog_bytes),
             batches: batch::Batches::new(

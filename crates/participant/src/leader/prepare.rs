@@ -137,6 +137,7 @@ impl Leader {
         if !matches!(verdict, Verdict::Valid(_) | Verdict::Paused) {
             // Reads may have waited for the keys that it claimed in earlier slices.
             self.unblock_reads(branch.ticket, cx.now);
+            super::hindrances::report_failure(branch, &verdict, &evaluation, cx);
         } else if let Some(room) = self.lack_of_room_if_heavy(branch, &verdict, cx) {
             evaluation.abandon(&mut self.keys.locks);
             return Ok(Verdict::Blocked(room));

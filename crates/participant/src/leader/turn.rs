@@ -35,6 +35,7 @@ impl Leader {
         if self.is_serving() {
             self.log_cleared_parkings(cx);
             self.ask_for_parked_groups(cx);
+            self.report_long_waits(cx);
         }
         self.batches.propose(cx);
         self.has_more |= self.batches.can_propose_more(cx);

@@ -145,6 +145,7 @@ impl Leader {
         if queues.waiters_for(&obstacle.key) >= QUEUE_SHARE * free || !self.find_memory(&mut branch)
         {
             probe!("a shard's wait queue is full");
+            super::hindrances::report_crowd(&branch, &obstacle, cx);
             return self.refuse_as_busy(branch, cx);
         }
         if !replay_limit::is_room(&obstacle) {

@@ -16,6 +16,13 @@ impl Replica {
         self.table.limit_cache(share.index_cache_bytes);
     }
 
+    /// On a leader: the members that lack the first entry that is not replicated yet, by their places in the group.
+    pub fn late_members(&self) -> impl Iterator<Item = usize> {
+        let next = (self.committed_index() + 1).min(self.last_index());
+        let members = self.peers().chain([self.me]);
+        members.filter(move |&it| self.raft.matched(it) < next).map(|it| it.0)
+    }
+
     pub fn status(&self, work: Work) -> ReplicaStatus {
         ReplicaStatus {
             group: self.group.id,

@@ -50,7 +50,7 @@ async fn perform(client: &Client, request: &Value) -> Result<Value> {
         client.check_clock().await;
     }
     let id = saved.unwrap_or_else(|| client.new_id());
-    let WithSeats { outcome: verdict, claimed } = match text(request, "call") {
+    let WithSeats { outcome: verdict, claimed, at } = match text(request, "call") {
         "new_id" => return Ok(json!({"id": id})),
         "commit" => client.claim(Transaction { id, ops: ops(request), basis: None }).await?,
         "lookup" => match client.lookup_claim(id).await? {
@@ -99,6 +99,9 @@ async fn perform(client: &Client, request: &Value) -> Result<Value> {
     let mut said = outcome(id, verdict);
     if !claimed.is_empty() {
         said["claimed"] = json!(claimed);
+    }
+    if let Some(at) = at.filter(|_| request["placed"] == true) {
+        said["at"] = json!(at);
     }
     Ok(said)
 }

@@ -87,7 +87,7 @@ impl Idleness {
     pub fn note_arrived(&mut self, topology: &Topology, from: NodeId, message: &Message) {
         for part in parts_of(message) {
             if let protocol::Message::Coordinator(ToCoordinator::Reply(attempt, reply)) = part
-                && !matches!(reply, Reply::Freed | Reply::Probed)
+                && !matches!(reply, Reply::Freed | Reply::Probed | Reply::Hindered(_))
                 && let Some(newest) =
                     self.newest.get_mut(&(attempt.group, shard_of(topology, from)))
             {

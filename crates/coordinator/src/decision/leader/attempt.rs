@@ -33,6 +33,7 @@ pub struct Attempt {
     /// Of the same. A reply or a decision finds all that it needs here, without a cache miss in the plan.
     targets: SmallVec<[Target; 4]>,
     pub blame: Blame,
+    pub trail: super::chronicle::Trail,
     /// Of the bodies that it has sent.
     pub slot: Option<Slot>,
     /// What the votes so far demand of its timestamp.
@@ -111,6 +112,7 @@ impl Attempt {
             progress: SmallVec::new(),
             targets: SmallVec::new(),
             blame: Blame::default(),
+            trail: <_>::default(),
             slot: None,
             above: Timestamp::default(),
             pledges: SmallVec::new(),
@@ -133,6 +135,7 @@ impl Attempt {
         self.progress = smallvec![Progress::Idle; self.plan.branches.len()];
         self.targets = self.plan.branches.iter().map(Target::from).collect();
         self.blame = self.blame.next_attempt();
+        self.trail.note_attempt(cx.now);
         (self.above, self.pledges, self.refusal) = Default::default();
         (self.phase, self.phase_began) = (Phase::Validating, cx.now);
     }

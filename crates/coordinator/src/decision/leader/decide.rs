@@ -65,6 +65,7 @@ impl DecisionLeader {
             None
         } else if self.parcelling.holds_back(sequence, attempt.slot) {
             probe!("a commit waits for its parcel");
+            attempt.trail.note_wait_for_parcel(cx.now);
             return self.load.note_stamped(sequence, cx.now);
         } else {
             self.stamping.take(attempt.above, timestamp_client)
@@ -129,6 +130,7 @@ impl DecisionLeader {
         op: Option<u16>,
         cx: &mut Context,
     ) {
+        self.note_abort(sequence, (reason, op), cx);
         let plan = self.end_attempt(sequence, None, cx).expect("it is live").plan;
         self.propose(plan.key, Some(plan.digest), Outcome::Aborted { reason, op }, cx);
     }
@@ -157,6 +159,8 @@ impl DecisionLeader {
         assert!(pending.proposed.replace(cx.now).is_none(), "one outcome for each id");
         // Only an attempt that commits is still here.
         let Pending { sequence, is_outdated, .. } = *pending;
+        let trail = self.attempts.get_mut(sequence).map(|it| &mut it.trail);
+        self.chronicle.note_proposed(txn, pending.arrived, trail, cx.now);
         let branches = self.attempts.get(sequence).into_iter().flat_map(|it| it.voted_branches());
         let voted: SmallVec<[_; 4]> = branches.collect();
         // To apply it, the leader also tells each shard and the client.

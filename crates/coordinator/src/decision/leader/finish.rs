@@ -30,8 +30,10 @@ impl DecisionLeader {
             self.load.give_back_room_in_feeds(&expired.plan.branches);
         }
         let claimed = attempt.as_ref().and_then(Attempt::claimed);
+        let blamed = self.chronicle.note_decided(txn, outcome, cx);
         for Asker { caller, digest } in pending.askers {
-            self.telling.tell(caller, response(decided, claimed, digest), cx);
+            let response = cx.shared.with_blame(response(decided, claimed, digest), blamed);
+            self.telling.tell(caller, response, cx);
         }
         match outcome {
             Some(Outcome::Committed(_)) => cx.stats.committed += 1,
@@ -89,6 +91,7 @@ impl DecisionLeader {
     pub(super) fn turn_away(&mut self, txn: TxnKey, cause: Unavailable, cx: &mut Context) {
         let pending = self.pending.remove(&txn).expect("it was taken on");
         self.load.note_turned_away(pending.charge, cx);
+        self.note_turned_away(txn, cause, cx);
         for Asker { caller, .. } in pending.askers {
             cx.shared.respond(caller, Response::Unavailable(cause));
         }

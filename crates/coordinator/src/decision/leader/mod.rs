@@ -16,7 +16,7 @@
 //! turn it away, have a branch for an overdue shard go first, or have it aborted as busy if the feeds are full.
 //! In a flood of cancellations, `warnings` has the gateways turn commits away instead.
 //! `retries`, `resolving`, `orphans`, `recovery` and `reopening` are for after a failure. `cold` fetches old
-//! outcomes, `collect` lets old records go, `following` and `breaking` serve the log's readers, and `undo_timer` and `wait_timer` keep statistics.
+//! outcomes, `collect` lets old records go, `following` and `breaking` serve the log's readers, `undo_timer` and `wait_timer` keep statistics, and `chronicle` explanations.
 //! `ratifying` is for when groups are added, and `foresight` only warms the cache.
 //!
 //! Nobody hears an outcome, commit or abort, before it has come back from the log. A leader that is
@@ -27,6 +27,7 @@ mod admission;
 mod attempt;
 mod blame;
 mod breaking;
+mod chronicle;
 mod cold;
 mod collect;
 mod contention;
@@ -110,6 +111,7 @@ pub struct DecisionLeader {
     warnings: warnings::Warnings,
     undo_timer: UndoTimer,
     wait_timer: wait_timer::WaitTimer,
+    chronicle: chronicle::Chronicle,
     pub load: Load,
     pub telling: Telling,
     contention: Contention,
@@ -188,6 +190,7 @@ impl DecisionLeader {
             warnings: <_>::default(),
             undo_timer: UndoTimer::default(),
             wait_timer: <_>::default(),
+            chronicle: <_>::default(),
             load: Load::new(group, term, &state.feeds, shared),
             contention: Contention::default(),
             telling: telling::Telling::new(shared.nonce(term), state, first),
@@ -220,6 +223,7 @@ impl DecisionLeader {
             self.log_closed_parcels(cx.now);
             self.move_horizon(cx);
             self.survey(cx);
+            self.chronicle.watch_the_log(cx);
             self.load.send_probes(&mut self.proposals, cx);
         }
         self.wait_timer.look_for_a_wave(cx);

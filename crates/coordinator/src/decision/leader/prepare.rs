@@ -64,6 +64,9 @@ impl DecisionLeader {
         if id.term != self.term {
             return;
         }
+        if let Reply::Hindered(hindrance) = reply {
+            return self.handle_hindrance(id.sequence, shard, *hindrance);
+        }
         self.load.note_reply(id.sequence, shard, &reply, cx.now);
         match reply {
             // These two are not about a branch: a sign of life, and the receipt for an abort that is being timed.
@@ -83,6 +86,7 @@ impl DecisionLeader {
         let Some(attempt) = self.attempts.get_mut(sequence) else { return };
         let Some(Awaited { at, term }) = attempt.awaited_from(shard) else { return };
         attempt.report_contention(at, &reply, &mut self.contention);
+        attempt.trail.note_reply(shard, cx.now);
         let waited = attempt.time_in_phase(cx.now);
         if self.load.wants_to_note_a_vote(waited) {
             let was_parked = self.pending[&attempt.plan.key].charge.has_waited_for_a_key();
@@ -168,6 +172,7 @@ impl DecisionLeader {
 
     /// Undoes the attempt, and begins another. The client hears nothing of it.
     pub(super) fn restart(&mut self, sequence: u64, cx: &mut Context) {
+        self.note_restart(sequence, cx.now);
         let attempt = self.end_attempt(sequence, None, cx).expect("it is live");
         cx.stats.restarts += 1;
         if let Some(attempt) = self.aborts.follow_with(sequence, attempt) {

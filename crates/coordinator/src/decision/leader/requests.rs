@@ -74,6 +74,7 @@ impl DecisionLeader {
             (known, request) => self.resolve_or_look_up(caller, request, known, is_barred, cx),
         };
         if let Some(response) = response {
+            let response = cx.shared.with_noted_blame(txn, response);
             self.telling.tell(caller, response, cx);
         }
         Ok(())
@@ -97,6 +98,9 @@ impl DecisionLeader {
                 plan.start_timers(&cx.shared.topology, date_ms);
             }
             let charge = self.load.enqueue(plan, timeout, cx).inspect_err(|refusal| {
+                if let &Response::Unavailable(cause) = refusal {
+                    self.note_turned_away(txn, cause, cx);
+                }
                 // A shard that is stalled says nothing of the commits for other shards.
                 if matches!(refusal, Response::Unavailable(Unavailable::Overloaded))
                     && self.load.is_flooded(&cx.shared.tuning)

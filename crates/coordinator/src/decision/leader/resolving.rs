@@ -75,6 +75,7 @@ impl DecisionLeader {
             pending.is_cancelled = true;
             pending.is_outdated = cx.state.may_have_lost(txn.id);
             let sequence = pending.sequence;
+            self.note_abort(sequence, (Reason::Cancelled, None), cx);
             self.end_attempt(sequence, None, cx);
             self.propose(txn, None, CANCELLED, cx);
         }

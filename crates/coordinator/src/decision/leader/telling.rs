@@ -43,6 +43,7 @@ pub struct Telling {
     talliers: Talliers,
     /// The highest count that any shard is known to have logged.
     logged: u64,
+    logged_by: Option<GroupId>,
     /// The highest that a shard's leader has named in the roll call, until that is proposed.
     named: Option<u64>,
     /// Each with the count that it waits for, and since when.
@@ -64,6 +65,7 @@ impl Telling {
             to_ask_again: BTreeSet::new(),
             talliers: Talliers::new(first),
             logged: 0,
+            logged_by: None,
             named: None,
             waiting: VecDeque::new(),
             other: first,
@@ -110,6 +112,12 @@ impl Telling {
         }
     }
 
+    /// Since when the oldest response has waited, and the shard whose tally let the last go, unless none did.
+    pub fn progress(&self) -> (Option<Moment>, Option<GroupId>) {
+        let tallier = self.logged_by.filter(|_| self.times_late < GIVES_UP_AFTER);
+        (self.waiting.front().map(|it| it.1), tallier)
+    }
+
     /// This leader's log must have all that it counts.
     pub fn note_held(&mut self, shard: GroupId, tally: Tally, about: AboutTallies, state: &State) {
         let is_an_answer = matches!(about, AboutTallies::Logged | AboutTallies::Kept);
@@ -129,6 +137,7 @@ impl Telling {
     fn note_logged(&mut self, shard: GroupId, count: u64) {
         self.talliers.note_logged(shard, count, count > self.logged);
         if count > self.logged {
+            self.logged_by = Some(shard);
             (self.logged, self.late_at, self.times_late) = (count, None, 0);
         }
     }

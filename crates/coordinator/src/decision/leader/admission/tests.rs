@@ -35,6 +35,7 @@ fn ms(ms: u64) -> Duration {
 fn applicant(shard: GroupId, arrived: Moment, timeout: Duration) -> Applicant {
     let plan = CommitPlan {
         has_timers_to_start: false,
+        origin: None,
         key: TxnKey { id: TxnId::generate(), app: AppId(0) },
         digest: codec::decode(&[0; 16]).expect("any sixteen bytes are a digest"),
         token: None,

@@ -1,0 +1,53 @@
+# Explaining one transaction
+
+## The problem
+
+On call, nobody could tell afterwards why one checkout was slow or refused. Its lookup said `aborted: unavailable`, its id was in no log, and
+the client's earlier tries had other ids. The histograms say that some votes were slow, never whose.
+
+The decision leader's thread is the cluster's bottleneck, and under overload nearly every transaction is slow. So the common path could have
+no allocation, no search and no further bytes in a message or a log.
+
+## Where an abort happened
+
+| option | verdict |
+|---|---|
+| Store the place with the outcome | A lookup would have it for 24 hours. But most aborts are lost races, and each would add about 40 bytes to twelve logs, on disks that are already the limit. Not built. |
+| Have the shard name the key in every refusal | An allocation on the leader's thread for each loser. Not built. |
+| **Find the key in the request, and have nodes speak only where that cannot show it** | Chosen. |
+
+The API keeps a reference to the plan, and decodes one branch on its own thread if `op` is blamed. So a resend gets the same answer from any coordinator, with no state.
+The leader names a silent or refusing shard, and the shard names a changed read, a full queue or a transfer's failing leg. Those go into the notebook, for resends and lookups.
+The price: a lookup of a lost race has `op` but no `at`, and a passing abort's `at` is gone from a plain lookup once its leader changes.
+
+## Where the time went
+
+Outcomes are proposed, applied and told in one order. So one queue in the leader follows them all, with two cursors, and `Pending` did not grow.
+The step that ends last, the tally, had to be in it: with slow stores a commit is decided in 2 ms and told after 150.
+
+Only a gateway sees a wait for a leader, so it keeps a note of its own, with `retry_of` and `traceparent`. Neither crosses to the leader.
+An explanation is put together from all the coordinators' notes.
+
+A shard's lock table knows a holder's ticket, not its id, and an index would cost every vote. Instead a sweep every 25 ms takes up to 128 branches that have
+waited for 50 ms, and finds their holders in one pass. So the holder that is named is the one at that moment. In a long queue it is one of many.
+
+## Overload
+
+A plain ring of 16,384 would last 0.16 s at 100,000 slow commits a second, and each would pay for a search and an allocation. A token bucket would keep a leader's
+note of one id and a gateway's of another. So the sample is by the id's bits, and narrows as a bucket overflows: a burst of 4,096 is kept whole, and then 500 a second.
+There are four rings, so that conflicts or refusals do not erase an outage's aborts.
+
+## Wrong guesses
+
+- The leader was named as late whenever its followers' disks were slow. Its own write counts only once they have answered, so it is now judged by that write's time. The simulator found this.
+- With all three disks slow, only the last to finish was named, because each look replaced the one before. The drill found this.
+
+## Old nodes and `retry_of`
+
+A node rejects a field that it does not know, so a client that always linked its retries would turn a conflict into a rejection during an upgrade. A passing abort has `at` only once cluster version 18
+is active. Clients take that as leave to link.
+
+## Spans
+
+The exporter speaks OTLP over HTTP only, through the `reqwest` that backups already use. Without a sampler's name it follows the caller, and starts no trace itself:
+the usual default would make 100,000 spans a second. The eleven new crates took 57 s of a build's 1,044 s in all (unoptimised, on a crowded machine), and only `opentelemetry` itself, 5 s, comes before the API's crate.
