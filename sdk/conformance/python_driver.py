@@ -1,6 +1,7 @@
 """The conformance suite's driver of the Python client. README.md has its protocol."""
 
 import asyncio
+import dataclasses
 import itertools
 import json
 import random
@@ -297,6 +298,8 @@ async def answer(request: Message) -> None:
         said = await asyncio.wait_for(perform(request), patience)
     except Exception as error:
         said = failure(error, request.get("id"))
+        if isinstance(error, ledgerline.Aborted) and error.at and "placed" in request:
+            said["at"] = dataclasses.asdict(error.at)
     print(json.dumps(said | {"n": request["n"]}), flush=True)
 
 

@@ -85,7 +85,8 @@ func (c *Client) Commit(ctx context.Context, ops ...Op) (Committed, error) {
 		return Committed{}, err
 	}
 	deadline := c.deadline(ctx)
-	return retry(ctx, deadline, func() (Committed, error) {
+	return retry(ctx, deadline, func(retryOf []byte) (Committed, error) {
+		request.RetryOf = retryOf
 		return c.commit(ctx, deadline, request, uuid.Nil, freshID)
 	})
 }
@@ -172,11 +173,17 @@ func (c *Client) deadline(ctx context.Context) time.Time {
 }
 
 // retry repeats try after a transient abort. Only an abort, which is final, makes a new id safe.
-func retry(ctx context.Context, deadline time.Time, try func() (Committed, error)) (Committed, error) {
+func retry(ctx context.Context, deadline time.Time, try func(retryOf []byte) (Committed, error)) (Committed, error) {
+	var retryOf []byte
 	for tries := 0; ; tries++ {
-		committed, err := try()
-		if aborted, ok := errors.AsType[*AbortedError](err); !ok || !aborted.Transient() {
+		committed, err := try(retryOf)
+		aborted, ok := errors.AsType[*AbortedError](err)
+		if !ok || !aborted.Transient() {
 			return committed, err
+		}
+		// A cluster that says where takes the link too.
+		if aborted.ID != uuid.Nil && (aborted.At != At{} || retryOf != nil) {
+			retryOf = aborted.ID[:]
 		}
 		pause := backOff(tries)
 		if time.Until(deadline) < pause+answerMargin || !sleep(ctx, pause) {

@@ -80,6 +80,16 @@ type AbortedError struct {
 	Reason Reason
 	// Op is the index of the operation to blame, or -1.
 	Op int
+	// At is the place to blame. It is zero if none is known.
+	At At
+}
+
+// At is the place that an abort is blamed on. What is not known, or not for this caller to see, is
+// empty.
+type At struct {
+	Store, Shard string
+	// Partition is a ledger's account too.
+	Partition, Key string
 }
 
 func abortedError(id uuid.UUID, message *pb.Aborted) *AbortedError {
@@ -168,7 +178,9 @@ func (e ending) outcome(id uuid.UUID) (Committed, error) {
 		claimed := strings.Join(e.reply.GetOutcome().GetClaimed(), keySeparator)
 		return Committed{id, Timestamp(kind.Committed), claimed}, nil
 	case *pb.Outcome_Aborted:
-		return Committed{}, abortedError(id, kind.Aborted)
+		aborted, at := abortedError(id, kind.Aborted), e.reply.GetOutcome().GetAt()
+		aborted.At = At{at.GetStore(), at.GetShard(), at.GetPartition(), at.GetKey()}
+		return Committed{}, aborted
 	case *pb.Outcome_Unknown:
 		unknown.Cause = errors.New(kind.Unknown)
 	}

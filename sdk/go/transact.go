@@ -35,8 +35,8 @@ var errUnfinishedBody = errors.New("ledgerline: the body returned before its rea
 // runs body again, until the deadline. An error from body commits nothing, and is returned.
 // A run that writes nothing takes its place at its snapshot, and has no id.
 func (c *Client) Transact(ctx context.Context, body func(*Tx) error) (Committed, error) {
-	return retry(ctx, c.deadline(ctx), func() (Committed, error) {
-		return c.run(ctx, body, uuid.Nil, freshID)
+	return retry(ctx, c.deadline(ctx), func(retryOf []byte) (Committed, error) {
+		return c.run(ctx, body, uuid.Nil, freshID, retryOf)
 	})
 }
 
@@ -48,7 +48,7 @@ func (c *Client) Transact(ctx context.Context, body func(*Tx) error) (Committed,
 func (c *Client) TransactWithID(
 	ctx context.Context, id uuid.UUID, body func(*Tx) error,
 ) (committed Committed, isEarlier bool, err error) {
-	committed, err = c.run(ctx, body, id, savedID)
+	committed, err = c.run(ctx, body, id, savedID, nil)
 	aborted, _ := errors.AsType[*AbortedError](err)
 	unknown, _ := errors.AsType[*UnknownError](err)
 	if id != uuid.Nil && (committed.ID == id || aborted != nil && aborted.ID == id || unknown != nil && unknown.ID == id) {
@@ -64,7 +64,7 @@ func (c *Client) TransactWithID(
 }
 
 func (c *Client) run(
-	ctx context.Context, body func(*Tx) error, id uuid.UUID, origin idOrigin,
+	ctx context.Context, body func(*Tx) error, id uuid.UUID, origin idOrigin, retryOf []byte,
 ) (Committed, error) {
 	tx := &Tx{client: c}
 	err := body(tx)
@@ -98,6 +98,7 @@ func (c *Client) run(
 		return Committed{}, err
 	}
 	request.Snapshot, request.Reads, request.ConditionsFirst = tx.snapshot, tx.reads, tx.conditionsFirst
+	request.RetryOf = retryOf
 	committed, err := c.commit(ctx, c.deadline(ctx), request, id, origin)
 	if isRejected(err, KindSnapshotExpired) {
 		return Committed{}, tx.doom()

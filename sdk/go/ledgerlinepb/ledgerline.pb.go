@@ -220,7 +220,7 @@ func (x Leaders_Place) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Leaders_Place.Descriptor instead.
 func (Leaders_Place) EnumDescriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{45, 0}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{46, 0}
 }
 
 type Rejection_Kind int32
@@ -282,7 +282,7 @@ func (x Rejection_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Rejection_Kind.Descriptor instead.
 func (Rejection_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{47, 0}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{48, 0}
 }
 
 type ChangesRequest struct {
@@ -531,8 +531,13 @@ type CommitRequest struct {
 	TimeoutMs uint32 `protobuf:"varint,5,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// An operation that fails may be blamed even if a read is stale too, in place of a conflict.
 	ConditionsFirst bool `protobuf:"varint,6,opt,name=conditions_first,json=conditionsFirst,proto3" json:"conditions_first,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The id of the aborted try that this one replaces. It is only for explanations. A node of an
+	// earlier release rejects it, so send it only once a passing abort has come with `at`.
+	RetryOf []byte `protobuf:"bytes,7,opt,name=retry_of,json=retryOf,proto3" json:"retry_of,omitempty"`
+	// As in W3C Trace Context. It takes the place of the metadata `traceparent`.
+	Traceparent   string `protobuf:"bytes,8,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
@@ -605,6 +610,20 @@ func (x *CommitRequest) GetConditionsFirst() bool {
 		return x.ConditionsFirst
 	}
 	return false
+}
+
+func (x *CommitRequest) GetRetryOf() []byte {
+	if x != nil {
+		return x.RetryOf
+	}
+	return nil
+}
+
+func (x *CommitRequest) GetTraceparent() string {
+	if x != nil {
+		return x.Traceparent
+	}
+	return ""
 }
 
 type Op struct {
@@ -1725,7 +1744,9 @@ type Outcome struct {
 	//	*Outcome_Unknown
 	Kind isOutcome_Kind `protobuf_oneof:"kind"`
 	// The keys that its claim took, ascending, if it has committed with one.
-	Claimed       []string `protobuf:"bytes,5,rep,name=claimed,proto3" json:"claimed,omitempty"`
+	Claimed []string `protobuf:"bytes,5,rep,name=claimed,proto3" json:"claimed,omitempty"`
+	// The place that an abort is blamed on, if one is known.
+	At            *At `protobuf:"bytes,6,opt,name=at,proto3" json:"at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1808,6 +1829,13 @@ func (x *Outcome) GetClaimed() []string {
 	return nil
 }
 
+func (x *Outcome) GetAt() *At {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
 type isOutcome_Kind interface {
 	isOutcome_Kind()
 }
@@ -1833,6 +1861,76 @@ func (*Outcome_Aborted) isOutcome_Kind() {}
 
 func (*Outcome_Unknown) isOutcome_Kind() {}
 
+// What is not known, or not for this caller to see, is left out.
+type At struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Store string                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
+	Shard *string                `protobuf:"bytes,2,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
+	// Or a ledger's account.
+	Partition     *string `protobuf:"bytes,3,opt,name=partition,proto3,oneof" json:"partition,omitempty"`
+	Key           *string `protobuf:"bytes,4,opt,name=key,proto3,oneof" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *At) Reset() {
+	*x = At{}
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *At) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*At) ProtoMessage() {}
+
+func (x *At) ProtoReflect() protoreflect.Message {
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use At.ProtoReflect.Descriptor instead.
+func (*At) Descriptor() ([]byte, []int) {
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *At) GetStore() string {
+	if x != nil {
+		return x.Store
+	}
+	return ""
+}
+
+func (x *At) GetShard() string {
+	if x != nil && x.Shard != nil {
+		return *x.Shard
+	}
+	return ""
+}
+
+func (x *At) GetPartition() string {
+	if x != nil && x.Partition != nil {
+		return *x.Partition
+	}
+	return ""
+}
+
+func (x *At) GetKey() string {
+	if x != nil && x.Key != nil {
+		return *x.Key
+	}
+	return ""
+}
+
 type Aborted struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Reason Reason                 `protobuf:"varint,1,opt,name=reason,proto3,enum=ledgerline.v1.Reason" json:"reason,omitempty"`
@@ -1844,7 +1942,7 @@ type Aborted struct {
 
 func (x *Aborted) Reset() {
 	*x = Aborted{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[18]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +1954,7 @@ func (x *Aborted) String() string {
 func (*Aborted) ProtoMessage() {}
 
 func (x *Aborted) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[18]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +1967,7 @@ func (x *Aborted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aborted.ProtoReflect.Descriptor instead.
 func (*Aborted) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{18}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Aborted) GetReason() Reason {
@@ -1904,7 +2002,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[19]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +2014,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[19]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +2027,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{19}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadRequest) GetSnapshot() uint64 {
@@ -1981,7 +2079,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[20]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2091,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[20]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2104,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{20}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Pin) GetName() string {
@@ -2052,7 +2150,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[21]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2064,7 +2162,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[21]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2077,7 +2175,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{21}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Read) GetStore() string {
@@ -2262,7 +2360,7 @@ type BalanceBefore struct {
 
 func (x *BalanceBefore) Reset() {
 	*x = BalanceBefore{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[22]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2372,7 @@ func (x *BalanceBefore) String() string {
 func (*BalanceBefore) ProtoMessage() {}
 
 func (x *BalanceBefore) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[22]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2385,7 @@ func (x *BalanceBefore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceBefore.ProtoReflect.Descriptor instead.
 func (*BalanceBefore) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{22}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BalanceBefore) GetAccount() string {
@@ -2326,7 +2424,7 @@ type TimerScan struct {
 
 func (x *TimerScan) Reset() {
 	*x = TimerScan{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[23]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2338,7 +2436,7 @@ func (x *TimerScan) String() string {
 func (*TimerScan) ProtoMessage() {}
 
 func (x *TimerScan) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[23]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2351,7 +2449,7 @@ func (x *TimerScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimerScan.ProtoReflect.Descriptor instead.
 func (*TimerScan) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{23}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TimerScan) GetPartition() string {
@@ -2396,7 +2494,7 @@ type StoreScan struct {
 
 func (x *StoreScan) Reset() {
 	*x = StoreScan{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[24]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2408,7 +2506,7 @@ func (x *StoreScan) String() string {
 func (*StoreScan) ProtoMessage() {}
 
 func (x *StoreScan) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[24]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2421,7 +2519,7 @@ func (x *StoreScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreScan.ProtoReflect.Descriptor instead.
 func (*StoreScan) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{24}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StoreScan) GetPart() uint32 {
@@ -2462,7 +2560,7 @@ type Get struct {
 
 func (x *Get) Reset() {
 	*x = Get{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[25]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2474,7 +2572,7 @@ func (x *Get) String() string {
 func (*Get) ProtoMessage() {}
 
 func (x *Get) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[25]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2487,7 +2585,7 @@ func (x *Get) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Get.ProtoReflect.Descriptor instead.
 func (*Get) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{25}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Get) GetPartition() string {
@@ -2520,7 +2618,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[26]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2532,7 +2630,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[26]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2545,7 +2643,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{26}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Scan) GetPartition() string {
@@ -2598,7 +2696,7 @@ type DocScan struct {
 
 func (x *DocScan) Reset() {
 	*x = DocScan{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[27]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2610,7 +2708,7 @@ func (x *DocScan) String() string {
 func (*DocScan) ProtoMessage() {}
 
 func (x *DocScan) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[27]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2623,7 +2721,7 @@ func (x *DocScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocScan.ProtoReflect.Descriptor instead.
 func (*DocScan) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{27}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DocScan) GetPartition() string {
@@ -2681,7 +2779,7 @@ type Entries struct {
 
 func (x *Entries) Reset() {
 	*x = Entries{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[28]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2693,7 +2791,7 @@ func (x *Entries) String() string {
 func (*Entries) ProtoMessage() {}
 
 func (x *Entries) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[28]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2706,7 +2804,7 @@ func (x *Entries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entries.ProtoReflect.Descriptor instead.
 func (*Entries) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{28}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Entries) GetAccount() string {
@@ -2759,7 +2857,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[29]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2771,7 +2869,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[29]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2784,7 +2882,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{29}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReadResponse) GetSnapshot() uint64 {
@@ -2836,7 +2934,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[30]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2848,7 +2946,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[30]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2861,7 +2959,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{30}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Answer) GetKind() isAnswer_Kind {
@@ -3036,7 +3134,7 @@ type TimerPage struct {
 
 func (x *TimerPage) Reset() {
 	*x = TimerPage{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[31]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3048,7 +3146,7 @@ func (x *TimerPage) String() string {
 func (*TimerPage) ProtoMessage() {}
 
 func (x *TimerPage) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[31]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3061,7 +3159,7 @@ func (x *TimerPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimerPage.ProtoReflect.Descriptor instead.
 func (*TimerPage) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{31}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TimerPage) GetItems() []*TimerItem {
@@ -3089,7 +3187,7 @@ type TimerItem struct {
 
 func (x *TimerItem) Reset() {
 	*x = TimerItem{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[32]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3101,7 +3199,7 @@ func (x *TimerItem) String() string {
 func (*TimerItem) ProtoMessage() {}
 
 func (x *TimerItem) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[32]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3114,7 +3212,7 @@ func (x *TimerItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimerItem.ProtoReflect.Descriptor instead.
 func (*TimerItem) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{32}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TimerItem) GetPartition() string {
@@ -3148,7 +3246,7 @@ type RowPage struct {
 
 func (x *RowPage) Reset() {
 	*x = RowPage{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[33]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3160,7 +3258,7 @@ func (x *RowPage) String() string {
 func (*RowPage) ProtoMessage() {}
 
 func (x *RowPage) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[33]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3173,7 +3271,7 @@ func (x *RowPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowPage.ProtoReflect.Descriptor instead.
 func (*RowPage) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{33}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RowPage) GetItems() []*Row {
@@ -3210,7 +3308,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[34]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3222,7 +3320,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[34]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3235,7 +3333,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{34}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Row) GetPartition() string {
@@ -3343,7 +3441,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[35]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3355,7 +3453,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[35]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3368,7 +3466,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{35}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Item) GetKey() string {
@@ -3403,7 +3501,7 @@ type ItemPage struct {
 
 func (x *ItemPage) Reset() {
 	*x = ItemPage{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[36]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3415,7 +3513,7 @@ func (x *ItemPage) String() string {
 func (*ItemPage) ProtoMessage() {}
 
 func (x *ItemPage) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[36]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3428,7 +3526,7 @@ func (x *ItemPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemPage.ProtoReflect.Descriptor instead.
 func (*ItemPage) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{36}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ItemPage) GetItems() []*Item {
@@ -3455,7 +3553,7 @@ type Balance struct {
 
 func (x *Balance) Reset() {
 	*x = Balance{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[37]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3467,7 +3565,7 @@ func (x *Balance) String() string {
 func (*Balance) ProtoMessage() {}
 
 func (x *Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[37]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3480,7 +3578,7 @@ func (x *Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Balance.ProtoReflect.Descriptor instead.
 func (*Balance) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{37}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Balance) GetBalance() int64 {
@@ -3508,7 +3606,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[38]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3520,7 +3618,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[38]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3533,7 +3631,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{38}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Entry) GetTransaction() []byte {
@@ -3595,7 +3693,7 @@ type EntryPage struct {
 
 func (x *EntryPage) Reset() {
 	*x = EntryPage{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[39]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3607,7 +3705,7 @@ func (x *EntryPage) String() string {
 func (*EntryPage) ProtoMessage() {}
 
 func (x *EntryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[39]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3620,7 +3718,7 @@ func (x *EntryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryPage.ProtoReflect.Descriptor instead.
 func (*EntryPage) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{39}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *EntryPage) GetItems() []*Entry {
@@ -3650,7 +3748,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[40]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3662,7 +3760,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[40]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3675,7 +3773,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{40}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Timer) GetDueMs() uint64 {
@@ -3709,7 +3807,7 @@ type Calls struct {
 
 func (x *Calls) Reset() {
 	*x = Calls{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[41]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3721,7 +3819,7 @@ func (x *Calls) String() string {
 func (*Calls) ProtoMessage() {}
 
 func (x *Calls) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[41]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3734,7 +3832,7 @@ func (x *Calls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Calls.ProtoReflect.Descriptor instead.
 func (*Calls) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{41}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Calls) GetCalls() []*Call {
@@ -3765,7 +3863,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[42]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3777,7 +3875,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[42]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3790,7 +3888,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{42}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Call) GetTag() uint64 {
@@ -3907,7 +4005,7 @@ type Replies struct {
 
 func (x *Replies) Reset() {
 	*x = Replies{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[43]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3919,7 +4017,7 @@ func (x *Replies) String() string {
 func (*Replies) ProtoMessage() {}
 
 func (x *Replies) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[43]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3932,7 +4030,7 @@ func (x *Replies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replies.ProtoReflect.Descriptor instead.
 func (*Replies) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{43}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Replies) GetReplies() []*Reply {
@@ -3966,7 +4064,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[44]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3978,7 +4076,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[44]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3991,7 +4089,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{44}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Reply) GetTag() uint64 {
@@ -4116,7 +4214,7 @@ type Leaders struct {
 
 func (x *Leaders) Reset() {
 	*x = Leaders{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[45]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4128,7 +4226,7 @@ func (x *Leaders) String() string {
 func (*Leaders) ProtoMessage() {}
 
 func (x *Leaders) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[45]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4141,7 +4239,7 @@ func (x *Leaders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leaders.ProtoReflect.Descriptor instead.
 func (*Leaders) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{45}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Leaders) GetNodes() []int32 {
@@ -4204,7 +4302,7 @@ type Coordinators struct {
 
 func (x *Coordinators) Reset() {
 	*x = Coordinators{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[46]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4216,7 +4314,7 @@ func (x *Coordinators) String() string {
 func (*Coordinators) ProtoMessage() {}
 
 func (x *Coordinators) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[46]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4229,7 +4327,7 @@ func (x *Coordinators) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coordinators.ProtoReflect.Descriptor instead.
 func (*Coordinators) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{46}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Coordinators) GetCluster() string {
@@ -4272,7 +4370,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[47]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4284,7 +4382,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[47]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4297,7 +4395,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{47}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Rejection) GetKind() Rejection_Kind {
@@ -4337,7 +4435,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[48]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4349,7 +4447,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[48]
+	mi := &file_ledgerline_v1_ledgerline_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4362,7 +4460,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{48}
+	return file_ledgerline_v1_ledgerline_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Cluster) GetFile() string {
@@ -4406,7 +4504,7 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12#\n" +
 	"\x03ops\x18\x03 \x03(\v2\x11.ledgerline.v1.OpR\x03ops\"\a\n" +
-	"\x05Empty\"\xe7\x01\n" +
+	"\x05Empty\"\xa4\x02\n" +
 	"\rCommitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12#\n" +
 	"\x03ops\x18\x02 \x03(\v2\x11.ledgerline.v1.OpR\x03ops\x12\x1f\n" +
@@ -4414,7 +4512,9 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\x05reads\x18\x04 \x03(\v2\x13.ledgerline.v1.ReadR\x05reads\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x05 \x01(\rR\ttimeoutMs\x12)\n" +
-	"\x10conditions_first\x18\x06 \x01(\bR\x0fconditionsFirstB\v\n" +
+	"\x10conditions_first\x18\x06 \x01(\bR\x0fconditionsFirst\x12\x19\n" +
+	"\bretry_of\x18\a \x01(\fR\aretryOf\x12 \n" +
+	"\vtraceparent\x18\b \x01(\tR\vtraceparentB\v\n" +
 	"\t_snapshot\"\x84\x03\n" +
 	"\x02Op\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12%\n" +
@@ -4493,14 +4593,24 @@ const file_ledgerline_v1_ledgerline_proto_rawDesc = "" +
 	"\tIdRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\"\xab\x01\n" +
+	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\"\xce\x01\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1e\n" +
 	"\tcommitted\x18\x02 \x01(\x06H\x00R\tcommitted\x122\n" +
 	"\aaborted\x18\x03 \x01(\v2\x16.ledgerline.v1.AbortedH\x00R\aaborted\x12\x1a\n" +
 	"\aunknown\x18\x04 \x01(\tH\x00R\aunknown\x12\x18\n" +
-	"\aclaimed\x18\x05 \x03(\tR\aclaimedB\x06\n" +
-	"\x04kind\"T\n" +
+	"\aclaimed\x18\x05 \x03(\tR\aclaimed\x12!\n" +
+	"\x02at\x18\x06 \x01(\v2\x11.ledgerline.v1.AtR\x02atB\x06\n" +
+	"\x04kind\"\x8f\x01\n" +
+	"\x02At\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\tR\x05store\x12\x19\n" +
+	"\x05shard\x18\x02 \x01(\tH\x00R\x05shard\x88\x01\x01\x12!\n" +
+	"\tpartition\x18\x03 \x01(\tH\x01R\tpartition\x88\x01\x01\x12\x15\n" +
+	"\x03key\x18\x04 \x01(\tH\x02R\x03key\x88\x01\x01B\b\n" +
+	"\x06_shardB\f\n" +
+	"\n" +
+	"_partitionB\x06\n" +
+	"\x04_key\"T\n" +
 	"\aAborted\x12-\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x15.ledgerline.v1.ReasonR\x06reason\x12\x13\n" +
 	"\x02op\x18\x02 \x01(\rH\x00R\x02op\x88\x01\x01B\x05\n" +
@@ -4770,7 +4880,7 @@ func file_ledgerline_v1_ledgerline_proto_rawDescGZIP() []byte {
 }
 
 var file_ledgerline_v1_ledgerline_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ledgerline_v1_ledgerline_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_ledgerline_v1_ledgerline_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_ledgerline_v1_ledgerline_proto_goTypes = []any{
 	(Reason)(0),            // 0: ledgerline.v1.Reason
 	(Unavailable)(0),       // 1: ledgerline.v1.Unavailable
@@ -4794,49 +4904,50 @@ var file_ledgerline_v1_ledgerline_proto_goTypes = []any{
 	(*Value)(nil),          // 19: ledgerline.v1.Value
 	(*IdRequest)(nil),      // 20: ledgerline.v1.IdRequest
 	(*Outcome)(nil),        // 21: ledgerline.v1.Outcome
-	(*Aborted)(nil),        // 22: ledgerline.v1.Aborted
-	(*ReadRequest)(nil),    // 23: ledgerline.v1.ReadRequest
-	(*Pin)(nil),            // 24: ledgerline.v1.Pin
-	(*Read)(nil),           // 25: ledgerline.v1.Read
-	(*BalanceBefore)(nil),  // 26: ledgerline.v1.BalanceBefore
-	(*TimerScan)(nil),      // 27: ledgerline.v1.TimerScan
-	(*StoreScan)(nil),      // 28: ledgerline.v1.StoreScan
-	(*Get)(nil),            // 29: ledgerline.v1.Get
-	(*Scan)(nil),           // 30: ledgerline.v1.Scan
-	(*DocScan)(nil),        // 31: ledgerline.v1.DocScan
-	(*Entries)(nil),        // 32: ledgerline.v1.Entries
-	(*ReadResponse)(nil),   // 33: ledgerline.v1.ReadResponse
-	(*Answer)(nil),         // 34: ledgerline.v1.Answer
-	(*TimerPage)(nil),      // 35: ledgerline.v1.TimerPage
-	(*TimerItem)(nil),      // 36: ledgerline.v1.TimerItem
-	(*RowPage)(nil),        // 37: ledgerline.v1.RowPage
-	(*Row)(nil),            // 38: ledgerline.v1.Row
-	(*Item)(nil),           // 39: ledgerline.v1.Item
-	(*ItemPage)(nil),       // 40: ledgerline.v1.ItemPage
-	(*Balance)(nil),        // 41: ledgerline.v1.Balance
-	(*Entry)(nil),          // 42: ledgerline.v1.Entry
-	(*EntryPage)(nil),      // 43: ledgerline.v1.EntryPage
-	(*Timer)(nil),          // 44: ledgerline.v1.Timer
-	(*Calls)(nil),          // 45: ledgerline.v1.Calls
-	(*Call)(nil),           // 46: ledgerline.v1.Call
-	(*Replies)(nil),        // 47: ledgerline.v1.Replies
-	(*Reply)(nil),          // 48: ledgerline.v1.Reply
-	(*Leaders)(nil),        // 49: ledgerline.v1.Leaders
-	(*Coordinators)(nil),   // 50: ledgerline.v1.Coordinators
-	(*Rejection)(nil),      // 51: ledgerline.v1.Rejection
-	(*Cluster)(nil),        // 52: ledgerline.v1.Cluster
+	(*At)(nil),             // 22: ledgerline.v1.At
+	(*Aborted)(nil),        // 23: ledgerline.v1.Aborted
+	(*ReadRequest)(nil),    // 24: ledgerline.v1.ReadRequest
+	(*Pin)(nil),            // 25: ledgerline.v1.Pin
+	(*Read)(nil),           // 26: ledgerline.v1.Read
+	(*BalanceBefore)(nil),  // 27: ledgerline.v1.BalanceBefore
+	(*TimerScan)(nil),      // 28: ledgerline.v1.TimerScan
+	(*StoreScan)(nil),      // 29: ledgerline.v1.StoreScan
+	(*Get)(nil),            // 30: ledgerline.v1.Get
+	(*Scan)(nil),           // 31: ledgerline.v1.Scan
+	(*DocScan)(nil),        // 32: ledgerline.v1.DocScan
+	(*Entries)(nil),        // 33: ledgerline.v1.Entries
+	(*ReadResponse)(nil),   // 34: ledgerline.v1.ReadResponse
+	(*Answer)(nil),         // 35: ledgerline.v1.Answer
+	(*TimerPage)(nil),      // 36: ledgerline.v1.TimerPage
+	(*TimerItem)(nil),      // 37: ledgerline.v1.TimerItem
+	(*RowPage)(nil),        // 38: ledgerline.v1.RowPage
+	(*Row)(nil),            // 39: ledgerline.v1.Row
+	(*Item)(nil),           // 40: ledgerline.v1.Item
+	(*ItemPage)(nil),       // 41: ledgerline.v1.ItemPage
+	(*Balance)(nil),        // 42: ledgerline.v1.Balance
+	(*Entry)(nil),          // 43: ledgerline.v1.Entry
+	(*EntryPage)(nil),      // 44: ledgerline.v1.EntryPage
+	(*Timer)(nil),          // 45: ledgerline.v1.Timer
+	(*Calls)(nil),          // 46: ledgerline.v1.Calls
+	(*Call)(nil),           // 47: ledgerline.v1.Call
+	(*Replies)(nil),        // 48: ledgerline.v1.Replies
+	(*Reply)(nil),          // 49: ledgerline.v1.Reply
+	(*Leaders)(nil),        // 50: ledgerline.v1.Leaders
+	(*Coordinators)(nil),   // 51: ledgerline.v1.Coordinators
+	(*Rejection)(nil),      // 52: ledgerline.v1.Rejection
+	(*Cluster)(nil),        // 53: ledgerline.v1.Cluster
 }
 var file_ledgerline_v1_ledgerline_proto_depIdxs = []int32{
 	6,  // 0: ledgerline.v1.ChangePage.transactions:type_name -> ledgerline.v1.Change
 	9,  // 1: ledgerline.v1.Change.ops:type_name -> ledgerline.v1.Op
 	9,  // 2: ledgerline.v1.CommitRequest.ops:type_name -> ledgerline.v1.Op
-	25, // 3: ledgerline.v1.CommitRequest.reads:type_name -> ledgerline.v1.Read
+	26, // 3: ledgerline.v1.CommitRequest.reads:type_name -> ledgerline.v1.Read
 	10, // 4: ledgerline.v1.Op.kv:type_name -> ledgerline.v1.KvOp
 	14, // 5: ledgerline.v1.Op.open:type_name -> ledgerline.v1.LedgerOpen
 	15, // 6: ledgerline.v1.Op.transfer:type_name -> ledgerline.v1.LedgerTransfer
 	16, // 7: ledgerline.v1.Op.doc:type_name -> ledgerline.v1.DocOp
 	17, // 8: ledgerline.v1.Op.timer_set:type_name -> ledgerline.v1.TimerSet
-	29, // 9: ledgerline.v1.Op.timer_cancel:type_name -> ledgerline.v1.Get
+	30, // 9: ledgerline.v1.Op.timer_cancel:type_name -> ledgerline.v1.Get
 	12, // 10: ledgerline.v1.Op.claim:type_name -> ledgerline.v1.KvClaim
 	18, // 11: ledgerline.v1.KvOp.condition:type_name -> ledgerline.v1.Condition
 	7,  // 12: ledgerline.v1.KvOp.delete:type_name -> ledgerline.v1.Empty
@@ -4850,71 +4961,72 @@ var file_ledgerline_v1_ledgerline_proto_depIdxs = []int32{
 	7,  // 20: ledgerline.v1.Condition.absent:type_name -> ledgerline.v1.Empty
 	7,  // 21: ledgerline.v1.Condition.present:type_name -> ledgerline.v1.Empty
 	19, // 22: ledgerline.v1.Condition.equals:type_name -> ledgerline.v1.Value
-	22, // 23: ledgerline.v1.Outcome.aborted:type_name -> ledgerline.v1.Aborted
-	0,  // 24: ledgerline.v1.Aborted.reason:type_name -> ledgerline.v1.Reason
-	25, // 25: ledgerline.v1.ReadRequest.reads:type_name -> ledgerline.v1.Read
-	24, // 26: ledgerline.v1.ReadRequest.pin:type_name -> ledgerline.v1.Pin
-	29, // 27: ledgerline.v1.Read.kv_get:type_name -> ledgerline.v1.Get
-	30, // 28: ledgerline.v1.Read.kv_scan:type_name -> ledgerline.v1.Scan
-	29, // 29: ledgerline.v1.Read.doc_get:type_name -> ledgerline.v1.Get
-	31, // 30: ledgerline.v1.Read.doc_scan:type_name -> ledgerline.v1.DocScan
-	32, // 31: ledgerline.v1.Read.entries:type_name -> ledgerline.v1.Entries
-	29, // 32: ledgerline.v1.Read.timer_get:type_name -> ledgerline.v1.Get
-	28, // 33: ledgerline.v1.Read.store_scan:type_name -> ledgerline.v1.StoreScan
-	26, // 34: ledgerline.v1.Read.balance_before:type_name -> ledgerline.v1.BalanceBefore
-	27, // 35: ledgerline.v1.Read.timer_scan:type_name -> ledgerline.v1.TimerScan
-	34, // 36: ledgerline.v1.ReadResponse.results:type_name -> ledgerline.v1.Answer
-	39, // 37: ledgerline.v1.Answer.kv_get:type_name -> ledgerline.v1.Item
-	40, // 38: ledgerline.v1.Answer.kv_scan:type_name -> ledgerline.v1.ItemPage
-	39, // 39: ledgerline.v1.Answer.doc_get:type_name -> ledgerline.v1.Item
-	40, // 40: ledgerline.v1.Answer.doc_scan:type_name -> ledgerline.v1.ItemPage
-	41, // 41: ledgerline.v1.Answer.balance:type_name -> ledgerline.v1.Balance
-	43, // 42: ledgerline.v1.Answer.entries:type_name -> ledgerline.v1.EntryPage
-	44, // 43: ledgerline.v1.Answer.timer:type_name -> ledgerline.v1.Timer
-	37, // 44: ledgerline.v1.Answer.store_scan:type_name -> ledgerline.v1.RowPage
-	35, // 45: ledgerline.v1.Answer.timer_scan:type_name -> ledgerline.v1.TimerPage
-	36, // 46: ledgerline.v1.TimerPage.items:type_name -> ledgerline.v1.TimerItem
-	44, // 47: ledgerline.v1.TimerItem.timer:type_name -> ledgerline.v1.Timer
-	38, // 48: ledgerline.v1.RowPage.items:type_name -> ledgerline.v1.Row
-	19, // 49: ledgerline.v1.Row.value:type_name -> ledgerline.v1.Value
-	19, // 50: ledgerline.v1.Item.value:type_name -> ledgerline.v1.Value
-	39, // 51: ledgerline.v1.ItemPage.items:type_name -> ledgerline.v1.Item
-	42, // 52: ledgerline.v1.EntryPage.items:type_name -> ledgerline.v1.Entry
-	22, // 53: ledgerline.v1.Timer.failure:type_name -> ledgerline.v1.Aborted
-	46, // 54: ledgerline.v1.Calls.calls:type_name -> ledgerline.v1.Call
-	8,  // 55: ledgerline.v1.Call.commit:type_name -> ledgerline.v1.CommitRequest
-	23, // 56: ledgerline.v1.Call.read:type_name -> ledgerline.v1.ReadRequest
-	20, // 57: ledgerline.v1.Call.lookup:type_name -> ledgerline.v1.IdRequest
-	20, // 58: ledgerline.v1.Call.resolve:type_name -> ledgerline.v1.IdRequest
-	7,  // 59: ledgerline.v1.Call.leaders:type_name -> ledgerline.v1.Empty
-	48, // 60: ledgerline.v1.Replies.replies:type_name -> ledgerline.v1.Reply
-	21, // 61: ledgerline.v1.Reply.outcome:type_name -> ledgerline.v1.Outcome
-	33, // 62: ledgerline.v1.Reply.read:type_name -> ledgerline.v1.ReadResponse
-	49, // 63: ledgerline.v1.Reply.leaders:type_name -> ledgerline.v1.Leaders
-	51, // 64: ledgerline.v1.Reply.rejected:type_name -> ledgerline.v1.Rejection
-	1,  // 65: ledgerline.v1.Reply.unavailable:type_name -> ledgerline.v1.Unavailable
-	2,  // 66: ledgerline.v1.Leaders.decision_groups:type_name -> ledgerline.v1.Leaders.Place
-	50, // 67: ledgerline.v1.Leaders.coordinators:type_name -> ledgerline.v1.Coordinators
-	3,  // 68: ledgerline.v1.Rejection.kind:type_name -> ledgerline.v1.Rejection.Kind
-	8,  // 69: ledgerline.v1.Ledgerline.Commit:input_type -> ledgerline.v1.CommitRequest
-	23, // 70: ledgerline.v1.Ledgerline.Read:input_type -> ledgerline.v1.ReadRequest
-	20, // 71: ledgerline.v1.Ledgerline.Lookup:input_type -> ledgerline.v1.IdRequest
-	20, // 72: ledgerline.v1.Ledgerline.Resolve:input_type -> ledgerline.v1.IdRequest
-	45, // 73: ledgerline.v1.Ledgerline.Stream:input_type -> ledgerline.v1.Calls
-	7,  // 74: ledgerline.v1.Ledgerline.Describe:input_type -> ledgerline.v1.Empty
-	4,  // 75: ledgerline.v1.Ledgerline.Changes:input_type -> ledgerline.v1.ChangesRequest
-	21, // 76: ledgerline.v1.Ledgerline.Commit:output_type -> ledgerline.v1.Outcome
-	33, // 77: ledgerline.v1.Ledgerline.Read:output_type -> ledgerline.v1.ReadResponse
-	21, // 78: ledgerline.v1.Ledgerline.Lookup:output_type -> ledgerline.v1.Outcome
-	21, // 79: ledgerline.v1.Ledgerline.Resolve:output_type -> ledgerline.v1.Outcome
-	47, // 80: ledgerline.v1.Ledgerline.Stream:output_type -> ledgerline.v1.Replies
-	52, // 81: ledgerline.v1.Ledgerline.Describe:output_type -> ledgerline.v1.Cluster
-	5,  // 82: ledgerline.v1.Ledgerline.Changes:output_type -> ledgerline.v1.ChangePage
-	76, // [76:83] is the sub-list for method output_type
-	69, // [69:76] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	23, // 23: ledgerline.v1.Outcome.aborted:type_name -> ledgerline.v1.Aborted
+	22, // 24: ledgerline.v1.Outcome.at:type_name -> ledgerline.v1.At
+	0,  // 25: ledgerline.v1.Aborted.reason:type_name -> ledgerline.v1.Reason
+	26, // 26: ledgerline.v1.ReadRequest.reads:type_name -> ledgerline.v1.Read
+	25, // 27: ledgerline.v1.ReadRequest.pin:type_name -> ledgerline.v1.Pin
+	30, // 28: ledgerline.v1.Read.kv_get:type_name -> ledgerline.v1.Get
+	31, // 29: ledgerline.v1.Read.kv_scan:type_name -> ledgerline.v1.Scan
+	30, // 30: ledgerline.v1.Read.doc_get:type_name -> ledgerline.v1.Get
+	32, // 31: ledgerline.v1.Read.doc_scan:type_name -> ledgerline.v1.DocScan
+	33, // 32: ledgerline.v1.Read.entries:type_name -> ledgerline.v1.Entries
+	30, // 33: ledgerline.v1.Read.timer_get:type_name -> ledgerline.v1.Get
+	29, // 34: ledgerline.v1.Read.store_scan:type_name -> ledgerline.v1.StoreScan
+	27, // 35: ledgerline.v1.Read.balance_before:type_name -> ledgerline.v1.BalanceBefore
+	28, // 36: ledgerline.v1.Read.timer_scan:type_name -> ledgerline.v1.TimerScan
+	35, // 37: ledgerline.v1.ReadResponse.results:type_name -> ledgerline.v1.Answer
+	40, // 38: ledgerline.v1.Answer.kv_get:type_name -> ledgerline.v1.Item
+	41, // 39: ledgerline.v1.Answer.kv_scan:type_name -> ledgerline.v1.ItemPage
+	40, // 40: ledgerline.v1.Answer.doc_get:type_name -> ledgerline.v1.Item
+	41, // 41: ledgerline.v1.Answer.doc_scan:type_name -> ledgerline.v1.ItemPage
+	42, // 42: ledgerline.v1.Answer.balance:type_name -> ledgerline.v1.Balance
+	44, // 43: ledgerline.v1.Answer.entries:type_name -> ledgerline.v1.EntryPage
+	45, // 44: ledgerline.v1.Answer.timer:type_name -> ledgerline.v1.Timer
+	38, // 45: ledgerline.v1.Answer.store_scan:type_name -> ledgerline.v1.RowPage
+	36, // 46: ledgerline.v1.Answer.timer_scan:type_name -> ledgerline.v1.TimerPage
+	37, // 47: ledgerline.v1.TimerPage.items:type_name -> ledgerline.v1.TimerItem
+	45, // 48: ledgerline.v1.TimerItem.timer:type_name -> ledgerline.v1.Timer
+	39, // 49: ledgerline.v1.RowPage.items:type_name -> ledgerline.v1.Row
+	19, // 50: ledgerline.v1.Row.value:type_name -> ledgerline.v1.Value
+	19, // 51: ledgerline.v1.Item.value:type_name -> ledgerline.v1.Value
+	40, // 52: ledgerline.v1.ItemPage.items:type_name -> ledgerline.v1.Item
+	43, // 53: ledgerline.v1.EntryPage.items:type_name -> ledgerline.v1.Entry
+	23, // 54: ledgerline.v1.Timer.failure:type_name -> ledgerline.v1.Aborted
+	47, // 55: ledgerline.v1.Calls.calls:type_name -> ledgerline.v1.Call
+	8,  // 56: ledgerline.v1.Call.commit:type_name -> ledgerline.v1.CommitRequest
+	24, // 57: ledgerline.v1.Call.read:type_name -> ledgerline.v1.ReadRequest
+	20, // 58: ledgerline.v1.Call.lookup:type_name -> ledgerline.v1.IdRequest
+	20, // 59: ledgerline.v1.Call.resolve:type_name -> ledgerline.v1.IdRequest
+	7,  // 60: ledgerline.v1.Call.leaders:type_name -> ledgerline.v1.Empty
+	49, // 61: ledgerline.v1.Replies.replies:type_name -> ledgerline.v1.Reply
+	21, // 62: ledgerline.v1.Reply.outcome:type_name -> ledgerline.v1.Outcome
+	34, // 63: ledgerline.v1.Reply.read:type_name -> ledgerline.v1.ReadResponse
+	50, // 64: ledgerline.v1.Reply.leaders:type_name -> ledgerline.v1.Leaders
+	52, // 65: ledgerline.v1.Reply.rejected:type_name -> ledgerline.v1.Rejection
+	1,  // 66: ledgerline.v1.Reply.unavailable:type_name -> ledgerline.v1.Unavailable
+	2,  // 67: ledgerline.v1.Leaders.decision_groups:type_name -> ledgerline.v1.Leaders.Place
+	51, // 68: ledgerline.v1.Leaders.coordinators:type_name -> ledgerline.v1.Coordinators
+	3,  // 69: ledgerline.v1.Rejection.kind:type_name -> ledgerline.v1.Rejection.Kind
+	8,  // 70: ledgerline.v1.Ledgerline.Commit:input_type -> ledgerline.v1.CommitRequest
+	24, // 71: ledgerline.v1.Ledgerline.Read:input_type -> ledgerline.v1.ReadRequest
+	20, // 72: ledgerline.v1.Ledgerline.Lookup:input_type -> ledgerline.v1.IdRequest
+	20, // 73: ledgerline.v1.Ledgerline.Resolve:input_type -> ledgerline.v1.IdRequest
+	46, // 74: ledgerline.v1.Ledgerline.Stream:input_type -> ledgerline.v1.Calls
+	7,  // 75: ledgerline.v1.Ledgerline.Describe:input_type -> ledgerline.v1.Empty
+	4,  // 76: ledgerline.v1.Ledgerline.Changes:input_type -> ledgerline.v1.ChangesRequest
+	21, // 77: ledgerline.v1.Ledgerline.Commit:output_type -> ledgerline.v1.Outcome
+	34, // 78: ledgerline.v1.Ledgerline.Read:output_type -> ledgerline.v1.ReadResponse
+	21, // 79: ledgerline.v1.Ledgerline.Lookup:output_type -> ledgerline.v1.Outcome
+	21, // 80: ledgerline.v1.Ledgerline.Resolve:output_type -> ledgerline.v1.Outcome
+	48, // 81: ledgerline.v1.Ledgerline.Stream:output_type -> ledgerline.v1.Replies
+	53, // 82: ledgerline.v1.Ledgerline.Describe:output_type -> ledgerline.v1.Cluster
+	5,  // 83: ledgerline.v1.Ledgerline.Changes:output_type -> ledgerline.v1.ChangePage
+	77, // [77:84] is the sub-list for method output_type
+	70, // [70:77] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_ledgerline_v1_ledgerline_proto_init() }
@@ -4967,7 +5079,8 @@ func file_ledgerline_v1_ledgerline_proto_init() {
 	file_ledgerline_v1_ledgerline_proto_msgTypes[18].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[19].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[20].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[21].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[21].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[22].OneofWrappers = []any{
 		(*Read_KvGet)(nil),
 		(*Read_KvScan)(nil),
 		(*Read_DocGet)(nil),
@@ -4979,13 +5092,13 @@ func file_ledgerline_v1_ledgerline_proto_init() {
 		(*Read_BalanceBefore)(nil),
 		(*Read_TimerScan)(nil),
 	}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[22].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[23].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[24].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[26].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[25].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[27].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[28].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[30].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[29].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[31].OneofWrappers = []any{
 		(*Answer_KvGet)(nil),
 		(*Answer_KvScan)(nil),
 		(*Answer_DocGet)(nil),
@@ -4997,26 +5110,26 @@ func file_ledgerline_v1_ledgerline_proto_init() {
 		(*Answer_Resume)(nil),
 		(*Answer_TimerScan)(nil),
 	}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[31].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[33].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[34].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[32].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[34].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[35].OneofWrappers = []any{
 		(*Row_Value)(nil),
 		(*Row_Body)(nil),
 		(*Row_Balance)(nil),
 	}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[36].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[37].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[38].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[39].OneofWrappers = []any{}
 	file_ledgerline_v1_ledgerline_proto_msgTypes[40].OneofWrappers = []any{}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[42].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[41].OneofWrappers = []any{}
+	file_ledgerline_v1_ledgerline_proto_msgTypes[43].OneofWrappers = []any{
 		(*Call_Commit)(nil),
 		(*Call_Read)(nil),
 		(*Call_Lookup)(nil),
 		(*Call_Resolve)(nil),
 		(*Call_Leaders)(nil),
 	}
-	file_ledgerline_v1_ledgerline_proto_msgTypes[44].OneofWrappers = []any{
+	file_ledgerline_v1_ledgerline_proto_msgTypes[45].OneofWrappers = []any{
 		(*Reply_Outcome)(nil),
 		(*Reply_Read)(nil),
 		(*Reply_Leaders)(nil),
@@ -5029,7 +5142,7 @@ func file_ledgerline_v1_ledgerline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledgerline_v1_ledgerline_proto_rawDesc), len(file_ledgerline_v1_ledgerline_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   49,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

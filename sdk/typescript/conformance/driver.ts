@@ -44,6 +44,7 @@ interface Step extends Record<Text, string> {
 
 interface Request extends Record<"call" | "id" | "partition" | "key" | "sale", string> {
   n: number;
+  placed?: boolean;
   ops?: Step[];
   reads: [Step];
   snapshot?: string;
@@ -284,7 +285,7 @@ function failure(error: Error): object {
 for await (const line of createInterface({ input: process.stdin })) {
   const request: Request = JSON.parse(line);
   perform(request)
-    .catch(failure)
+    .catch((error) => ({ ...failure(error), at: request.placed ? error.at : undefined }))
     .then((said) => console.log(JSON.stringify({ ...said, n: request.n })));
 }
 client.close();

@@ -191,6 +191,9 @@ async function retry<T>(requests: Requests, attempt: (deadline: number) => Promi
       const pause = backOffMs(tries);
       const hasTime = performance.now() + pause + ANSWER_MARGIN_MS < deadline;
       if (!(error instanceof AbortedError && error.transient && hasTime)) throw error;
+      // A cluster that says where takes the link too.
+      if (error.id && (error.at || requests.retryOf.length))
+        requests.retryOf = Id.parse(error.id).bytes;
       await sleep(pause, undefined, { signal }).catch(() => Promise.reject(error));
     }
   }

@@ -12,6 +12,7 @@ export type { ClientOptions } from "./endpoint.js";
 export { ExactNumber, type Json, parseJson, stringifyJson } from "./json.js";
 export {
   AbortedError,
+  type At,
   type Committed,
   LedgerlineError,
   OutcomeUnknownError,

@@ -13,6 +13,15 @@ export interface Committed {
   readonly claimed?: readonly string[];
 }
 
+/** The place that an abort is blamed on. What is not known, or not for this caller to see, is absent. */
+export interface At {
+  readonly store: string;
+  readonly shard?: string | undefined;
+  /** Or a ledger's account. */
+  readonly partition?: string | undefined;
+  readonly key?: string | undefined;
+}
+
 type Named<Key, Prefix extends string> = Key extends `${Prefix}_${infer Name}`
   ? Lowercase<Name>
   : never;
@@ -37,6 +46,7 @@ export class AbortedError extends LedgerlineError {
     readonly reason: Reason,
     /** The index of the operation to blame, if one is. */
     readonly op?: number,
+    readonly at?: At,
   ) {
     super(op === undefined ? reason : `${reason}, in ops[${op}]`);
   }
@@ -83,9 +93,9 @@ export class OutcomeUnknownError extends Error {
   }
 }
 
-export function abortedError(id: string, { reason, op }: pb.Aborted): AbortedError {
+export function abortedError(id: string, { reason, op }: pb.Aborted, at?: At): AbortedError {
   const name = pb.Reason[reason]?.replace("REASON_", "").toLowerCase() ?? "unspecified";
-  return new AbortedError(id, name as Reason, op);
+  return new AbortedError(id, name as Reason, op, at);
 }
 
 export function rejectedError({ kind, field, problem }: pb.Rejection): RejectedError {

@@ -25,6 +25,9 @@ const [COMMIT, READ] = [pb.CommitRequest.create(), pb.ReadRequest.create()];
 
 /** Makes requests that share a timeout and a signal. */
 export class Requests {
+  /** The earlier try that a commit names, so that an explanation leads to it. It may be empty. */
+  retryOf = COMMIT.retryOf;
+
   constructor(
     readonly dispatcher: Dispatcher,
     readonly timeoutMs: number,
@@ -45,7 +48,11 @@ export class Requests {
     deadline: number = this.deadline(),
   ): Promise<Committed> {
     const callUnder = (id: Id): Call =>
-      new Call({ $case: "commit", value: { ...COMMIT, ...content, id: id.bytes } }, id, deadline);
+      new Call(
+        { $case: "commit", value: { ...COMMIT, ...content, id: id.bytes, retryOf: this.retryOf } },
+        id,
+        deadline,
+      );
     let id = savedId ?? this.dispatcher.newId();
     // This refuses bad input at once, even if no coordinator answers.
     let call = callUnder(id);
@@ -129,6 +136,6 @@ function outcomeOf(id: string, { response, cause }: Ending): Committed {
     const committed = { id, timestamp: timestampOf(kind.value) };
     return outcome?.claimed.length ? { ...committed, claimed: outcome.claimed } : committed;
   }
-  if (kind?.$case === "aborted") throw abortedError(id, kind.value);
+  if (kind?.$case === "aborted") throw abortedError(id, kind.value, outcome?.at);
   throw new OutcomeUnknownError(id, kind?.value ?? cause);
 }

@@ -41,6 +41,7 @@ type request struct {
 	ForMs                int `json:"for_ms"`
 	DSN, Finisher        string
 	SQL                  []string
+	Placed               bool
 }
 
 // A step is an operation or a read.
@@ -85,6 +86,9 @@ func main() {
 			said, err := perform(ctx, client, r)
 			if err != nil {
 				said = failure(err)
+			}
+			if e, ok := errors.AsType[*ledgerline.AbortedError](err); ok && r.Placed {
+				said["at"] = answer{"store": e.At.Store, "shard": e.At.Shard, "partition": e.At.Partition, "key": e.At.Key}
 			}
 			said["n"] = r.N
 			printing.Lock()

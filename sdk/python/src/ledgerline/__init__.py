@@ -14,6 +14,7 @@ from ._json import decode as loads
 from ._json import encode as dumps
 from ._outcomes import (
     Aborted,
+    At,
     Committed,
     Error,
     OutcomeUnknown,
@@ -47,6 +48,7 @@ __all__ = [
     "Aborted",
     "AsyncClient",
     "AsyncTransaction",
+    "At",
     "Change",
     "Changes",
     "Client",

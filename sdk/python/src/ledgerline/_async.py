@@ -160,7 +160,7 @@ class AsyncClient:
             transaction = AsyncTransaction(self)
             try:
                 value = await transaction._run(body)
-                return value, await self._run(transaction._commit(id), "commit")
+                return value, await self._run(transaction._commit(id, retries.link), "commit")
             except Aborted as abort:
                 await asyncio.sleep(retries.pause_after(abort))
 

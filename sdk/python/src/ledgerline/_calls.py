@@ -20,7 +20,7 @@ from ._coordinators import LAYOUT_HEADER, Coordinators, ask_for_coordinators
 from ._ids import DECIDING_HEADER, date_ms_of, is_same_id, new_id_among
 from ._json import Json, encode
 from ._lookout import Lookout
-from ._outcomes import Aborted, Committed, OutcomeUnknown, Rejected, Unavailable, Unresolvable
+from ._outcomes import Aborted, At, Committed, OutcomeUnknown, Rejected, Unavailable, Unresolvable
 from ._sends import COMMIT_PATH, READS_PATH, Answer, Kind, Pending, Send, Silence, Start, Step, Wait
 from ._stores import Op, Page, Read
 from ._warnings import Warnings
@@ -83,6 +83,8 @@ class Retries:
 
     def __init__(self, timeout: float, id: str | None = None) -> None:
         self._deadline, self._tries, self._id = time.monotonic() + timeout, 0, id
+        # What the next try sends, so that an explanation leads to the last.
+        self.link: dict[str, Json] = {}
 
     def pause_after(self, abort: Aborted) -> float:
         self._tries += 1
@@ -91,6 +93,9 @@ class Retries:
         is_spent = self._id is not None and abort.id == self._id
         if is_spent or not abort.transient or time.monotonic() + pause > self._deadline:
             raise abort
+        # A cluster that says where takes the link too.
+        if abort.id is not None and (abort.at or self.link):
+            self.link = {"retry_of": abort.id}
         return pause
 
 
@@ -188,7 +193,9 @@ class Exchange:
             case "committed":
                 return Committed(id, self.body["timestamp"], tuple(self.body.get("claimed", ())))
             case "aborted":
-                raise Aborted(id, self.body["reason"], self.body.get("op"))
+                at = self.body.get("at")
+                at = at and At(at["store"], at.get("shard"), at.get("partition"), at.get("key"))
+                raise Aborted(id, self.body["reason"], self.body.get("op"), at)
             case _:
                 raise OutcomeUnknown(id, self.body["detail"])
 
@@ -260,7 +267,7 @@ class Cluster:
         retries = Retries(self.timeout)
         while True:
             try:
-                return (yield from self.commit_once(ops, {}))
+                return (yield from self.commit_once(ops, retries.link))
             except Aborted as abort:
                 pause = retries.pause_after(abort)
             yield pause

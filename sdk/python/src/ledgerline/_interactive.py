@@ -104,7 +104,7 @@ class Interactive:
             self._stop()
         raise RuntimeError("the body's work failed, so nothing was written") from failure
 
-    def _commit(self, id: str | None) -> Call[bool]:
+    def _commit(self, id: str | None, link: dict[str, Json]) -> Call[bool]:
         """Returns whether there was anything to commit."""
         # The body may have caught the abort, and gone on without the answer.
         if self._doomed:
@@ -116,7 +116,7 @@ class Interactive:
                 yield from self._read([])
             basis = {"snapshot": self._snapshot, "reads": [read.json for read in self._reads]}
             try:
-                yield from self._cluster.commit_once(self._ops, {**basis, **self._options}, id)
+                yield from self._cluster.commit_once(self._ops, basis | self._options | link, id)
             except Rejected as rejection:
                 self._stop_after(rejection)
         return bool(self._ops)

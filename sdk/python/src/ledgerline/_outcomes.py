@@ -32,19 +32,34 @@ class Committed:
     claimed: tuple[str, ...] = ()
 
 
+@dataclass(frozen=True, slots=True)
+class At:
+    """The place that an abort is blamed on. A ledger's account is its `partition`.
+
+    What is not known, or not for this caller to see, is None.
+    """
+
+    store: str
+    shard: str | None = None
+    partition: str | None = None
+    key: str | None = None
+
+
 class Error(Exception):
     """The call changed nothing."""
 
 
 class Aborted(Error):
-    """Final. `op` is the index of the operation to blame, if one is.
+    """Final. `op` is the index of the operation to blame, if one is, and `at` the place.
 
     `id` is None for an interactive transaction that was stopped before anything was sent.
     """
 
-    def __init__(self, id: str | None, reason: Reason, op: int | None) -> None:
+    def __init__(
+        self, id: str | None, reason: Reason, op: int | None, at: At | None = None
+    ) -> None:
         super().__init__(id, reason, op)
-        self.id, self.reason, self.op = id, reason, op
+        self.id, self.reason, self.op, self.at = id, reason, op, at
 
     @property
     def transient(self) -> bool:

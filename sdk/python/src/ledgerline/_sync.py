@@ -180,7 +180,7 @@ class Client:
             transaction = Transaction(self)
             try:
                 value = transaction._run(body)
-                return value, self._run_in_turn(transaction._commit(id))
+                return value, self._run_in_turn(transaction._commit(id, retries.link))
             except Aborted as abort:
                 time.sleep(retries.pause_after(abort))
 

@@ -94,6 +94,7 @@ public final class Driver {
       Integer releaseIn) {}
 
   record Request(
+      boolean placed,
       int n,
       String call,
       UUID id,
@@ -144,6 +145,9 @@ public final class Driver {
                     perform(client.withTimeout(Duration.ofMillis(request.timeoutMs())), request));
               } catch (OutcomeUnknownException | RuntimeException failure) {
                 said.putAll(failure(failure));
+                if (failure instanceof AbortedException abort && request.placed()) {
+                  abort.at().ifPresent(at -> said.put("at", shown(at)));
+                }
               }
               output.println(GSON.toJson(said));
             });
@@ -242,6 +246,18 @@ public final class Driver {
       said.put("claimed", committed.claimed());
     }
     return said;
+  }
+
+  private static Map<String, ?> shown(dev.ledgerline.v1.At at) {
+    return Map.of(
+        "store",
+        at.getStore(),
+        "shard",
+        at.getShard(),
+        "partition",
+        at.getPartition(),
+        "key",
+        at.getKey());
   }
 
   private static Map<String, ?> failure(Throwable failure) {

@@ -187,7 +187,7 @@ public final class LedgerlineClient extends Reader implements AutoCloseable {
       try {
         Transaction transaction = new Transaction(this);
         T value = transaction.run(body);
-        transaction.commit(Optional.empty());
+        transaction.commit(retries);
         return value;
       } catch (AbortedException abort) {
         retries.sleepAfter(abort);

@@ -50,7 +50,10 @@ final class Requests {
 
   private CompletableFuture<Committed> commitWithRetries(
       CommitRequest content, Retries retries, long pauseNanos) {
-    return commit(content, Optional.empty(), pauseNanos)
+    ByteString retryOf = retries.retryOf();
+    CommitRequest linked =
+        retryOf.isEmpty() ? content : content.toBuilder().setRetryOf(retryOf).build();
+    return commit(linked, Optional.empty(), pauseNanos)
         .exceptionallyCompose(
             failure ->
                 failure.getCause() instanceof AbortedException abort
@@ -326,7 +329,8 @@ final class Requests {
       return new Committed(id, new Timestamp(outcome.getCommitted()), outcome.getClaimedList());
     }
     if (outcome.hasAborted()) {
-      throw new AbortedException(id, outcome.getAborted());
+      throw new AbortedException(
+          id, outcome.getAborted(), outcome.hasAt() ? outcome.getAt() : null);
     }
     throw new CompletionException(
         ending.reply().hasRejected()

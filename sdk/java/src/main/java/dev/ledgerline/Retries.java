@@ -3,12 +3,14 @@ package dev.ledgerline;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.protobuf.ByteString;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Paces new tries, each under a new id. Only an abort, which is final, allows one. */
 final class Retries {
   private final long deadline;
   private int tries;
+  private ByteString retryOf = ByteString.EMPTY;
 
   Retries(long deadline) {
     this.deadline = deadline;
@@ -29,7 +31,18 @@ final class Retries {
     if (!abort.isTransient() || deadline - System.nanoTime() < pause + PendingCall.ANSWER_MARGIN) {
       throw abort;
     }
+    // A cluster that says where takes the link too.
+    if (abort.at().isPresent() || !retryOf.isEmpty()) {
+      retryOf = abort.id().map(Ids::bytes).orElse(retryOf);
+    }
     return pause;
+  }
+
+  /**
+   * Returns the id that the next try names, so that an explanation leads to it. It may be empty.
+   */
+  ByteString retryOf() {
+    return retryOf;
   }
 
   void sleepAfter(AbortedException abort) {

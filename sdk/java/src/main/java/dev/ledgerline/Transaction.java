@@ -110,6 +110,11 @@ public final class Transaction extends Reader {
     return request.getOpsCount() > 0;
   }
 
+  synchronized void commit(Retries retries) throws OutcomeUnknownException {
+    request.setRetryOf(retries.retryOf());
+    commit(Optional.empty());
+  }
+
   synchronized void commit(Optional<UUID> savedId) throws OutcomeUnknownException {
     // The cluster takes the same content for a resend, and tells both calls "committed". No two
     // reads get the same snapshot, so with one this run's content is its own.
@@ -133,7 +138,7 @@ public final class Transaction extends Reader {
   private AbortedException doom() {
     isDoomed = true;
     return new AbortedException(
-        null, Aborted.newBuilder().setReason(Reason.REASON_CONFLICT).build());
+        null, Aborted.newBuilder().setReason(Reason.REASON_CONFLICT).build(), null);
   }
 
   private void ensureNotEnded() {

@@ -1,0 +1,75 @@
+"""An abort says where it happened, and a retry leads to the try before it."""
+
+import time
+from typing import Any
+
+import httpx
+import pytest
+
+from drivers import Driver, Message, finish
+from harness import PATIENCE, Cluster
+from steps import on_key, open_account, transfer
+from test_data import committed
+
+
+def place(answer: Message) -> dict[str, str]:
+    assert answer["outcome"] == "aborted", answer
+    return {field: name for field, name in answer["at"].items() if name}
+
+
+def get(cluster: Cluster, path: str, **query: str) -> Any:
+    return httpx.get(f"{cluster.urls[0]}/v1/{path}", params=query, timeout=PATIENCE).json()
+
+
+def earlier_try(cluster: Cluster, id: str) -> Any:
+    retry_of = get(cluster, f"transactions/{id}", explain="true")["explain"]["retry_of"]
+    return get(cluster, f"transactions/{retry_of}", explain="true")
+
+
+def test_an_abort_names_its_key_and_so_does_a_resend(driver: Driver, name: str) -> None:
+    take = on_key("kv.put", name, "12", "absent", value="ann")
+    committed(driver.commit(take, open_account(name), open_account(f"{name}-b")))
+    id, ops = driver.new_id(), (on_key("doc.put", name, "order", body="{}"), take)
+    seat = {"store": "seats", "shard": "seats-0", "partition": name, "key": "12"}
+    assert [place(driver.commit(*ops, id=id, placed=True)) for _ in range(2)] == [seat, seat]
+    payments = {"store": "payments", "shard": "payments-0"}
+    poor = driver.commit(transfer(name, f"{name}-b", 1), placed=True)
+    assert place(poor) == payments | {"partition": name}
+
+
+def test_a_lookup_names_the_account_that_does_not_exist(driver: Driver, name: str) -> None:
+    committed(driver.commit(open_account(name, overdraft=True)))
+    id, at = driver.new_id(), {"store": "payments", "shard": "payments-0", "partition": "nobody"}
+    assert place(driver.commit(transfer(name, "nobody", 1), id=id, placed=True)) == at
+    assert place(driver.call("lookup", id=id, placed=True)) == at
+
+
+def test_a_run_after_a_conflict_leads_to_the_read_that_had_changed(
+    driver: Driver, cluster: Cluster, name: str
+) -> None:
+    before = committed(driver.commit(on_key("doc.put", name, "d", body='{"count":0}')))
+    meanwhile = [on_key("doc.put", name, "d", body='{"count":10}')]
+    assert driver.call("count", partition=name, key="d", most=99, ops=meanwhile)["value"] == 11
+    ids: list[str] = []
+    while len(ids) < 2:
+        page = get(cluster, "changes", after=before, stores="orders", wait_ms="1000")
+        ids += [it["id"] for it in page["transactions"] if name in str(it)]
+        before = page["through"]
+    first = earlier_try(cluster, ids[1])
+    assert first["reason"] == "conflict"
+    assert first["at"] == {"store": "orders", "shard": "orders-0", "partition": name, "key": "d"}
+
+
+def test_a_commit_after_an_outage_leads_to_the_shard_that_was_silent(
+    driver: Driver, language: str, cluster: Cluster, name: str
+) -> None:
+    if language == "rust":
+        pytest.skip("it makes one try of a commit")
+    committed(driver.commit(on_key("doc.put", name, "first", body="{}")))
+    with cluster.paused(*cluster.group("orders-0")["members"]):
+        order = on_key("doc.put", name, "order", body="{}")
+        commit = driver.start("commit", ops=[order], timeout_ms=30_000)
+        # A shard has three seconds to vote, and the attempts are looked at in steps of under one.
+        time.sleep(5)
+    first = earlier_try(cluster, finish(commit)["id"])
+    assert (first["reason"], first["at"]["shard"]) == ("unavailable", "orders-0"), first
