@@ -97,8 +97,6 @@ pub struct Waves {
     tick_ends: Moment,
     /// Whether the catalog has been asked for the sake of this tick's votes.
     has_asked: bool,
-    /// And the followers, for the sake of its aborts.
-    has_had_a_round: bool,
     is_busy: bool,
     readers: Readers,
     /// The last tick that has come as far as its entry.
@@ -144,6 +142,10 @@ pub struct LastEntry {
     at: Moment,
 }
 
+/// When the tick began in which a leader was last granted one. A node may lead several groups, and each needs its own.
+#[derive(Default)]
+pub struct LastRound(Option<Moment>);
+
 impl Waves {
     pub fn new(tuning: &Tuning) -> Self {
         Self {
@@ -166,7 +168,6 @@ impl Waves {
             tick_began: Moment::default(),
             tick_ends: Moment::default(),
             has_asked: false,
-            has_had_a_round: false,
             is_busy: false,
             readers: Readers::None,
             decided: 0,
@@ -291,14 +292,19 @@ impl Waves {
     }
 
     /// Whether a leader may ask its followers for a round of confirmation now, for the sake of its aborts.
-    pub fn grant_round(&mut self, is_one_under_way: bool, now: Moment) -> bool {
+    pub fn grant_round(
+        &mut self,
+        last: &mut LastRound,
+        is_one_under_way: bool,
+        now: Moment,
+    ) -> bool {
         let (is_over, has_votes) = (self.tick_ends <= now, self.phase != Phase::Voting);
         let is_granted = match self.company {
             _ if !self.is_busy => true,
             Company::Few => is_over || has_votes && !is_one_under_way,
             // The next tick has one, unless there is no wave to begin it.
             _ if is_over && self.recipients.is_empty() => true,
-            _ => (has_votes || is_over) && !mem::replace(&mut self.has_had_a_round, true),
+            _ => (has_votes || is_over) && last.0.replace(self.tick_began) != Some(self.tick_began),
         };
         self.is_awaited |= !is_granted;
         is_granted
@@ -394,7 +400,7 @@ impl Waves {
         let tick = stretched.max(for_syncs);
         self.tick = tick;
         (self.tick_began, self.votes_due, self.tick_ends) = (now, now + tick / 2, now + tick);
-        (self.phase, self.has_asked, self.has_had_a_round) = (Phase::Voting, false, false);
+        (self.phase, self.has_asked) = (Phase::Voting, false);
         let is_alone = self.company == Company::Few;
         self.is_busy =
             self.messages >= if is_alone { BUSY_MESSAGES } else { BUSY_MESSAGES_IN_COMPANY };

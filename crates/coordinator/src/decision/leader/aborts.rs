@@ -13,6 +13,7 @@ use ledgerline_replica::Round;
 use smallvec::SmallVec;
 
 use super::{Context, DecisionLeader, attempt::Attempt, finish};
+use crate::shared::waves::LastRound;
 
 pub type Finishes = SmallVec<[(GroupId, Finish); 4]>;
 
@@ -21,6 +22,7 @@ pub struct Aborts {
     waiting: VecDeque<Abort>,
     /// Of those.
     sequences: BTreeSet<u64>,
+    last_round: LastRound,
 }
 
 struct Abort {
@@ -58,10 +60,14 @@ impl Aborts {
 impl DecisionLeader {
     /// To be called after the turn's last abort.
     pub(super) fn confirm_aborts(&mut self, cx: &mut Context) {
-        let waiting = &mut self.aborts.waiting;
+        let Aborts { waiting, last_round, .. } = &mut self.aborts;
         let is_under_way = |it: &Abort| it.round > Some(cx.replica.confirmed());
         if waiting.back().is_some_and(|it| it.round.is_none())
-            && cx.shared.waves.grant_round(waiting.front().is_some_and(is_under_way), cx.now)
+            && cx.shared.waves.grant_round(
+                last_round,
+                waiting.front().is_some_and(is_under_way),
+                cx.now,
+            )
         {
             let unasked = waiting.iter_mut().rev().take_while(|it| it.round.is_none());
             unasked.for_each(|it| it.round = Some(cx.replica.confirm()));

@@ -202,15 +202,16 @@ fn a_silent_shard_costs_the_others_half_a_tick_and_a_silent_catalog_one() {
 
 #[test]
 fn a_busy_nodes_aborts_share_a_round_once_the_votes_are_in() {
-    assert!(after_a_wave(2).grant_round(true, START), "a quiet node's wait for nothing");
+    let last = &mut LastRound::default();
+    assert!(after_a_wave(2).grant_round(last, true, START), "a quiet node's wait for nothing");
     let mut waves = after_a_wave(BUSY_MESSAGES as u16);
     waves.voters = vec![NodeId(0)];
     waves.advance(Demand::None, false, START);
-    assert!(!waves.grant_round(false, START));
+    assert!(!waves.grant_round(last, false, START));
     assert_eq!(waves.due(), Some(START + LONGEST_TICK / 2));
     waves.note_reply(NodeId(0));
-    assert!(waves.grant_round(false, START) && !waves.grant_round(true, START));
-    assert!(waves.grant_round(true, START + LONGEST_TICK));
+    assert!(waves.grant_round(last, false, START) && !waves.grant_round(last, true, START));
+    assert!(waves.grant_round(last, true, START + LONGEST_TICK));
 }
 
 /// The same among other groups.
@@ -223,19 +224,34 @@ fn after_a_wave_among(company: Company, shards: u16) -> Waves {
 
 #[test]
 fn among_many_groups_a_small_wave_has_one_round_and_no_abort_waits_for_a_wave_that_never_comes() {
-    assert!(after_a_wave_among(Company::Many, 2).grant_round(true, START));
+    let last = &mut LastRound::default();
+    assert!(after_a_wave_among(Company::Many, 2).grant_round(last, true, START));
     let mut waves = after_a_wave_among(Company::Many, 99);
     let end = waves.tick_ends;
-    assert!(!waves.grant_round(false, START));
+    assert!(!waves.grant_round(last, false, START));
     waves.advance(Demand::None, false, START);
-    assert!(waves.grant_round(true, START) && !waves.grant_round(false, START));
+    assert!(waves.grant_round(last, true, START) && !waves.grant_round(last, false, START));
     assert_eq!(waves.due(), Some(end));
-    assert!(waves.grant_round(false, end));
+    assert!(waves.grant_round(last, false, end));
 
     waves.hold(NodeId(0), finish(COMMIT, false));
-    assert!(!waves.grant_round(false, end));
+    assert!(!waves.grant_round(last, false, end));
     release(&mut waves, end);
-    assert!(waves.due().is_some_and(|due| waves.grant_round(false, due)));
+    assert!(waves.due().is_some_and(|due| waves.grant_round(last, false, due)));
+}
+
+#[test]
+fn each_group_that_a_node_leads_has_a_round_in_every_tick() {
+    let (mut waves, mut leaders) =
+        (after_a_wave_among(Company::Many, 99), <[LastRound; 3]>::default());
+    for _ in 0..5 {
+        let end = waves.tick_ends;
+        (0..99).for_each(|to| waves.hold(NodeId(to), finish(COMMIT, false)));
+        for is_first in [true, false] {
+            assert!(leaders.iter_mut().all(|it| waves.grant_round(it, false, end) == is_first));
+        }
+        release(&mut waves, end);
+    }
 }
 
 #[test]
