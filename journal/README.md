@@ -202,6 +202,7 @@ The code of a design that lost is often a patch beside its page.
 - [Explaining one transaction](explaining-one-transaction.md)
 - [Timers that a store node cannot forge](timers.md)
 - [Where registrars live](where-registrars-live.md)
+- [The guide's recipes for daily jobs](recipes.md)
 - [Best available seats](best-available-seats.md), and [under load, beside PostgreSQL](best-available-beside-postgres.md)
 - [Why carts lapsed late](late-lapses.md)
 - [A Python client that cannot mislead, and a console that costs little](clients-that-cannot-mislead.md)
