@@ -39,8 +39,11 @@ struct Class {
     from: Text,
     map: SeatMap,
     state: State,
-    /// The pick that did the last slice of its build.
+    /// The picks that did the first and the last slice of its build.
+    begun_by: Ticket,
     built_by: Ticket,
+    /// Its build may then have rested for days, and have counted rows that are long gone.
+    has_served: bool,
     /// By count, and then in order of arrival.
     waiting: BTreeSet<(u32, Ticket)>,
 }
@@ -60,7 +63,7 @@ impl Block {
         &mut self,
         claim: &Claim,
         ticket: Ticket,
-        begin: impl FnOnce() -> Build,
+        begin: impl Fn() -> Build,
         build: impl FnOnce(&mut Build, &mut SeatMap) -> Result<(), Stop>,
     ) -> Result<Pick, Stop> {
         if let Some(at) = self.classes.iter().rposition(|it| it.from == claim.from) {
@@ -78,10 +81,10 @@ impl Block {
             self.unmapped.insert(ticket);
             return Ok(Pick::InLine);
         } else if is_new {
-            self.add_class(&claim.from, begin());
+            self.add_class(Class::new(claim.from.clone(), begin(), ticket));
         }
         self.builder = Some(ticket);
-        match self.build_last(ticket, build) {
+        match self.build_last(ticket, begin, build) {
             Ok(()) | Err(Stop::Paused) => {}
             Err(stop) => return Err(stop),
         }
@@ -91,17 +94,17 @@ impl Block {
         pick
     }
 
-    fn add_class(&mut self, from: &Text, build: Build) {
+    fn add_class(&mut self, class: Class) {
         if self.classes.len() == MOST_MAPS {
             self.drop_oldest_map();
         }
-        let ((map, waiting), state) = (Default::default(), State::Building(build.into()));
-        self.classes.push(Class { from: from.clone(), map, state, built_by: 0, waiting });
+        self.classes.push(class);
     }
 
     fn build_last(
         &mut self,
         ticket: Ticket,
+        begin: impl Fn() -> Build,
         build: impl FnOnce(&mut Build, &mut SeatMap) -> Result<(), Stop>,
     ) -> Result<(), Stop> {
         let class = self.classes.last_mut().expect("it is the builder's");
@@ -111,6 +114,12 @@ impl Block {
             Ok(()) => {
                 class.map.is_complete = true;
                 State::Built
+            }
+            Err(Stop::TooLarge) if class.has_served && class.begun_by != ticket => {
+                probe!("the build of a map of seats begins again");
+                let fresh = Class::new(class.from.clone(), begin(), ticket);
+                self.dropped.maps.push(std::mem::replace(class, fresh).map);
+                return Err(Stop::Paused);
             }
             Err(Stop::TooLarge) => {
                 self.dropped.maps.push(std::mem::take(&mut class.map));
@@ -181,6 +190,11 @@ impl Block {
 }
 
 impl Class {
+    fn new(from: Text, build: Build, ticket: Ticket) -> Self {
+        let ((map, waiting), state) = (Default::default(), State::Building(build.into()));
+        Self { from, map, state, begun_by: ticket, built_by: ticket, has_served: false, waiting }
+    }
+
     /// `None` if more of the map must be built first.
     fn pick(&mut self, count: u32, ticket: Ticket) -> Option<Result<Pick, Stop>> {
         let prospect = self.map.prospect(count);
@@ -196,6 +210,7 @@ impl Class {
             Prospect::Open(first) if is_first => {
                 let run = Run::new(&first, count).expect("the map has those seats");
                 self.map.mark(&run);
+                self.has_served = true;
                 Pick::Run(run)
             }
             Prospect::Open(_) | Prospect::Undecided => {

@@ -6,7 +6,7 @@ use ledgerline_model::claim::{Claim, ListIn};
 use ledgerline_model::layout::{Change, ClusterVersion, Versions};
 use ledgerline_model::status::Work;
 use ledgerline_model::{
-    Condition, Json, Limits, NodeId, Op, Outcome, Reason, Rejection, Transaction, doc, kv,
+    Condition, Json, Limits, NodeId, Op, Outcome, Reason, Rejection, Transaction, doc, kv, limits,
 };
 use ledgerline_protocol::{Request, RequestId, Response};
 use ledgerline_sim::clients::ops;
@@ -404,6 +404,28 @@ fn a_partition_is_too_large_only_while_it_is_beyond_the_limit() -> Result<()> {
     script.commit(C0, vec![ops::put("block", "notes", "")])?;
     script.expect_claim(1, got("1"))?;
     script.finish()
+}
+
+/// The partition never has more than four of its six thousands.
+#[test]
+fn rows_that_were_deleted_behind_a_resting_build_do_not_make_it_too_large() -> Result<()> {
+    let examined_bytes = 5_000 * limits::row_bytes("0-000-0".len(), "free".len());
+    let limits = Limits { examined_bytes, page_bytes: 100, ..Limits::DEFAULT };
+    let mut script = Script::with(Setup::steady(Shape::default()).with_limits(limits));
+    let change = |script: &mut Script, thousand: u32, change: fn(&str) -> Op| {
+        script.commit(C0, (0..1_000).map(|it| change(&format!("{thousand}-{it:03}-0"))).collect())
+    };
+    for thousand in 0..2 {
+        change(&mut script, thousand, |it| ops::put("block", it, "sold"))?;
+        change(&mut script, thousand + 2, free)?;
+    }
+    script.expect_claim(1, got("2-000-0"))?;
+    for thousand in 0..2 {
+        change(&mut script, thousand, |it| ops::kv("block", it, kv::Change::Delete, None))?;
+        change(&mut script, thousand + 4, free)?;
+    }
+    script.expect_claim(2, Err(Reason::NoneLeft))?;
+    probes::demand("the build of a map of seats begins again")
 }
 
 #[test]
