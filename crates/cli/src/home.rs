@@ -41,9 +41,8 @@ pub fn run(Args { zones, cluster, timeout_s, .. }: Args) -> Result<()> {
         }
         let began = Instant::now();
         loop {
-            if client.topology().layout().homes != homes.zones {
-                client = client.refreshed().await;
-            }
+            // Someone else may change the homes meanwhile, and a split or a healing the groups.
+            client = client.refreshed().await;
             let topology = client.topology();
             let obstacle = match Survey::take(&client.clone().with_timeout(SURVEY)).await {
                 _ if topology.layout().homes != homes.zones => {

@@ -175,6 +175,9 @@ impl Placement {
                 .unwrap_or_else(|| Watched::new(group, &topology, self.me));
             watched.policy.set_needed(prober::needed_by(group, &topology).count() as u16);
             watched.policy.set_precedence(Precedence::of(group, topology.ranks(), self.me));
+            if topology.layout().homes != self.topology.layout().homes {
+                watched.policy.end_rest();
+            }
             self.replicas.insert(group.id, watched);
         }
         self.topology = topology;

@@ -207,6 +207,12 @@ impl Policy {
         now < self.rest.until
     }
 
+    /// An operator has changed the homes, and the move should not wait. A replica that is still unwell fails its
+    /// probation, or is outdone again.
+    pub fn end_rest(&mut self) {
+        self.rest = Rest::default();
+    }
+
     /// Begins a round in which this replica follows.
     pub fn follow(&mut self, mine: Health, now: Moment) {
         self.step_down(now);

@@ -173,3 +173,19 @@ fn a_home_whose_disks_are_slow_still_gives_up_its_leaders() -> Result<()> {
     gathered(&mut script.cluster, Some("east"))?;
     script.finish()
 }
+
+/// Those leaders would not ask to lead for half a minute, or after relapses for eight.
+#[test]
+fn a_planned_move_does_not_wait_for_leaders_that_were_outdone_before_it() -> Result<()> {
+    let mut script = Script::at_home(6, USUAL)?;
+    for (delay, lasts) in [(ms(300), GATHERING), (Duration::ZERO, ms(4_000))] {
+        for node in ledgerline_sim::regions::nodes_in(&script.setup.topology, "east") {
+            script.cluster.host(node).disk_delay = delay;
+        }
+        script.sell_steadily(lasts, ms(20));
+    }
+    ensure!(gathered(&mut script.cluster, None).is_err(), "no leader is resting");
+    script.cluster.ask(C0, new_homes(&["east", "west"]));
+    script.wait(GATHERING, |sim| gathered(&mut sim.cluster, None))?;
+    script.finish()
+}
