@@ -66,6 +66,8 @@ A bare round trip to mid took 13.5 ms. The rest of the gap to the simulator is p
 **With twelve coordinators, one whole run missed by far.** Its median was 608 ms, and its moves took 16 and 29 s, pausing for up to 1.55. Later in that run the losses paused for at most 0.65 s, and checkouts took 64 ms without west.
 A second run of only the first seconds gave 73 ms, with a bare round trip of 17. The first kept no logs, and a compiler ran beside it. Starved nodes or a full proxy would explain it, but the cause is unknown.
 
+[Later runs](runs/breaking-regions-and-speed-work.md) found most of the gap in the proxies, which used Nagle's algorithm, and the long moves in leaders that rested.
+
 For capacity, each region had one core, and the generator and the proxies shared the fourth. It is one run.
 
 | buyers a second | 3,000 | 6,000 | 9,000 | 12,000 | 15,000 | 18,000 |

@@ -5,4 +5,5 @@ Four planted mistakes follow the code that they edit: `claim-overlooks-undecided
 
 **Is it as strict?** No step, assertion or seed changed, and each plant makes the same mistake for the same test to catch.
 
-**Review.** There has been none yet.
+**Review.** Accepted, by a model that did not write it. Each plant's new text is the old mistake in bits, and each was run and caught.
+No test covered a build that rests between picks, and that hid [a false `too_large`](../runs/breaking-regions-and-speed-work.md).
