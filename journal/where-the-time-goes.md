@@ -126,3 +126,41 @@ An earlier ladder, on the cluster that still held the peak's 30 million accounts
 | Every machine loses power, and the nodes start some seconds later | 6,774; 91,048 gave up | The p99 was over 1 s until 20 s after the cut |
 
 So the first two no longer overload the cluster, but a zone's loss misses the goal of one second, and a power cut that of five. The two clusters took 103 core-hours.
+
+## With spread leaders and long ticks: `216e7e44`
+
+Twelve coordinators of 8 cores, 42 store machines of 2 and six generators, with three zones, TLS and 3 million accounts. Each figure is from one run. `216e7e44` was built without LTO. The cluster took 110 core-hours.
+
+| the whole peak | bought a second | gave up | median | p99 of winners | of losers | worst second |
+|---|--:|--:|--:|--:|--:|--:|
+| `c05bddb9` | 81,278 | 0 | 67 | 157 | 260 | 389 |
+| `e2313526` | 81,272 | 0 | 53 | 107 | 290 | 768 |
+| `216e7e44` | 81,274 | 0 | 51 | 97 | 191 | 232 |
+
+**That is 0.6 of the release's p99, and the goal was a third.** The hosts were quieter than before, which helps the release most. The losers' figure includes buyers who read first: the others had 128.
+
+| new buyers a second | 100,000 | 120,000 | 144,000 | 173,000 | 207,000 | 249,000 | 299,000 | 358,000 | 430,000 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Commits a second | 98,000 | 121,000 | 141,000 | 171,000 | 206,000 | 242,000 | 270,000 | 212,000 | 238,000 |
+| Median | 66 | 70 | 67 | 72 | 86 | 93 | 171 | 981 | 366 |
+| p99 of winners | 125 | 152 | 165 | 186 | 206 | 237 | | | |
+| Gave up, in 5 s | 0 | 0 | 0 | 0 | 1 | 0 | 50,890 | 359,025 | 321,865 |
+
+**It carried 244,000 purchases a second, where `53b7e7af` carried 168,000, and topped out near 270,000 commits.** The audit was clean. In the ladder of `e2313526` the coordinators' core threads rose from 0.74 to 0.87, and the
+busiest payee's leader stayed under 0.67, so the coordinators fill first. Leaders still hand over often, and two machines ended with two groups each.
+
+### Aborts that starved
+
+`e2313526` failed the ladder's audit, with locks older than 5 s. At 146,000 a second its losers and readers waited 1 to 3 s, and its winners did not. No simulated run had shown that.
+
+- **The clue:** the attempts that held old locks each lacked one branch, usually the seat, and belonged to the busiest machine.
+- **Wrong guesses:** a lost branch, a stalled socket, and a group's share of a shard's room. Sampling the sockets and logging each wait at the shards ruled them out.
+- **The cause:** the missing branch had been refused, and the abort waited for a round of confirmation. Among many groups a tick had one round, and it was counted for the node. Where a node led two groups, the first took it in every tick in which it had an abort.
+  Each leader now has its own.
+
+| fault at the peak | the worst second's p99 | afterwards |
+|---|--:|---|
+| A zone is cut off for 18 s, on `e2313526` | 1,229 | Nobody gave up. About 300 while it was away, and 914 on its return |
+| Every machine loses power, and the nodes start 4 s later | 8,787 gave up | The p99 was over 1 s until 11 s after the start |
+
+Both audits were clean. Both faults go better than on `53b7e7af`, and both still miss their goals.
