@@ -53,6 +53,10 @@ whose load average was over 200, so trust only large ratios. Each cell has the b
 | All 1,001 or 50,001 timers, Python | 13–18 | 1,637–4,149 |
 | One partition's timers, Python | 2–6 | 7–9 |
 
+The search for a store's failed timers grew worst. A page looked at only `limit` + 1,024 of the partitions in memory, and listed them all afresh each time.
+It now looks at 11,024, whatever its limit. By itself that took the search at 1,000,000 to 685–777 ms over HTTP, and to 552–653 ms in Python.
+The table has the figures from before. A second such cluster had 1,570–1,720 and 1,513–1,639, so the gain is about twofold, and within the noise for Python.
+
 ## What went wrong
 
 The feed's routes asked for the permission to read a whole store before the handler saw the prefix. The conformance suite caught that.
@@ -60,3 +64,4 @@ The feed's routes asked for the permission to read a whole store before the hand
 The simulator's clients first mixed filtered scans of timers into their other reads, and 6 or more seeds of the story `carts` failed.
 The history learns of a timer's failure only from a read that shows it. So it took a timer that had failed unseen, and was cancelled later, for pending.
 Each such request now lists the whole partition too. The checker still cannot judge its `stale`, so the conformance suite tests that, and the scan within a transaction.
+Those seeds then passed at first only because a wrapper of the workload dropped the new reads. A probe that was not reached showed that.

@@ -130,15 +130,21 @@ impl StorePage {
 
     /// A family that comes into memory later has nothing there that the snapshot sees.
     fn list_families(&mut self, view: &View) -> Result<(), Stop> {
+        // Most partitions have no timer, so a page of those looks at as many as the largest page of rows would.
+        let items = match self.items {
+            Items::Rows(_) => self.limit,
+            Items::Timers(..) => view.setup.topology.limits().page_items as usize,
+        };
+        let most = items + SPARE_FAMILIES;
         while let Some(share) = view.table.families_in_memory(self.shares) {
             let wanted = family_of(&self.next)..=self.last_family;
             self.families.extend(share.filter(|it| wanted.contains(it)));
             work::charge(4 * self.families.len() as Work);
             self.families.sort();
             self.families.dedup();
-            if let Some(&family) = self.families.get(self.limit + SPARE_FAMILIES) {
+            if let Some(&family) = self.families.get(most) {
                 (self.left_out, self.last_family) = (Some(family), family - 1);
-                self.families.truncate(self.limit + SPARE_FAMILIES);
+                self.families.truncate(most);
             }
             self.shares += 1;
             view.pause_if_due()?;

@@ -250,6 +250,10 @@ impl Workload for Extremes {
         (0..self.count(self.limits.reads)).map(|_| ops::read(self.query())).collect()
     }
 
+    fn past_balance(&mut self) -> Option<Read> {
+        self.everyday.past_balance()
+    }
+
     fn note_commit(&mut self, timestamp: Timestamp, committed: &[Op]) {
         self.latest_version = timestamp;
         self.everyday.note_commit(timestamp, committed);

@@ -66,6 +66,14 @@ impl<W: Workload> Workload for Variations<W> {
         reads
     }
 
+    fn timer_scans(&mut self) -> Vec<Read> {
+        self.plain.timer_scans()
+    }
+
+    fn past_balance(&mut self) -> Option<Read> {
+        self.plain.past_balance()
+    }
+
     fn note_commit(&mut self, timestamp: Timestamp, committed: &[Op]) {
         self.timestamps.push(timestamp.to_string().into());
         self.keys.extend(committed.iter().find_map(|op| match &op.action {
