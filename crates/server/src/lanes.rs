@@ -90,7 +90,7 @@ thread_local! {
             os::set_time_slice(yielding::SLICE);
             yielding::enable_on_this_thread();
             for job in jobs {
-                disk::stand_back_as(job.lane);
+                disk::stand_back_as(job.lane, job.is_deferrable);
                 job.run();
             }
         });

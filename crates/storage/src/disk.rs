@@ -123,6 +123,8 @@ pub struct Job<T> {
     pub lane: Lane,
     /// It must not stand back for other work, as all but the log's, a fetch and a copy's otherwise do.
     pub is_urgent: bool,
+    /// Unless it is urgent, it may be held up for as long as the disk is slow. Its owner begins it again if it must.
+    pub is_deferrable: bool,
     work: Box<dyn FnOnce() -> T + Send>,
 }
 
@@ -157,6 +159,7 @@ impl<T: 'static> Job<T> {
                 lane,
                 Lane::Log | Lane::Fetch | Lane::Copy | Lane::Pack | Lane::Apply
             ),
+            is_deferrable: false,
             work: Box::new(work),
         }
     }
@@ -166,7 +169,8 @@ impl<T: 'static> Job<T> {
     }
 
     pub fn map<U: 'static>(self, wrap: impl FnOnce(T) -> U + Send + 'static) -> Job<U> {
-        Job { lane: self.lane, is_urgent: self.is_urgent, work: Box::new(move || wrap(self.run())) }
+        let Self { lane, is_urgent, is_deferrable, work } = self;
+        Job { lane, is_urgent, is_deferrable, work: Box::new(move || wrap(work())) }
     }
 }
 

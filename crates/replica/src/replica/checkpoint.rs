@@ -165,6 +165,8 @@ impl Replica {
         let value_log = self.close_value_log();
         let mut flush = self.table.flush_onto(value_log, &retention);
         flush.is_urgent = is_urgent;
+        // The other groups' trails share this lane, and cannot wait so long.
+        flush.is_deferrable = matches!(self.group.kind, GroupKind::Shard { .. });
         let step = Step::Frozen(flush);
         self.checkpoints.taking =
             Some(Taking { position: self.applied, retention, is_urgent, step });
@@ -184,7 +186,7 @@ impl Replica {
 
     /// Starts the flush once the table is ready for its result. Returns whether it is not yet.
     pub(super) fn advance_checkpoint(&mut self) -> bool {
-        self.hurry_flush_for_peer();
+        self.hurry_flush();
         let is_ready = self.table.prepare_for_adoption(Allowance::of(self.tuning.turn_work));
         let may_begin = is_ready && !self.lacks_room_to_flush() && self.log.has_left_value_log();
         if let Some(Taking { step: Step::Flushing { held_back, .. }, .. }) =
@@ -215,10 +217,11 @@ impl Replica {
         usual.max(self.room.space().free_bytes.saturating_sub(owed) / 2)
     }
 
-    /// A hollow peer waits for this checkpoint or the next, or entries wait for room, and on busy cores one that stands back
-    /// for other work takes tens of seconds.
-    fn hurry_flush_for_peer(&mut self) {
-        if (self.is_checkpoint_awaited() || self.budget().is_tight())
+    /// A hollow peer waits for this checkpoint or the next, or entries wait for room, or the table is about to be overfull.
+    /// On busy cores or a slow disk, a flush that stands back for other work takes tens of seconds.
+    fn hurry_flush(&mut self) {
+        let is_filling = self.table.unflushed_bytes() > 3 * self.tuning.checkpoint_table_bytes;
+        if (self.is_checkpoint_awaited() || self.budget().is_tight() || is_filling)
             && let Some(Taking {
                 retention, is_urgent, step: Step::Flushing { held_back, .. }, ..
             }) = &mut self.checkpoints.taking
@@ -226,7 +229,11 @@ impl Replica {
         {
             held_back
                 .get_or_insert_with(|| {
-                    probe!("a flush begins again, to hurry for a hollow peer");
+                    if is_filling {
+                        probe!("a flush begins again, to hurry before the table is overfull");
+                    } else {
+                        probe!("a flush begins again, to hurry for a hollow peer");
+                    }
                     self.table.flush_again(retention)
                 })
                 .is_urgent = true;

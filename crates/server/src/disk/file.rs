@@ -28,11 +28,13 @@ const GENTLE_FACTOR: u32 = 8;
 
 thread_local! {
     static STANDS_BACK_AS: Cell<Option<Lane>> = const { Cell::new(None) };
+    static IS_DEFERRABLE: Cell<bool> = const { Cell::new(false) };
 }
 
 /// From now on this thread leaves the disk to the logs, as much as befits that lane.
-pub fn stand_back_as(lane: Lane) {
+pub fn stand_back_as(lane: Lane, is_deferrable: bool) {
     STANDS_BACK_AS.set(Some(lane));
+    IS_DEFERRABLE.set(is_deferrable);
 }
 
 /// After a piece of a bulk file that took this long.
@@ -169,16 +171,22 @@ impl RealFile {
                 .map_err(|it| if is_full(&it) { io::ErrorKind::StorageFull.into() } else { it })?;
             (offset, bytes) = (offset + part.len() as u64, rest);
             if part.len() == room {
-                let (start, is_urgent) =
-                    (offset - PIECE_BYTES as u64, STANDS_BACK_AS.get().is_none());
-                let send = || os::write_back(&self.file, start, PIECE_BYTES as u64);
-                let (sent, took) = self.file.device.turns.write(is_urgent, send);
                 // Like a sync, this must not be repeated after an error, whatever its kind.
-                sent.map_err(io::Error::other)?;
-                thread::sleep(rest_after(took));
+                self.send_piece(offset - PIECE_BYTES as u64).map_err(io::Error::other)?;
             }
         }
         Ok(())
+    }
+
+    fn send_piece(&self, start: u64) -> io::Result<()> {
+        let turns = &self.file.device.turns;
+        let send_and_rest = || {
+            let send = || os::write_back(&self.file, start, PIECE_BYTES as u64);
+            let (sent, took) = turns.write(STANDS_BACK_AS.get().is_none(), send);
+            thread::sleep(rest_after(took));
+            sent
+        };
+        if IS_DEFERRABLE.get() { turns.as_one_writer(send_and_rest) } else { send_and_rest() }
     }
 }
 

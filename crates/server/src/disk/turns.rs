@@ -4,6 +4,9 @@
 //! When the device slows, every flush and merge soon has a piece in that queue. So those take turns: one or two
 //! have a piece at the device, and the rest wait here, where the logs can pass them.
 //!
+//! That shortens the queue, but spares the device nothing: while one writer rests, another has the turn. So flushes that can
+//! be put off also count as one writer, and all rest when any does. See `journal/slow-spells-of-the-host.md`.
+//!
 //! A turn is a lock on an empty directory, which ends with its process. Only speed depends on it, so a writer
 //! never waits long for one, and goes without after any error. See `journal/what-slows-a-sync.md`.
 
@@ -14,6 +17,8 @@ use std::{fs, io, thread};
 /// How long a piece waits at most. So every writer keeps some speed, whatever has become of the turns' holders.
 const PATIENCE: Duration = Duration::from_millis(200);
 const URGENT_PATIENCE: Duration = Duration::from_millis(50);
+/// A hundred flushes may be waiting, and even at this rate they write 16 MB/s.
+const DEFERRED_PATIENCE: Duration = Duration::from_millis(1_600);
 /// Between two tries.
 const SHORTEST_PAUSE: Duration = Duration::from_micros(500);
 const LONGEST_PAUSE: Duration = Duration::from_millis(40);
@@ -21,12 +26,14 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(40);
 pub struct Turns {
     /// The first is only for urgent work.
     locks: [PathBuf; 2],
+    deferrable: [PathBuf; 1],
 }
 
 impl Turns {
     /// They are shared with every process that gives the same `directory` and `device`.
     pub fn new(directory: &Path, device: u64) -> Self {
-        Self { locks: [0, 1].map(|turn| directory.join(format!("turn.{device}.{turn}"))) }
+        let lock = |turn| directory.join(format!("turn.{device}.{turn}"));
+        Self { locks: [0, 1].map(lock), deferrable: [lock(2)] }
     }
 
     /// Returns also how long the piece took once it had begun.
@@ -36,23 +43,33 @@ impl Turns {
         (piece(), began.elapsed())
     }
 
-    /// The turn lasts until the file is closed.
+    /// Meanwhile the other callers wait, so they share whatever rest this one takes.
+    pub fn as_one_writer<T>(&self, piece_and_rest: impl FnOnce() -> T) -> T {
+        let _turn = take_one_of(&self.deferrable, DEFERRED_PATIENCE);
+        piece_and_rest()
+    }
+
     fn take(&self, is_urgent: bool, patience: Duration) -> io::Result<Option<fs::File>> {
-        let (locks, began) = (&self.locks[usize::from(!is_urgent)..], Instant::now());
-        loop {
-            if let Some(turn) = locks.iter().find_map(|it| try_lock(it).transpose()) {
-                return turn.map(Some);
-            }
-            let waited = began.elapsed();
-            let Some(left) = patience.checked_sub(waited) else {
-                // Its holder is left with a lock that nobody asks for, so a paused node costs only one wait.
-                fs::remove_dir(&locks[0])?;
-                return try_lock(&locks[0]);
-            };
-            // Pauses grow, so that a long line costs few wake-ups.
-            let pause = SHORTEST_PAUSE + waited.min(LONGEST_PAUSE).mul_f32(fastrand::f32());
-            thread::sleep(pause.min(left));
+        take_one_of(&self.locks[usize::from(!is_urgent)..], patience)
+    }
+}
+
+/// The turn lasts until the file is closed.
+fn take_one_of(locks: &[PathBuf], patience: Duration) -> io::Result<Option<fs::File>> {
+    let began = Instant::now();
+    loop {
+        if let Some(turn) = locks.iter().find_map(|it| try_lock(it).transpose()) {
+            return turn.map(Some);
         }
+        let waited = began.elapsed();
+        let Some(left) = patience.checked_sub(waited) else {
+            // Its holder is left with a lock that nobody asks for, so a paused node costs only one wait.
+            fs::remove_dir(&locks[0])?;
+            return try_lock(&locks[0]);
+        };
+        // Pauses grow, so that a long line costs few wake-ups.
+        let pause = SHORTEST_PAUSE + waited.min(LONGEST_PAUSE).mul_f32(fastrand::f32());
+        thread::sleep(pause.min(left));
     }
 }
 
@@ -105,6 +122,18 @@ mod tests {
         assert_eq!(free(&turns), [true, false]);
         assert_eq!(turns.write(false, || free(&turns)).0, [true, false]);
         assert_eq!(free(&turns), [true; 2]);
+    }
+
+    #[test]
+    fn the_rest_of_one_deferrable_writer_is_that_of_all_and_holds_up_no_other_work() {
+        let dir = tempfile::tempdir().unwrap();
+        let [turns, neighbours] = [1, 1].map(|device| Turns::new(dir.path(), device));
+        let is_open = || try_lock(&neighbours.deferrable[0]).unwrap().is_some();
+        let resting = turns.as_one_writer(|| {
+            turns.write(false, || ());
+            (is_open(), free(&neighbours))
+        });
+        assert_eq!((resting, is_open()), ((false, [true; 2]), true));
     }
 
     #[test]

@@ -23,7 +23,7 @@ const WARM_BYTES: u64 = 1 << 30;
 pub fn warm(replicas: Vec<PathBuf>, delay: Duration) -> io::Result<()> {
     let work = move || {
         os::lower_thread_priority();
-        stand_back_as(Lane::Checkpoint);
+        stand_back_as(Lane::Checkpoint, false);
         thread::sleep(delay);
         replicas.iter().for_each(|path| drop(read_newest_runs(path)));
     };

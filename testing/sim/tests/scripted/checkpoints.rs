@@ -101,6 +101,32 @@ fn a_checkpoint_is_urgent_only_while_checkpoints_have_fallen_behind() -> Result<
     script.finish()
 }
 
+/// A slow disk holds a shard's flush up for as long as it likes, and an overfull table stops the shard's writes.
+#[test]
+fn a_flush_that_is_held_up_is_hurried_once_and_before_the_table_is_overfull() -> Result<()> {
+    let mut setup = Setup::steady(Shape::default());
+    setup.tuning.checkpoint_table_bytes = 16 << 10;
+    let mut script = Script::with(setup);
+    script.commit(C0, sale())?;
+    let leader = script.await_leader(script.group_of(SEATS[0]))?;
+    script.cluster.stall(leader, &[Lane::Checkpoint]);
+    let mut written_kib = 0;
+    while script.cluster.urgent_checkpoints == 0 {
+        // One checkpoint's worth is frozen, and four more would be too many.
+        ensure!(written_kib < 5 * 16, "the flush still stands back");
+        script
+            .commit(C0, vec![ops::put("block", &written_kib.to_string(), &"x".repeat(1 << 10))])?;
+        script.run_for(ms(300));
+        written_kib += 1;
+    }
+    ensure!(written_kib > 2 * 16, "it was hurried after only {written_kib} KiB");
+    script.commit(C0, sale())?;
+    script.run_for(ms(1_000));
+    ensure!(script.cluster.urgent_checkpoints == 1, "it was begun again more than once");
+    script.cluster.stall(leader, &[]);
+    script.finish()
+}
+
 /// On a slow disk they would fall behind for good, and the log would grow by ever more files.
 #[test]
 fn the_checkpoints_that_release_a_full_decision_log_do_not_stand_back() -> Result<()> {
