@@ -94,10 +94,11 @@ fn a_checkpoint_is_urgent_only_while_checkpoints_have_fallen_behind() -> Result<
     write(&mut script, 55)?;
     script.cluster.stall(SEATS[1], &[]);
     script.run_for(ms(3_000));
-    ensure!(script.cluster.urgent_checkpoints == 1, "the one that was late was not urgent");
+    // The stalled one is begun again, and the next is urgent from its start.
+    ensure!(script.cluster.urgent_checkpoints == 2, "the two that were late were not both urgent");
 
     write(&mut script, 50)?;
-    ensure!(script.cluster.urgent_checkpoints == 1, "they stay urgent");
+    ensure!(script.cluster.urgent_checkpoints == 2, "they stay urgent");
     script.finish()
 }
 
