@@ -41,6 +41,7 @@ There are four rings, so that conflicts or refusals do not erase an outage's abo
 
 - The leader was named as late whenever its followers' disks were slow. Its own write counts only once they have answered, so it is now judged by that write's time. The simulator found this.
 - With all three disks slow, only the last to finish was named, because each look replaced the one before. The drill found this.
+- Probes on these paths made two expected failures pass, which had not been mended: the simulator draws for an ambush at each new probe. They were removed, and both fail as before. The scripts look at the notes themselves.
 
 ## Old nodes and `retry_of`
 
@@ -51,3 +52,19 @@ is active. Clients take that as leave to link.
 
 The exporter speaks OTLP over HTTP only, through the `reqwest` that backups already use. Without a sampler's name it follows the caller, and starts no trace itself:
 the usual default would make 100,000 spans a second. The eleven new crates took 57 s of a build's 1,044 s in all (unoptimised, on a crowded machine), and only `opentelemetry` itself, 5 s, comes before the API's crate.
+
+## Cost
+
+On `cargo bench -p ledgerline-steps --bench leader`, built without LTO, a checkout takes **716 more instructions**. Three coordinators' turns took about 43,500 with their encoding, so that is 1.6%.
+The leader's own part of those is about 34,000 (estimated from the call graph), so it is about 2% of its thread without the sockets. The aim was under 2% of the peak, which has not been run.
+They were counted by Callgrind, on a copy whose `cpu_time` returns zero, since that call crashes under it. Fourteen timed runs of each on a crowded machine gave medians of 10.1 and 10.3 µs, and ranges of 9.6 to 11.8 and 9.9 to 11.9.
+
+| where | instructions |
+|---|--:|
+| The leader's queue, and the trail in each attempt | 330 |
+| Dropping a `Reply`, which is no longer inlined | 110 |
+| The gateway's look at each response | 70 |
+| Looking for a place to blame | 70 |
+| The rest | 140 |
+
+The benchmark has no aborts. What it costs the API's threads to find and send a loser's key has not been measured.

@@ -6,4 +6,6 @@ it is rightly throttled, so `a_leader_that_is_swamped_stays` failed. The check n
 
 **As strict?** Every message that there was before counts as it did, and no script changed.
 
+**Also.** `aborts` in `crates/cli/tests/cluster/http.rs` compared an abort's whole body, which now has `at`. It still does, and demands that `at` names the blamed operation's store, partition and key.
+
 **Review.** There has been none yet.

@@ -60,7 +60,12 @@ impl Http {
     fn aborts(&self, ops: &[Value], reason: &str) {
         let (status, told) = self.commit(json!({"ops": ops}));
         let op = ops.len() - 1;
-        let aborted = json!({"id": told["id"], "outcome": "aborted", "reason": reason, "op": op});
+        let (blamed, at) = (&ops[op], &told["at"]);
+        let partitions = ["partition", "account", "from", "to"].map(|it| &blamed[it]);
+        let is_its = at["partition"].is_string() && partitions.contains(&&at["partition"]);
+        assert!(is_its && at["store"] == blamed["store"] && at["key"] == blamed["key"], "{told}");
+        let aborted =
+            json!({"id": told["id"], "outcome": "aborted", "reason": reason, "op": op, "at": at});
         assert_eq!((status, told), (409, aborted), "{ops:?}");
     }
 
