@@ -134,6 +134,7 @@ The code of a design that lost is often a patch beside its page.
 - [Clients that keep asking](forwarding.md)
 - [Clearing a crowd](clearing-a-crowd.md)
 - [First tries first](first-tries-first.md)
+- [Cancelling in bulk](cancelling-in-bulk.md)
 - [One hot partition](one-hot-partition.md)
 - [Why more load meant fewer sales](more-load-fewer-sales.md)
 - [A backlog starved the payees](a-backlog-starves-the-payees.md)

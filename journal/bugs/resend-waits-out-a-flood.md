@@ -39,7 +39,7 @@ Its keys were freed, but a lookup said "unknown" for ever, since a resend could 
 That is done on a store's word. So the leader takes it only for an id that has no outcome, is not under way, and is dated no later than a second after its election, and for no more ids than a leader has room for.
 A store that has been taken over can thus abort an unsent id from before an election, if it can guess that id.
 
-**Tests.** `orphans` in the simulator, with groups of three, five and twelve, and two planted mistakes. The abort takes the path of a cancellation, and has no model of its own.
+**Tests.** `orphans` in the simulator, with groups of three, five and twelve, and two planted mistakes. `testing/models/cancelling.py` has the leader's rule.
 
 **Cost.** A resend that comes over two seconds after the election is aborted, where it used to commit. The shard does not know the transaction's digest, so other content under that id gets the abort and not 422, as after `resolve`.
 
@@ -53,6 +53,7 @@ So it does if the shard's leader changes within those seconds, or the leader wou
 | option | why not |
 |---|---|
 | A lookup cancels an id that is over five seconds old, or older than the last election | The documents say that a lookup changes nothing, and any token may make one. A program that saves an id, looks it up and then commits would lose its sale. |
+| A lookup answers "aborted" for any id that is dated before a power cut, and one record bars them all | It would abort every basket that was open then, though nobody is in doubt about those. An id's date says nothing of when it was sent. |
 | Each id is logged before its branches are sent | A second round of syncs for every commit, and it still misses a request that was lost before that. |
 
 A resend without an outcome is new work for the same reason, so a leader that sheds load cannot favour it.

@@ -123,6 +123,10 @@ fn facts_with(entry: &AppliedEntry, named: &Named) -> Result<Vec<Fact>, Malforme
                 let branches = branches.collect::<Option<_>>().ok_or(REFERS_TO_A_PARCEL)?;
                 Fact::Decided(Decision { txn, decided, claimed }, branches)
             }
+            Record::Cancel(txn) => {
+                let decision = Decision { txn, decided: Decided::CANCELLED, claimed: None };
+                Fact::Decided(decision, Branches::new())
+            }
             Record::Fence(Fence { shard, leader, after, size, .. }) => {
                 let is_a_takeover = matches!(size, PageSize::Small | PageSize::Full);
                 Fact::Fenced { shard, term: leader.term, has: is_a_takeover.then_some(after) }

@@ -124,6 +124,7 @@ impl Coordinator {
                 has_outgrown_its_beginning: false,
                 notebook: <_>::default(),
                 open_groups: OpenGroups::default(),
+                resolves: <_>::default(),
                 timestamp_client: TimestampClient::new(first_number),
                 tokens: Tokens::default(),
                 waves: Waves::new(&tuning),
@@ -186,6 +187,9 @@ impl Coordinator {
         request: Request,
         timeout: Duration,
     ) -> Result<(), Fault> {
+        if let Request::Resolves(resolves) = request {
+            return self.handle_resolves(from, *resolves, timeout);
+        }
         let (caller, shared) = (Caller(from, id), &mut self.shared);
         // The gateway has a later layout. It sends the request again, and this node will have caught up.
         if let Request::Commit(plan) = &request
@@ -211,7 +215,10 @@ impl Coordinator {
     }
 
     pub fn handle_response(&mut self, from: NodeId, id: RequestId, response: Response) {
-        self.gateway.handle_response(from, id, response, &mut self.shared);
+        match response {
+            Response::Cancelled(calls) => self.handle_cancelled(from, &calls),
+            response => self.gateway.handle_response(from, id, response, &mut self.shared),
+        }
     }
 
     pub fn handle_replies(

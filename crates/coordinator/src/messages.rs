@@ -1,14 +1,18 @@
 //! Hands each message from another node to the part that it is for, if its sender may say such a thing.
 
+use std::time::Duration;
+
 use ledgerline_model::{GroupId, NodeId, Timestamp, Topology, layout::ClusterVersion};
 use ledgerline_protocol::{
     CatalogsCall, CensusRound, HeirReport, Inquiry, LayoutMark, Leader, NodeReport, Nonce,
-    ORPHANS_AT_ONCE, Recollection, ToCoordinator, ToShard,
+    ORPHANS_AT_ONCE, Recollection, Request, RequestId, Resolves, Response, ToCoordinator, ToShard,
 };
 use ledgerline_protocol::{closing::AboutClosing, growth::AboutGrowth};
+use ledgerline_storage::Fault;
 
 use crate::Coordinator;
 use crate::catalog::Catalog;
+use crate::decision::outcomes::Decided;
 use crate::decision::{self, clearance::Evidence, questions::Question};
 use crate::shared::answers::Answer;
 
@@ -151,6 +155,32 @@ impl Coordinator {
             (ToCoordinator::Growth(message), None) => self.handle_growth(from, *message),
             // The sender has no business sending that.
             _ => {}
+        }
+    }
+
+    pub(crate) fn handle_resolves(
+        &mut self,
+        from: NodeId,
+        mut resolves: Resolves,
+        timeout: Duration,
+    ) -> Result<(), Fault> {
+        resolves.calls.truncate(Resolves::MOST);
+        let group =
+            resolves.calls.first().map(|it| self.shared.topology.decision_group_of(it.1.id));
+        if let Some(group) = group.filter(|&it| !self.is_held_up(it))
+            && let Some((decision_leader, mut cx)) = self.decision_leader_of(group)
+        {
+            decision_leader.cancel_untouched(from, &mut resolves, &mut cx);
+        }
+        resolves.calls.into_iter().try_for_each(|(call, txn)| {
+            self.handle_request(from, call, Request::Resolve(txn, resolves.token), timeout)
+        })
+    }
+
+    pub(crate) fn handle_cancelled(&mut self, from: NodeId, calls: &[RequestId]) {
+        for &call in calls.iter().take(Resolves::MOST) {
+            let response = Response::Decided(Decided::CANCELLED.outcome);
+            self.gateway.handle_response(from, call, response, &mut self.shared);
         }
     }
 

@@ -76,6 +76,8 @@ impl ClusterVersion {
     pub const CONGESTION: Self = Self(18);
     /// A shard names the ids whose attempts a decision group's earlier leader has left with it.
     pub const ORPHANS: Self = Self(18);
+    /// A gateway's resolves go together, and their ids get a record that says only that they are cancelled.
+    pub const BULK_RESOLVES: Self = Self(18);
     /// A frame's branches and commits leave out what they share with the one before.
     pub const SEQUELS: Self = Self(18);
     /// The members of an even group tell each other that a leader has had two lives, and a candidate pleads for votes.

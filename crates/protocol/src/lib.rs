@@ -64,8 +64,8 @@ pub use pin::PinOrder;
 pub use plan::{Branch, BranchBody, CommitPlan, ReadPart, ReadPlan, Step};
 pub use prefetch::{prefetch, prefetch_range};
 pub use request::{
-    Admin, Credential, MissingStore, REMOVALS, Registry, Request, RequestId, Response, Unavailable,
-    removals,
+    Admin, Credential, MissingStore, REMOVALS, Registry, Request, RequestId, Resolves, Response,
+    Unavailable, removals,
 };
 pub use seen::Seen;
 pub use succession::{AboutSuccession, CopyCursor, HeirReport, Parcel, Scanned, Seal, Supply};

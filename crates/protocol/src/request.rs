@@ -68,6 +68,21 @@ pub enum Request {
     Aged(Box<crate::StampedOrder>, std::time::Duration),
     /// As [`Pin`](Self::Pin), with a timestamp that its caller fetched before it sent any copy.
     PinBegun(Box<crate::PinOrder>, Timestamp),
+    /// Only from a gateway to a decision leader. It needs cluster version 18.
+    Resolves(Box<Resolves>),
+}
+
+/// Stands for a [`Request::Resolve`] of each call. They are answered singly, or by [`Response::Cancelled`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Resolves {
+    pub token: Option<Credential>,
+    /// Their ids are all one decision group's.
+    pub calls: Vec<(RequestId, TxnKey)>,
+}
+
+impl Resolves {
+    /// The most calls in one. A node takes so many messages in a turn whatever they hold, so more would make long turns.
+    pub const MOST: usize = 32;
 }
 
 impl Request {
@@ -166,6 +181,8 @@ pub enum Response {
     /// In place of [`Self::Decided`], for an abort whose place the request alone would not show. It needs cluster version 18.
     Blamed(Box<Blamed>),
     Notes(Box<Notes>),
+    /// Only to a gateway: the ids of these calls of its [`Resolves`] have been cancelled.
+    Cancelled(Vec<RequestId>),
 }
 
 impl Response {

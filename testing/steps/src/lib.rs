@@ -2,6 +2,7 @@
 //! The benchmarks time its `scenes`, and the tests judge the same scenes by counts.
 
 pub mod coordinator {
+    pub mod doubts;
     mod rig;
     pub mod sale;
     pub mod scenes;

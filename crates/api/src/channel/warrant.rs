@@ -40,6 +40,7 @@ impl Warrant {
             Request::Date(_)
             | Request::Lookup(_)
             | Request::Resolve(..)
+            | Request::Resolves(_)
             | Request::ResolveAsAdmin(..) => (false, true),
             Request::Leaders
             | Request::Admin(_, Admin::Status | Admin::Locks { .. } | Admin::Notes(_)) => {

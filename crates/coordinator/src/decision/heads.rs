@@ -20,6 +20,8 @@ const HAS_OTHER_APP: u8 = 1 << 1;
 /// It has the outcome's whole row, in place of a commit's timestamp and digest.
 const HAS_ROW: u8 = 1 << 2;
 const HAS_NAME: u8 = 1 << 3;
+/// It is a [`Record::Cancel`], and ends with its id.
+const IS_CANCELLATION: u8 = 1 << 4;
 
 /// How many of an id's bytes follow its date.
 const RANDOM_BYTES: usize = 10;
@@ -40,7 +42,7 @@ pub struct RecordWriter(Option<Previous>);
 
 impl RecordWriter {
     pub fn write(&mut self, record: &Record, out: &mut Vec<u8>) {
-        let &Record::Head { txn, decided, sequence, ref branches, name } = record else {
+        let (&Record::Head { txn, .. } | &Record::Cancel(txn)) = record else {
             return codec::encode_into(record, out);
         };
         let first = if self.0.is_none() { IS_FIRST } else { 0 };
@@ -52,6 +54,10 @@ impl RecordWriter {
             out[flags_at] |= HAS_OTHER_APP;
             codec::encode_into(&txn.app, out);
         }
+        let &Record::Head { decided, sequence, ref branches, name, .. } = record else {
+            out[flags_at] |= IS_CANCELLATION;
+            return;
+        };
         write_difference(sequence, &mut previous.sequence, out);
         if let (Outcome::Committed(at), Some(digest)) = (decided.outcome, decided.digest)
             && decided == Decided::committed(at, digest)
@@ -96,7 +102,8 @@ impl<'a> Records<'a> {
     fn read_head(&mut self) -> Result<Record<'a>, Malformed> {
         let Self { rest, previous } = self;
         let [flags] = rest.bytes()?;
-        if flags & !(IS_HEAD | IS_FIRST | HAS_OTHER_APP | HAS_ROW | HAS_NAME) != 0 {
+        if flags & !(IS_HEAD | IS_FIRST | HAS_OTHER_APP | HAS_ROW | HAS_NAME | IS_CANCELLATION) != 0
+        {
             return Err(Malformed::DeserializeBadEnum);
         } else if flags & IS_FIRST != 0 {
             *previous = Previous::default();
@@ -108,6 +115,9 @@ impl<'a> Records<'a> {
             previous.app = rest.value()?;
         }
         let txn = TxnKey { id: TxnId::from_stored(id), app: previous.app };
+        if flags & IS_CANCELLATION != 0 {
+            return Ok(Record::Cancel(txn));
+        }
         let sequence = rest.difference(&mut previous.sequence)?;
         let decided = if flags & HAS_ROW == 0 {
             let at = Timestamp(rest.difference(&mut previous.at)?);
@@ -180,7 +190,7 @@ mod tests {
     fn record() -> impl Strategy<Value = Record<'static>> {
         let number = || prop_oneof![0..300_u64, any::<u64>()];
         let branches = vec(any::<(u16, u32, [u8; 8])>(), 0..6);
-        (0..5, any::<[[u8; 16]; 2]>(), (number(), number(), 0..2_u64), branches).prop_map(
+        (0..6, any::<[[u8; 16]; 2]>(), (number(), number(), 0..2_u64), branches).prop_map(
             |(kind, [id, digest], (at, sequence, app), branches)| {
                 let commit = Decided::committed(Timestamp(at), ContentDigest(digest));
                 let outcome = Outcome::Aborted { reason: Reason::Busy, op: Some(3) };
@@ -191,6 +201,9 @@ mod tests {
                     _ => commit,
                 };
                 let txn = TxnKey { id: TxnId::from_stored(id), app: AppId(app) };
+                if kind == 5 {
+                    return Record::Cancel(txn);
+                }
                 let branches = branches.iter().map(|it| (GroupId(it.0), it.1, WritesHash(it.2)));
                 let name = (kind == 3).then_some(Name { number: at ^ 1, start: sequence as u32 });
                 Record::Head { txn, decided, sequence, branches: branches.collect(), name }

@@ -7,7 +7,7 @@
 use std::{ops::ControlFlow, sync::Arc};
 
 use ledgerline_model::claim::Run;
-use ledgerline_model::{AppId, GroupId, Outcome, Term, Timestamp, Topology, TxnId, limits};
+use ledgerline_model::{AppId, GroupId, Outcome, Reason, Term, Timestamp, Topology, TxnId, limits};
 use ledgerline_protocol::{
     AttemptId, ContentDigest, FeedOffset, Fence, Nonce, TxnKey, WritesHash, codec, probe, work,
 };
@@ -98,6 +98,8 @@ pub enum Record<'a> {
         bodies: Vec<(FeedOffset, &'a serde_bytes::Bytes)>,
     },
     Ratified(Ratified),
+    /// The id's outcome is [`Decided::CANCELLED`]. It needs cluster version 18.
+    Cancel(TxnKey),
 }
 
 impl Record<'_> {
@@ -125,6 +127,12 @@ pub struct Decided {
 }
 
 impl Decided {
+    pub const CANCELLED: Self = Self {
+        outcome: Outcome::Aborted { reason: Reason::Cancelled, op: None },
+        digest: None,
+        is_outdated: false,
+    };
+
     pub fn committed(at: Timestamp, digest: ContentDigest) -> Self {
         Self { outcome: Outcome::Committed(at), digest: Some(digest), is_outdated: false }
     }
@@ -321,7 +329,9 @@ impl State {
         table: &mut Table,
     ) -> Applied {
         match record {
-            Record::Decide { txn, .. } | Record::Head { txn, .. } if self.has_expired(txn) => {
+            Record::Decide { txn, .. } | Record::Head { txn, .. } | Record::Cancel(txn)
+                if self.has_expired(txn) =>
+            {
                 probe!("an id expires on its way to the log");
                 return Applied::Decided(txn, None);
             }
@@ -329,13 +339,7 @@ impl State {
             Record::Decide { txn, decided, sequence, .. }
             | Record::Head { txn, decided, sequence, .. } => {
                 work::charge(cost::STEP);
-                debug_assert!(
-                    !matches!(work::unmetered(|| Miss::wait_out(|| find(table, txn))), Ok(Some(_))),
-                    "one outcome for each id"
-                );
-                put(table, txn, decided, claimed);
-                self.count = self.count.saturating_add(u64::from(self.count > 0));
-                self.horizon.note_outcome(txn.id.unix_ms());
+                self.keep_outcome(txn, decided, claimed, table);
                 if let Outcome::Committed(at) = decided.outcome {
                     self.newest = self.newest.max(at);
                     let attempt = (term, sequence);
@@ -347,6 +351,11 @@ impl State {
                     }
                 }
                 return Applied::Decided(txn, Some(decided));
+            }
+            Record::Cancel(txn) => {
+                work::charge(cost::CANCELLATION);
+                self.keep_outcome(txn, Decided::CANCELLED, None, table);
+                return Applied::Decided(txn, Some(Decided::CANCELLED));
             }
             Record::Fence(fence) => {
                 let feed = self.feeds.of_mut(fence.shard);
@@ -419,6 +428,23 @@ impl State {
         Applied::Ticked
     }
 
+    #[inline]
+    fn keep_outcome(
+        &mut self,
+        txn: TxnKey,
+        decided: Decided,
+        claimed: Option<&Run>,
+        table: &mut Table,
+    ) {
+        debug_assert!(
+            !matches!(work::unmetered(|| Miss::wait_out(|| find(table, txn))), Ok(Some(_))),
+            "one outcome for each id"
+        );
+        put(table, txn, decided, claimed);
+        self.count = self.count.saturating_add(u64::from(self.count > 0));
+        self.horizon.note_outcome(txn.id.unix_ms());
+    }
+
     pub fn retention(&self) -> Retention {
         let lowest_family = self.horizon.before_ms;
         let sieve = move |key: &[u8], _: &[u8]| {
@@ -441,6 +467,12 @@ pub fn put(table: &mut Table, txn: TxnKey, decided: Decided, claimed: Option<&Ru
         decided.write_row(row);
         claimed.iter().for_each(|run| codec::encode_into(run, row));
     });
+}
+
+/// Says that these ids will be looked up shortly, so that their cache misses overlap.
+pub fn prefetch(table: &Table, txns: impl Iterator<Item = TxnKey>) {
+    let txns = txns.inspect(|&txn| table.prefetch_filters(&key(txn)));
+    table.prefetch_memtable(&SmallVec::<[_; 32]>::from_iter(txns.map(|it| it.id.unix_ms())), 0);
 }
 
 pub fn find(table: &Table, txn: TxnKey) -> Result<Option<Decided>, Fault> {

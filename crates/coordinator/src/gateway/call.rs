@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use ledgerline_model::{GroupId, Timestamp, Topology};
+use ledgerline_model::{GroupId, Timestamp, Topology, layout::ClusterVersion};
 use ledgerline_protocol::pledge::AboutPledges;
 use ledgerline_protocol::timing::{LEAST_PATIENCE, RESEND_AFTER, RESENT_PATIENCE, time_on_the_way};
 use ledgerline_protocol::{
@@ -71,7 +71,11 @@ pub fn group_for(request: &Request, topology: &Topology) -> Option<GroupId> {
         | Request::Stamped(_)
         | Request::Aged(..) => Some(Topology::CATALOG),
         Request::Follow(follow) => Some(follow.group),
-        Request::Read(_) | Request::Leaders | Request::Admin(..) | Request::MissingStore(_) => None,
+        Request::Read(_)
+        | Request::Leaders
+        | Request::Admin(..)
+        | Request::MissingStore(_)
+        | Request::Resolves(_) => None,
     }
 }
 
@@ -196,6 +200,11 @@ impl Call {
                 if now > self.began && matches!(request, Request::Commit(_)) {
                     let left = RESENT_PATIENCE.saturating_sub(now - self.began);
                     timeout = timeout.min(left.max(LEAST_PATIENCE));
+                }
+                if let (Some(to), &Request::Resolve(txn, token)) = (to, request)
+                    && shared.topology.layout().versions.active >= ClusterVersion::BULK_RESOLVES
+                {
+                    return shared.gather_resolve(to, (RequestId(number), txn), token, timeout);
                 }
                 let message = Message::Request(RequestId(number), request.clone(), timeout);
                 if let Some(to) = to {

@@ -239,6 +239,7 @@ impl Gateway {
                 let call = self.calls.get_mut(number).expect("a call that ends is forgotten");
                 call.send(number, self.elections, shared);
             }
+            shared.send_resolves(group);
             if let Some(count) = forwarding.poll_ping(shared.clock.now)
                 && let Some(leader) = shared.directory.leader_of(group)
             {

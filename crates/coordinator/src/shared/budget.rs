@@ -17,6 +17,9 @@ pub mod cost {
     pub const MESSAGE: Work = 400;
     /// Taking a request on, or beginning, deciding or ending an attempt.
     pub const STEP: Work = 800;
+    /// Taking on, or applying, one id of many that are cancelled together, apart from the table's work. `cargo bench
+    /// -p ledgerline-steps --bench doubts` compares the meter with the time that they take.
+    pub const CANCELLATION: Work = 350;
     /// Binding a claim, apart from its bytes.
     pub const BINDING: Work = 2_000;
 }

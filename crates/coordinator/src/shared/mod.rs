@@ -16,6 +16,7 @@ pub mod listening;
 pub mod notebook;
 pub mod numbered;
 pub mod open_groups;
+pub mod resolves;
 pub mod stamper;
 pub mod stopwatch;
 pub mod thread_load;
@@ -54,6 +55,7 @@ pub struct Shared {
     pub has_outgrown_its_beginning: bool,
     pub notebook: notebook::Notebook,
     pub open_groups: OpenGroups,
+    pub resolves: resolves::Gathering,
     pub timestamp_client: TimestampClient,
     pub tokens: Tokens,
     pub waves: Waves,

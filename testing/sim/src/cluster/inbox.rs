@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use ledgerline_model::{GroupId, NodeId};
 use ledgerline_node::{Done, Message};
-use ledgerline_protocol::{Request, RequestId};
+use ledgerline_protocol::{self as protocol, Request, RequestId, Response};
 
 use crate::Time;
 
@@ -28,6 +28,18 @@ pub enum Input {
     Done(GroupId, Done),
     PeerGone(NodeId),
     GoneBack,
+}
+
+impl Input {
+    /// How many inputs it stands for.
+    pub fn parts(&self) -> u64 {
+        let Self::Message(_, message) = self else { return 1 };
+        match message.protocol() {
+            Some(protocol::Message::Request(_, Request::Resolves(it), _)) => it.calls.len() as u64,
+            Some(protocol::Message::Response(_, Response::Cancelled(calls))) => calls.len() as u64,
+            _ => 1,
+        }
+    }
 }
 
 pub struct Inbox {

@@ -3,6 +3,7 @@
 use anyhow::{Result, ensure};
 use ledgerline_model::{AppId, GroupId, NodeId, Outcome, Reason, Rejection, Transaction};
 use ledgerline_protocol::{CommitPlan, Credential, EntryTag, Request, RequestId, Response, TxnKey};
+use ledgerline_protocol::{Message, Resolves, codec};
 use ledgerline_sim::{clients::ops, ms};
 
 use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
@@ -186,6 +187,32 @@ fn a_resolve_that_a_link_has_delayed_does_not_outlive_its_token() -> Result<()> 
             }
             script.release();
             script.next_response(500);
+            let told = script.submit(C0, Request::Commit(sale), 1_000);
+            ensure!(is_committed(&told) == is_revoked, "revoked: {is_revoked}, and it is {told:?}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn nor_do_resolves_that_go_together() -> Result<()> {
+    for is_revoked in [false, true] {
+        let mut script = Script::new();
+        script.set_token(Some(""))?;
+        let sales = [script.sale_by_the_shop()?, script.sale_by_the_shop()?];
+        if is_revoked {
+            script.set_token(None)?;
+        }
+        script.tell_the_leader()?;
+        let token = Some(Credential { tag: EntryTag::of("token"), removals: 0 });
+        let calls = Vec::from_iter(sales.iter().map(|it| (RequestId(1), it.key)));
+        let request = Request::Resolves(Resolves { token, calls }.into());
+        let delayed = Message::Request(RequestId(1), request, ms(5_000));
+        script
+            .cluster
+            .release((C1, C2), codec::encode(&ledgerline_node::Message::Protocol(delayed)));
+        script.next_response(500);
+        for sale in sales {
             let told = script.submit(C0, Request::Commit(sale), 1_000);
             ensure!(is_committed(&told) == is_revoked, "revoked: {is_revoked}, and it is {told:?}");
         }

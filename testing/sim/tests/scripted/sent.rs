@@ -64,7 +64,7 @@ impl<'a> Sent<'a> {
         is_relayed_readings: Coordinator(ToCoordinator::RelayedReadings { .. }),
         is_forwarded_commit: protocol::Message::Request(_, Request::Commit(_), _),
         is_forwarded_resolve:
-            protocol::Message::Request(_, Request::Resolve(..) | Request::ResolveAsAdmin(..), _),
+            protocol::Message::Request(_, Request::Resolve(..) | Request::Resolves(_) | Request::ResolveAsAdmin(..), _),
         is_forwarded_registration: protocol::Message::Request(_, Request::Register { .. }, _),
         is_forwarded_order:
             protocol::Message::Request(_, Request::Reshape(_) | Request::Pin(_) | Request::Stamped(_) | Request::Aged(..), _),

@@ -83,7 +83,7 @@ impl Rig {
     }
 
     /// With so many shards of [`WIDE`]. If there are any, the cost of a turn includes that of encoding its
-    /// output and decoding the shards' replies, which come together under a pledge.
+    /// output and decoding what it is sent, but for Raft's messages. The shards' replies come together under a pledge.
     pub fn wired(shards: usize) -> Self {
         let (topology, clock) = (topology(shards), clock_at(Moment(0)));
         let host = |&me: &NodeId| {
@@ -131,9 +131,13 @@ impl Rig {
     }
 
     pub fn request(&mut self, request: Request) {
+        self.request_through(LEADER, request);
+    }
+
+    pub fn request_through(&mut self, gateway: NodeId, request: Request) {
         self.requests += 1;
         let input = Input::Request(RequestId(self.requests), request);
-        self.host(LEADER).inputs.push_back(input);
+        self.host(gateway).inputs.push_back(input);
     }
 
     pub fn announce(&mut self, shard: GroupId, term: Term) {
@@ -176,11 +180,15 @@ impl Rig {
         if is_paused || host.inputs.is_empty() && host.due > now {
             return false;
         }
+        let is_wired = host.wire.is_some();
         let Output { messages, responses, jobs, .. } = host.turn(now);
         host.inputs.extend(jobs.into_iter().map(|(group, job)| Input::Done(group, job.run())));
         self.responses.extend(responses.into_iter().map(|(_, response)| response));
         for (to, message) in messages {
             match message {
+                Message::Protocol(_) if is_wired && self.topology.is_coordinator(to) => {
+                    self.host(to).inputs.push_back(Input::Encoded(me, codec::encode(&message)));
+                }
                 _ if self.topology.is_coordinator(to) => {
                     self.host(to).inputs.push_back(Input::Message(me, message));
                 }

@@ -30,7 +30,9 @@ impl DecisionLeader {
             self.load.give_back_room_in_feeds(&expired.plan.branches);
         }
         let claimed = attempt.as_ref().and_then(Attempt::claimed);
-        let blamed = self.chronicle.note_decided(txn, outcome, cx);
+        // The chronicle never hears of an id that is cancelled in bulk.
+        let is_in_bulk = self.answer_in_bulk(txn, decided, cx);
+        let blamed = if is_in_bulk { None } else { self.chronicle.note_decided(txn, outcome, cx) };
         for Asker { caller, digest } in pending.askers {
             let response = cx.shared.with_blame(response(decided, claimed, digest), blamed);
             self.telling.tell(caller, response, cx);

@@ -15,7 +15,7 @@
 //! Nothing else is needed to follow one. `load`, with its `admission` and `feed_budget`, is told of each step. It can delay a commit,
 //! turn it away, have a branch for an overdue shard go first, or have it aborted as busy if the feeds are full.
 //! In a flood of cancellations, `warnings` has the gateways turn commits away instead.
-//! `retries`, `resolving`, `orphans`, `recovery` and `reopening` are for after a failure. `cold` fetches old
+//! `retries`, `resolving`, `cancelling`, `orphans`, `recovery` and `reopening` are for after a failure. `cold` fetches old
 //! outcomes, `collect` lets old records go, `following` and `breaking` serve the log's readers, `undo_timer` and `wait_timer` keep statistics, and `chronicle` explanations.
 //! `ratifying` is for when groups are added, and `foresight` only warms the cache.
 //!
@@ -27,6 +27,7 @@ mod admission;
 mod attempt;
 mod blame;
 mod breaking;
+mod cancelling;
 mod chronicle;
 mod cold;
 mod collect;
@@ -106,6 +107,7 @@ pub struct DecisionLeader {
     /// "No outcome yet" is a read, which a deposed leader must not answer.
     lookups: VecDeque<(Round, Caller, Request)>,
     aborts: aborts::Aborts,
+    cancelling: cancelling::Cancelling,
     cold: ColdRequests,
     orphans: orphans::Orphans,
     warnings: warnings::Warnings,
@@ -185,6 +187,7 @@ impl DecisionLeader {
             relogging: relogging::Relogging::new(term, shared.clock.now),
             lookups: VecDeque::new(),
             aborts: <_>::default(),
+            cancelling: <_>::default(),
             cold: ColdRequests::default(),
             orphans: orphans::Orphans::new(shared),
             warnings: <_>::default(),

@@ -5,9 +5,9 @@
 //! a store's word, so it is limited to ids that an earlier leader could have had, and to as many as it could have had.
 
 use ledgerline_model::{Outcome, Reason};
-use ledgerline_protocol::{Request, TxnKey, probe, work};
+use ledgerline_protocol::{TxnKey, probe, work};
 
-use super::{Context, DecisionLeader, requests::known};
+use super::{Context, DecisionLeader};
 use crate::Shared;
 use crate::decision::outcomes::ANY_APP;
 use crate::shared::budget::cost;
@@ -33,16 +33,9 @@ impl DecisionLeader {
         work::charge(cost::STEP);
         let is_plausible = txn.id.unix_ms() <= self.orphans.latest_ms
             && txn.app != ANY_APP
-            && cx.shared.topology.decision_group_of(txn.id) == self.group
-            && self.may_take_on(txn.id, cx)
             && self.orphans.left > 0;
-        // Such an id may have committed, in a log that this one has replaced.
-        let may_be_lost =
-            cx.state.may_have_lost(txn.id) || cx.shared.listening.holds_up(txn.id, cx.shared.clock);
         if is_plausible
-            && !may_be_lost
-            && !self.pending.contains_key(&txn)
-            && let Ok(None) = known(txn, &Request::Lookup(txn), cx.state, cx.replica.table())
+            && self.is_untouched(txn, cx)
             && let Ok(charge) = self.load.admit_cancellation(cx)
         {
             probe!("an id that an earlier leader left is aborted");

@@ -7,10 +7,10 @@ use ledgerline_storage::Fault;
 
 use super::{Asker, Context, DecisionLeader, requests::known};
 use crate::Caller;
-use crate::decision::outcomes::ANY_APP;
+use crate::decision::outcomes::{ANY_APP, Decided};
 use crate::shared::dates;
 
-const CANCELLED: Outcome = Outcome::Aborted { reason: Reason::Cancelled, op: None };
+const CANCELLED: Outcome = Decided::CANCELLED.outcome;
 
 impl DecisionLeader {
     /// `known` and `is_barred` are what the log says of the id. Returns the response, if there is one already.

@@ -2,13 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_history::Ask;
-use ledgerline_model::{Json, NodeId, doc};
-use ledgerline_protocol::Response;
-use ledgerline_sim::{Shape, clients::ops, ms, us};
+use ledgerline_model::{Json, doc};
+use ledgerline_sim::{clients::ops, ms, us};
 use ledgerline_storage::Lane;
 
-use super::{COORDINATORS, DECISION, PROMISE, SHARD};
+use super::{COORDINATORS, DECISION, SHARD};
 use crate::room::with_small_files;
 use crate::sick::noise;
 use crate::{C0, C2, LOST_TRACK, ORDERS, SEATS, Script, forgetful};
@@ -74,35 +72,11 @@ fn a_shard_is_taken_over_across_slow_links() {
     logged.expect("a takeover of 1 MB has not ended in ten times its time on the link");
 }
 
-/// The buyers of half a minute of the peak, on machines that are 128 times too slow.
 // Known issue: too-many-ids-in-doubt
 #[test]
 #[should_panic(expected = "ids are still in doubt after five seconds of cancelling")]
 fn a_large_backlog_of_ids_is_resolved_in_time() {
-    const IDS: usize = 80_000 * 30 / 128;
-    let mut script = Script::slow(Shape::default());
-    let mut unasked = Vec::from_iter((0..IDS).map(|_| script.new_id(0)));
-    let (mut gateways, mut decided) = ([const { Vec::new() }; 12], 0);
-    let deadline = script.now() + PROMISE;
-    while script.now() < deadline {
-        for (node, calls) in (0..).map(NodeId).zip(&mut gateways) {
-            calls.retain(|&(id, call)| {
-                match script.response(call) {
-                    Some(Response::Decided(_)) => decided += 1,
-                    Some(_) => unasked.push(id),
-                    None => return true,
-                }
-                false
-            });
-            for id in unasked.split_off(unasked.len().saturating_sub(40 - calls.len())) {
-                calls.push((id, script.send(node, Ask::Resolve(id), PROMISE)));
-            }
-        }
-        script.run_for(ms(10));
-    }
-    assert!(decided > IDS / 4, "{LOST_TRACK}: only {decided} were decided");
-    let left = IDS - decided;
-    assert!(left == 0, "{left} ids are still in doubt after five seconds of cancelling");
+    crate::cancelling::resolve_a_backlog(30);
 }
 
 // Known issue: writes-wait-for-copies-and-merges
