@@ -6,4 +6,4 @@
 
 **Is it as strict?** It demands the same spare. `every_default_spare_is_open_to_every_store` in `crates/local` adds the same demand of files that the planner of `init` has really made. A file without the line heals no better than before.
 
-**Review.** It has had none yet.
+**Review.** Accepted, by reading. The demand is the same, and the setup now matches what `init` writes. The test beside it shows that an operator's edit voids the line. What the old test stood for, a file from an earlier `init`, is still not healed, and the bug's page says what to add to one.

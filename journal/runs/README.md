@@ -51,6 +51,7 @@ Each page records runs as they went, failures included, with the commit and the 
 - [Trying to break parcels](breaking-parcels.md)
 - [An attempt to break value logs](breaking-value-logs.md)
 - [An attempt to break regions, and the speed work beside them](breaking-regions-and-speed-work.md)
+- [Trying to break resumption without an operator](breaking-resumption.md)
 
 Three of their results have not been explained or cured:
 

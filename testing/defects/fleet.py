@@ -1,6 +1,7 @@
 """A cluster as `init` lays it out, on loopback hosts in three zones, whose machines fail as wholes. And buyers for it."""
 
 import http.client
+import itertools
 import json
 import os
 import random
@@ -174,3 +175,45 @@ class Crowd:
         if sum(row["balance"] for row in self.fleet.export("payments")):
             faults.append("the balances do not add up")
         return faults
+
+
+class Rivals(Crowd):
+    """Each seat is wanted about twice. After each try the buyer reads an earlier seat, which must have the owner who was told so."""
+
+    def __init__(self, fleet: Fleet) -> None:
+        super().__init__(fleet, buyers=16)
+        self.tries = itertools.count()
+        self.seats: dict[str, int] = {}
+        self.sold: list[str] = []
+        self.wrong_reads: list[str] = []
+        self.reads = 0
+
+    def buy(self) -> None:
+        while not self.is_done:
+            id, number = new_id(), next(self.tries) // 2
+            seat = self.seats[id] = random.choice([number, number, random.randint(0, number)])
+            n = seat % len(PARTITIONS)
+            take = kv("put", f"seat-{n}", key=str(seat), value=id, **{"if": "absent"})
+            ops = [take, kv("put", f"sale-{n}", key=id, value="sold"), payment(n), doc("put", f"sale-{n}", key=id, body=1)]
+            self.outcomes[id] = self.fleet.commit(id, ops)
+            if self.outcomes[id] == "committed":
+                self.sold.append(id)
+            if self.sold:
+                self.read(random.choice(self.sold[-20:]))
+            time.sleep(0.01 if self.outcomes[id] else 0.2)
+
+    def read(self, id: str) -> None:
+        n = self.seats[id] % len(PARTITIONS)
+        reads = [kv("get", f"seat-{n}", key=str(self.seats[id])), doc("get", f"sale-{n}", key=id)]
+        status, body = self.fleet.call("/v1/reads", {"reads": reads}, limit_s=0.5)
+        if status == 200:
+            self.reads += 1
+            seat, order = body["results"]
+            if (seat.get("value"), order.get("body")) != (id, 1):
+                self.wrong_reads.append(f"after {id} had committed, a read gave {body}")
+
+    def faults(self) -> list[str]:
+        faults = super().faults() + self.wrong_reads[:3]
+        seats = [self.seats[id] for id, outcome in self.outcomes.items() if outcome == "committed"]
+        require(self.reads and len(seats) < len(self.outcomes), "nothing was read, or nobody was refused")
+        return faults + [f"{len(seats) - len(set(seats))} seats are sold twice"] * (len(set(seats)) < len(seats))

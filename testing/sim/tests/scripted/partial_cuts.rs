@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_model::{NodeId, Term};
+use ledgerline_protocol::Admin;
 use ledgerline_sim::{Setup, Shape, clients::ops, ms};
 
 use crate::{C0, C1, C2, LOST_TRACK, Script};
@@ -77,6 +78,50 @@ fn and_loses_no_sale_to_a_minority_of_old_disks() -> Result<()> {
         ensure!(script.cluster.leader(seats.id).is_none() == is_dropped, "{LOST_TRACK}");
     }
     Ok(())
+}
+
+/// Of the shard, only the dead machine still has seat 1, but so has the feed. Seat 2 is sold before that machine returns.
+fn with_a_dead_machine_back_beside_an_old_disk() -> Result<(Script, NodeId)> {
+    let mut script = Script::with_groups_of(6, 0);
+    let seats = script.setup.topology.shards()[0].clone();
+    let [dead, old, behind] = seats.members.three();
+    script.sell_seat("0")?;
+    script.run_for(ms(500));
+    let backup = script.cluster.back_up_disk(old);
+    script.cut(&[behind], &[dead, old]);
+    script.hold(move |(from, _), message| from == dead && message.contains("Surveyed {"));
+    script.commit_unlogged(C0, vec![ops::take("block", "1", "ann")])?;
+    script.run_for(ms(600));
+    script.cut_all_power_but(&[C1, behind], &[dead, old]);
+    script.lose_held();
+    script.cluster.put_disk_back(old, backup);
+    script.cluster.network.heal();
+    script.cluster.start(old);
+    script.sell_seat("2")?;
+    script.finds_sold(&["0", "1", "2"])?;
+    script.expect_exposure(&seats.members, seats.id);
+    script.cluster.start(dead);
+    script.run_for(ms(3_000));
+    Ok((script, behind))
+}
+
+// Known issue: needless-two-histories
+#[test]
+#[should_panic(expected = "the shard has stopped")]
+fn a_shard_with_one_old_disk_goes_on_when_the_dead_machine_returns() {
+    let (mut script, _) = with_a_dead_machine_back_beside_an_old_disk().unwrap();
+    assert!(script.sell_seat("3").is_ok(), "the shard has stopped");
+}
+
+#[test]
+fn and_a_vouch_for_a_replica_that_has_served_since_the_cut_loses_nothing() -> Result<()> {
+    let (mut script, founder) = with_a_dead_machine_back_beside_an_old_disk()?;
+    let seats = script.setup.topology.shards()[0].id;
+    script.cluster.has_lost_data = true;
+    script.cluster.admin(founder, Admin::Vouch(seats));
+    script.run_for(ms(5_000));
+    script.sell_seat("3")?;
+    script.finds_sold(&["0", "1", "2", "3"])
 }
 
 #[test]

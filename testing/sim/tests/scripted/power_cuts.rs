@@ -284,6 +284,42 @@ fn a_coordinator_that_has_run_on_knows_no_better_but_the_last_replica_does() -> 
     Ok(())
 }
 
+/// It is cut off before the sale too, but only after it has seen the group go beyond the copies.
+#[test]
+fn a_coordinator_that_has_run_on_and_knows_better_stops_old_disks() -> Result<()> {
+    for (size, has_heard_of_the_sale) in [(6, false), (6, true), (12, false), (12, true)] {
+        let mut script = Script::with_groups_of(size, 0);
+        let topology = script.setup.topology.clone();
+        let (seats, others) =
+            (seats_of(&topology), Vec::from_iter(topology.nodes().filter(|&it| it != C1)));
+        script.sell_seat("0")?;
+        script.run_for(ms(500));
+        let backups = Vec::from_iter(topology.groups().iter().map(|group| {
+            let restored =
+                group.members.into_iter().filter(|it| ![C1, seats.members[0]].contains(it));
+            (group.id, script.back_up_each(&Vec::from_iter(restored), group.id))
+        }));
+        if !has_heard_of_the_sale {
+            script.sell_seat("2")?;
+            script.cut(&[C1], &others);
+        }
+        let sale = script.sell_seat("1")?;
+        script.cluster.has_lost_data = true;
+        others.iter().for_each(|&node| script.cluster.cut_power(node));
+        for (group, copies) in backups {
+            copies
+                .into_iter()
+                .for_each(|(node, it)| drop(script.cluster.swap_files(node, group, it)));
+        }
+        script.cluster.network.heal();
+        script.start_all_but(&seats.members[..1]);
+        script.run_for(ms(5_000));
+        let case = format!("of {size}, having heard of the sale: {has_heard_of_the_sale}");
+        script.denies_no_sale(sale).and_then(|()| script.sells_no_seat("1")).context(case)?;
+    }
+    Ok(())
+}
+
 /// Until then nothing tells this from a power cut that has killed it.
 #[test]
 fn the_only_node_that_knows_better_stops_its_group_when_it_returns() -> Result<()> {

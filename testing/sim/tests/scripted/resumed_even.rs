@@ -274,6 +274,52 @@ fn nor_if_one_of_that_half_has_come_back_on_an_old_disk() {
     }
 }
 
+/// The first life has told an outcome. While the followers dispute without the former leader, their links come and go,
+/// and one of them restarts, or comes back on an old or empty disk.
+fn harm_a_witness(seed: u64) -> Result<()> {
+    crate::untallied::begin();
+    let (mut dice, (mut script, members)) = (Dice::new(seed).fork(), settled(6));
+    let (leader, all) = (members[0], Vec::from_iter(script.setup.topology.nodes()));
+    let harmed = dice.pick(&members[1..]);
+    let old = script.cluster.host(harmed).drive.state().directory(GROUP).copy();
+    script.cluster.has_lost_data = true;
+    script.expect_exposure(&members, GROUP);
+    let told = live(&mut script, leader, &members[1..4], dice.usize(1..=2));
+    script.cluster.thaw(settled(6).0.cluster.freeze(leader), Behind);
+    live(&mut script, leader, &members[4..], dice.usize(1..=3));
+    script.cluster.expose(leader);
+    let harmed_in = dice.usize(..8);
+    for round in 0..8 {
+        script.cluster.network.heal();
+        script.cut(&[leader], &all);
+        for _ in 0..dice.usize(..4) {
+            script.cut(&[dice.pick(&members)], &[dice.pick(&members)]);
+        }
+        if round == harmed_in {
+            script.cluster.cut_power(harmed);
+            let files = [None, Some(old.copy()), Some(Directory::default())];
+            if let Some(files) = files.into_iter().nth(dice.usize(..3)).flatten() {
+                script.cluster.swap_files(harmed, GROUP, files);
+            }
+            script.cluster.start(harmed);
+        }
+        script.run_for(dice.span(ms(1), ms(200)));
+    }
+    script.cluster.network.heal();
+    script.cut(&[leader], &all);
+    script.run_for(ms(3_000));
+    for id in told {
+        let again = script.call(members[1], Ask::Lookup(id), ms(500));
+        ensure!(!matches!(again, Some(Response::Undecided)), "an outcome is forgotten");
+    }
+    Ok(())
+}
+
+#[test]
+fn nor_if_a_witness_is_harmed_during_the_election() -> Result<()> {
+    crate::compound_failures::for_each_seed(0..8, harm_a_witness)
+}
+
 /// The two that have gone back take the longer log for their floor, and elect it.
 // Known issue: unseen-snapshot
 #[test]

@@ -123,6 +123,33 @@ fn a_first_copy_gives_way_to_the_former_holders_files() -> Result<()> {
     script.finish()
 }
 
+/// Every machine returns from a power cut during the cure, the survivor's with an empty disk. Only the former holder has the last sale.
+fn with_a_power_cut_that_takes_the_survivors_disk() -> Result<Script> {
+    let mut script = with_spares(6, 0);
+    let [survivor, moved, behind] = script.setup.topology.group(SHARD).members.three();
+    for (seat, node) in [("0", behind), ("1", moved)] {
+        script.sell_seat(seat)?;
+        script.run_for(ms(500));
+        script.cluster.crash(node);
+    }
+    script.hold(|_, message| message.contains("Invite("));
+    script.until(script.now() + ms(15_000), "it is invited", |it| !it.cluster.held.is_empty())?;
+    script.cut_all_power();
+    script.lose_held();
+    script.cluster.swap_files(survivor, SHARD, Default::default());
+    script.start_all_but(&[]);
+    script.run_for(ms(5_000));
+    Ok(script)
+}
+
+// Known issue: power-cut-while-healing-two-losses
+#[test]
+#[should_panic(expected = "it waits with every machine back")]
+fn the_survivors_disk_may_be_lost_in_a_power_cut_of_everything() {
+    let mut script = with_a_power_cut_that_takes_the_survivors_disk().unwrap();
+    assert!(script.sell_seat("2").is_ok(), "it waits with every machine back");
+}
+
 /// The copy is then left half done, or is finished as a hollow replica's.
 #[test]
 fn the_other_may_return_during_the_copy_and_the_newcomer_may_restart() -> Result<()> {
