@@ -1,9 +1,11 @@
 # Slow spells of the host, and what else the peak waits for
 
-**Problem.** The whole peak had a p99 of 306 to 423 ms, where the goal is 50. **It is still missed.** One change was kept. It about halves the p99 of a run with a short spell, and does not cure a long one.
+**Problem.** The whole peak had a p99 of 306 to 423 ms, where the goal is 50. **It is still missed.** Three whole runs now have [956, 291 and 206](#the-whole-peak).
+One change was kept. It seems to halve the p99 of a run with a short spell, and does not cure a long one.
 
 Unless a table says otherwise, runs are of `peak.toml` on `brambleway` with three million accounts, on quiet guests of 32 cores, and **were not audited**. Waits are in ms.
 [The patch](slow-spells-of-the-host-switches.patch) has the switches, the marks from which steps were timed, and the scripts. The host took 8% or more of the cores in eight runs, and buyers gave up in seven of those. They are left out below.
+In one the disk also stood nearly still for seconds, and a lock grew 5.8 s old, which breaks the audit's rule of five.
 
 ## What a spell is
 
@@ -19,7 +21,7 @@ One thread without Ledgerline made one request at a time: 230 MB/s of new data, 
 
 - **In a spell the host pauses writes of every kind,** for 2 to 18 ms at a time, and so passes about 440 MB/s. The cluster got 430 to 470 in most seconds of its spells, and under 300 in the worst. It writes 510.
 - **It is no token bucket.** A spell ends by itself at a constant load, and the disk then takes over 600 MB/s. One begins after each 8 to 10 GB of different blocks, which suggests the host's write-back. We cannot see that.
-- **The peak keeps 230 MB/s,** or 14 GB, so nearly every whole run has a spell. Most last 3 to 9 s, and a few 25 or more.
+- **The peak keeps 230 MB/s,** or 14 GB, so nearly every whole run has a spell. Most last 3 to 9 s, and some 15 to 30.
 - **None of our own bursts goes with them.** The scrub reads 60 to 100 MB/s for some seconds in every 36, mostly with no effect. Discards stay near zero. Page faults rise only with the backlog.
 
 | control | written, MB/s | median | p99, winners and losers | losers' p99 between spells | the worst second |
@@ -57,9 +59,22 @@ A machine with one replica behaves as before, but for that last rule. In a spell
 | A prototype, which also paced the scrub | 52; 88, with next to no spell. 115; 147†. 150; 174 |
 | **As kept** | 91; 112. 138; 180†. **916; 1,288**, in a spell of 27 s |
 
-† With [no inodes](#what-lost). No two spells are alike, and only the last row took turns with a run from before, so this is a direction. In a spell's first seconds, losers' p99 was 120 to 215, where it had been 300 to 500.
+† With [no inodes](#what-lost). Two runs from before had other switches dealt too. No two spells are alike, and only the last row took turns with a run from before, so this is a direction. In a spell's first seconds, losers' p99 was 120 to 215, where it had been 300 to 500.
 
-**Decision groups' flushes stay urgent,** though they are 40 MB/s. When they stood back too, a run had 246; 319, and 610 in its spell. The members then wrote archives, as they do once any peer's checkpoint is 64 MiB behind.
+**Decision groups' flushes stay urgent,** though they are 40 MB/s. When they stood back too, a run had 246; 319, and 610 in its spell. The members' lanes for copies then wrote 180 MB, presumably the archives that they keep once any peer's checkpoint is 64 MiB behind.
+
+## The whole peak
+
+With the kept change, default settings, all 30 million accounts and both audits, in this order. Every audit was clean, and nobody gave up. No other build took turns with these.
+
+| | the host took | median | p99, winners and losers | the worst second | seconds in spells | losers' p99 between them | a third group opened |
+|---|--:|--:|--:|--:|--:|--:|---|
+| First | 2% | 92 | 839, 956 | 5,368 | About 32 | 145 | Yes |
+| Second | 0% | 50 | 226, 291 | 584 | About 34 | 87 | Yes |
+| Third | 0% | 33 | 154, 206 | 470 | About 15 | 80 | No |
+
+The load writes 20 GB just before, so a run can begin in a spell. Whether the third group makes those longer is not known.
+With a million accounts and a fifth of their length, `hot-section` had p99s of 60 and 77, and `last-tickets` 55 and 52. Those are single runs, with clean audits.
 
 ## What lost
 
@@ -71,7 +86,7 @@ Switches were dealt anew for each second, as in [the last tuning](tuning-the-pea
 | The coordinators get 12 cores, the stores 12 and the generator 8 | +27 | +22 | A wrong guess. The benchmark already gives them 14, 14 and 4. |
 | 12, 17 and 3 | +27 | +23 | So it is the coordinators' cores that count. Sixteen was tried only while the host was busy, and was no better. |
 | The nodes share 28 | 0 | +5 | |
-| A parcel is compressed while it gathers | −2 | −2 | Within the noise. It takes 1.3 ms off the parcel, for five more wake-ups in a tick. |
+| A parcel is compressed while it gathers | −2 | −2 | Within the noise. It takes about 1 ms off the parcel, for five more wake-ups in a tick. |
 | A parcel leaves 1.5 or 3 ms before its wave, so that refusals catch an earlier entry | +5, +4 | +3, −1 | Refusals were no quicker. |
 | A contended branch never waits for the wave | +2 | 0 | |
 | A read never waits for its timestamp's batch | 0 | −1 | |

@@ -1,5 +1,24 @@
 # Where the time goes
 
+## One machine
+
+The peak on 32 cores [between the disk's slow spells](slow-spells-of-the-host.md), where the median is about 27 ms. These are means in ms, from two seconds of marks that the nodes left at each step.
+Each column is of one run, and their builds were an hour's commits apart. Votes and the timestamp take about 4 beside the parcel, and so add nothing.
+
+| step | on the disk | in memory | of which, on the disk |
+|---|--:|--:|---|
+| Until the wave, as half a tick | 4.4 | 3.2 | |
+| The parcel is packed | 2.3 | 1.8 | Zstandard 1.3. Coding, and the leader's next turn, 0.5. The last entry's sync 0.5 |
+| It is sealed on ten | 4.8 | 2.4 | A follower's two syncs take 1.3 and 0.9, its last frame 0.4, and three wake-ups 0.4 |
+| The entry is packed, and sealed on seven | 4.6 | 2.3† | Two syncs of 1.2 and 0.9 |
+| The tally | 5.2 | 2.8† | Two syncs of 1.6. The way there takes 0.5, the shard's leader 0.5 more, and the way back 0.4 |
+| The client, the API and the leader's other turns, by subtraction | 6 | 5 | |
+| **The median checkout** | **27** | **17** | |
+
+† A median, from the leader's histogram.
+
+The disk accounts for 10 ms, and no other step for more than 5 or so. The two leaders' core threads run for 0.85 to 0.9 of the time, and the shards' leaders queue for a core for longer than they run.
+
 ## The questions
 
 One machine cannot say where a user's cluster spends its time, since there 162 processes share one disk and 28 cores, and a round trip costs nothing.
