@@ -12,6 +12,8 @@ They had four cores of a 32-core machine whose load was 100 to 290, and kept the
 | `home` during a split waited for the retired shard, and failed. Three at once all succeeded, each naming its own homes | It read the layout only once. | It reads it at each poll. Only these runs test that. |
 | A checkout from east took 66 ms on a quiet machine, against the simulator's 42 | The drill's proxies. `asyncio` sets `TCP_NODELAY` only on sockets that it makes, so the accepted ones used Nagle's algorithm. | One pair of runs gave 78 ms before and 55 after. The whole drill then gave 50 with six coordinators, and 60 with twelve. |
 
+Of the six plants that came with the shards' speed work, [one was missed](../corrected-checks/maps-take-adjacent-seats-together.md).
+
 With those cures, six moves in a row on one shared core took 5 to 12.5 s, and the upgrade below passed again, with its moves during a split and a removal.
 
 One fault is open: [the catalog stays away while a member is missing](../bugs/catalog-stays-away-while-healing.md). It failed one of 40 seeds of `regions`. All 41 of `claims` passed.

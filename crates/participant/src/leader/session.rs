@@ -152,4 +152,15 @@ mod tests {
         sessions.note_term(GROUP, Term(2));
         assert_eq!(states(&mut sessions), [Over, Over, Over]);
     }
+
+    #[test]
+    fn closed_attempts_below_the_floor_are_forgotten() {
+        let mut sessions = Sessions::default();
+        sessions.note_term(GROUP, Term(1));
+        for sequence in 100..10_000 {
+            sessions.close(attempt(sequence));
+            sessions.note_floor(attempt(sequence), sequence - 64);
+            assert!(sessions.0[GROUP].closed.iter().count() <= 2, "too many are kept");
+        }
+    }
 }
