@@ -12,3 +12,6 @@ In each, the two stores have changed places. Counts, timing and limits are the s
 
 The first two, as they were, fail on a new cluster: a cart that writes no order does now wait for that store. That is the price of the change.
 The simulator's scripts are unchanged, and keep their registrars in the ledger, as an upgraded cluster does.
+
+`commands::init_writes_a_file_once_and_a_wrong_file_is_named` takes a store out of a file, to leave its nodes in no group. The file was then refused sooner, since `registrars` named that store.
+The test now clears that list too, and demands the same complaint.

@@ -165,6 +165,7 @@ fn init_writes_a_file_once_and_a_wrong_file_is_named() {
     assert_eq!((file.nodes.len(), file.nodes[0].peer.as_str()), (12, "a:7400"));
     let mut idle = file.clone();
     idle.stores.pop();
+    idle.registrars.clear();
     fs::write(&path, idle.to_toml()).unwrap();
     let start = "node --cluster cluster.toml --name books-0a --data-dir data";
     assert!(complaint(&mut ledgerline(start)).contains("in no group"));
