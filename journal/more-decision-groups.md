@@ -34,6 +34,7 @@ Layouts reach nodes late, and can be lost. So nothing rests on a node's having t
 | A catalog on old disks | An old group's answer waits for that group's layout, and it then asks the new ones too. |
 
 A new group forms as a new store's shards do, and *joins* only once it serves. Otherwise a shard that was down would have kept it in its roll call, and every other shard's takeover would have waited for it.
+It also waits for [every shard to have a leader](bugs/new-group-holds-up-a-refounding.md).
 Splits, new stores and growths exclude each other. So a group's number says which came first, and a group that is younger than an heir begins its feed at zero.
 
 ## What the model found
@@ -44,6 +45,7 @@ Splits, new stores and growths exclude each other. So a group's number says whic
 The group now logs the proposal again before it serves. The same can happen between a group's answer and the switch, so a shard that has a proposed date demands its whole layout.
 
 The model takes a shard to have the latest layout. It has it a few milliseconds after the coordinators, or within a quarter of a second if that message is lost.
+That was [not enough](bugs/stale-shard-votes-for-a-new-group.md), and a shard now votes for a new group only once it has the switch.
 
 ## What it costs buyers
 
@@ -53,10 +55,8 @@ The longest wait was 443 ms in the ten seconds of the change, and 203 to 431 ms 
 
 ## What remains
 
-- If every coordinator goes back to disks from before a growth, and an operator accepts the loss without the later layout, shards that change leader wait for groups that no longer exist. Any change of layout ends that.
-  The catalog does not make one by itself, because that would also overrule a layout that an operator could still put back.
+- If the loss of a growth is accepted, [shards that change leader wait](bugs/forgotten-growth-stops-takeovers.md).
 - A growth cannot be cancelled. If a member dies while the groups form, splits and new stores wait until it is back or replaced.
 - Groups cannot be removed, and a new one has the size of the old ones.
 - A running Rust client of c05bddb9 takes up no layout with more groups. It still gets every answer, but most of its commits take one more hop until it is restarted, and it learns of no later coordinators.
-- One planted mistake was not caught, and was dropped: the catalog goes on bootstrapping a group that has joined. The group still did not form again on empty disks. Which other guard stopped it was not traced.
 - A new group keeps its log for readers only while that is young, until it has their holds. If it fills that much first, an archive begins a new chain and a cursor expires.

@@ -272,6 +272,8 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [full-list-hides-a-loss-from-the-archiver](full-list-hides-a-loss-from-the-archiver.md): A full list of losses hid the next one
 - [full-majority-leaves-a-gap](full-majority-leaves-a-gap.md): A checkpoint that freed nothing left a gap in the old log
 - [full-majority-takes-no-deletes](full-majority-takes-no-deletes.md): A full shard refused the deletes that would free it
+- [new-group-holds-up-a-refounding](new-group-holds-up-a-refounding.md): A decision group that had just been added kept a shard from being refounded
+- [stale-shard-votes-for-a-new-group](stale-shard-votes-for-a-new-group.md): Old disks cancelled the sale of an added decision group
 - [writes-pass-the-line-for-deletes](writes-pass-the-line-for-deletes.md): Writes ended beyond the line at which deletes were refused
 - [copied-table-costs-the-feed](copied-table-costs-the-feed.md): One lost disk took commits out of the change feed and the archive's log
 - [full-moment-deletes-the-trail](full-moment-deletes-the-trail.md): A disk that was full for a moment cost the whole trail

@@ -48,6 +48,7 @@ Each page records runs as they went, failures included, with the commit and the 
 - [The first fixes after c05bddb9, and what is worse](first-fixes-after-c05bddb9.md)
 - [The rebuilt commit path](the-rebuilt-commit-path.md)
 - [Trying to break endorsements, loans, couriers and the upgrade to version 18](breaking-rounds-and-threads.md)
+- [Trying to break added decision groups](breaking-added-groups.md)
 - [Trying to break parcels](breaking-parcels.md)
 - [An attempt to break value logs](breaking-value-logs.md)
 - [An attempt to break regions, and the speed work beside them](breaking-regions-and-speed-work.md)

@@ -223,7 +223,13 @@ fn may_tell_shard(topology: &Topology, from: NodeId, shard: GroupId, message: &T
             && topology.decision_groups().iter().any(|it| it.id == group)
     };
     match message {
-        ToShard::Prepare(prepare) => is_decision_group(prepare.attempt.group),
+        // A shard votes for a new group only once its layout has the switch. Nothing else would show an old group on
+        // old disks that the id is another's.
+        ToShard::Prepare(prepare) => {
+            let group = prepare.attempt.group;
+            is_member(topology, from, group)
+                && topology.decision_groups_at(u64::MAX).iter().any(|it| it.id == group)
+        }
         ToShard::Finish(finish) => is_decision_group(finish.attempt.group) || is_peer(),
         ToShard::Inquire(_) | ToShard::Fence(_) => is_peer(),
         ToShard::Read(_)

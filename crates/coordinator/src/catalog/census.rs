@@ -14,7 +14,7 @@ use ledgerline_protocol::{
 
 use super::rooms::Rooms;
 
-const ROUND: Duration = Duration::from_millis(100);
+pub const ROUND: Duration = Duration::from_millis(100);
 const ROUNDS_APART: u64 = 10;
 /// A report outlasts the loss of one answer.
 const FRESH_ROUNDS: u64 = 25;

@@ -7,7 +7,7 @@ use ledgerline_model::{ByGroup, Group, GroupId, Term};
 use ledgerline_protocol::growth::{AboutGrowth, Dowry, Ratified};
 use ledgerline_protocol::{Condition, Every, Moment, ToCoordinator, probe};
 
-use super::{Catalog, planner::View, roll_call};
+use super::{Catalog, census::ROUND, planner::View, roll_call};
 use crate::Shared;
 
 /// The first date is so far ahead. Later ones are up to [`MOST_LEADS`] times as far, for slow links.
@@ -20,6 +20,8 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(25);
 const REST: Duration = Duration::from_secs(2);
 
 pub struct Growing {
+    /// Since when the groups that have yet to join have served.
+    formed: Option<Moment>,
     /// The one that the next two are about.
     proposal: Ratified,
     ratifiers: BTreeSet<GroupId>,
@@ -32,9 +34,9 @@ pub struct Growing {
 
 impl Default for Growing {
     fn default() -> Self {
-        let (proposal, ratifiers, dowry, latest_ms, rests_until) = Default::default();
+        let (formed, proposal, ratifiers, dowry, latest_ms, rests_until) = Default::default();
         let asking = Every::new(ASK_AGAIN_AFTER);
-        Self { proposal, ratifiers, dowry, latest_ms, asking, rests_until }
+        Self { formed, proposal, ratifiers, dowry, latest_ms, asking, rests_until }
     }
 }
 
@@ -75,9 +77,17 @@ impl Growing {
                     serves(group) && sound == group.members.len()
                 };
                 let mut groups = growth.groups.iter().map(|&it| topology.group(it));
-                groups.all(has_formed).then_some(GrowthStage::Joined)
+                self.formed = groups.all(has_formed).then(|| self.formed.unwrap_or(now));
+                // A shard that has had no leader in their time could not be refounded once it must ask them.
+                let age = now - self.formed?;
+                let has_served_since = |shard: &Group| {
+                    let leader = census.leader(shard).and_then(|it| it.leader);
+                    serves(shard) && leader.is_some_and(|it| census.silence(it) + ROUND <= age)
+                };
+                topology.shards().iter().all(has_served_since).then_some(GrowthStage::Joined)
             }
             GrowthStage::Joined => {
+                self.formed = None;
                 let is_time =
                     now >= self.rests_until && topology.decision_groups().iter().all(serves);
                 is_time.then_some(proposed)

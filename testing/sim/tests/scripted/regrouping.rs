@@ -38,18 +38,18 @@ fn is_committed(response: Option<Response>) -> bool {
 }
 
 impl Script {
-    fn growth(&self) -> Option<Growth> {
+    pub fn growth(&self) -> Option<Growth> {
         self.cluster.topology.layout().growths.last().cloned()
     }
 
-    fn begin_to_grow(&mut self, count: usize) -> Result<()> {
+    pub fn begin_to_grow(&mut self, count: usize) -> Result<()> {
         let before = self.growth();
         self.cluster.ask(C0, growth_to(count));
         self.until(self.now() + ms(2_000), "it has begun", |it| it.growth() != before)
     }
 
     /// Returns the date of the switch.
-    fn await_switch(&mut self) -> Result<u64> {
+    pub fn await_switch(&mut self) -> Result<u64> {
         self.wait(ms(30_000), |sim| {
             let growth = sim.cluster.topology.layout().growths.last();
             growth.and_then(Growth::switch_ms).with_context(|| format!("it is {growth:?}"))
@@ -57,18 +57,18 @@ impl Script {
     }
 
     /// Returns the last group, once new ids go to it.
-    fn end_the_growth(&mut self) -> Result<GroupId> {
+    pub fn end_the_growth(&mut self) -> Result<GroupId> {
         let left = self.await_switch()?.saturating_sub(unix_ms(self.now()));
         self.run_for(ms(left + 10));
         Ok(self.growth().context(LOST_TRACK)?.last())
     }
 
-    fn grow(&mut self, count: usize) -> Result<GroupId> {
+    pub fn grow(&mut self, count: usize) -> Result<GroupId> {
         self.begin_to_grow(count)?;
         self.end_the_growth()
     }
 
-    fn sale_in(&mut self, group: GroupId, seat: &str) -> Ask {
+    pub fn sale_in(&mut self, group: GroupId, seat: &str) -> Ask {
         let topology = self.cluster.topology.clone();
         let mut ids = iter::repeat_with(|| self.new_id(0)).take(1_000);
         let id = ids.find(|&id| topology.decision_group_of(id) == group).expect(LOST_TRACK);
@@ -80,7 +80,7 @@ impl Script {
     }
 
     /// With so many ids, some would have another home after any growth.
-    fn tickets_dated(&mut self, ahead_ms: i64) -> Vec<Ask> {
+    pub fn tickets_dated(&mut self, ahead_ms: i64) -> Vec<Ask> {
         let ticket = |_| {
             let (id, ops) = (self.new_id(ahead_ms), vec![ops::add("gala", "sold", 1, None, None)]);
             self.history.add(Transaction { id, ops, basis: None })
@@ -88,18 +88,18 @@ impl Script {
         (0..8).map(ticket).collect()
     }
 
-    fn decide_all(&mut self, via: NodeId, asks: &[Ask]) -> Result<()> {
+    pub fn decide_all(&mut self, via: NodeId, asks: &[Ask]) -> Result<()> {
         asks.iter().try_for_each(|it| self.decide(via, it.clone()))
     }
 
-    fn withhold_layouts_from(&mut self, nodes: &[NodeId]) {
+    pub fn withhold_layouts_from(&mut self, nodes: &[NodeId]) {
         let nodes = nodes.to_vec();
         let sieve = move |(_, to): Link, it: &Message| nodes.contains(&to) && is_about_layout(it);
         self.cluster.hold = Some(Box::new(sieve));
     }
 
     /// Every coordinator comes back on its disk from before the groups were added. Returns a sale of the last group.
-    fn go_back_to_before_a_growth(&mut self) -> Result<Ask> {
+    pub fn go_back_to_before_a_growth(&mut self) -> Result<Ask> {
         self.sell_tickets(1)?;
         let backups = [Topology::CATALOG, OLD].map(|group| (group, self.back_up(group)));
         let last = self.grow(2)?;

@@ -1,11 +1,11 @@
 //! Coordinators come back with less than they had.
 
 use ledgerline_model::layout::{Change, NewHost};
-use ledgerline_model::{Outcome, Topology};
+use ledgerline_model::{Outcome, Topology, status::Work};
 use ledgerline_protocol::{Admin, Request};
-use ledgerline_sim::{Setup, Shape, clients::ops, ms, reshaping::spare};
+use ledgerline_sim::{Setup, Shape, clients::ops, ms, regrouping::growth_to, reshaping::spare};
 
-use super::{COORDINATORS, DECISION};
+use super::{COORDINATORS, DECISION, SHARD};
 use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
 
 /// The sale is on the leader, which stays away, and in a last frame that was synced and then damaged.
@@ -53,6 +53,41 @@ fn coordinators_that_lack_only_a_layout_serve_by_themselves() {
     script.restart(&[C1]);
     assert!(script.sells_in_time(), "{LOST_TRACK}");
     assert!(sells, "nothing is sold until a layout is copied by hand");
+}
+
+// Known issue: forgotten-growth-stops-takeovers
+#[test]
+#[should_panic(expected = "nothing is sold until the layout changes")]
+fn a_shard_changes_leader_once_the_loss_of_a_growth_is_accepted() {
+    let mut script = Script::new();
+    script.go_back_to_before_a_growth().unwrap();
+    for group in [DECISION, Topology::CATALOG, DECISION] {
+        COORDINATORS.into_iter().for_each(|it| _ = script.cluster.admin(it, Admin::Vouch(group)));
+        script.run_for(ms(2_000));
+    }
+    assert!(script.sells_in_time(), "{LOST_TRACK}");
+    script.cluster.crash(SEATS[0]);
+    let sells = script.sells_in_time();
+
+    // The new group gets the lost one's number, and so finds that it lacks outcomes.
+    script.cluster.ask(C0, growth_to(2));
+    assert!(script.sells_in_time(), "{LOST_TRACK}");
+    script.cluster.start(SEATS[0]);
+    for group in [script.growth().expect(LOST_TRACK).last(), SHARD] {
+        script.run_for(ms(5_000));
+        let mut members = script.cluster.topology.group(group).members.into_iter();
+        let has_halted = |&node: &_| match script.cluster.replica(node, group).map(|it| it.work) {
+            Some(Work::Decision(it)) => it.halt.is_some(),
+            Some(Work::Shard(it)) => it.halt.is_some(),
+            _ => false,
+        };
+        let leader = members.find(has_halted).expect(LOST_TRACK);
+        script.cluster.admin(leader, Admin::Vouch(group));
+    }
+    script.run_for(ms(2_000));
+    let has_ended = script.cluster.topology_of(C0).layout().growth_under_way().is_none();
+    assert!(has_ended && script.sells_in_time(), "{LOST_TRACK}");
+    assert!(sells, "nothing is sold until the layout changes");
 }
 
 /// The snapshots lack no commit, only some elections.
