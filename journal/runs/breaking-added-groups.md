@@ -10,7 +10,7 @@ An independent check of [`groups grow`](../more-decision-groups.md) on f6ec8edd,
 | [A new group kept a shard from being refounded](../bugs/new-group-holds-up-a-refounding.md). | Fixed |
 | [Shards wait after the loss of a growth is accepted](../bugs/forgotten-growth-stops-takeovers.md). The documented remedy also took two vouches. | Open |
 | The planted mistake that no script caught: the catalog goes on bootstrapping a group that has joined. The script's nodes only crashed, and so kept their witnesses. After a reboot the group does form again under that mistake. | It has a script, and is planted again. |
-| The guard in `orphans.rs` had no test. Without it a stale leader aborts a new group's sale. | It has both. |
+| The guard on orphans had no test. Without it a stale leader aborts a new group's sale. | It has both. |
 
 ## What held
 
