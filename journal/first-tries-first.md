@@ -60,6 +60,8 @@ With 3,500 buyers a second, every node was killed, lost its witness, and was sta
 With the rule that was kept, three more pairs had 54,216, 1 and 44,517 give up, against 10, 0 and 28,048. In the three bad runs the generator too ran up to 140 ms late or more, on its own cores, so we infer that the whole machine was slow.
 In four further runs of the new build, while the host withheld under 3% of the CPU time, nobody gave up.
 
+[A review](runs/overload-reviewed.md) found that a crowd which could just be saved was taken for hopeless, and raised the bar.
+
 **The price.** A hopeless crowd is served somewhat more slowly. One that can be saved still makes newcomers wait as before, for up to ten seconds after its surge.
 
 **Left as it was.** In both builds the [rescue](clearing-a-crowd.md#rescuing-a-crowd) had the newcomers of the first three seconds wait for up to ten, and 4,061 and 2,540 of them gave up. Without it more would be lost from the crowd, so that is a choice between sales and waits.

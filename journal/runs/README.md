@@ -38,6 +38,7 @@ Each page records runs as they went, failures included, with the commit and the 
 - [Groups of twelve on one machine: where the peak's rate went](twelve-on-one-machine.md)
 - [A review of the fixes for replays, empty reads and stray files](review-of-replays-reads-and-strays.md)
 - [An attempt to break the catalog's roll call](breaking-the-catalogs-roll-call.md)
+- [A review of the changes for overload](overload-reviewed.md)
 - [The clients' checks, in applications](clients-in-applications.md)
 - [A review of the fixes for late readings, restored dates and stolen timers](review-of-dates-and-stolen-timers.md)
 - [Tallies on real processes](tallies-on-real-processes.md)

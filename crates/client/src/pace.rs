@@ -25,6 +25,9 @@ pub const SHORT_QUEUE: Duration = Duration::from_millis(30);
 /// A crowd that can be served in time may hold that many calls beside the new ones, since a longer queue makes fuller
 /// batches. One that cannot has only this part of them, so that newcomers do not wait in vain for as long as it lasts.
 const ASSURED_PART: u32 = 5;
+/// A crowd is hopeless only if it would last this many times as long as its calls can wait. The cluster sells a fifth
+/// less once it has yielded, so one that could just have been served would be lost by being taken for hopeless.
+const HOPELESS_PATIENCES: f64 = 1.75;
 /// A crowd must have shrunk for this long before its end can be foreseen.
 const FORESEEN_AFTER: Duration = Duration::from_millis(200);
 /// It is rescued if it would last beyond this part of its calls' time. It clears more slowly once it is paced.
@@ -128,7 +131,7 @@ impl Pace {
             Duration::ZERO
         };
         let old = usual + SHORT_QUEUE;
-        let is_hopeless = self.lasts_s(now) > self.patience_s() + PACED_AFTER.as_secs_f64();
+        let is_hopeless = self.lasts_s(now) > HOPELESS_PATIENCES * self.patience_s();
         let assured = if is_hopeless { old / ASSURED_PART } else { old };
         Allowance { all, old, assured, is_rescue: self.needs_rescue(now) }
     }
@@ -176,7 +179,7 @@ mod tests {
 
     #[test]
     fn only_a_crowd_that_cannot_be_served_in_time_gives_up_its_share() {
-        let shares = [2_000, 200].map(|served| {
+        let shares = [2_000, 1_300, 200].map(|served| {
             let (start, patience) = (Instant::now(), Duration::from_secs(10));
             let mut pace = Pace::new(start);
             pace.note_call(start, start + patience);
@@ -184,7 +187,7 @@ mod tests {
             (0..served).for_each(|_| pace.note_answer(Duration::ZERO));
             pace.allowance(start + patience / 2).assured
         });
-        assert_eq!(shares, [SHORT_QUEUE, SHORT_QUEUE / ASSURED_PART]);
+        assert_eq!(shares, [SHORT_QUEUE, SHORT_QUEUE, SHORT_QUEUE / ASSURED_PART]);
     }
 
     #[test]
