@@ -23,7 +23,7 @@ Sixteen buyers competed for seats, and read each other's sales. Their record was
 |---|---|
 | `compound_failures`: parcels, torn writes, a limit that is changing, old disks and a second cut | 60 seeds pass. |
 | `resumed_even::nor_if_a_witness_is_harmed_during_the_election` | 200 seeds forget no outcome. In 67 a plea elected a leader, and 99 waited. |
-| Two losses, and further failures at random | **20 of 40 seeds need an operator:** the second bug. |
+| Two losses, and further failures at random | **20 of 40 seeds needed an operator, and 17 still do:** the second bug. |
 | A dead replica beside an old one, in a whole or partial cut | 49 of 50 seeds pass. The other is the first bug, by its symptom. |
 | A second machine that is resumed unseen, in eight variants | That follower was exposed each time, and the group waited. So the risk that its author names was not reached. |
 

@@ -257,8 +257,11 @@ impl Guard {
         let is_alone = own.can_found() && self.wants_to_glance_alone(step.view);
         let (Refounding { muster, bid, .. }, links) = (&mut self.refounding, step.view.links);
         // Such a peer has just come back, or has a leader. Either way no founder may be needed.
+        // But one that waits for its first copy may never report.
         let is_undecided = |peer: Member| {
-            links[peer.0].silent_ticks < LEASE_TICKS as u32
+            let tenure = step.view.group.tenure(peer.0);
+            !(tenure.is_new && tenure.first_copy.is_some())
+                && links[peer.0].silent_ticks < LEASE_TICKS as u32
                 && links[peer.0].lateness < DEAF_TICKS
                 && muster.reports().all(|(member, ..)| member != peer)
         };

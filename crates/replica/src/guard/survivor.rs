@@ -61,9 +61,9 @@ impl Guard {
         view.tenure().first_copy.filter(|_| self.is_newcomer(view) && self.standing.is_suspect())
     }
 
-    /// The second rule.
+    /// The second rule. A log that is shorter than a first copy's is its predecessor's, which could have been a guest itself.
     pub(super) fn lacks_its_first_copy(&self, view: &View) -> bool {
-        self.first_copy(view).is_some_and(|it| !view.is_whole || view.last_index() < it.index)
+        self.first_copy(view).is_some() && (!view.is_whole || view.last_index() == 0)
     }
 
     /// The fifth rule: the survivor, if this replica has its table and can no longer inherit.

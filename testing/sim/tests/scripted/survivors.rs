@@ -123,6 +123,30 @@ fn a_first_copy_gives_way_to_the_former_holders_files() -> Result<()> {
     script.finish()
 }
 
+/// The one that is moved was a sale behind. In the last case the survivor reboots too, and so gives no copy.
+#[test]
+fn either_of_the_two_or_both_may_return_rebooted_during_the_copy() -> Result<()> {
+    for (returning, has_rebooted) in
+        [(&[1, 2][..], false), (&[1], false), (&[2], false), (&[2], true)]
+    {
+        let case = format!("{returning:?} return, the survivor has rebooted: {has_rebooted}");
+        let mut script = with_spares(3, 0);
+        let nodes = script.lose_two_of_the_seats(0)?;
+        nodes[1..].iter().for_each(|&node| script.cluster.cut_power(node));
+        script.hold(|_, message| message.contains("Chunk {"));
+        script.await_a_newcomer()?;
+        if has_rebooted {
+            script.power_cycle(nodes[0]);
+        }
+        returning.iter().for_each(|&it| script.cluster.start(nodes[it]));
+        script.run_for(ms(2_000));
+        (script.cluster.hold, script.cluster.held) = Default::default();
+        script.sell_seat("2").context(case.clone())?;
+        script.finds_sold(&["0", "1", "2"]).and_then(|()| script.finish()).context(case)?;
+    }
+    Ok(())
+}
+
 /// Every machine returns from a power cut during the cure, the survivor's with an empty disk. Only the former holder has the last sale.
 fn with_a_power_cut_that_takes_the_survivors_disk() -> Result<Script> {
     let mut script = with_spares(6, 0);
